@@ -1,0 +1,39 @@
+cmake_minimum_required(VERSION 3.25)
+project(Holdfast VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+option(HOLDFAST_BUILD_TESTS "Build the test programs" ON)
+set(HOLDFAST_SANITIZER "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
+
+add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+# GCC 12 reports false positives for these inside std::string, std::optional and std::variant.
+add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
+if(HOLDFAST_SANITIZER)
+  add_compile_options(-fsanitize=${HOLDFAST_SANITIZER} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${HOLDFAST_SANITIZER})
+endif()
+
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+# Each library depends only on libraries that precede it in this list.
+foreach(directory common io protocol stream storage txn sql session engine replication failover
+                  client node gateway cli)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${directory}/CMakeLists.txt)
+    add_subdirectory(src/${directory})
+  endif()
+endforeach()
+
+if(HOLDFAST_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

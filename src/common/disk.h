@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+namespace holdfast {
+
+// Offsets, sizes and buffer addresses of file I/O are multiples of this value, for direct I/O.
+inline constexpr std::size_t kDiskBlockSize = 4096;
+
+// A disk operation failed. The message names the operation, the file and the cause.
+class DiskError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Every operation of File and Disk must be called from a task, suspends that task until it
+// completes, and throws DiskError on failure. Operations of different tasks run concurrently. When
+// a task is cancelled, its operation has ended, with or without effect, before the task unwinds.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Bytes past the end of the file read as zero.
+  virtual void read_at(std::uint64_t offset, std::span<std::byte> buffer) = 0;
+  // Extends the file as needed. Until the next sync_data, a power loss may keep any subset of the
+  // written 512-byte sectors.
+  virtual void write_at(std::uint64_t offset, std::span<const std::byte> buffer) = 0;
+  // Makes all completed writes and size changes durable.
+  virtual void sync_data() = 0;
+  virtual std::uint64_t get_size() = 0;
+  virtual void set_size(std::uint64_t size) = 0;
+};
+
+// The data directory of one node, without subdirectories.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // Creates the file if it is missing. An open file remains usable after removal or renaming.
+  virtual std::unique_ptr<File> open_file(const std::string& name) = 0;
+  // Returns the names in ascending order.
+  virtual std::vector<std::string> list_files() = 0;
+  virtual void remove_file(const std::string& name) = 0;
+  // Atomically replaces `new_name`.
+  virtual void rename_file(const std::string& old_name, const std::string& new_name) = 0;
+  // Makes all completed creations, removals and renames durable.
+  virtual void sync_directory() = 0;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,220 @@
+#pragma once
+
+// The binary encoding of stream records, checkpoints and session protocol messages.
+//
+//   bool, 8-bit integer   one byte
+//   unsigned integer      LEB128
+//   signed integer        zigzag, then LEB128
+//   enum                  its underlying integer
+//   duration, time point  its tick count
+//   string, string_view   byte count, then the bytes
+//   array                 the elements
+//   vector, map           element count, then the elements
+//   optional              bool, then the value if present
+//   variant               alternative index, then the value
+//   pair, aggregate       the fields in declaration order
+//
+// Field order and alternative order are therefore part of the format of every encoded type.
+
+#include <array>
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
+#include <chrono>
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+#include <variant>
+#include <vector>
+
+namespace holdfast {
+
+// The input is truncated or is not a valid encoding.
+class DecodeError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+namespace encoding_detail {
+
+template <typename T, template <typename...> class Template>
+inline constexpr bool kIsInstanceOf = false;
+template <template <typename...> class Template, typename... Arguments>
+inline constexpr bool kIsInstanceOf<Template<Arguments...>, Template> = true;
+
+template <typename T>
+inline constexpr bool kIsArray = false;
+template <typename T, std::size_t Size>
+inline constexpr bool kIsArray<std::array<T, Size>> = true;
+
+template <typename T>
+inline constexpr bool kIsString =
+    std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>;
+
+}  // namespace encoding_detail
+
+inline void append_varint(std::string& output, std::uint64_t value) {
+  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
+  output.push_back(static_cast<char>(value));
+}
+
+template <typename T>
+void append_encoded(std::string& output, const T& value) {
+  using encoding_detail::kIsInstanceOf;
+  if constexpr (std::is_enum_v<T>) {
+    append_encoded(output, static_cast<std::underlying_type_t<T>>(value));
+  } else if constexpr (std::is_integral_v<T> && sizeof(T) == 1) {
+    output.push_back(static_cast<char>(value));
+  } else if constexpr (std::is_unsigned_v<T>) {
+    append_varint(output, value);
+  } else if constexpr (std::is_integral_v<T>) {
+    const std::int64_t wide = value;
+    append_varint(output,
+                  (static_cast<std::uint64_t>(wide) << 1) ^ static_cast<std::uint64_t>(wide >> 63));
+  } else if constexpr (kIsInstanceOf<T, std::chrono::duration>) {
+    append_encoded(output, value.count());
+  } else if constexpr (kIsInstanceOf<T, std::chrono::time_point>) {
+    append_encoded(output, value.time_since_epoch());
+  } else if constexpr (encoding_detail::kIsString<T>) {
+    append_varint(output, value.size());
+    output.append(value);
+  } else if constexpr (encoding_detail::kIsArray<T>) {
+    for (const auto& element : value) append_encoded(output, element);
+  } else if constexpr (kIsInstanceOf<T, std::vector> || kIsInstanceOf<T, std::map>) {
+    append_varint(output, value.size());
+    for (const auto& element : value) append_encoded(output, element);
+  } else if constexpr (kIsInstanceOf<T, std::optional>) {
+    append_encoded(output, value.has_value());
+    if (value) append_encoded(output, *value);
+  } else if constexpr (kIsInstanceOf<T, std::variant>) {
+    append_varint(output, value.index());
+    std::visit([&](const auto& alternative) { append_encoded(output, alternative); }, value);
+  } else if constexpr (kIsInstanceOf<T, std::pair>) {
+    append_encoded(output, value.first);
+    append_encoded(output, value.second);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { append_encoded(output, field); });
+  }
+}
+
+template <typename T>
+std::string encode_value(const T& value) {
+  std::string output;
+  append_encoded(output, value);
+  return output;
+}
+
+// Reads encoded values from the front of a byte string. Every read throws DecodeError on invalid
+// input. A decoded string_view points into the input. An enum is not checked against its
+// enumerators.
+class Decoder {
+ public:
+  explicit Decoder(std::string_view input) : input_(input) {}
+
+  [[nodiscard]] bool is_at_end() const { return input_.empty(); }
+  [[nodiscard]] std::string_view get_remaining_bytes() const { return input_; }
+
+  std::string_view read_bytes(std::uint64_t size) {
+    if (size > input_.size()) throw DecodeError("input is truncated");
+    const std::string_view bytes = input_.substr(0, size);
+    input_.remove_prefix(size);
+    return bytes;
+  }
+
+  std::uint64_t read_varint() {
+    std::uint64_t value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      const auto byte = static_cast<std::uint8_t>(read_bytes(1)[0]);
+      value |= std::uint64_t{byte & 0x7FU} << shift;
+      if (byte < 0x80) return value;
+    }
+    throw DecodeError("integer is longer than 10 bytes");
+  }
+
+  template <typename T>
+  T read_value() {
+    T value{};
+    read_into(value);
+    return value;
+  }
+
+  template <typename T>
+  void read_into(T& value) {
+    using encoding_detail::kIsInstanceOf;
+    if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(read_value<std::underlying_type_t<T>>());
+    } else if constexpr (std::is_integral_v<T> && sizeof(T) == 1) {
+      value = static_cast<T>(read_bytes(1)[0]);
+    } else if constexpr (std::is_unsigned_v<T>) {
+      value = narrow_integer<T>(read_varint());
+    } else if constexpr (std::is_integral_v<T>) {
+      const std::uint64_t zigzag = read_varint();
+      value = narrow_integer<T>(static_cast<std::int64_t>((zigzag >> 1) ^ (0 - (zigzag & 1))));
+    } else if constexpr (kIsInstanceOf<T, std::chrono::duration>) {
+      value = T{read_value<typename T::rep>()};
+    } else if constexpr (kIsInstanceOf<T, std::chrono::time_point>) {
+      value = T{read_value<typename T::duration>()};
+    } else if constexpr (encoding_detail::kIsString<T>) {
+      value = read_bytes(read_varint());
+    } else if constexpr (encoding_detail::kIsArray<T>) {
+      for (auto& element : value) read_into(element);
+    } else if constexpr (kIsInstanceOf<T, std::vector>) {
+      value.clear();
+      for (std::uint64_t count = read_element_count(); count > 0; --count) {
+        value.push_back(read_value<typename T::value_type>());
+      }
+    } else if constexpr (kIsInstanceOf<T, std::map>) {
+      value.clear();
+      for (std::uint64_t count = read_element_count(); count > 0; --count) {
+        read_into(value[read_value<typename T::key_type>()]);
+      }
+    } else if constexpr (kIsInstanceOf<T, std::optional>) {
+      value.reset();
+      if (read_value<bool>()) value = read_value<typename T::value_type>();
+    } else if constexpr (kIsInstanceOf<T, std::variant>) {
+      const std::uint64_t index = read_varint();
+      if (index >= std::variant_size_v<T>) {
+        throw DecodeError("unknown type tag " + std::to_string(index));
+      }
+      boost::mp11::mp_with_index<std::variant_size_v<T>>(
+          index, [&, this](auto tag) { this->read_into(value.template emplace<tag>()); });
+    } else if constexpr (kIsInstanceOf<T, std::pair>) {
+      read_into(value.first);
+      read_into(value.second);
+    } else if constexpr (!std::is_empty_v<T>) {
+      boost::pfr::for_each_field(value, [this](auto& field) { this->read_into(field); });
+    }
+  }
+
+ private:
+  template <typename T, typename Wide>
+  static T narrow_integer(Wide value) {
+    if (!std::in_range<T>(value)) throw DecodeError("integer is out of range");
+    return static_cast<T>(value);
+  }
+
+  // Every element occupies at least one byte, which bounds the memory that input can claim.
+  std::uint64_t read_element_count() {
+    const std::uint64_t count = read_varint();
+    if (count > input_.size()) throw DecodeError("element count exceeds the input size");
+    return count;
+  }
+
+  std::string_view input_;
+};
+
+// Decodes `input`, which must hold exactly one value.
+template <typename T>
+T decode_value(std::string_view input) {
+  Decoder decoder(input);
+  T value = decoder.read_value<T>();
+  if (!decoder.is_at_end()) throw DecodeError("input has trailing bytes");
+  return value;
+}
+
+}  // namespace holdfast

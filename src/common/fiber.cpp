@@ -1,0 +1,139 @@
+#include "common/fiber.h"
+
+#include <sanitizer/asan_interface.h>
+#include <sys/mman.h>
+
+#include <new>
+#include <utility>
+#include <vector>
+
+#include "common/check.h"
+#include "common/sql_error.h"
+
+#if defined(__SANITIZE_ADDRESS__) || __has_feature(address_sanitizer)
+#define HOLDFAST_HAS_ADDRESS_SANITIZER
+#endif
+
+namespace holdfast {
+namespace {
+
+#ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
+constexpr std::size_t kStackSize = std::size_t{16} << 20;
+#else
+constexpr std::size_t kStackSize = std::size_t{2} << 20;
+#endif
+// Room for library calls and exception unwinding below the last check_stack_depth().
+constexpr std::size_t kStackReserve = kStackSize / 4;
+constexpr std::size_t kGuardSize = std::size_t{64} << 10;
+// A guarded stack takes two of the process's 65,530 memory mappings; unguarded ones merge.
+constexpr std::size_t kMaxGuardedStackCount = 16384;
+constexpr std::size_t kMaxIdleStackCount = 1024;
+
+// Reuses stacks in LIFO order, so that a short request runs on memory that is in the CPU cache.
+class StackPool {
+ public:
+  ~StackPool() {
+    for (std::byte* stack : idle_stacks_) munmap(stack, kStackSize);
+  }
+
+  std::byte* allocate_stack() {
+    if (!idle_stacks_.empty()) {
+      std::byte* stack = idle_stacks_.back();
+      idle_stacks_.pop_back();
+      return stack;
+    }
+    void* stack = mmap(nullptr, kStackSize, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+    if (stack == MAP_FAILED) throw std::bad_alloc();
+    madvise(stack, kStackSize, MADV_NOHUGEPAGE);
+    if (++stack_count_ <= kMaxGuardedStackCount) mprotect(stack, kGuardSize, PROT_NONE);
+    return static_cast<std::byte*>(stack);
+  }
+
+  void release_stack(std::byte* stack) {
+    ASAN_UNPOISON_MEMORY_REGION(stack + kStackSize - kGuardSize, kGuardSize);
+    if (idle_stacks_.size() < kMaxIdleStackCount) {
+      idle_stacks_.push_back(stack);
+    } else {
+      munmap(stack, kStackSize);
+      --stack_count_;
+    }
+  }
+
+ private:
+  std::vector<std::byte*> idle_stacks_;
+  std::size_t stack_count_ = 0;
+};
+
+// Fiber owns the stack, so Boost.Context must not free it.
+struct BorrowedStack {
+  void deallocate(boost::context::stack_context&) {}
+};
+
+thread_local StackPool stack_pool;
+thread_local const std::byte* current_stack_limit = nullptr;
+
+}  // namespace
+
+Fiber::Fiber(std::function<void()> body) : body_(std::move(body)) {}
+
+Fiber::~Fiber() {
+  HOLDFAST_CHECK(!fiber_context_);
+  if (stack_ != nullptr) stack_pool.release_stack(stack_);
+}
+
+void Fiber::create_context() {
+  stack_ = stack_pool.allocate_stack();
+  boost::context::stack_context stack{.size = kStackSize, .sp = stack_ + kStackSize};
+  fiber_context_ = boost::context::fiber(std::allocator_arg,
+                                         boost::context::preallocated(stack.sp, stack.size, stack),
+                                         BorrowedStack{}, [this](boost::context::fiber&& caller) {
+                                           caller_context_ = std::move(caller);
+                                           announce_entry();
+                                           body_();
+                                           announce_exit(nullptr);
+                                           return std::move(caller_context_);
+                                         });
+}
+
+void Fiber::resume() {
+  if (!has_started()) create_context();
+  const std::byte* caller_limit = std::exchange(current_stack_limit, stack_ + kStackReserve);
+#ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
+  void* caller_fake_stack = nullptr;
+  __sanitizer_start_switch_fiber(&caller_fake_stack, stack_, kStackSize);
+#endif
+  fiber_context_ = std::move(fiber_context_).resume();
+#ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
+  __sanitizer_finish_switch_fiber(caller_fake_stack, nullptr, nullptr);
+#endif
+  current_stack_limit = caller_limit;
+}
+
+void Fiber::suspend() {
+  announce_exit(&fake_stack_);
+  caller_context_ = std::move(caller_context_).resume();
+  announce_entry();
+}
+
+void Fiber::announce_entry() {
+#ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
+  __sanitizer_finish_switch_fiber(fake_stack_, &caller_stack_, &caller_stack_size_);
+#endif
+}
+
+void Fiber::announce_exit([[maybe_unused]] void** fake_stack) {
+#ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
+  __sanitizer_start_switch_fiber(fake_stack, caller_stack_, caller_stack_size_);
+#endif
+}
+
+void check_stack_depth() {
+  if (std::less<const void*>{}(__builtin_frame_address(0), current_stack_limit)) {
+    throw SqlException({.sqlstate = sqlstate::kStatementTooComplex,
+                        .message = "stack depth limit exceeded",
+                        .hint = "Reduce the nesting of the statement or value."});
+  }
+}
+
+}  // namespace holdfast

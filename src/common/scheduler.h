@@ -1,0 +1,124 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <exception>
+#include <functional>
+#include <memory>
+
+#include "common/event_loop.h"
+#include "common/fiber.h"
+
+namespace holdfast {
+
+class Scheduler;
+
+namespace scheduler_detail {
+
+// A suspended task is linked into exactly one list: a ready queue or a Signal.
+struct TaskState
+    : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  TaskState(Scheduler& owner, std::function<void()> task_body);
+  ~TaskState();
+
+  Scheduler& scheduler;
+  std::function<void()> body;
+  Fiber fiber;
+  std::exception_ptr failure;
+  bool is_running = false;
+  bool is_cancelled = false;
+};
+
+using TaskList = boost::intrusive::list<TaskState, boost::intrusive::constant_time_size<false>>;
+
+}  // namespace scheduler_detail
+
+// Owns a task. Destroying or overwriting the handle cancels an unfinished task: its stack unwinds
+// at once from the point where it is suspended. A task must not destroy its own handle, and an
+// object declares its Task members last, so that they unwind before the state that they use.
+class Task {
+ public:
+  Task() = default;
+
+  // Returns false for an empty handle and after the body has returned.
+  [[nodiscard]] bool is_active() const { return state_ && !state_->fiber.has_finished(); }
+
+ private:
+  friend class Scheduler;
+
+  std::unique_ptr<scheduler_detail::TaskState> state_;
+};
+
+// Runs cooperative tasks on one event loop. A task runs without interruption until it suspends.
+//
+// A task must not suspend inside a catch block or a destructor, and must not swallow exceptions
+// with catch (...), because cancellation is an exception.
+class Scheduler {
+ public:
+  // `on_failure` receives an exception that escapes from a task. It runs on the event loop, before
+  // any other task, and may destroy tasks but not the scheduler.
+  Scheduler(EventLoop& loop, std::function<void(std::exception_ptr)> on_failure);
+  Scheduler(const Scheduler&) = delete;
+  Scheduler& operator=(const Scheduler&) = delete;
+
+  // `body` starts in a later loop iteration, after the tasks that are ready now.
+  [[nodiscard]] Task start_task(std::function<void()> body);
+
+  // The next three functions must be called from a task.
+
+  // Suspends until I/O and the ready tasks have had a turn.
+  void yield_now();
+  // Yields if the task has run for about 200 microseconds. Cheap enough to call for each row.
+  void yield_if_due() {
+    if (--calls_until_clock_check_ <= 0) yield_if_budget_is_used();
+  }
+  void sleep_for(Duration duration);
+
+  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+
+ private:
+  friend class Signal;
+  friend struct scheduler_detail::TaskState;
+  using TaskState = scheduler_detail::TaskState;
+  using TaskList = scheduler_detail::TaskList;
+
+  void suspend_in(TaskList& list);
+  void make_ready(TaskState& task);
+  void yield_if_budget_is_used();
+  void run_round();
+  void run_first_task(TaskList& list);
+  void resume_task(TaskState& task);
+
+  EventLoop& loop_;
+  std::function<void(std::exception_ptr)> on_failure_;
+  TaskList ready_tasks_;
+  // Long-running tasks share one time slice per round, so their number does not affect latency.
+  TaskList yielded_tasks_;
+  TaskState* current_task_ = nullptr;
+  TimePoint slice_start_time_;
+  int calls_until_clock_check_ = 0;
+  Timer round_timer_;
+};
+
+// A condition variable for tasks. Waiters resume in FIFO order and must recheck their condition.
+class Signal {
+ public:
+  explicit Signal(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void wait_for_notification() { scheduler_.suspend_in(waiting_tasks_); }
+  // Returns false if `deadline` passed first.
+  bool wait_until_deadline(TimePoint deadline);
+
+  template <typename Predicate>
+  void wait_until(Predicate is_satisfied) {
+    while (!is_satisfied()) wait_for_notification();
+  }
+
+  // Makes the waiters ready. Does not suspend, and may be called outside a task.
+  void notify_all();
+
+ private:
+  Scheduler& scheduler_;
+  scheduler_detail::TaskList waiting_tasks_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "common/ids.h"
+#include "protocol/session_messages.h"
+#include "storage/page_store.h"
+#include "stream/frame.h"
+#include "stream/record_writer.h"
+
+namespace holdfast {
+
+enum class EpochKind : std::uint8_t {
+  kContinuation,  // Takeover or evict: sessions and open transactions continue.
+  kRecovery,      // The volatile state was lost: sessions end and open transactions roll back.
+};
+
+// What the primary's engine needs from replication.
+class PrimaryHost {
+ public:
+  virtual ~PrimaryHost() = default;
+
+  // Returns the same writer for as long as the engine is primary.
+  virtual RecordWriter& get_record_writer() = 0;
+  // Sends `message` once the reply rule allows it for `required_lsn`, which is at most the LSN of
+  // the frame being built; the host seals that frame if needed. Drops it if the client is absent.
+  virtual void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) = 0;
+  // Backpressure: suspends the calling task while the WAL or the standby is too far behind.
+  virtual void wait_for_stream_capacity() = 0;
+};
+
+struct EngineStatistics {
+  std::uint64_t session_count = 0;
+  std::uint64_t transaction_count = 0;
+  std::uint64_t lock_count = 0;
+  std::uint64_t waiter_count = 0;
+};
+
+// The state machine that a pair replicates. It begins as a follower at a checkpoint, and becomes
+// primary at start_epoch(). It never becomes a follower again: a deposed primary is destroyed and
+// rebuilt from disk. Functions do not suspend unless stated, and are never called from inside a
+// call to PrimaryHost.
+class ReplicatedState {
+ public:
+  virtual ~ReplicatedState() = default;
+
+  // Any role.
+
+  // Commit records in frames up to this LSN are published, unless an epoch start voided them.
+  [[nodiscard]] virtual Lsn get_published_lsn() const = 0;
+  // Captures the durable state that is not in the page store, as of the last applied or sealed
+  // frame. Precondition: no frame is being applied, and the frame being built has no records. The
+  // result serializes the captured state; it is called from a task and yields.
+  [[nodiscard]] virtual std::function<std::string()> capture_checkpoint() = 0;
+  // Returns a hash of rows, locks, queue order, undo, sessions and cursors, which is equal on nodes
+  // that have volatile state and stand at the same position. Suspends; the state must be idle.
+  [[nodiscard]] virtual std::uint64_t compute_digest() = 0;
+  [[nodiscard]] virtual EngineStatistics get_statistics() const = 0;
+
+  // Follower, including WAL replay.
+
+  // Suspends on page misses and yields. A durable-only frame discards the volatile state.
+  virtual void apply_frame(const Frame& frame) = 0;
+  // Returns true once a whole image round has been applied with no durable-only frame or recovery
+  // epoch after its start. Only then may the node be admitted.
+  [[nodiscard]] virtual bool has_volatile_state() const = 0;
+
+  // Primary.
+
+  // Appends the epoch start record, which publishes pending commits up to `published_lsn` and voids
+  // later ones, and disables commits. On a follower, it also resumes the requests in progress.
+  // Precondition: the frame being built has no records, and belongs to the new epoch.
+  virtual void start_epoch(PrimaryHost& host, EpochKind kind, Lsn published_lsn) = 0;
+  // While commits are disabled no commit record is appended, and a commit is refused after 5 s.
+  virtual void set_commits_enabled(bool is_enabled) = 0;
+  // Returns the LSN of the frame that holds the oldest commit record neither published nor voided.
+  [[nodiscard]] virtual std::optional<Lsn> get_oldest_pending_commit() const = 0;
+  // Publishes the pending commits up to `lsn`, a sealed frame.
+  virtual void publish_commits(Lsn lsn) = 0;
+  // Appends the records that are deferred to the end of a frame. Called just before sealing.
+  virtual void finish_frame() = 0;
+  // Starts, or restarts, writing an image of every session into the stream, in slices.
+  virtual void start_image_round() = 0;
+
+  virtual void handle_message(ClientId client_id, ClientMessage message) = 0;
+  // The sessions of a client that stays disconnected for the grace period are closed. Every client
+  // counts as disconnected when a follower becomes primary.
+  virtual void set_client_connected(ClientId client_id, bool is_connected) = 0;
+};
+
+// Builds a follower over `store`. `checkpoint` is the result of capture_checkpoint(), or empty for
+// a new store. Called from a task; may suspend.
+using ReplicatedStateFactory =
+    std::function<std::unique_ptr<ReplicatedState>(PageStore& store, std::string_view checkpoint)>;
+
+}  // namespace holdfast

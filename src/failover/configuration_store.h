@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "common/event_loop.h"
+
+namespace holdfast {
+
+struct StoredValue {
+  std::string value;
+  std::int64_t revision = 0;  // 0 if the key is absent.
+};
+
+// One key of a linearizable store: a pair's configuration record in etcd. Both functions must be
+// called from a task, suspend it for at most `timeout`, and return nothing if no answer arrived.
+class ConfigurationStore {
+ public:
+  virtual ~ConfigurationStore() = default;
+
+  // The result may be stale, so it never authorizes a role change by itself.
+  virtual std::optional<StoredValue> read_value(Duration timeout) = 0;
+  // Writes `value` if the key is at `expected_revision`. Returns the key's state after the attempt,
+  // whether or not the comparison held. An attempt without an answer may still take effect later.
+  virtual std::optional<StoredValue> compare_and_swap(std::int64_t expected_revision,
+                                                      const std::string& value,
+                                                      Duration timeout) = 0;
+};
+
+}  // namespace holdfast

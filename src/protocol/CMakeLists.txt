@@ -1,0 +1,1 @@
+holdfast_add_library(protocol holdfast_common OpenSSL::Crypto)

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/event_loop.h"
+#include "common/random.h"
+#include "common/sql_error.h"
+#include "sql/session_command.h"
+#include "txn/data_access.h"
+
+namespace holdfast::sql {
+
+// How a statement reads, derived by the session from its transaction's isolation level.
+enum class ConcurrencyMode : std::uint8_t {
+  // READ COMMITTED: snapshot reads. A row that is locked or written is reread and rechecked.
+  kStatementSnapshot,
+  // REPEATABLE READ, read-only SERIALIZABLE and autocommit SELECT: snapshot reads. Locking or
+  // writing a row that changed after the snapshot fails with 40001.
+  kTransactionSnapshot,
+  // SERIALIZABLE: every read locks its key or range and returns the latest version.
+  kTwoPhaseLocking,
+};
+
+// Session state that SQL functions read and change. Changes take effect in the session, and are
+// mirrored, only if the statement completes.
+class SessionServices {
+ public:
+  virtual ~SessionServices() = default;
+
+  // Returns nothing for an unknown `name`.
+  [[nodiscard]] virtual std::optional<std::string> get_setting(std::string_view name) const = 0;
+  virtual void set_setting(std::string_view name, std::optional<std::string> value,
+                           bool is_local) = 0;
+
+  // For currval, and for lastval when `sequence_id` is absent.
+  [[nodiscard]] virtual std::optional<std::int64_t> get_sequence_value(
+      std::optional<TreeId> sequence_id) const = 0;
+  virtual void set_sequence_value(TreeId sequence_id, std::int64_t value) = 0;
+
+  // Session-level advisory locks, which count repeated acquisitions.
+  virtual bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) = 0;
+  virtual bool release_advisory_lock(std::string_view key, LockMode mode) = 0;
+  virtual void release_all_advisory_locks() = 0;
+
+  // `severity` is "NOTICE" or "WARNING".
+  virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;
+};
+
+struct FormatSettings;  // Defined in sql/types: the time zone and other output settings.
+
+// Everything that one execution of a statement may use.
+struct ExecutionContext {
+  DataAccess& access;
+  SessionServices& session;
+  Random& random;
+  EventLoop& loop;  // For clock_timestamp() only.
+  const FormatSettings& format_settings;
+  ConcurrencyMode concurrency_mode;
+  bool is_read_only;  // A statement that writes or locks rows fails with 25006.
+  WallTime transaction_time;
+  WallTime statement_time;
+  std::string_view user_name;
+  std::string_view database_name;
+  // Bytes that sorts, hash tables and other buffers of the statement may use; beyond it, 53200.
+  std::size_t memory_limit;
+};
+
+}  // namespace holdfast::sql

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/execution_context.h"
+#include "sql/session_command.h"
+#include "sql/types/value.h"
+
+namespace holdfast::sql {
+
+enum class StatementKind : std::uint8_t {
+  kSessionCommand,
+  kReadOnlyQuery,  // SELECT, VALUES, EXPLAIN or COPY TO without a locking clause or nested DML.
+  kCopyIn,
+  kOther,  // DML, locking queries, DDL, LOCK TABLE, SET CONSTRAINTS, VACUUM and so on.
+};
+
+// One parsed statement. Immutable for its users, and cheap to copy.
+class Statement {
+ public:
+  [[nodiscard]] StatementKind get_kind() const;
+  // Precondition: the kind is kSessionCommand.
+  [[nodiscard]] const SessionCommand& get_session_command() const;
+  // Precondition: the statement is DECLARE or PREPARE.
+  [[nodiscard]] Statement get_inner_statement() const;
+  // Returns text that parse_script() turns into this statement alone; for an inner statement, into
+  // the enclosing one. Sessions mirror statements as this text.
+  [[nodiscard]] std::string_view get_text() const;
+  // Returns the byte offset of get_text() in the script that was parsed.
+  [[nodiscard]] std::size_t get_script_offset() const;
+};
+
+struct ResultColumn {
+  std::string name;
+  TypeId type_id;
+  std::int32_t type_modifier = -1;
+  std::uint32_t table_oid = 0;
+  std::int16_t column_number = 0;
+};
+
+struct CopyFormat {
+  bool is_binary = false;
+  std::uint16_t column_count = 0;
+};
+
+struct StatementDescription {
+  std::vector<TypeId> parameter_types;
+  // Absent if the statement returns no rows, and for COPY.
+  std::optional<std::vector<ResultColumn>> columns;
+  // Present for COPY. COPY TO produces rows of one bytea value, each the content of a CopyData.
+  std::optional<CopyFormat> copy_format;
+};
+
+class RowSink {
+ public:
+  virtual ~RowSink() = default;
+
+  // Called once, before any row, with the description of the plan that runs.
+  virtual void start_result(const std::shared_ptr<const StatementDescription>& description) = 0;
+  // `row` is valid during the call. Returns false to ask for a pause: a resumable query then stops
+  // without reading or locking another row, and any other statement continues to its end.
+  virtual bool write_row(std::span<const Value> row) = 0;
+};
+
+struct ExecutionResult {
+  // Such as "SELECT", "INSERT 0" or "CREATE TABLE". Refers to static storage.
+  std::string_view command_tag;
+  // Rows returned or affected by this call; present if the tag is followed by a count.
+  std::optional<std::uint64_t> row_count;
+  // Present if the query paused. It holds the chosen index, the last key and the LIMIT state, and
+  // is valid on any node of the pair.
+  std::optional<std::string> resume_position;
+};
+
+// The entry point of the SQL layer. It holds only caches, so a node that becomes primary needs
+// nothing from its predecessor. Many tasks may be suspended in it at once. Every function must be
+// called from a task, and throws SqlException.
+class SqlProcessor {
+ public:
+  SqlProcessor();
+  ~SqlProcessor();
+
+  // Splits and parses `text`, which is valid UTF-8. Cached, also across differences in literals.
+  // An error position is an offset in `text`; other functions give one in Statement::get_text().
+  std::vector<Statement> parse_script(std::string_view text);
+
+  // Resolves names and types. `parameter_types` may be too short, and may hold TypeId{0} for a type
+  // to infer. For the inner statement of PREPARE, the declared types apply.
+  // Precondition: the kind is not kSessionCommand.
+  std::shared_ptr<const StatementDescription> describe_statement(
+      const Statement& statement, std::span<const TypeId> parameter_types,
+      ExecutionContext& context);
+
+  // Takes table locks, plans or reuses a plan, and runs it. `parameter_types` are those of the
+  // description. `resume_position` is empty, or comes from a call with the same statement,
+  // parameters and snapshot. Precondition: the kind is kReadOnlyQuery or kOther.
+  ExecutionResult execute_statement(const Statement& statement,
+                                    std::span<const TypeId> parameter_types,
+                                    std::span<const Value> parameters,
+                                    std::string_view resume_position, ExecutionContext& context,
+                                    RowSink& sink);
+
+  // Loads the complete rows of one piece of COPY FROM STDIN input, which may end anywhere. `state`
+  // is empty for the first piece, and carries the partial row and the counters to the next one, on
+  // any node. Returns the number of rows loaded by all pieces so far.
+  std::uint64_t load_copy_data(const Statement& statement, std::string& state,
+                               std::string_view data, bool is_last, ExecutionContext& context);
+
+  // Evaluates the arguments of an EXECUTE statement and casts them to `parameter_types`. The values
+  // are returned in binary wire format.
+  std::vector<std::optional<std::string>> evaluate_arguments(
+      const Statement& statement, std::span<const TypeId> parameter_types,
+      ExecutionContext& context);
+
+  // Runs the deferred constraint checks, and erases the transaction's entries in
+  // kDeferredCheckTree. Called before commit if the transaction has written to that tree.
+  void check_deferred_constraints(ExecutionContext& context);
+};
+
+}  // namespace holdfast::sql

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/disk.h"
+#include "common/ids.h"
+#include "common/scheduler.h"
+
+namespace holdfast {
+
+inline constexpr std::size_t kMaxKeySize = 2700;
+inline constexpr std::size_t kMaxValueSize = std::size_t{65} << 20;
+
+struct PageStoreOptions {
+  std::size_t buffer_pool_size = std::size_t{1} << 30;
+};
+
+struct PageStoreStatistics {
+  std::uint64_t hit_count = 0;  // Leaf accesses.
+  std::uint64_t miss_count = 0;
+  std::uint64_t resident_page_count = 0;
+  std::uint64_t dirty_page_count = 0;
+  std::uint64_t capacity_page_count = 0;
+};
+
+// Names the leaf that covers `key`, so that it applies to a node with a different page layout.
+struct ResidencyHint {
+  enum class Kind : std::uint8_t { kLoaded, kEvicted };
+  Kind kind;
+  TreeId tree_id;
+  std::string_view key;
+};
+
+// Ordered trees of byte strings in a bounded buffer pool, with copy-on-write checkpoints. After a
+// crash the store reopens exactly as of its last committed checkpoint.
+//
+// Keys compare as unsigned bytes. A tree exists implicitly and is empty until first written.
+// Functions marked "Suspends" must be called from a task; they suspend only for disk I/O or for
+// free frames, unless stated, and throw DiskError or CorruptionError. Other functions never
+// suspend.
+class PageStore {
+ public:
+  // Opens the data file, or creates an empty store. Suspends.
+  PageStore(Scheduler& scheduler, Disk& disk, const PageStoreOptions& options);
+  ~PageStore();
+
+  // Defined in storage/tree_access.h:
+  //   TreeSlot(PageStore&, TreeId, key, max_value_size)   read and then change one entry
+  //   TreeCursor(PageStore&, TreeId)                      point reads and scans
+
+  // Empties the tree at once; its pages are freed in the background. Idempotent.
+  void drop_tree(TreeId tree_id);
+  // Returns the exact number of entries.
+  [[nodiscard]] std::uint64_t get_entry_count(TreeId tree_id) const;
+
+  // Returns the metadata of the checkpoint that was opened, or an empty string for a new store.
+  [[nodiscard]] std::string take_opened_metadata();
+  // Fixes the content of the next checkpoint as the trees stand now, in bounded time.
+  // Precondition: no checkpoint is in progress.
+  void begin_checkpoint();
+  // Writes and syncs the changed pages and `metadata`, beside traffic. Suspends and yields.
+  void write_checkpoint(std::string_view metadata);
+  // Atomically makes the written checkpoint the one that a restart opens. Suspends.
+  void commit_checkpoint();
+
+  // `observer` is told of leaves that enter and leave the pool. It must not call the store.
+  void set_residency_observer(std::function<void(const ResidencyHint&)> observer);
+  // Loads or demotes the leaf in the background. Hints may be dropped under overload.
+  void apply_residency_hint(const ResidencyHint& hint);
+  // Reports every resident leaf as kLoaded to the observer. Suspends only to yield.
+  void report_resident_leaves();
+
+  [[nodiscard]] PageStoreStatistics get_statistics() const;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,1 @@
+holdfast_add_library(stream holdfast_common)

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "common/event_loop.h"
+#include "txn/key_range.h"
+#include "txn/lock_mode.h"
+#include "txn/system_trees.h"
+
+namespace holdfast {
+
+// Which version of an entry a read returns. All modes see the writes of the transaction's earlier
+// commands; only kCurrent sees those of the current command, or those made after a cursor opened.
+enum class ReadMode : std::uint8_t {
+  kSnapshot,  // As of the statement's snapshot. Never waits.
+  kLatest,    // The latest published version. Never waits.
+  // Like kLatest, but first waits for another transaction that has written the entry. Use it under
+  // a key or range lock, because inserts hold no lock-table entry.
+  kLocking,
+  kCurrent,  // Like kLocking, and sees all of the transaction's own writes.
+};
+
+enum class ScanDirection : std::uint8_t { kForward, kBackward };
+
+// The key and the value are valid until the next call to the DataAccess or any of its scanners.
+struct Entry {
+  std::string_view key;
+  std::string_view value;
+  // Another transaction wrote this version and published it after the statement's snapshot.
+  bool is_newer_than_snapshot = false;
+  // Only a kCurrent read can set this.
+  bool is_from_current_command = false;
+};
+
+// One statement's view of the transactional key-value store; everything that SQL stores or locks
+// goes through it. Any call may suspend the task, and may throw SqlException for a cancel, a
+// timeout, a deadlock or a limit. The caller never undoes anything.
+class DataAccess {
+ public:
+  std::optional<Entry> read_entry(TreeId tree_id, std::string_view key, ReadMode mode);
+  // Returns whether another transaction has written or erased `key` and published that after the
+  // statement's snapshot.
+  bool has_changed_since_snapshot(TreeId tree_id, std::string_view key);
+
+  // The write functions first wait for other writers of the key and for locks that conflict with
+  // the stated mode. Afterwards the entry is locked implicitly. They throw 54000 for an oversized
+  // key or value. Arguments must not point into an Entry.
+
+  // Returns false, and writes nothing, if a kCurrent read would find the key. Mode kForUpdate.
+  [[nodiscard]] bool insert_entry(TreeId tree_id, std::string_view key, std::string_view value);
+  // Inserts or overwrites. Mode kForNoKeyUpdate.
+  void put_entry(TreeId tree_id, std::string_view key, std::string_view value);
+  // Mode kForUpdate. Has no effect if the key is absent.
+  void erase_entry(TreeId tree_id, std::string_view key);
+  // Starts a new command, so that reads see the statement's writes so far.
+  void advance_command();
+
+  // The lock functions return false only with kNoWait. `space` is a tree or a lock space.
+  bool lock_key(TreeId space, std::string_view key, LockMode mode,
+                WaitPolicy policy = WaitPolicy::kWait, LockScope scope = LockScope::kTransaction);
+  bool lock_range(TreeId space, const KeyRange& range, LockMode mode,
+                  WaitPolicy policy = WaitPolicy::kWait);
+  // Replaces the snapshot with the latest one if it belongs to this statement alone, as after a
+  // wait for a table lock under READ COMMITTED. Has no effect on a transaction's or a cursor's
+  // snapshot.
+  void refresh_snapshot();
+
+  // Returns a new id for a tree, a counter or a catalog object. A rollback drops its data.
+  TreeId allocate_id();
+  // Drops the tree and the counter of `id` once the transaction is published and no snapshot can
+  // read them.
+  void drop_id(TreeId id);
+
+  // Counters are durable, ignore transactions and never suspend. They back sequences.
+  [[nodiscard]] std::optional<std::int64_t> get_counter(TreeId id) const;
+  void set_counter(TreeId id, std::optional<std::int64_t> value);
+
+  // Counts the entries of all transactions, including erased ones not yet purged. For planning.
+  [[nodiscard]] std::uint64_t estimate_entry_count(TreeId tree_id) const;
+  // Returns a value if every transaction and snapshot sees the same kCatalogTree. While the value
+  // is unchanged, so is the catalog.
+  [[nodiscard]] std::optional<std::uint64_t> get_stable_catalog_version() const;
+  // Returns whether the transaction has written to the tree.
+  [[nodiscard]] bool has_written_tree(TreeId tree_id) const;
+  // Unique among open transactions.
+  [[nodiscard]] SessionId get_session_id() const;
+
+  // Yields if the time slice is used, and throws on a cancel or a timeout. Reads and writes call
+  // it; a loop that does neither calls it in each iteration.
+  void check_interrupts();
+  // For pg_sleep.
+  void sleep_for(Duration duration);
+};
+
+// Iterates over the visible entries of a range.
+class Scanner {
+ public:
+  Scanner(DataAccess& access, TreeId tree_id, KeyRange range, ScanDirection direction,
+          ReadMode mode);
+
+  // Returns the next entry, or nullptr at the end.
+  const Entry* read_next();
+};
+
+}  // namespace holdfast

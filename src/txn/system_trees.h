@@ -1,0 +1,20 @@
+#pragma once
+
+#include "common/ids.h"
+
+namespace holdfast {
+
+// Trees with fixed ids.
+inline constexpr TreeId kCatalogTree{1};
+inline constexpr TreeId kDeferredCheckTree{2};
+inline constexpr TreeId kCommitOutcomeTree{3};
+
+// Lock spaces that hold no data.
+inline constexpr TreeId kTableLockSpace{8};
+inline constexpr TreeId kAdvisoryLockSpace{9};
+inline constexpr TreeId kTransactionLockSpace{10};
+
+// Equal to PostgreSQL's first OID for user objects, so that ids also serve as OIDs.
+inline constexpr TreeId kFirstUserTree{16384};
+
+}  // namespace holdfast
