@@ -1,0 +1,62 @@
+#pragma once
+
+#include <exception>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "common/disk.h"
+#include "common/network.h"
+#include "common/random.h"
+#include "common/scheduler.h"
+#include "engine/replicated_state.h"
+#include "failover/configuration_store.h"
+#include "failover/replica_options.h"
+#include "failover/replica_status.h"
+
+namespace holdfast {
+
+// Everything that a replica uses from its process. The referenced objects must outlive it.
+struct ReplicaEnvironment {
+  // Its failure handler must call Replica::handle_task_failure().
+  Scheduler& scheduler;
+  Network& network;
+  Disk& disk;
+  Random& random;
+  ConfigurationStore& configuration_store;
+  ReplicatedStateFactory create_state;
+  // Called at most once, when the node cannot continue: a failed or stalled disk, a data directory
+  // of another pair, or an unreadable format. The replica has already closed its connections. The
+  // callback must not destroy the replica; the process reports `message` and exits.
+  std::function<void(const std::string& message)> on_fatal_error;
+};
+
+// One node of a pair, in whichever role the configuration record gives it. It recovers its data,
+// follows or serves, and changes role by itself. Destruction is equivalent to a crash of the
+// process: no orderly shutdown is needed.
+class Replica {
+ public:
+  // Binds both listen addresses, or throws std::runtime_error. All other work runs in tasks.
+  Replica(ReplicaEnvironment environment, ReplicaOptions options);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
+  ~Replica();
+
+  // Corrupt data is replaced by a peer's copy; any other failure is fatal.
+  void handle_task_failure(const std::exception_ptr& failure);
+
+  [[nodiscard]] ReplicaStatus get_status() const;
+
+  // Starts handing the primary role to the standby. Returns false, and does nothing, unless this
+  // node is a primary that is in sync. get_status() shows when the role has changed.
+  bool start_switchover();
+
+  // Returns the state machine, or null while the data is closed. For diagnostics and tests.
+  [[nodiscard]] ReplicatedState* get_state();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "engine/replicated_state.h"
+#include "storage/page_store.h"
+
+namespace holdfast {
+
+enum class Role : std::uint8_t {
+  kSpare,  // Any node that is not a member: starting, recovering, catching up or following.
+  kStandby,
+  kPrimary,
+};
+
+struct FollowerStatus {
+  std::string node_name;
+  Role role = Role::kSpare;
+  Lsn received_lsn{};
+  Lsn durable_lsn{};
+  bool has_volatile_state = false;
+};
+
+struct ReplicaStatus {
+  Role role = Role::kSpare;
+  std::string activity;  // What the node is doing or waiting for, as a short phrase.
+  Epoch epoch{};         // Of the newest configuration that the node knows; 0 if none.
+  // Primary: commits are enabled and the standby answers. Standby: the primary answers.
+  bool is_in_sync = false;
+  // The node holds the sessions, locks and cursors, so it could be admitted without delay.
+  bool has_volatile_state = false;
+  std::optional<std::string> primary_name;
+  std::optional<std::string> standby_name;
+
+  Position end_position;  // Last frame sealed or received.
+  Lsn applied_lsn{};
+  Lsn durable_lsn{};  // Every durable record up to this LSN is synced.
+  Lsn published_lsn{};
+  Lsn checkpoint_lsn{};
+  std::uint64_t stream_byte_count = 0;    // Frame bytes sealed or received since the node started.
+  std::vector<FollowerStatus> followers;  // Empty unless the node is primary.
+
+  EngineStatistics engine;
+  PageStoreStatistics page_store;
+};
+
+}  // namespace holdfast
