@@ -1,0 +1,87 @@
+#pragma once
+
+// Reads the catalog, which is a set of entries in kCatalogTree.
+//
+// A statement reads the catalog in its own view (get_catalog_read_mode), so that an old snapshot
+// never uses a newer index. After it has its table locks, a statement that writes or locks rows
+// checks its read set against ReadMode::kLatest. If that differs, it refreshes its snapshot and
+// plans again, or fails with 40001 under a transaction snapshot.
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/definitions.h"
+#include "sql/execution_context.h"
+
+namespace holdfast::sql {
+
+using TablePtr = std::shared_ptr<const TableDefinition>;
+using SequencePtr = std::shared_ptr<const SequenceDefinition>;
+
+inline ReadMode get_catalog_read_mode(ConcurrencyMode mode) {
+  return mode == ConcurrencyMode::kTwoPhaseLocking ? ReadMode::kLatest : ReadMode::kSnapshot;
+}
+
+// The catalog entries that a plan was built from, including those found absent.
+class CatalogReadSet {
+ public:
+  // Returns whether every entry reads the same in `mode`. While the stable catalog version is that
+  // of the last successful call, it reads nothing. Otherwise it may suspend.
+  [[nodiscard]] bool is_current(DataAccess& access, ReadMode mode) const;
+
+  // Adds the entries of `other` whose keys this set lacks.
+  void merge_entries(const CatalogReadSet& other);
+
+ private:
+  friend class CatalogReader;
+
+  std::map<std::string, std::optional<std::string>, std::less<>> values_by_key_;
+  mutable std::optional<std::uint64_t> validated_version_;
+};
+
+// Looks up definitions for one statement. Each entry is read once, so repeated lookups agree. The
+// returned definitions outlive the reader. Any lookup may suspend.
+//
+// An empty `schema` searches pg_catalog, then public.
+class CatalogReader {
+ public:
+  CatalogReader(DataAccess& access, ReadMode mode) : access_(access), mode_(mode) {}
+  explicit CatalogReader(const ExecutionContext& context)
+      : CatalogReader(context.access, get_catalog_read_mode(context.concurrency_mode)) {}
+
+  std::optional<RelationEntry> find_relation(std::string_view schema, std::string_view name);
+  std::optional<RelationEntry> find_relation(ObjectId id);
+
+  // Returns a table, a view or a virtual table. Throws 42P01 if `name` does not exist, and 42809 if
+  // it is an index or a sequence.
+  TablePtr get_table(const ast::RelationName& name);
+  // These return null if `id` is not an object of that kind.
+  TablePtr find_table(ObjectId id);
+  SequencePtr find_sequence(ObjectId id);
+
+  // Returns the relations of the schema public in name order. The read set does not cover this.
+  std::vector<RelationEntry> list_relations();
+
+  [[nodiscard]] const CatalogReadSet& get_read_set() const { return read_set_; }
+
+ private:
+  const std::optional<std::string>& read_value(std::string key);
+
+  DataAccess& access_;
+  ReadMode mode_;
+  CatalogReadSet read_set_;
+  std::map<ObjectId, TablePtr> tables_by_id_;
+};
+
+// Throws 42P01 for `name`.
+[[noreturn]] void throw_undefined_relation(const ast::RelationName& name);
+
+// Locks a table, view or sequence until the transaction ends. Returns false only with kNoWait.
+bool lock_table(DataAccess& access, ObjectId table_id, LockMode mode,
+                WaitPolicy policy = WaitPolicy::kWait);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,170 @@
+#pragma once
+
+// The objects of the catalog. They are stored with common/encoding.h, so field order is part of the
+// data format. Expressions are SQL text for parse_expression(), with unqualified column names.
+//
+// Storage of a table:
+//   rows            In `tree_id`, keyed by the primary key. Without one, keyed by a hidden row id
+//                   that the counter of `tree_id` generates.
+//   index entry     Key: the index keys, then the row's key. No value.
+//   unique entry    If no index key is NULL: the index keys alone, with the row's key as the value.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "sql/parser/ast_ddl.h"
+#include "sql/types/value.h"
+
+namespace holdfast::sql {
+
+// The OID of a catalog object. It is stable, whereas the ids of its trees change with a rewrite.
+using ObjectId = TreeId;
+inline constexpr ObjectId kNoObject{0};
+
+// 1-based, and never reused within a table.
+using ColumnNumber = std::int16_t;
+
+inline constexpr std::string_view kPublicSchema = "public";
+inline constexpr std::string_view kCatalogSchema = "pg_catalog";
+
+struct ColumnDefinition {
+  std::string name;
+  ColumnNumber number = 0;
+  TypeId type_id{};
+  std::int32_t type_modifier = -1;
+  bool is_not_null = false;
+  bool is_dropped = false;  // Invisible to SQL. Old rows may still hold a value of its type.
+  // Empty: NULL. For a serial or identity column it is a call of nextval.
+  std::string default_expression;
+  IdentityKind identity = IdentityKind::kNone;
+  // The value of rows that were stored before the column was added, in binary wire format.
+  std::optional<std::string> missing_value;
+  std::string comment;
+};
+
+struct IndexKey {
+  ColumnNumber column_number = 0;  // 0 for an expression.
+  std::string expression;
+  TypeId type_id{};
+  bool is_descending = false;
+  bool is_nulls_first = false;
+};
+
+// Also stands for the PRIMARY KEY or UNIQUE constraint of the same name, which is never deferrable.
+struct IndexDefinition {
+  ObjectId id{};
+  std::string name;
+  TreeId tree_id{};  // For the primary key, the table's tree.
+  bool is_primary = false;
+  bool is_unique = false;
+  ObjectId constraint_id = kNoObject;            // kNoObject if CREATE INDEX made it.
+  std::vector<IndexKey> keys;                    // Ascending columns for a constraint.
+  std::string predicate;                         // Empty unless the index is partial.
+  std::vector<ColumnNumber> referenced_columns;  // Of the keys and the predicate, sorted.
+  std::vector<ColumnNumber> included_columns;    // INCLUDE. They are not stored in the entries.
+  std::string comment;
+};
+
+struct CheckDefinition {
+  ObjectId id{};
+  std::string name;
+  std::string expression;
+  std::vector<ColumnNumber> referenced_columns;  // Sorted.
+  bool is_validated = true;  // False if old rows may violate it. Writes are checked regardless.
+};
+
+struct ForeignKeyDefinition {
+  ObjectId id{};
+  std::string name;
+  std::vector<ColumnNumber> columns;
+  ObjectId referenced_table_id{};
+  // Parallel to `columns`. A permutation of the keys of the referenced index, which is unique.
+  std::vector<ColumnNumber> referenced_columns;
+  ObjectId referenced_index_id{};
+  bool is_match_full = false;
+  ReferentialAction on_update = ReferentialAction::kNoAction;
+  ReferentialAction on_delete = ReferentialAction::kNoAction;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  bool is_validated = true;
+};
+
+// Identifies a foreign key that references a table. It may belong to that same table.
+struct ForeignKeyReference {
+  ObjectId table_id{};
+  ObjectId constraint_id{};
+};
+
+// A table or view that a view's query reads. In that query, columns numbered above `column_count`
+// are invisible, because they were added after the view was created.
+struct ViewDependency {
+  ObjectId table_id{};
+  ColumnNumber column_count = 0;
+};
+
+// A table, a view, or a virtual table: a read-only relation of pg_catalog that has no tree, and
+// whose rows come from virtual_tables.h.
+struct TableDefinition {
+  ObjectId id{};
+  std::string name;
+  RelationKind kind = RelationKind::kTable;
+  TreeId tree_id{};
+  std::vector<ColumnDefinition> columns;  // Element N has number N + 1. Includes dropped columns.
+  std::vector<IndexDefinition> indexes;   // The primary key, if there is one, is first.
+  std::vector<CheckDefinition> checks;    // Sorted by name, the order in which they are evaluated.
+  std::vector<ForeignKeyDefinition> foreign_keys;
+  std::vector<ForeignKeyReference> referencing_foreign_keys;
+  std::vector<ObjectId> owned_sequence_ids;
+  std::vector<ObjectId> dependent_view_ids;
+  std::string view_query;  // For parse_query(). `columns` names and types its output.
+  std::vector<ViewDependency> view_dependencies;
+  std::string comment;
+
+  [[nodiscard]] std::string_view get_schema_name() const {
+    return kind == RelationKind::kVirtualTable ? kCatalogSchema : kPublicSchema;
+  }
+  [[nodiscard]] const ColumnDefinition& get_column(ColumnNumber number) const {
+    return columns[static_cast<std::size_t>(number - 1)];
+  }
+  [[nodiscard]] ColumnDefinition& get_column(ColumnNumber number) {
+    return columns[static_cast<std::size_t>(number - 1)];
+  }
+
+  // These return nullptr if there is no match. Dropped columns never match.
+  [[nodiscard]] const ColumnDefinition* find_column(std::string_view column_name) const;
+  [[nodiscard]] const IndexDefinition* find_primary_key() const;
+  [[nodiscard]] const IndexDefinition* find_index(ObjectId index_id) const;
+  [[nodiscard]] const ForeignKeyDefinition* find_foreign_key(ObjectId constraint_id) const;
+};
+
+struct SequenceDefinition {
+  ObjectId id{};
+  std::string name;
+  // Its counter holds the last value returned. While the counter is absent, the next value is
+  // `first_value`. A restart allocates a new counter, so that it can roll back.
+  TreeId counter_id{};
+  std::int64_t first_value = 1;
+  TypeId type_id{};
+  std::int64_t start = 1;
+  std::int64_t increment = 1;
+  std::int64_t minimum = 1;
+  std::int64_t maximum = 0;
+  bool is_cyclic = false;
+  ObjectId owner_table_id = kNoObject;
+  ColumnNumber owner_column_number = 0;
+  std::string comment;
+};
+
+// What a name refers to. Tables, views, indexes and sequences share one namespace.
+struct RelationEntry {
+  RelationKind kind{};
+  ObjectId id{};
+  ObjectId table_id{};  // For an index, its table. Otherwise equal to `id`.
+  std::string name;
+};
+
+}  // namespace holdfast::sql

@@ -1,0 +1,24 @@
+#pragma once
+
+// The relations of pg_catalog. CatalogReader finds them like any table, with the kind
+// kVirtualTable. They have no indexes and take no locks, and their rows are generated from the
+// catalog.
+
+#include <functional>
+#include <span>
+
+#include "sql/catalog/catalog_reader.h"
+#include "sql/types/value.h"
+
+namespace holdfast::sql {
+
+// These return null if there is no match.
+TablePtr find_virtual_table(std::string_view name);
+TablePtr find_virtual_table(ObjectId id);
+
+// Calls `consume_row` with each row of `table`, in the statement's view of the catalog. A row has
+// one value for each column, and is valid during the call. May suspend.
+void generate_virtual_rows(const TableDefinition& table, ExecutionContext& context,
+                           const std::function<void(std::span<const Value>)>& consume_row);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,236 @@
+#pragma once
+
+// DDL nodes of the syntax tree. See ast.h for the conventions.
+
+#include "sql/parser/ast_query.h"
+
+namespace holdfast::sql {
+
+enum class RelationKind : std::uint8_t { kTable, kIndex, kSequence, kView, kVirtualTable };
+enum class IdentityKind : std::uint8_t { kNone, kByDefault, kAlways };
+enum class ReferentialAction : std::uint8_t {
+  kNoAction,
+  kRestrict,
+  kCascade,
+  kSetNull,
+  kSetDefault,
+};
+
+namespace ast {
+
+// For each optional field, absent means "not given". An inner absent value means NO MINVALUE,
+// NO MAXVALUE, RESTART without a value or OWNED BY NONE.
+struct SequenceOptions {
+  struct Owner {
+    RelationName table;
+    std::string column_name;
+  };
+  std::optional<TypeName> type;
+  std::optional<std::int64_t> increment;
+  std::optional<std::optional<std::int64_t>> minimum;
+  std::optional<std::optional<std::int64_t>> maximum;
+  std::optional<std::int64_t> start;
+  std::optional<std::optional<std::int64_t>> restart;
+  std::optional<std::int64_t> cache_size;
+  std::optional<bool> is_cyclic;
+  std::optional<std::optional<Owner>> owner;
+  std::optional<RelationName> sequence_name;  // Identity columns only.
+};
+
+struct Identity {
+  IdentityKind kind;
+  SequenceOptions options;
+};
+
+struct ColumnDeclaration {
+  std::string name;
+  TypeName type;
+  bool is_not_null = false;
+  ExpressionPtr default_value;  // May be null.
+  std::optional<Identity> identity;
+};
+
+// PRIMARY KEY or UNIQUE.
+struct KeyConstraint {
+  bool is_primary = false;
+  std::vector<std::string> column_names;
+  std::vector<std::string> included_column_names;
+};
+
+struct CheckConstraint {
+  ExpressionPtr condition;
+};
+
+struct ForeignKeyConstraint {
+  std::vector<std::string> column_names;
+  RelationName referenced_table;
+  std::vector<std::string> referenced_column_names;  // Empty: the primary key.
+  bool is_match_full = false;
+  ReferentialAction on_update = ReferentialAction::kNoAction;
+  ReferentialAction on_delete = ReferentialAction::kNoAction;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+};
+
+// Column constraints other than NOT NULL and DEFAULT become table constraints.
+struct Constraint {
+  std::string name;  // Empty: generate one.
+  std::variant<KeyConstraint, CheckConstraint, ForeignKeyConstraint> node;
+  bool is_validated = true;  // False for NOT VALID.
+  Location location = kNoLocation;
+};
+
+struct CreateTable {
+  RelationName name;
+  bool if_not_exists = false;
+  std::vector<ColumnDeclaration> columns;
+  std::vector<Constraint> constraints;
+};
+
+// Also SELECT INTO.
+struct CreateTableAs {
+  RelationName name;
+  bool if_not_exists = false;
+  std::vector<std::string> column_names;
+  QueryPtr query;
+  bool has_data = true;
+};
+
+struct CreateIndex {
+  std::string name;  // Empty: generate one.
+  RelationName table;
+  bool if_not_exists = false;
+  bool is_unique = false;
+  std::vector<SortItem> keys;  // A plain column is a ColumnReference.
+  std::vector<std::string> included_column_names;
+  ExpressionPtr predicate;  // May be null.
+};
+
+struct CreateView {
+  RelationName name;
+  bool is_replace = false;
+  std::vector<std::string> column_names;
+  QueryPtr query;
+  std::string query_text;
+};
+
+struct CreateSequence {
+  RelationName name;
+  bool if_not_exists = false;
+  SequenceOptions options;
+};
+
+struct AlterSequence {
+  RelationName name;
+  bool if_exists = false;
+  SequenceOptions options;
+};
+
+struct Drop {
+  RelationKind kind;
+  std::vector<RelationName> names;
+  bool if_exists = false;
+  bool is_cascade = false;
+};
+
+struct Truncate {
+  std::vector<RelationName> tables;
+  bool is_restart_identity = false;
+  bool is_cascade = false;
+};
+
+struct AddColumn {
+  ColumnDeclaration column;
+  std::vector<Constraint> constraints;
+  bool if_not_exists = false;
+};
+struct DropColumn {
+  std::string column_name;
+  bool if_exists = false;
+  bool is_cascade = false;
+};
+struct SetColumnType {
+  std::string column_name;
+  TypeName type;
+  ExpressionPtr conversion;  // USING. May be null.
+};
+struct SetColumnDefault {
+  std::string column_name;
+  ExpressionPtr default_value;  // Null for DROP DEFAULT.
+};
+struct SetColumnNullability {
+  std::string column_name;
+  bool is_not_null = false;
+};
+struct AddIdentity {
+  std::string column_name;
+  Identity identity;
+};
+struct SetIdentity {
+  std::string column_name;
+  std::optional<IdentityKind> kind;
+  SequenceOptions options;
+};
+struct DropIdentity {
+  std::string column_name;
+  bool if_exists = false;
+};
+struct AddConstraint {
+  Constraint constraint;
+};
+struct DropConstraint {
+  std::string constraint_name;
+  bool if_exists = false;
+  bool is_cascade = false;
+};
+struct ValidateConstraint {
+  std::string constraint_name;
+};
+
+using AlterTableAction = std::variant<AddColumn, DropColumn, SetColumnType, SetColumnDefault,
+                                      SetColumnNullability, AddIdentity, SetIdentity, DropIdentity,
+                                      AddConstraint, DropConstraint, ValidateConstraint>;
+
+// Actions that cannot change a result, such as OWNER TO and SET (fillfactor), are left out.
+struct AlterTable {
+  RelationKind kind;  // ALTER TABLE, INDEX, SEQUENCE or VIEW.
+  RelationName name;
+  bool if_exists = false;
+  std::vector<AlterTableAction> actions;
+};
+
+struct Rename {
+  enum class Target : std::uint8_t { kRelation, kColumn, kConstraint };
+  Target target;
+  RelationKind kind;
+  RelationName relation;
+  bool if_exists = false;
+  std::string old_name;  // For kColumn and kConstraint.
+  std::string new_name;
+};
+
+struct Comment {
+  RelationName relation;
+  std::string column_name;  // Empty for a comment on the relation.
+  std::string text;         // Empty removes the comment.
+};
+
+struct LockTable {
+  std::vector<RelationName> tables;
+  LockMode mode;
+  WaitPolicy wait_policy = WaitPolicy::kWait;
+};
+
+// VACUUM or ANALYZE.
+struct Vacuum {
+  bool is_analyze_only = false;
+  std::vector<RelationName> tables;
+};
+
+// The statements that ddl/ddl_statement.h runs.
+using DdlStatement =
+    std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSequence, AlterSequence,
+                 Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum>;
+
+}  // namespace ast
+}  // namespace holdfast::sql
