@@ -1,0 +1,1 @@
+holdfast_add_library(io holdfast_common OpenSSL::Crypto)

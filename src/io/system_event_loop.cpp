@@ -1,0 +1,198 @@
+#include "io/system_event_loop.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/ids.h"
+
+namespace holdfast {
+
+void PolledDescriptor::start_polling(FileDescriptor descriptor, std::uint32_t events) {
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  if (epoll_ctl(loop_.epoll_descriptor_.get_value(), EPOLL_CTL_ADD, descriptor.get_value(),
+                &event) != 0) {
+    throw_system_error("cannot add a descriptor to the poll set");
+  }
+  descriptor_ = std::move(descriptor);
+  polled_events_ = events;
+  ++loop_.descriptor_count_;
+}
+
+void PolledDescriptor::set_polled_events(std::uint32_t events) {
+  if (!is_open() || events == polled_events_) return;
+  polled_events_ = events;
+  epoll_event event{.events = events, .data = {.ptr = this}};
+  HOLDFAST_CHECK(
+      epoll_ctl(loop_.epoll_descriptor_.get_value(), EPOLL_CTL_MOD, get_descriptor(), &event) == 0);
+}
+
+void PolledDescriptor::close_descriptor() {
+  if (!is_open()) return;
+  // Closing alone would leave the entry in the poll set while a child process holds a copy.
+  epoll_ctl(loop_.epoll_descriptor_.get_value(), EPOLL_CTL_DEL, get_descriptor(), nullptr);
+  descriptor_ = {};
+  --loop_.descriptor_count_;
+  for (epoll_event& event : loop_.unhandled_events_) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
+}
+
+void PolledDescriptor::request_flush() {
+  if (!is_linked()) loop_.unflushed_descriptors_.push_back(*this);
+}
+
+// Callbacks from other threads. Only the first of a batch signals the eventfd.
+class SystemEventLoop::CallbackQueue final : public PolledDescriptor {
+ public:
+  explicit CallbackQueue(SystemEventLoop& loop) : PolledDescriptor(loop) {
+    FileDescriptor descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+    if (!descriptor.is_valid()) throw_system_error("cannot create an eventfd");
+    // Edge-triggered: every write is an event, so the counter needs no read.
+    start_polling(std::move(descriptor), EPOLLIN | EPOLLET);
+  }
+
+  void push_callback(std::function<void()> callback) {
+    std::unique_lock lock(mutex_);
+    const bool was_empty = callbacks_.empty();
+    callbacks_.push_back(std::move(callback));
+    lock.unlock();
+    if (was_empty) eventfd_write(get_descriptor(), 1);
+  }
+
+ private:
+  void handle_events(std::uint32_t /*events*/) override {
+    std::unique_lock lock(mutex_);
+    const auto callbacks = std::exchange(callbacks_, {});
+    lock.unlock();
+    for (const auto& callback : callbacks) callback();
+  }
+
+  std::mutex mutex_;
+  std::vector<std::function<void()>> callbacks_;
+};
+
+SystemEventLoop::SystemEventLoop() : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
+  if (!epoll_descriptor_.is_valid()) throw_system_error("cannot create an epoll instance");
+  callback_queue_ = std::make_unique<CallbackQueue>(*this);
+}
+
+SystemEventLoop::~SystemEventLoop() = default;
+
+void SystemEventLoop::run_until_stopped() {
+  is_stopping_ = false;
+  flush_descriptors();
+  while (!is_stopping_) run_iteration();
+}
+
+void SystemEventLoop::request_stop() {
+  post_callback([this] { is_stopping_ = true; });
+}
+
+void SystemEventLoop::post_callback(std::function<void()> callback) {
+  callback_queue_->push_callback(std::move(callback));
+}
+
+TimePoint SystemEventLoop::get_time() {
+  return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
+}
+
+WallTime SystemEventLoop::get_wall_time() {
+  return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+}
+
+bool SystemEventLoop::has_used_budget(TimePoint start_time, Duration budget) {
+  return get_time() - start_time >= budget;
+}
+
+TimerId SystemEventLoop::start_timer(TimePoint deadline, std::function<void()> callback) {
+  last_timer_id_ = get_successor(last_timer_id_);
+  if (deadline <= expiry_time_) {
+    due_timers_.push_back({last_timer_id_, std::move(callback)});
+  } else {
+    future_timers_.emplace(std::pair(deadline, last_timer_id_), std::move(callback));
+    deadlines_by_timer_.emplace(last_timer_id_, deadline);
+  }
+  return last_timer_id_;
+}
+
+void SystemEventLoop::cancel_timer(TimerId timer_id) {
+  const auto due_timer = std::ranges::lower_bound(due_timers_, timer_id, {}, &DueTimer::timer_id);
+  if (due_timer != due_timers_.end() && due_timer->timer_id == timer_id) {
+    due_timer->callback = nullptr;
+    while (!due_timers_.empty() && !due_timers_.back().callback) due_timers_.pop_back();
+  } else if (const auto entry = deadlines_by_timer_.extract(timer_id)) {
+    future_timers_.erase({entry.mapped(), timer_id});
+  }
+}
+
+void SystemEventLoop::run_iteration() {
+  const TimePoint now = get_time();
+  if (sweep_event_count_ == 0) sweep_start_time_ = now;
+  const int event_count = epoll_wait(epoll_descriptor_.get_value(), events_.data(),
+                                     kMaxEventsPerPoll, get_poll_timeout_ms(now));
+  if (event_count < 0) {
+    if (errno == EINTR) return;  // Such as after SIGCONT.
+    throw_system_error("cannot poll descriptors");
+  }
+
+  unhandled_events_ = std::span(events_).first(event_count);
+  while (!unhandled_events_.empty()) {
+    const epoll_event event = unhandled_events_.front();
+    unhandled_events_ = unhandled_events_.subspan(1);
+    if (auto* descriptor = static_cast<PolledDescriptor*>(event.data.ptr)) {
+      descriptor->handle_events(event.events);
+    }
+  }
+  flush_descriptors();
+
+  // Successive polls rotate through the ready descriptors.
+  sweep_event_count_ += event_count;
+  if (event_count < kMaxEventsPerPoll || sweep_event_count_ >= descriptor_count_) {
+    sweep_event_count_ = 0;
+    expiry_time_ = sweep_start_time_;
+    run_expired_timers();
+  }
+  run_due_timers();
+  flush_descriptors();
+}
+
+int SystemEventLoop::get_poll_timeout_ms(TimePoint now) const {
+  if (!due_timers_.empty() || !unflushed_descriptors_.empty()) return 0;
+  if (future_timers_.empty()) return -1;
+  const Duration delay = std::clamp<Duration>(future_timers_.begin()->first.first - now,
+                                              Duration::zero(), std::chrono::hours(1));
+  return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(delay).count());
+}
+
+void SystemEventLoop::flush_descriptors() {
+  // Output that a handler queues during the flush waits for the next one.
+  decltype(unflushed_descriptors_) descriptors;
+  descriptors.swap(unflushed_descriptors_);
+  while (!descriptors.empty()) {
+    PolledDescriptor& descriptor = descriptors.front();
+    descriptors.pop_front();
+    descriptor.flush_output();
+  }
+}
+
+void SystemEventLoop::run_expired_timers() {
+  while (!future_timers_.empty() && future_timers_.begin()->first.first <= expiry_time_) {
+    const auto timer = future_timers_.extract(future_timers_.begin());
+    deadlines_by_timer_.erase(timer.key().second);
+    timer.mapped()();
+  }
+}
+
+void SystemEventLoop::run_due_timers() {
+  // Timers that these callbacks start wait for the next poll, so they cannot starve descriptors.
+  const TimerId last_runnable_id = last_timer_id_;
+  while (!due_timers_.empty() && due_timers_.front().timer_id <= last_runnable_id) {
+    const std::function<void()> callback = std::move(due_timers_.front().callback);
+    due_timers_.pop_front();
+    if (callback) callback();
+  }
+}
+
+}  // namespace holdfast

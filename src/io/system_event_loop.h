@@ -1,0 +1,121 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
+
+#include <array>
+#include <boost/intrusive/list.hpp>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "io/file_descriptor.h"
+
+namespace holdfast {
+
+class SystemEventLoop;
+
+// A file descriptor in the poll set of a loop, level-triggered. Destruction closes it.
+class PolledDescriptor
+    : public boost::intrusive::list_base_hook<
+          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  PolledDescriptor(const PolledDescriptor&) = delete;
+  PolledDescriptor& operator=(const PolledDescriptor&) = delete;
+  virtual ~PolledDescriptor() { close_descriptor(); }
+
+ protected:
+  explicit PolledDescriptor(SystemEventLoop& loop) : loop_(loop) {}
+
+  // `events` is a set of EPOLL flags.
+  void start_polling(FileDescriptor descriptor, std::uint32_t events);
+  void set_polled_events(std::uint32_t events);
+  void close_descriptor();
+  // Calls flush_output once, at the end of the current phase of the loop iteration.
+  void request_flush();
+
+  // Both may destroy the object.
+  virtual void handle_events(std::uint32_t events) = 0;
+  virtual void flush_output() {}
+
+  [[nodiscard]] bool is_open() const { return descriptor_.is_valid(); }
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
+  [[nodiscard]] SystemEventLoop& get_loop() const { return loop_; }
+
+ private:
+  friend class SystemEventLoop;
+
+  SystemEventLoop& loop_;
+  FileDescriptor descriptor_;
+  std::uint32_t polled_events_ = 0;
+};
+
+// The EventLoop of a real process, on epoll (see journal/event-loop.md). An iteration polls,
+// handles ready descriptors, flushes output, runs timers, and flushes output again.
+//
+// A timer expires only after every descriptor has been polled since its deadline. So after a
+// process pause, a timeout never precedes input that arrived during the pause.
+//
+// Thread safety: only post_callback and request_stop may be called from another thread.
+class SystemEventLoop final : public EventLoop {
+ public:
+  SystemEventLoop();
+  ~SystemEventLoop() override;
+
+  // Returns after request_stop, and may be called again. An exception from a callback propagates.
+  void run_until_stopped();
+  void request_stop();
+  // Runs `callback` on the loop's thread.
+  void post_callback(std::function<void()> callback);
+
+  TimePoint get_time() override;
+  WallTime get_wall_time() override;
+  bool has_used_budget(TimePoint start_time, Duration budget) override;
+  TimerId start_timer(TimePoint deadline, std::function<void()> callback) override;
+  void cancel_timer(TimerId timer_id) override;
+
+ private:
+  friend class PolledDescriptor;
+  class CallbackQueue;
+
+  struct DueTimer {
+    TimerId timer_id;
+    std::function<void()> callback;  // Empty if cancelled.
+  };
+
+  static constexpr int kMaxEventsPerPoll = 256;
+
+  void run_iteration();
+  [[nodiscard]] int get_poll_timeout_ms(TimePoint now) const;
+  void flush_descriptors();
+  void run_expired_timers();
+  void run_due_timers();
+
+  FileDescriptor epoll_descriptor_;
+  std::size_t descriptor_count_ = 0;
+  std::array<epoll_event, kMaxEventsPerPoll> events_{};
+  std::span<epoll_event> unhandled_events_;
+  boost::intrusive::list<PolledDescriptor, boost::intrusive::constant_time_size<false>>
+      unflushed_descriptors_;
+
+  // A sweep is a series of polls that covers every descriptor: one poll, unless it fills events_.
+  TimePoint sweep_start_time_;
+  std::size_t sweep_event_count_ = 0;
+  // The start time of the last complete sweep.
+  TimePoint expiry_time_;
+
+  TimerId last_timer_id_{};
+  std::deque<DueTimer> due_timers_;  // Started with a deadline up to expiry_time_, in id order.
+  absl::btree_map<std::pair<TimePoint, TimerId>, std::function<void()>> future_timers_;
+  absl::flat_hash_map<TimerId, TimePoint> deadlines_by_timer_;
+
+  bool is_stopping_ = false;
+  std::unique_ptr<CallbackQueue> callback_queue_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,135 @@
+#include "io/tcp_network.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <boost/endian/buffers.hpp>
+#include <cstring>
+#include <limits>
+
+#include "common/check.h"
+#include "io/tcp_acceptor.h"
+#include "io/tcp_socket.h"
+
+namespace holdfast {
+namespace {
+
+using SizePrefix = boost::endian::big_uint32_buf_t;
+
+constexpr std::size_t kPrefixSize = sizeof(SizePrefix);
+constexpr std::size_t kInitialMaxMessageSize = 4096;
+
+std::size_t read_size_prefix(std::string_view bytes) {
+  SizePrefix prefix;
+  std::memcpy(prefix.data(), bytes.data(), kPrefixSize);
+  return prefix.value();
+}
+
+class TcpConnection final : public Connection {
+ public:
+  TcpConnection(EventLoop& loop, std::unique_ptr<TcpSocket> socket)
+      : loop_(loop), socket_(std::move(socket)), last_receive_time_(loop.get_time()) {
+    socket_->set_handlers({.on_data = [this](std::string_view bytes) { handle_data(bytes); },
+                           .on_closed = [this](CloseReason reason) { report_closure(reason); }});
+  }
+
+  ~TcpConnection() override {
+    if (destruction_flag_ != nullptr) *destruction_flag_ = true;
+  }
+
+  void set_handlers(ConnectionHandlers handlers) override {
+    handlers_ = std::make_shared<const ConnectionHandlers>(std::move(handlers));
+  }
+
+  void set_max_message_size(std::size_t size) override { max_message_size_ = size; }
+
+  void send_message(std::string_view message) override {
+    HOLDFAST_CHECK(message.size() <= std::numeric_limits<std::uint32_t>::max());
+    if (!socket_) return;
+    const SizePrefix prefix(static_cast<std::uint32_t>(message.size()));
+    socket_->send_bytes({reinterpret_cast<const char*>(prefix.data()), kPrefixSize});
+    socket_->send_bytes(message);
+  }
+
+  [[nodiscard]] std::size_t get_unsent_size() const override {
+    return socket_ ? socket_->get_unsent_size() : 0;
+  }
+
+  [[nodiscard]] TimePoint get_last_receive_time() const override { return last_receive_time_; }
+
+ private:
+  // Whole messages are delivered from the shared read buffer; only a split message is copied.
+  void handle_data(std::string_view bytes) {
+    last_receive_time_ = loop_.get_time();
+    while (!bytes.empty()) {
+      if (!split_message_.empty() || bytes.size() < kPrefixSize) {
+        fill_split_message(bytes, kPrefixSize);
+        if (split_message_.size() < kPrefixSize) return;
+      }
+      const std::size_t size = read_size_prefix(split_message_.empty() ? bytes : split_message_);
+      if (size > max_message_size_) {
+        report_closure(CloseReason::kFailed);
+        return;
+      }
+      const std::size_t prefixed_size = kPrefixSize + size;
+      if (split_message_.empty() && bytes.size() >= prefixed_size) {
+        if (!deliver_message(bytes.substr(kPrefixSize, size))) return;
+        bytes.remove_prefix(prefixed_size);
+      } else {
+        split_message_.reserve(prefixed_size);
+        fill_split_message(bytes, prefixed_size);
+        if (split_message_.size() < prefixed_size) return;
+        const std::string message = std::exchange(split_message_, {});
+        if (!deliver_message(std::string_view(message).substr(kPrefixSize))) return;
+      }
+    }
+  }
+
+  // Moves the front of `bytes` to split_message_, until that has at least `target_size` bytes.
+  void fill_split_message(std::string_view& bytes, std::size_t target_size) {
+    if (split_message_.size() >= target_size) return;
+    const std::string_view part = bytes.substr(0, target_size - split_message_.size());
+    split_message_.append(part);
+    bytes.remove_prefix(part.size());
+  }
+
+  // Returns false if the handler destroyed the connection.
+  bool deliver_message(std::string_view message) {
+    bool is_destroyed = false;
+    destruction_flag_ = &is_destroyed;
+    const auto reset_flag = absl::MakeCleanup([&] {
+      if (!is_destroyed) destruction_flag_ = nullptr;
+    });
+    std::shared_ptr(handlers_)->on_message(message);
+    return !is_destroyed;
+  }
+
+  void report_closure(CloseReason reason) {
+    socket_.reset();
+    std::shared_ptr(handlers_)->on_closed(reason);
+  }
+
+  EventLoop& loop_;
+  std::unique_ptr<TcpSocket> socket_;  // Null after closure.
+  std::shared_ptr<const ConnectionHandlers> handlers_;
+  std::string split_message_;  // With its size prefix.
+  std::size_t max_message_size_ = kInitialMaxMessageSize;
+  TimePoint last_receive_time_;
+  bool* destruction_flag_ = nullptr;
+};
+
+}  // namespace
+
+std::unique_ptr<Connection> TcpNetwork::connect_to(const std::string& address) {
+  return std::make_unique<TcpConnection>(loop_, std::make_unique<TcpSocket>(loop_, address));
+}
+
+std::unique_ptr<Listener> TcpNetwork::listen_on(
+    const std::string& address, std::function<void(std::unique_ptr<Connection>)> on_accept) {
+  return std::make_unique<TcpAcceptor>(
+      loop_, address, PortSharing::kExclusive,
+      [&loop = loop_, on_accept = std::move(on_accept)](std::unique_ptr<TcpSocket> socket) {
+        on_accept(std::make_unique<TcpConnection>(loop, std::move(socket)));
+      });
+}
+
+}  // namespace holdfast

@@ -1,0 +1,191 @@
+#include "io/tcp_socket.h"
+
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <vector>
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kReadBufferSize = std::size_t{256} << 10;
+constexpr std::size_t kMaxSpareBufferCount = 64;
+constexpr std::size_t kMaxSpareBufferSize = std::size_t{1} << 20;
+
+// The buffers that the sockets of one thread share.
+struct SharedBuffers {
+  std::vector<char> input = std::vector<char>(kReadBufferSize);
+  std::vector<std::string> spare_outputs;
+};
+
+SharedBuffers& get_shared_buffers() {
+  thread_local SharedBuffers buffers;
+  return buffers;
+}
+
+CloseReason get_close_reason(int error_number) {
+  if (error_number == ECONNREFUSED) return CloseReason::kRefused;
+  if (error_number == ECONNRESET || error_number == EPIPE) return CloseReason::kClosed;
+  return CloseReason::kFailed;
+}
+
+}  // namespace
+
+TcpSocket::TcpSocket(SystemEventLoop& loop, FileDescriptor descriptor) : PolledDescriptor(loop) {
+  adopt_descriptor(std::move(descriptor));
+}
+
+TcpSocket::TcpSocket(SystemEventLoop& loop, const std::string& address) : PolledDescriptor(loop) {
+  try {
+    start_connecting(SocketAddress(address));
+  } catch (const std::system_error& error) {
+    connect_failure_ = get_close_reason(error.code().value());
+  } catch (const std::invalid_argument& error) {
+    spdlog::error("cannot connect: {}", error.what());
+    connect_failure_ = CloseReason::kFailed;
+  }
+  if (connect_failure_) request_flush();
+}
+
+TcpSocket::~TcpSocket() {
+  if (is_open() && get_unsent_size() > 0) write_output();
+}
+
+void TcpSocket::set_handlers(SocketHandlers handlers) {
+  handlers_ = std::make_shared<const SocketHandlers>(std::move(handlers));
+}
+
+void TcpSocket::send_bytes(std::string_view bytes) {
+  if (!is_open() || bytes.empty()) return;
+  if (output_.empty()) {
+    if (auto& spare_outputs = get_shared_buffers().spare_outputs; !spare_outputs.empty()) {
+      output_ = std::move(spare_outputs.back());
+      spare_outputs.pop_back();
+    }
+    if (!is_connecting_) request_flush();
+  }
+  output_.append(bytes);
+}
+
+void TcpSocket::pause_reading() {
+  is_reading_paused_ = true;
+  update_polled_events();
+}
+
+void TcpSocket::resume_reading() {
+  is_reading_paused_ = false;
+  update_polled_events();
+}
+
+void TcpSocket::handle_events(std::uint32_t events) {
+  if (is_connecting_) {
+    finish_connecting();
+    return;
+  }
+  if ((events & EPOLLOUT) != 0) request_flush();
+  if (!is_reading_paused_) {
+    if ((events & ~EPOLLOUT) != 0) read_input();
+  } else if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
+    report_closure(CloseReason::kClosed);
+  }
+}
+
+void TcpSocket::flush_output() {
+  if (connect_failure_) {
+    report_closure(*std::exchange(connect_failure_, std::nullopt));
+    return;
+  }
+  if (get_unsent_size() == 0) return;
+  write_output();
+  update_polled_events();
+  if (get_unsent_size() == 0 && handlers_->on_drained) std::shared_ptr(handlers_)->on_drained();
+}
+
+void TcpSocket::adopt_descriptor(FileDescriptor descriptor) {
+  const int enabled = 1;
+  setsockopt(descriptor.get_value(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
+  start_polling(std::move(descriptor), EPOLLIN);
+}
+
+void TcpSocket::start_connecting(const SocketAddress& address) {
+  FileDescriptor descriptor(
+      socket(address.get_family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.is_valid()) throw_system_error("cannot create a socket");
+  if (connect(descriptor.get_value(), address.get_native_address(), address.get_native_size()) !=
+          0 &&
+      errno != EINPROGRESS) {
+    throw_system_error("cannot connect");
+  }
+  adopt_descriptor(std::move(descriptor));
+  is_connecting_ = true;
+  update_polled_events();
+}
+
+void TcpSocket::finish_connecting() {
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  getsockopt(get_descriptor(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  if (error_number != 0) {
+    report_closure(get_close_reason(error_number));
+    return;
+  }
+  is_connecting_ = false;
+  update_polled_events();
+  request_flush();
+}
+
+// Reads once: polling is level-triggered, so remaining input is reported again.
+void TcpSocket::read_input() {
+  std::vector<char>& buffer = get_shared_buffers().input;
+  const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), 0);
+  if (size > 0) {
+    std::shared_ptr(handlers_)->on_data({buffer.data(), static_cast<std::size_t>(size)});
+  } else if (size == 0) {
+    report_closure(CloseReason::kClosed);
+  } else if (errno != EAGAIN && errno != EINTR) {
+    report_closure(get_close_reason(errno));
+  }
+}
+
+void TcpSocket::write_output() {
+  const ssize_t size =
+      send(get_descriptor(), output_.data() + sent_size_, get_unsent_size(), MSG_NOSIGNAL);
+  if (size >= 0) {
+    sent_size_ += size;
+  } else if (errno != EAGAIN && errno != EINTR) {
+    // The read path reports the closure, after the input that preceded it.
+    shutdown(get_descriptor(), SHUT_RDWR);
+  }
+  is_send_buffer_full_ = get_unsent_size() > 0;
+  if (!is_send_buffer_full_) {
+    release_output();
+  } else if (sent_size_ > get_unsent_size()) {
+    output_.erase(0, std::exchange(sent_size_, 0));
+  }
+}
+
+void TcpSocket::release_output() {
+  sent_size_ = 0;
+  std::string buffer;
+  buffer.swap(output_);
+  buffer.clear();
+  auto& spare_outputs = get_shared_buffers().spare_outputs;
+  if (spare_outputs.size() < kMaxSpareBufferCount && buffer.capacity() <= kMaxSpareBufferSize) {
+    spare_outputs.push_back(std::move(buffer));
+  }
+}
+
+void TcpSocket::update_polled_events() {
+  std::uint32_t events = is_reading_paused_ ? EPOLLRDHUP : EPOLLIN;
+  if (is_connecting_ || is_send_buffer_full_) events |= EPOLLOUT;
+  set_polled_events(events);
+}
+
+void TcpSocket::report_closure(CloseReason reason) {
+  close_descriptor();
+  release_output();
+  std::shared_ptr(handlers_)->on_closed(reason);
+}
+
+}  // namespace holdfast

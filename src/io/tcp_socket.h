@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/network.h"
+#include "io/socket_address.h"
+#include "io/system_event_loop.h"
+
+namespace holdfast {
+
+// Handlers run on the event loop, never inside a call to the socket, and may destroy it.
+struct SocketHandlers {
+  // `bytes` is in a buffer that all sockets of the thread share, and is valid only during the call.
+  std::function<void(std::string_view bytes)> on_data;
+  // Called at most once. No handler follows.
+  std::function<void(CloseReason reason)> on_closed;
+  // Optional. Called whenever a write reduces get_unsent_size() to 0.
+  std::function<void()> on_drained;
+};
+
+// A TCP byte stream with TCP_NODELAY. A request and its reply cost one recv and one send, and an
+// idle socket holds no buffer. Destruction closes the socket after a best-effort write of the
+// unsent bytes, and no handler runs afterwards.
+class TcpSocket final : private PolledDescriptor {
+ public:
+  // Adopts a connected, non-blocking socket.
+  TcpSocket(SystemEventLoop& loop, FileDescriptor descriptor);
+  // Starts to connect; a failure is reported through on_closed.
+  TcpSocket(SystemEventLoop& loop, const std::string& address);
+  ~TcpSocket() override;
+
+  // Must be called before control returns to the event loop. A handler may call it again.
+  void set_handlers(SocketHandlers handlers);
+
+  // Queues `bytes`, also while connecting. Consecutive calls share one write. Has no effect once
+  // the socket has failed.
+  void send_bytes(std::string_view bytes);
+  // Returns the bytes queued and not yet accepted by the operating system.
+  [[nodiscard]] std::size_t get_unsent_size() const { return output_.size() - sent_size_; }
+
+  // While reading is paused, on_data is not called. If the peer closes the connection meanwhile,
+  // on_closed is called and the unread input is discarded. A change costs one system call.
+  void pause_reading();
+  void resume_reading();
+
+ private:
+  void handle_events(std::uint32_t events) override;
+  void flush_output() override;
+
+  void adopt_descriptor(FileDescriptor descriptor);
+  void start_connecting(const SocketAddress& address);
+  void finish_connecting();
+  void read_input();
+  void write_output();
+  void release_output();
+  void update_polled_events();
+  void report_closure(CloseReason reason);
+
+  // Shared with a running call, so that a handler outlives the socket that it destroys.
+  std::shared_ptr<const SocketHandlers> handlers_;
+  std::string output_;
+  std::size_t sent_size_ = 0;  // The prefix of output_ that was written.
+  std::optional<CloseReason> connect_failure_;
+  bool is_connecting_ = false;
+  bool is_reading_paused_ = false;
+  bool is_send_buffer_full_ = false;
+};
+
+}  // namespace holdfast

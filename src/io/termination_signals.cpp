@@ -1,0 +1,26 @@
+#include "io/termination_signals.h"
+
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+namespace holdfast {
+
+TerminationSignals::TerminationSignals(SystemEventLoop& loop, std::function<void()> on_signal)
+    : PolledDescriptor(loop), on_signal_(std::move(on_signal)) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  FileDescriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  if (!descriptor.is_valid()) throw_system_error("cannot create a signalfd");
+  start_polling(std::move(descriptor), EPOLLIN);
+}
+
+void TerminationSignals::handle_events(std::uint32_t /*events*/) {
+  signalfd_siginfo information{};
+  if (read(get_descriptor(), &information, sizeof(information)) > 0) on_signal_();
+}
+
+}  // namespace holdfast
