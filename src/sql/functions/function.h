@@ -1,0 +1,126 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "sql/types/value.h"
+
+namespace holdfast::sql {
+
+struct ExecutionContext;
+struct FormatSettings;
+
+using Arguments = std::span<const Value>;
+
+// What a function knows about its call site.
+struct CallContext {
+  std::span<const TypeId> argument_types;  // ResolvedCall::argument_types.
+  TypeId result_type = TypeId::kUnspecified;
+  // May be null only for an immutable function, as in constant folding.
+  ExecutionContext* execution = nullptr;
+
+  // Returns the session's settings, or the defaults without an execution.
+  [[nodiscard]] const FormatSettings& get_format_settings() const;
+  // May suspend or throw. A function calls it in a loop whose cost is not linear in its input.
+  void check_interrupts() const;
+};
+
+// The state of one aggregate call for one group.
+class Accumulator {
+ public:
+  virtual ~Accumulator() = default;
+
+  // Precondition for a strict aggregate: no argument is NULL; the caller skips such rows.
+  virtual void add_row(Arguments arguments, const CallContext& context) = 0;
+  // Does not change the state, so a window frame may add more rows afterwards.
+  [[nodiscard]] virtual Value get_result(const CallContext& context) const = 0;
+  // The approximate heap bytes that grow with the input, for the statement's memory limit.
+  [[nodiscard]] virtual std::size_t get_heap_size() const { return 0; }
+};
+
+// The rows of one call of a set-returning function. It does not reference the arguments or the
+// CallContext it was created with. The caller checks for interrupts between rows.
+class RowGenerator {
+ public:
+  virtual ~RowGenerator() = default;
+
+  // Assigns the next row and returns true, or returns false at the end. `row` has one element for
+  // each of Function::output_columns, or one element if there are none.
+  virtual bool read_next(std::span<Value> row) = 0;
+};
+
+using ScalarFunction = Value (*)(Arguments arguments, const CallContext& context);
+using AccumulatorFactory = std::unique_ptr<Accumulator> (*)();
+using RowGeneratorFactory = std::unique_ptr<RowGenerator> (*)(Arguments arguments,
+                                                              const CallContext& context);
+
+enum class Volatility : std::uint8_t {
+  kImmutable,  // Depends only on the arguments, so a cached plan may hold the result.
+  kStable,     // Constant within one execution of a statement.
+  kVolatile,
+};
+
+enum class ComparisonKind : std::uint8_t {
+  kNone,
+  kEqual,
+  kNotEqual,
+  kLess,
+  kLessOrEqual,
+  kGreater,
+  kGreaterOrEqual,
+};
+
+// A named result column of a set-returning function.
+struct FunctionColumn {
+  std::string_view name;
+  TypeId type;
+};
+
+// One overload of a function, operator, aggregate or cast. Exactly one of `evaluate`,
+// `create_accumulator` and `create_generator` is set.
+struct Function {
+  std::string_view name;
+  std::vector<TypeId> parameter_types;
+  TypeId result_type = TypeId::kUnspecified;
+  ScalarFunction evaluate = nullptr;
+  Volatility volatility = Volatility::kImmutable;
+  // If an argument is NULL, the caller skips the call: the result is NULL, or has no rows.
+  bool is_strict = true;
+  // The last parameter repeats one or more times. The arguments are not packed into an array.
+  bool is_variadic = false;
+  AccumulatorFactory create_accumulator = nullptr;
+  RowGeneratorFactory create_generator = nullptr;
+  // Empty for a single column that is named after the function or its alias.
+  std::vector<FunctionColumn> output_columns;
+  ComparisonKind comparison_kind = ComparisonKind::kNone;
+  // Both operands have one TypeFamily, and this comparison equals compare_values with either type.
+  // It can therefore drive an index scan or a hash join.
+  bool has_shared_key_encoding = false;
+
+  [[nodiscard]] bool is_aggregate() const { return create_accumulator != nullptr; }
+  [[nodiscard]] bool is_set_returning() const { return create_generator != nullptr; }
+};
+
+// Where a cast applies without being written. Each context includes the preceding ones.
+enum class CastContext : std::uint8_t { kImplicit, kAssignment, kExplicit };
+
+struct CastDefinition {
+  TypeId source_type;
+  TypeId target_type;
+  CastContext context;
+  ScalarFunction evaluate = nullptr;  // Null if the Value is unchanged.
+  Volatility volatility = Volatility::kImmutable;
+};
+
+// The definitions that one module contributes to a FunctionRegistry.
+struct FunctionTable {
+  std::vector<Function> functions;
+  std::vector<Function> operators;  // A prefix operator has one parameter.
+  std::vector<CastDefinition> casts;
+};
+
+}  // namespace holdfast::sql

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "sql/types/value.h"
+
+// Compact, exact and self-describing encoding of one value or NULL; no type is needed to read it.
+// The readers trust their input, which comes from checksummed pages and frames.
+namespace holdfast::sql {
+
+namespace storage_detail {
+
+// The first byte. Values below kShortStringTag are the integers 0 to 127.
+inline constexpr std::uint8_t kShortStringTag = 0x80;  // Plus the size, from 0 to 63.
+inline constexpr std::uint8_t kIntegerTag = 0xC0;      // Plus the little-endian byte count minus 1.
+inline constexpr std::uint8_t kNullTag = 0xC8;
+
+void append_general_value(std::string& output, const Value& value);
+Value read_general_value(std::string_view& input);
+void skip_general_value(std::string_view& input);
+
+// Returns the number of bytes after `tag`, which is from kShortStringTag to below kNullTag.
+inline std::size_t get_payload_size(std::uint8_t tag) {
+  return tag < kIntegerTag ? tag - kShortStringTag : tag - kIntegerTag + 1;
+}
+
+inline std::int64_t decode_integer(std::string_view bytes) {
+  std::int64_t number =
+      static_cast<std::int8_t>(bytes.back());  // NOLINT(bugprone-signed-char-misuse)
+  for (std::size_t index = bytes.size() - 1; index-- > 0;) {
+    number = number << 8 | static_cast<std::uint8_t>(bytes[index]);
+  }
+  return number;
+}
+
+}  // namespace storage_detail
+
+inline void append_stored_value(std::string& output, const Value& value) {
+  if (value.get_kind() == Value::Kind::kInteger &&
+      static_cast<std::uint64_t>(value.get_integer()) < storage_detail::kShortStringTag) {
+    output.push_back(static_cast<char>(value.get_integer()));
+    return;
+  }
+  storage_detail::append_general_value(output, value);
+}
+
+// Removes one value from the front of `input` and assigns it to `value`.
+inline void read_stored_value(std::string_view& input, Value& value) {
+  const auto tag = static_cast<std::uint8_t>(input.front());
+  if (tag < storage_detail::kShortStringTag) {
+    input.remove_prefix(1);
+    value.assign_integer(tag);
+  } else if (tag < storage_detail::kNullTag) {
+    const std::string_view payload(input.data() + 1, storage_detail::get_payload_size(tag));
+    input.remove_prefix(payload.size() + 1);
+    if (tag < storage_detail::kIntegerTag) {
+      value.assign_string(payload);
+    } else {
+      value.assign_integer(storage_detail::decode_integer(payload));
+    }
+  } else if (tag == storage_detail::kNullTag) {
+    input.remove_prefix(1);
+    value = Value();
+  } else {
+    value = storage_detail::read_general_value(input);
+  }
+}
+
+inline Value read_stored_value(std::string_view& input) {
+  Value value;
+  read_stored_value(input, value);
+  return value;
+}
+
+inline void skip_stored_value(std::string_view& input) {
+  const auto tag = static_cast<std::uint8_t>(input.front());
+  if (tag < storage_detail::kShortStringTag || tag == storage_detail::kNullTag) {
+    input.remove_prefix(1);
+  } else if (tag < storage_detail::kNullTag) {
+    input.remove_prefix(storage_detail::get_payload_size(tag) + 1);
+  } else {
+    storage_detail::skip_general_value(input);
+  }
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "sql/types/value.h"
+
+namespace holdfast::sql {
+
+// Pads, truncates or rounds `value` to `modifier`; for an array type, each element. NULL and
+// kNoTypeModifier have no effect. Throws 22003 for a numeric overflow and, unless
+// `is_explicit_cast`, 22001 for a string that is too long.
+Value apply_type_modifier(TypeId type, TypeModifier modifier, const Value& value,
+                          bool is_explicit_cast = false);
+
+}  // namespace holdfast::sql
