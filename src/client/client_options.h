@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/event_loop.h"
+
+namespace holdfast {
+
+struct ClientOptions {
+  std::string pair_name;
+  std::string cluster_secret;
+  // The client addresses of all nodes of the pair, spares included.
+  std::vector<std::string> node_addresses;
+
+  Duration heartbeat_interval = std::chrono::milliseconds(100);
+  // A connection that is silent for this long, or takes this long to authenticate, is replaced.
+  // A takeover does not wait for it: the new primary announces itself.
+  Duration silence_timeout = std::chrono::seconds(1);
+  Duration max_reconnect_delay = std::chrono::milliseconds(80);
+  // A request fails once it has waited this long with no serving primary. While there is one, a
+  // request may take any time.
+  Duration unavailable_timeout = std::chrono::seconds(30);
+  // After a change of primary, a cancel by key waits this long, so that the session's own client
+  // has resent the request that it targets.
+  Duration cancel_delay = std::chrono::milliseconds(250);
+};
+
+}  // namespace holdfast

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <boost/intrusive/list_hook.hpp>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "protocol/postgres_messages.h"
+#include "protocol/scram.h"
+#include "protocol/session_envelopes.h"
+
+namespace holdfast {
+
+class PairClient;
+
+// PostgreSQL startup parameters other than user and database.
+using StartupParameters = std::map<std::string, std::string>;
+
+// Receives the events of a session. Arguments are valid during the call. Each function may use or
+// destroy the session.
+class SessionObserver {
+ public:
+  virtual ~SessionObserver() = default;
+
+  // The session is open if `reply.token` is present. Otherwise the payload is a FATAL ErrorResponse.
+  virtual void handle_open_reply(const OpenReply& reply) = 0;
+  // Answers a request. The status kSessionEnded also reports the end of an idle session, and a
+  // request that no primary answered in time (08007).
+  virtual void handle_reply(ReplyStatus status, std::string_view payload) = 0;
+};
+
+// All that is needed to continue a session, on any client. The token is a credential.
+struct SessionHandle {
+  SessionToken token{};
+  // The number of the last request that was answered. The next request has the following number.
+  SequenceNumber answered_number{};
+};
+
+// One session of a pair. A takeover only delays its replies.
+class ClientSession : public boost::intrusive::list_base_hook<> {
+ public:
+  ClientSession(PairClient& client, SessionObserver& observer)
+      : client_(client), observer_(observer) {}
+  ClientSession(const ClientSession&) = delete;
+  ClientSession& operator=(const ClientSession&) = delete;
+  ~ClientSession() { close_session(); }
+
+  // Precondition of these three: the session is neither open nor opening.
+  void open_with_password(std::string user, std::string password,
+                          StartupParameters parameters = {});
+  void open_with_proof(std::string user, scram::RelayedProof proof, StartupParameters parameters);
+  // Open at once; an unknown token shows in the first reply. To learn the outcome of a request that
+  // was unanswered when `handle` was taken, send it again. No other session of this client may hold
+  // the token.
+  void resume_session(const SessionHandle& handle);
+
+  // Sends whole PostgreSQL frontend messages. Precondition: is_open(), and !has_request().
+  void send_request(std::string_view payload);
+  // Continues after a reply with the status kPartial.
+  void fetch_partial_reply() { send_request({}); }
+  // Cancels the unanswered request, if any; its reply still arrives. Needs the session's key, which
+  // a resumed session lacks until set_key().
+  void cancel_request();
+
+  // Ends the session, or abandons opening it. No event follows. The client repeats the message
+  // until a primary confirms it.
+  void close_session();
+  // Like close_session(), but leaves the session open on the pair. Precondition: is_open().
+  SessionHandle detach_session();
+
+  [[nodiscard]] bool is_open() const { return is_open_; }
+  [[nodiscard]] bool has_request() const { return is_linked(); }
+  [[nodiscard]] const SessionHandle& get_handle() const { return handle_; }
+  [[nodiscard]] const postgres::BackendKeyData& get_key() const { return key_; }
+  void set_key(const postgres::BackendKeyData& key) { key_ = key; }
+
+ private:
+  friend class PairClient;
+
+  void send_open_request(OpenRequest request, std::optional<std::string> expected_signature);
+  void handle_open_reply(const OpenReply& reply);
+  void fail_open(const SqlError& error);
+  void handle_reply(const ReplyView& reply);
+  void handle_end(std::string_view payload);
+
+  PairClient& client_;
+  SessionObserver& observer_;
+  SessionHandle handle_;
+  postgres::BackendKeyData key_;
+  bool is_open_ = false;
+  std::optional<CallId> open_call_id_;
+  // The unanswered request.
+  std::string payload_;
+  TimePoint request_start_time_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/intrusive/list.hpp>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/client_options.h"
+#include "client/client_session.h"
+#include "client/primary_router.h"
+#include "common/sql_error.h"
+#include "protocol/scram.h"
+
+namespace holdfast {
+
+// The client of one pair, for one thread. It keeps every message until it is answered, and resends
+// it to each new primary and on each new connection. ClientSession runs sessions through it.
+//
+// Callbacks run on the event loop, never inside a call to the library, and must not destroy the
+// client. The client must outlive its sessions.
+class PairClient {
+ public:
+  // Gets nothing if no primary answered within `unavailable_timeout`.
+  using CallCallback = std::function<void(const EngineMessageView* answer)>;
+
+  PairClient(EventLoop& loop, Network& network, Random& random, ClientOptions options);
+  PairClient(const PairClient&) = delete;
+  PairClient& operator=(const PairClient&) = delete;
+  ~PairClient();
+
+  // The answer is a SaltReply.
+  CallId request_salt(std::string user, CallCallback on_answer);
+  // Cancels whichever request of the session is in progress, given its BackendKeyData. The session
+  // may belong to another client. The answer is a CallCompletion.
+  CallId cancel_by_key(SessionId session_id, std::uint32_t secret_key, CallCallback on_answer);
+  // Drops the callback of a call. A call that has an effect still takes it.
+  void abandon_call(CallId call_id);
+
+  [[nodiscard]] ClientId get_client_id() const { return router_.get_client_id(); }
+  // Returns the status of the primary that the client follows, or kNotPrimary if it has none.
+  [[nodiscard]] NodeStatus get_primary_status() const { return router_.get_primary_status(); }
+  // Returns the number of unanswered calls, including those that close sessions.
+  [[nodiscard]] std::size_t get_pending_call_count() const { return calls_.size(); }
+  // Returns the error for a login that no primary answered: 57P03.
+  [[nodiscard]] SqlError make_login_timeout_error() const;
+
+ private:
+  friend class ClientSession;
+
+  struct Call {
+    ClientMessageView message;
+    CallCallback on_answer;
+    TimePoint start_time;
+    bool was_sent = false;
+  };
+
+  template <typename Message>
+  CallId start_call(Message message, CallCallback on_answer);
+  CallId open_session(OpenRequest request, CallCallback on_answer);
+  void close_session(const SessionToken& token);
+  void cancel_request(const CancelRequest& request);
+  void start_request(ClientSession& session, std::string_view payload);
+  void finish_request(ClientSession& session);
+  const scram::ClientKeys& derive_keys(const std::string& password, const SaltReply& salt);
+
+  void send_call(Call& call);
+  void send_request(const ClientSession& session, Duration age);
+  void resend_unanswered();
+  void send_deferred_cancels();
+  void handle_message(const EngineMessageView& message);
+  void complete_call(CallId call_id, const EngineMessageView& answer);
+  void expire_unanswered();
+
+  EventLoop& loop_;
+  Random& random_;
+  ClientOptions options_;
+  CallId last_call_id_{};
+  absl::btree_map<CallId, Call> calls_;
+  absl::flat_hash_map<SessionToken, ClientSession*> sessions_by_token_;
+  // Sessions with an unanswered request, oldest first.
+  boost::intrusive::list<ClientSession> requesting_sessions_;
+  // Lent to sessions for the duration of a request, so that idle sessions hold no buffer.
+  std::vector<std::string> free_buffers_;
+  std::string cached_password_;
+  std::optional<scram::ClientKeys> cached_keys_;
+  Timer cancel_delay_timer_;
+  Timer expiry_timer_;
+  PrimaryRouter router_;
+};
+
+}  // namespace holdfast

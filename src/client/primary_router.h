@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/client_options.h"
+#include "common/network.h"
+#include "common/random.h"
+#include "protocol/session_envelopes.h"
+
+namespace holdfast {
+
+struct RouterHandlers {
+  // There is a new primary, epoch or connection, so earlier messages may have been lost.
+  std::function<void()> on_new_route;
+  // `message` is valid during the call, and is not from a superseded epoch.
+  std::function<void(const EngineMessageView& message)> on_message;
+};
+
+// Keeps a connection to every node of a pair, and routes messages to the node that claims to be
+// primary in the highest epoch ever claimed.
+class PrimaryRouter {
+ public:
+  // `options` must outlive the router.
+  PrimaryRouter(EventLoop& loop, Network& network, Random& random, const ClientOptions& options,
+                RouterHandlers handlers);
+  PrimaryRouter(const PrimaryRouter&) = delete;
+  PrimaryRouter& operator=(const PrimaryRouter&) = delete;
+  ~PrimaryRouter();
+
+  // Returns false, and drops `message`, if there is no primary.
+  bool send_message(const ClientMessageView& message);
+
+  [[nodiscard]] ClientId get_client_id() const { return client_id_; }
+  [[nodiscard]] NodeStatus get_primary_status() const;
+  // Returns since when there has been no serving primary, or nothing if there is one.
+  [[nodiscard]] std::optional<TimePoint> get_outage_start() const { return outage_start_; }
+
+ private:
+  class NodeLink;
+
+  void handle_envelope(NodeLink& link, const NodeEnvelope& envelope);
+  void handle_status(NodeLink& link, NodeStatus status);
+
+  EventLoop& loop_;
+  Network& network_;
+  Random& random_;
+  const ClientOptions& options_;
+  RouterHandlers handlers_;
+  ClientId client_id_;
+  std::uint64_t connection_count_ = 0;
+  Epoch highest_epoch_{};
+  NodeLink* primary_ = nullptr;
+  std::optional<TimePoint> outage_start_;
+  std::string encode_buffer_;
+  std::vector<std::unique_ptr<NodeLink>> links_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/event_loop.h"
+
+namespace holdfast {
+
+struct GatewayOptions {
+  // "host:port" on a loopback interface. Several gateways may share it.
+  std::string listen_address = "127.0.0.1:5432";
+  std::size_t thread_count = 1;
+  std::string cluster_secret;
+  // The client addresses of each pair's nodes. The key is the pair's name, which applications give
+  // as the database name.
+  std::map<std::string, std::vector<std::string>> pairs;
+  // A connection that has not logged in after this time is closed.
+  Duration startup_timeout = std::chrono::seconds(60);
+};
+
+// Serves PostgreSQL connections until SIGTERM or SIGINT, then closes its sessions and returns.
+// Calls `on_listening`, if given, once every thread accepts connections. Throws std::runtime_error,
+// naming the cause, if an option is invalid or the address cannot be bound.
+void run_gateway(const GatewayOptions& options, const std::function<void()>& on_listening = {});
+
+}  // namespace holdfast

@@ -1,0 +1,76 @@
+#pragma once
+
+// What travels on an authenticated connection between a client and a node: the messages of
+// session_messages.h, and those that identify the client and locate the primary.
+
+#include <boost/mp11/algorithm.hpp>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "common/encoding.h"
+#include "protocol/session_messages.h"
+
+namespace holdfast {
+
+// The limit on one encoded envelope: a chunk, a PostgreSQL message that ends it, and slack.
+inline constexpr std::size_t kMaxEnvelopeSize = kMaxPostgresMessageSize + 4 * kChunkSize;
+
+// The client's first message.
+struct ClientHello {
+  ClientId client_id;
+  // Increases with each connection of this client, so that a delayed one cannot replace a newer.
+  std::uint64_t connection_number;
+};
+
+struct ClientHeartbeat {};
+
+enum class ServingState : std::uint8_t {
+  kNotPrimary,  // Client messages are dropped.
+  kServing,
+  // The primary accepts messages but cannot answer now, as when it reaches neither its standby nor
+  // etcd. Clients count this time toward their timeout.
+  kStalled,
+};
+
+// The node's heartbeat. Also sent in answer to ClientHello, and at once when it changes.
+struct NodeStatus {
+  ServingState state = ServingState::kNotPrimary;
+  Epoch epoch{};
+
+  friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
+};
+
+// Request and Reply with the same encoding, but without a copy of the payload.
+struct RequestView {
+  SessionToken token;
+  SequenceNumber sequence_number;
+  SequenceNumber acknowledged_number;
+  Duration age;
+  std::string_view payload;
+};
+
+struct ReplyView {
+  SessionToken token;
+  SequenceNumber sequence_number;
+  ReplyStatus status;
+  std::string_view payload;
+};
+
+using ClientMessageView = boost::mp11::mp_replace<ClientMessage, Request, RequestView>;
+using EngineMessageView = boost::mp11::mp_replace<EngineMessage, Reply, ReplyView>;
+
+struct StampedMessage {
+  Epoch epoch;
+  EngineMessageView message;
+};
+
+using ClientEnvelope = std::variant<ClientMessage, ClientHello, ClientHeartbeat>;
+using NodeEnvelope = std::variant<StampedMessage, NodeStatus>;
+
+// Append the encoding of the ClientEnvelope or NodeEnvelope that would hold `message`.
+void append_client_envelope(std::string& output, const ClientMessageView& message);
+void append_node_envelope(std::string& output, Epoch epoch, const EngineMessage& message);
+
+}  // namespace holdfast

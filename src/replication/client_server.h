@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "common/network.h"
+#include "common/random.h"
+#include "protocol/handshake.h"
+#include "protocol/session_envelopes.h"
+
+namespace holdfast {
+
+struct ClientServerOptions {
+  std::string listen_address;
+  std::string cluster_secret;
+  std::string pair_name;
+  Duration heartbeat_interval = std::chrono::milliseconds(100);
+  // A connection that is silent for this long, or takes this long to authenticate, is closed.
+  Duration silence_timeout = std::chrono::seconds(5);
+};
+
+// Handlers run on the event loop, never inside a call to the server, and must not destroy it.
+struct ClientServerHandlers {
+  // Called only while the state is not kNotPrimary. Clients resend what is unanswered whenever they
+  // see a new primary, epoch or connection.
+  std::function<void(ClientId client_id, ClientMessage message)> on_message;
+  // Called in every state. A connection that replaces an older one of its client causes no call.
+  std::function<void(ClientId client_id, bool is_connected)> on_connection_change;
+};
+
+// The node's end of client connections: authentication, identification, heartbeats and encoding.
+// It sends whatever it is given; the caller enforces the reply rule.
+class ClientServer {
+ public:
+  // Starts in the state kNotPrimary. Throws std::runtime_error if the address cannot be bound.
+  ClientServer(EventLoop& loop, Network& network, Random& random, ClientServerOptions options,
+               ClientServerHandlers handlers);
+  ClientServer(const ClientServer&) = delete;
+  ClientServer& operator=(const ClientServer&) = delete;
+  ~ClientServer();
+
+  // Tells every client at once if `status` differs from the current one; otherwise costs nothing.
+  void set_status(NodeStatus status);
+  [[nodiscard]] NodeStatus get_status() const { return status_; }
+
+  // Stamps `message` with the current epoch. Drops it if the client is not connected or the state
+  // is kNotPrimary.
+  void send_message(ClientId client_id, const EngineMessage& message);
+
+  // Returns the connected clients in ascending order.
+  [[nodiscard]] std::vector<ClientId> get_connected_clients() const;
+  // Returns when a connected client, or the given one, was last heard. A live client is heard about
+  // every 100 ms.
+  [[nodiscard]] std::optional<TimePoint> get_last_receive_time() const;
+  [[nodiscard]] std::optional<TimePoint> get_last_receive_time(ClientId client_id) const;
+
+ private:
+  struct Peer;
+
+  void accept_connection(std::unique_ptr<Connection> transport);
+  void handle_envelope(Peer& peer, std::string_view bytes);
+  void identify_peer(Peer& peer, const ClientHello& hello);
+  void remove_peer(Peer& peer);
+  void broadcast_status();
+  void handle_heartbeat_timer();
+
+  EventLoop& loop_;
+  Random& random_;
+  ClientServerOptions options_;
+  HandshakeOptions handshake_options_;
+  ClientServerHandlers handlers_;
+  NodeStatus status_;
+  std::uint64_t accept_count_ = 0;
+  absl::btree_map<std::uint64_t, std::unique_ptr<Peer>> peers_by_accept_number_;
+  absl::btree_map<ClientId, Peer*> peers_by_client_id_;
+  std::string encode_buffer_;
+  std::optional<TimePoint> last_warning_time_;
+  Timer heartbeat_timer_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace holdfast

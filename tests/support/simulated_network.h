@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "common/event_loop.h"
+#include "common/network.h"
+
+namespace holdfast::testing {
+
+struct NetworkDelay {
+  Duration minimum = std::chrono::microseconds(20);
+  Duration maximum = std::chrono::microseconds(200);
+};
+
+enum class CutMode {
+  // Traffic arrives, in order, once the link is healed, as after TCP retransmission.
+  kDelay,
+  // A connection that loses a packet stays silent in that direction for good, with no reset.
+  kLoss,
+};
+
+// A seeded TCP-like network between named hosts. The host of the address "a:1" is "a".
+//
+// Packets travel on `clock`, the simulation's own loop. Handlers run on the loop of the receiving
+// process, so a paused process still accepts connections and buffers messages, like its kernel.
+// A connection to a running host without a listener is refused.
+class SimulatedNetwork {
+ public:
+  SimulatedNetwork(EventLoop& clock, std::uint64_t seed, NetworkDelay delay = {});
+  SimulatedNetwork(const SimulatedNetwork&) = delete;
+  SimulatedNetwork& operator=(const SimulatedNetwork&) = delete;
+  ~SimulatedNetwork();
+
+  // Returns the network interface of a process on `host`. `process_loop` must outlive it and the
+  // connections and listeners that it creates.
+  std::unique_ptr<Network> attach_process(const std::string& host, EventLoop& process_loop);
+
+  // Sets the one-way delay of later packets.
+  void set_delay(NetworkDelay delay);
+
+  // A cut also affects packets in flight. Connecting needs both directions.
+  void cut_one_way(const std::string& source_host, const std::string& destination_host,
+                   CutMode mode = CutMode::kDelay);
+  void cut_two_way(const std::string& first_host, const std::string& second_host,
+                   CutMode mode = CutMode::kDelay);
+  // Cuts `host` off from every other host, in both directions, until heal_host().
+  void isolate_host(const std::string& host, CutMode mode = CutMode::kDelay);
+  // Heals both directions.
+  void heal_link(const std::string& first_host, const std::string& second_host);
+  // Removes every cut that names `host`.
+  void heal_host(const std::string& host);
+  void heal_all();
+
+  // Both ends of each connection between the hosts get kClosed; packets in flight are lost.
+  void reset_connections(const std::string& first_host, const std::string& second_host);
+
+  // Call these two just before destroying the processes of `host`. Its listeners stop, and a random
+  // suffix of the messages that it has in flight is lost. After a crash, peers see kClosed.
+  void crash_host(const std::string& host);
+  // Peers see only silence. After power_on_host(), a packet for an old connection gets a reset.
+  void power_off_host(const std::string& host);
+  void power_on_host(const std::string& host);
+
+  class Fabric;
+
+ private:
+  std::shared_ptr<Fabric> fabric_;
+};
+
+}  // namespace holdfast::testing
