@@ -1,0 +1,89 @@
+#pragma once
+
+// Binds expressions outside a query: constraints, defaults, index keys and EXECUTE arguments.
+//
+// They run on a slot array of their own, in which slot N holds the table's column number N + 1.
+// Slots past the columns are temporaries. They contain no kParameter, kCached or kSubquery.
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "sql/binder/expression.h"
+#include "sql/catalog/catalog_reader.h"
+#include "sql/functions/function_registry.h"
+#include "sql/parser/ast_expression.h"
+
+namespace holdfast::sql {
+
+// Binding may suspend. It records the catalog entries that it depends on in `catalog`.
+struct BindingContext {
+  const FunctionRegistry& functions;
+  CatalogReader& catalog;
+  ExecutionContext& execution;
+};
+
+struct ExpressionOptions {
+  // Names the construct in error messages: "check constraints", "DEFAULT expressions",
+  // "index expressions", "index predicates", "transform expressions" or "EXECUTE parameters".
+  std::string_view construct;
+  // The columns in scope. Without a table, a column reference is an error.
+  const TableDefinition* table = nullptr;
+  // The result gets an assignment cast to this type, or fails with 42804. With kUnspecified it
+  // keeps its own type, and an untyped literal becomes text.
+  TypeId target_type = TypeId::kUnspecified;
+  TypeModifier target_modifier = kNoTypeModifier;
+  std::string_view target_column_name;  // For the 42804 message. May be empty.
+};
+
+struct StandaloneExpression {
+  ExpressionPtr expression;
+  Slot slot_count = 0;
+  Volatility volatility = Volatility::kImmutable;
+  std::vector<ColumnNumber> referenced_columns;  // Sorted, without duplicates.
+};
+
+// Rejects subqueries, aggregates, window functions, set-returning functions and parameters.
+StandaloneExpression bind_standalone_expression(const ast::Expression& expression,
+                                                const ExpressionOptions& options,
+                                                const BindingContext& context);
+
+struct ResolvedType {
+  TypeId type_id = TypeId::kUnspecified;
+  TypeModifier type_modifier = kNoTypeModifier;
+};
+
+ResolvedType resolve_type_name(const ast::TypeName& name);
+
+struct BoundIndex {
+  const IndexDefinition* definition = nullptr;
+  ExpressionList keys;      // Parallel to definition->keys. A plain column is a kSlot.
+  ExpressionPtr predicate;  // Null unless the index is partial.
+};
+
+// A foreign key and both of its tables, which may be the same.
+struct BoundForeignKey {
+  const ForeignKeyDefinition* definition = nullptr;  // Owned by `referencing_table`.
+  TablePtr referencing_table;
+  TablePtr referenced_table;
+};
+
+// Everything that a write to one table evaluates. NOT NULL is in the column definitions.
+struct WritePlan {
+  TablePtr table;
+  Slot slot_count = 0;
+  // Parallel to table->columns, and cast to the column's type and modifier. A column without a
+  // default, or a dropped one, has a NULL constant. They read no column.
+  ExpressionList defaults;
+  ExpressionList checks;            // Parallel to table->checks. Only false is a violation.
+  std::vector<BoundIndex> indexes;  // Parallel to table->indexes.
+  std::vector<BoundForeignKey> foreign_keys;              // Parallel to the table's.
+  std::vector<BoundForeignKey> referencing_foreign_keys;  // Parallel to the table's.
+};
+
+using WritePlanPtr = std::shared_ptr<const WritePlan>;
+
+// `table` need not be stored in the catalog yet, but the other tables of its foreign keys must be.
+WritePlanPtr bind_write_plan(TablePtr table, const BindingContext& context);
+
+}  // namespace holdfast::sql

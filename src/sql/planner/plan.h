@@ -1,0 +1,401 @@
+#pragma once
+
+// Physical plans: the contract between the planner and the executor.
+//
+// A plan is immutable, shared between executions and independent of parameter values. Each node is
+// an iterator. Producing a row means leaving its values in slots (binder/expression.h):
+//   - The slots of a node's current row stay unchanged until that node is advanced or restarted.
+//   - A node that does not buffer rows passes its input's slots through without copying.
+//   - A node that buffers rows saves the slots that it lists and restores them for each output row.
+//   - A node may be restarted at any time, also before its end. It then evaluates its expressions
+//     again, because the slots of enclosing nodes may have changed.
+// An expression pointer is non-null unless its comment says otherwise. A condition passes only if
+// it is true, and a null condition always passes.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "sql/binder/expression.h"
+#include "sql/binder/table_expressions.h"
+#include "sql/parser/ast_query.h"
+#include "sql/sql_processor.h"
+
+namespace holdfast::sql {
+
+struct PlanNode;
+using PlanPtr = std::shared_ptr<const PlanNode>;
+
+struct TypedSlot {
+  Slot slot = 0;
+  TypeId type_id = TypeId::kUnspecified;
+};
+
+struct ColumnSlot {
+  ColumnNumber column_number = 0;
+  Slot slot = 0;
+};
+
+// Where the rows of one table reference are loaded.
+struct TableSlots {
+  TablePtr table;
+  std::string alias;
+  std::vector<ColumnSlot> columns;  // Only those that the statement reads, in column order.
+  std::optional<Slot> key_slot;     // Receives the row's key in the table's tree, as a string.
+};
+
+struct RowLock {
+  LockMode mode = LockMode::kForUpdate;
+  ast::LockingClause::WaitAction wait_action = ast::LockingClause::WaitAction::kWait;
+};
+
+// Restricts one key column to single values. Their type has the column's TypeFamily.
+struct KeyEquality {
+  enum class Kind : std::uint8_t {
+    kValue,   // Equal to `value`. NULL matches nothing.
+    kAnyOf,   // Equal to an element of the array `value`, which may hold NULLs and duplicates.
+    kIsNull,  // `value` is null.
+  };
+  Kind kind = Kind::kValue;
+  ExpressionPtr value;
+};
+
+// In value order, not byte order: a lower bound of a descending column ends the key range.
+struct KeyBound {
+  ExpressionPtr value;  // NULL matches nothing.
+  bool is_inclusive = false;
+};
+
+// Reads a table in the order of one of its trees.
+//
+// The key columns of a secondary index that is not unique are its own keys followed by the primary
+// key's columns. Key conditions are evaluated at each start, and `filter` does not repeat them.
+// Several kAnyOf columns stand for their cross product, which is visited in scan order.
+struct ScanNode {
+  TableSlots target;
+  // Null for the tree of a table without a primary key. Owned by the table.
+  const IndexDefinition* index = nullptr;
+  std::vector<KeyEquality> equalities;  // For the leading key columns.
+  // For the key column after those. All apply. Any bound excludes NULL.
+  std::vector<KeyBound> lower_bounds;
+  std::vector<KeyBound> upper_bounds;
+  ScanDirection direction = ScanDirection::kForward;
+  // Every key column of a unique index has a kValue or kAnyOf equality, and there is no bound.
+  bool is_unique_lookup = false;
+  // Secondary index only: the entry's key and value hold all of `target.columns` exactly.
+  bool is_index_only = false;
+  ExpressionPtr filter;  // May be null.
+  // Each row that passes `filter` is locked before it is returned. If its latest version is not the
+  // one that was read, that version is loaded and returned only if it passes `recheck`.
+  std::optional<RowLock> lock;
+  ExpressionPtr recheck;  // The key conditions and `filter` together. May be null.
+  // Set if a LockRowsNode above locks some of these rows. Two-phase locking can take this lock
+  // instead of a shared one, which avoids upgrade deadlocks.
+  std::optional<RowLock> later_lock;
+};
+
+// Reads a relation of pg_catalog. It may be restarted often.
+struct VirtualScanNode {
+  TableSlots target;
+};
+
+// Produces one row for each list of expressions. SELECT without FROM has one empty list.
+struct ValuesNode {
+  std::vector<ExpressionList> rows;
+  std::vector<Slot> slots;
+};
+
+// For each input row, runs the calls in lockstep until all have ended. The slots of a call that has
+// ended are NULL.
+struct GenerateNode {
+  PlanPtr input;  // Null stands for one empty row.
+  std::vector<GeneratorCall> calls;
+  std::optional<Slot> ordinality_slot;  // Counts from 1 for each input row.
+};
+
+struct FilterNode {
+  PlanPtr input;
+  ExpressionPtr condition;
+  // `condition` reads no slot of the input. It is evaluated once at each start, and the input is
+  // not started unless it passes.
+  bool is_one_time = false;
+};
+
+// Performs the assignments in order for each input row.
+struct ProjectNode {
+  PlanPtr input;
+  std::vector<SlotAssignment> assignments;
+};
+
+enum class JoinKind : std::uint8_t {
+  kInner,
+  kLeft,   // An outer row without a match is returned with `inner_slots` set to NULL.
+  kSemi,   // An outer row is returned once, with its first match in the inner slots.
+  kAnti,   // Only outer rows without a match are returned.
+  kRight,  // Hash join only. Inner rows without a match follow, with `outer_slots` set to NULL.
+  kFull,   // Hash join only. Both kLeft and kRight.
+};
+
+// Restarts `inner`, which may read the outer row's slots, for each outer row. Keeps outer order.
+struct NestedLoopNode {
+  JoinKind kind = JoinKind::kInner;
+  PlanPtr outer;
+  PlanPtr inner;
+  ExpressionPtr condition;  // May be null.
+  std::vector<Slot> inner_slots;
+};
+
+// Buffers all of `inner`, then probes it with each outer row. Keeps outer order, apart from the
+// final rows of kRight and kFull. A NULL key matches nothing. Without keys, every pair is tested.
+struct HashJoinNode {
+  JoinKind kind = JoinKind::kInner;
+  PlanPtr outer;
+  PlanPtr inner;
+  ExpressionList outer_keys;
+  ExpressionList inner_keys;  // Each has the TypeFamily of its outer key.
+  ExpressionPtr condition;    // May be null.
+  std::vector<Slot> inner_slots;
+  std::vector<Slot> outer_slots;
+  // `inner` reads no slot of an enclosing node, so a restart keeps the hash table.
+  bool is_inner_reusable = false;
+};
+
+// Produces one row for each group, in the slots of `group_keys` and `calls`, which no input node
+// writes. Without keys it produces exactly one row.
+struct AggregateNode {
+  PlanPtr input;
+  std::vector<SlotAssignment> group_keys;
+  // Evaluated on the first row of each group, but not compared: the keys determine them.
+  std::vector<SlotAssignment> dependent_values;
+  std::vector<AggregateCall> calls;
+  // The rows of a group are adjacent, and groups are returned in input order. Otherwise they are
+  // hashed, and returned in any deterministic order.
+  bool is_input_grouped = false;
+};
+
+struct SortKey {
+  Slot slot = 0;
+  TypeId type_id = TypeId::kUnspecified;
+  bool is_descending = false;
+  bool is_nulls_first = false;
+};
+
+struct SortNode {
+  PlanPtr input;
+  std::vector<SortKey> keys;
+  std::vector<Slot> kept_slots;  // Includes the keys.
+  // Those of the LimitNode above; either may be null. If `limit` is present, not NULL and not
+  // negative, only the first limit + offset rows are read.
+  ExpressionPtr limit;
+  ExpressionPtr offset;
+};
+
+// Passes the first row of each distinct key, in input order. NULLs are equal.
+struct DistinctNode {
+  PlanPtr input;
+  std::vector<TypedSlot> keys;
+  bool is_input_grouped = false;
+};
+
+// `limit` and `offset` are int8 and may be null. They are evaluated at each start. NULL means no
+// limit or offset, and a negative value is 2201W or 2201X. No row past the limit is requested.
+struct LimitNode {
+  PlanPtr input;
+  ExpressionPtr limit;
+  ExpressionPtr offset;
+};
+
+// Computes the calls of one window. The input is sorted by the partition keys and then the order
+// keys, and that order is kept. Looking ahead overwrites `kept_slots`, so the node restores the
+// last row that it read before it advances the input, or it buffers the whole input.
+struct WindowNode {
+  PlanPtr input;
+  std::vector<TypedSlot> partition_keys;
+  std::vector<TypedSlot> order_keys;
+  std::vector<WindowCall> calls;
+  std::vector<Slot> kept_slots;  // Includes the keys and the slots that the calls read.
+};
+
+// A plan with the expressions that form each of its rows.
+struct RowSource {
+  PlanPtr plan;
+  ExpressionList outputs;
+};
+
+// Concatenates the inputs, storing the outputs of each in `slots`.
+struct AppendNode {
+  std::vector<RowSource> inputs;
+  std::vector<Slot> slots;
+};
+
+// INTERSECT or EXCEPT. NULLs are equal.
+struct SetOperationNode {
+  bool is_intersect = false;
+  bool is_all = false;
+  RowSource left;
+  RowSource right;
+  std::vector<TypedSlot> slots;
+};
+
+// Returns the rows of `initial`. Then, while the previous step returned rows, those become the
+// work table `cte_index` and `recursive` is restarted. Unless `is_all`, a row equal to an earlier
+// one is dropped.
+struct RecursiveUnionNode {
+  std::uint32_t cte_index = 0;
+  bool is_all = false;
+  RowSource initial;
+  RowSource recursive;
+  std::vector<TypedSlot> slots;
+};
+
+// Reads the rows of StatementPlan::ctes[cte_index], which are computed on demand, buffered and
+// shared by all readers. With `is_work_table`, reads the work table of that index instead.
+struct CteScanNode {
+  std::uint32_t cte_index = 0;
+  bool is_work_table = false;
+  std::vector<Slot> slots;
+};
+
+// Discards the buffered rows of the listed CTEs at each start, because they are correlated.
+struct ResetCtesNode {
+  PlanPtr input;
+  std::vector<std::uint32_t> cte_indexes;
+};
+
+// For each input row, locks the row of each target in order. A row is dropped if one of them no
+// longer exists or is skipped. If a latest version is not the one that was read, it is loaded into
+// the target's slots, and the row is returned only if it then passes `recheck`.
+struct LockRowsNode {
+  struct Target {
+    TableSlots slots;  // `key_slot` is present and was filled by a scan below.
+    RowLock lock;
+  };
+  PlanPtr input;
+  std::vector<Target> targets;
+  ExpressionPtr recheck;  // May be null.
+};
+
+// The value has the column's type and modifier.
+struct ColumnAssignment {
+  ColumnNumber column_number = 0;
+  ExpressionPtr value;
+};
+
+// In the write nodes, a row slot is the first of consecutive slots, one for each element of
+// TableDefinition::columns. The nodes produce one row for each row that they write, with the new
+// version in `new_row_slot`, or for DELETE with the input's slots. They are never restarted.
+
+struct ConflictAction {
+  // The unique indexes whose conflicts trigger the action, as indexes of WritePlan::indexes.
+  std::vector<std::size_t> arbiter_indexes;
+  bool is_update = false;  // Otherwise DO NOTHING, and the fields below are unused.
+  LockMode lock_mode = LockMode::kForNoKeyUpdate;
+  Slot excluded_row_slot = 0;  // Receives the row proposed for insertion.
+  Slot existing_row_slot = 0;  // Receives the conflicting row, after it is locked.
+  ExpressionPtr condition;     // May be null.
+  std::vector<ColumnAssignment> assignments;
+};
+
+struct InsertNode {
+  PlanPtr input;
+  WritePlanPtr write_plan;
+  ExpressionList values;  // One for each element of TableDefinition::columns, defaults included.
+  Slot new_row_slot = 0;
+  std::optional<ConflictAction> on_conflict;
+};
+
+// The input has locked and rechecked each row, and has loaded all of its columns that are not
+// dropped. A row that the statement has already written is skipped, as when a join repeats it.
+struct UpdateNode {
+  PlanPtr input;
+  WritePlanPtr write_plan;
+  Slot key_slot = 0;
+  Slot old_row_slot = 0;
+  Slot new_row_slot = 0;
+  std::vector<ColumnAssignment> assignments;  // In column order.
+};
+
+// The input is like that of UpdateNode.
+struct DeleteNode {
+  PlanPtr input;
+  WritePlanPtr write_plan;
+  Slot key_slot = 0;
+  Slot old_row_slot = 0;
+};
+
+struct PlanNode {
+  std::variant<ScanNode, VirtualScanNode, ValuesNode, GenerateNode, FilterNode, ProjectNode,
+               NestedLoopNode, HashJoinNode, AggregateNode, SortNode, DistinctNode, LimitNode,
+               WindowNode, AppendNode, SetOperationNode, RecursiveUnionNode, CteScanNode,
+               ResetCtesNode, LockRowsNode, InsertNode, UpdateNode, DeleteNode>
+      operation;
+  double estimated_rows = 0;
+  double estimated_cost = 0;
+};
+
+struct SubqueryPlan {
+  SubqueryKind kind = SubqueryKind::kScalar;
+  RowSource source;  // Restarted for each evaluation. kExists has no outputs.
+  // Otherwise the rows are the same throughout an execution, so `source` should run only once.
+  bool is_correlated = false;
+  // kAny: the arguments of the kSubquery expression are stored in `operand_slots`, and the outputs
+  // of each row in `row_slots`. `test` reads only those.
+  std::vector<Slot> operand_slots;
+  std::vector<Slot> row_slots;
+  ExpressionPtr test;
+  // kAny, uncorrelated: `test` is the AND of a hashable equality of each operand with its output.
+  // If a lookup finds no row, only a NULL in the operands or in a row can make the result NULL.
+  bool is_hashable = false;
+};
+
+struct CtePlan {
+  std::string name;
+  RowSource source;  // The plan is null if the CTE is unused or was inlined.
+  // It runs to its end exactly once, at the latest after the root has ended.
+  bool is_data_modifying = false;
+};
+
+struct TableLock {
+  ObjectId table_id{};
+  LockMode mode = LockMode::kAccessShare;
+};
+
+struct TableSize {
+  TreeId tree_id{};
+  std::uint64_t entry_count = 0;
+};
+
+enum class CommandKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
+
+struct StatementPlan {
+  CommandKind command = CommandKind::kSelect;
+  RowSource root;  // The row count of the command tag is the number of its rows.
+  // Parallel to root.outputs. Absent for DML without RETURNING.
+  std::optional<std::vector<ResultColumn>> columns;
+  std::vector<SubqueryPlan> subqueries;  // An element that no expression uses has a null plan.
+  std::vector<CtePlan> ctes;
+  Slot slot_count = 0;
+  std::uint32_t cache_count = 0;
+
+  std::vector<TypeId> parameter_types;  // Of $1 to $n.
+  // Parallel to PlanOptions::literal_locations. Literal N is the parameter at index
+  // parameter_types.size() + N, whose value is parse_text_value of the literal's text with this
+  // type. The plan itself applies any type modifier. kUnspecified means that the literal stayed a
+  // constant, so the plan is valid only for the same literal and never reads that parameter.
+  std::vector<TypeId> literal_types;
+
+  std::vector<TableLock> table_locks;  // One for each table and view, in order of first use.
+  std::vector<TableSize> table_sizes;  // For is_plan_outdated().
+  // Set if `root` is a ScanNode under at most one LimitNode, and the statement has no CTE and no
+  // subquery. Execution can then stop after any row and continue from that row's key.
+  const ScanNode* resumable_scan = nullptr;
+
+  std::vector<std::string> slot_names;  // For EXPLAIN. Empty unless PlanOptions::is_for_explain.
+};
+
+using StatementPlanPtr = std::shared_ptr<const StatementPlan>;
+
+}  // namespace holdfast::sql

@@ -1,0 +1,49 @@
+#pragma once
+
+// Turns a syntax tree into a plan. The functions may suspend, and throw SqlException.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/parser/ast.h"
+#include "sql/planner/plan.h"
+
+namespace holdfast::sql {
+
+struct PlanOptions {
+  int parameter_count = 0;  // ast::Statement::parameter_count.
+  // May be shorter or longer than `parameter_count`. kUnspecified and kUnknown are inferred.
+  std::span<const TypeId> parameter_types;
+  // Ascending locations of number and string literals to bind as parameters; see
+  // StatementPlan::literal_types. The plan is valid for other literals of the same class: a string,
+  // an integer that fits int4, one that fits only int8, or any other number.
+  std::span<const ast::Location> literal_locations;
+  // To resume a query: the plan is resumable and scans the tree that ScanNode::index (or the table,
+  // if that is null) had in the plan that paused. Throws 55000 if there is no such plan.
+  std::optional<TreeId> resumed_tree_id;
+  // Prefers a plan that returns its first rows early.
+  bool is_for_cursor = false;
+  bool is_for_explain = false;
+};
+
+// Takes no locks. The plan is valid while the read set of `context.catalog` is current, in any
+// session and with any settings.
+StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& options,
+                                const BindingContext& context);
+
+// Binds `query` without planning it, and returns its columns. For CREATE VIEW.
+struct QueryDescription {
+  std::vector<ResultColumn> columns;
+  std::vector<ViewDependency> dependencies;  // The tables and views that it names directly.
+};
+QueryDescription describe_query(const ast::Query& query, const BindingContext& context);
+
+// Returns whether a table has grown or shrunk so much that `plan` should be replaced.
+bool is_plan_outdated(const StatementPlan& plan, const DataAccess& access);
+
+// Returns the lines of EXPLAIN. Precondition: `plan` was made with is_for_explain.
+std::vector<std::string> explain_plan(const StatementPlan& plan, const ast::Explain& options);
+
+}  // namespace holdfast::sql
