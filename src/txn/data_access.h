@@ -5,9 +5,11 @@
 #include <string_view>
 
 #include "common/event_loop.h"
+#include "storage/tree_access.h"
 #include "txn/key_range.h"
 #include "txn/lock_mode.h"
 #include "txn/system_trees.h"
+#include "txn/transaction_manager.h"
 
 namespace holdfast {
 
@@ -34,11 +36,24 @@ struct Entry {
   bool is_from_current_command = false;
 };
 
+struct AccessOptions {
+  // The transaction's or the cursor's snapshot. Absent: the statement takes its own.
+  std::optional<Lsn> snapshot_lsn;
+  // A cursor sees the transaction's write sets below this id. Absent: all earlier ones.
+  std::optional<WriteId> write_id_limit;
+  Duration lock_timeout{};  // Zero: none.
+};
+
 // One statement's view of the transactional key-value store; everything that SQL stores or locks
 // goes through it. Any call may suspend the task, and may throw SqlException for a cancel, a
 // timeout, a deadlock or a limit. The caller never undoes anything.
 class DataAccess {
  public:
+  DataAccess(TransactionManager& manager, SessionId session_id, Interrupts& interrupts,
+             const AccessOptions& options = {});
+  DataAccess(const DataAccess&) = delete;
+  DataAccess& operator=(const DataAccess&) = delete;
+
   std::optional<Entry> read_entry(TreeId tree_id, std::string_view key, ReadMode mode);
   // Returns whether another transaction has written or erased `key` and published that after the
   // statement's snapshot.
@@ -82,16 +97,54 @@ class DataAccess {
   // Returns a value if every transaction and snapshot sees the same kCatalogTree. While the value
   // is unchanged, so is the catalog.
   [[nodiscard]] std::optional<std::uint64_t> get_stable_catalog_version() const;
-  // Returns whether the transaction has written to the tree.
+  // Returns whether the transaction has written to the system tree `tree_id`.
   [[nodiscard]] bool has_written_tree(TreeId tree_id) const;
   // Unique among open transactions.
-  [[nodiscard]] SessionId get_session_id() const;
+  [[nodiscard]] SessionId get_session_id() const { return session_id_; }
+  // Together these reproduce the statement's view for a cursor.
+  [[nodiscard]] const Snapshot& get_snapshot() const { return snapshot_; }
+  [[nodiscard]] WriteId get_write_id_limit() const { return write_id_limit_; }
 
   // Yields if the time slice is used, and throws on a cancel or a timeout. Reads and writes call
   // it; a loop that does neither calls it in each iteration.
-  void check_interrupts();
+  void check_interrupts() {
+    manager_.scheduler.yield_if_due();
+    interrupts_.throw_if_raised();
+  }
   // For pg_sleep.
   void sleep_for(Duration duration);
+
+ private:
+  friend class Scanner;
+
+  enum class WriteKind : std::uint8_t { kInsert, kPut, kErase };
+
+  struct Resolution {
+    enum class Kind : std::uint8_t { kVisible, kAbsent, kBlocked };
+    Kind kind;
+    WriteId blocking_transaction_id;
+  };
+
+  // Sets the value and the flags of `entry`, whose key is set, from the tree entry `stored_entry`.
+  Resolution resolve_version(TreeId tree_id, std::string_view stored_entry, ReadMode mode,
+                             Entry& entry) const;
+  bool write_entry(WriteKind kind, TreeId tree_id, std::string_view key, std::string_view value);
+  WriteId get_current_write_id();
+  void wait_for_transaction(WriteId transaction_id);
+  bool acquire_lock(const LockRequest& request, WaitPolicy policy);
+  void wait_for_grant();
+  void account_for_record(std::size_t size);
+
+  TransactionManager& manager_;
+  SessionId session_id_;
+  Interrupts& interrupts_;
+  Snapshot snapshot_;
+  bool owns_snapshot_;
+  WriteId write_id_limit_;
+  Duration lock_timeout_;
+  std::optional<WriteId> current_write_id_;
+  std::size_t unchecked_record_size_ = 0;
+  std::optional<TreeCursor> point_cursor_;  // Owns the bytes of the last read_entry() result.
 };
 
 // Iterates over the visible entries of a range.
@@ -102,6 +155,19 @@ class Scanner {
 
   // Returns the next entry, or nullptr at the end.
   const Entry* read_next();
+
+ private:
+  bool seek_to_start();
+
+  DataAccess& access_;
+  TreeId tree_id_;
+  KeyRange range_;  // Narrowed to the remaining keys before a wait.
+  ScanDirection direction_;
+  ReadMode mode_;
+  TreeCursor cursor_;
+  bool is_positioned_ = false;
+  bool is_finished_ = false;
+  Entry entry_;
 };
 
 }  // namespace holdfast

@@ -1,0 +1,311 @@
+#include "txn/data_access.h"
+
+#include <fmt/core.h>
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxPayloadSize = std::size_t{64} << 20;
+// Backpressure and the transaction's memory limit are checked after this many bytes of records.
+constexpr std::size_t kRecordSizePerCheck = std::size_t{32} << 10;
+constexpr std::size_t kRecordOverhead = 16;
+
+void check_entry_size(std::string_view key, std::string_view value) {
+  if (key.size() > kMaxKeySize) {
+    throw_sql_error(sqlstate::kProgramLimitExceeded,
+                    fmt::format("index row size {} exceeds maximum {}", key.size(), kMaxKeySize));
+  }
+  if (value.size() > kMaxPayloadSize) {
+    throw_sql_error(
+        sqlstate::kProgramLimitExceeded,
+        fmt::format("row is too big: size {}, maximum size {}", value.size(), kMaxPayloadSize));
+  }
+}
+
+// No stored key is longer than kMaxKeySize, so one more byte preserves every comparison with one.
+std::string_view truncate_bound(std::string_view key) { return key.substr(0, kMaxKeySize + 1); }
+
+LockRequest make_transaction_lock(const std::string& encoded_id, LockMode mode) {
+  return {kTransactionLockSpace, mode, LockScope::kTransaction, LockTarget::make_key(encoded_id)};
+}
+
+}  // namespace
+
+DataAccess::DataAccess(TransactionManager& manager, SessionId session_id, Interrupts& interrupts,
+                       const AccessOptions& options)
+    : manager_(manager),
+      session_id_(session_id),
+      interrupts_(interrupts),
+      snapshot_(manager.versions.restore_snapshot(
+          options.snapshot_lsn.value_or(manager.versions.get_published_lsn()))),
+      owns_snapshot_(!options.snapshot_lsn),
+      write_id_limit_(options.write_id_limit.value_or(manager.versions.get_next_write_id())),
+      lock_timeout_(options.lock_timeout) {}
+
+DataAccess::Resolution DataAccess::resolve_version(TreeId tree_id, std::string_view stored_entry,
+                                                   ReadMode mode, Entry& entry) const {
+  const TransactionTable& table = manager_.versions.get_table();
+  entry.is_newer_than_snapshot = false;
+  entry.is_from_current_command = false;
+  while (!stored_entry.empty()) {
+    const Version version = decode_version(stored_entry);
+    const WriteSet* write_set = table.find_write_set(version.write_id);
+    bool is_visible = write_set == nullptr;
+    if (is_visible || write_set->state == WriteState::kRolledBack) {
+      // Decided already.
+    } else if (write_set->state == WriteState::kPublished) {
+      const bool is_newer = write_set->commit_lsn > snapshot_.get_lsn();
+      is_visible = !is_newer || mode != ReadMode::kSnapshot;
+      entry.is_newer_than_snapshot = is_visible && is_newer;
+    } else if (write_set->session_id == session_id_) {
+      const bool is_current = write_set->id >= write_id_limit_;
+      is_visible = !is_current || mode == ReadMode::kCurrent;
+      entry.is_from_current_command = is_visible && is_current;
+    } else if (mode == ReadMode::kLocking || mode == ReadMode::kCurrent) {
+      return {Resolution::Kind::kBlocked, write_set->transaction_id};
+    }
+    if (is_visible) {
+      entry.value = version.payload;
+      return {version.is_tombstone ? Resolution::Kind::kAbsent : Resolution::Kind::kVisible, {}};
+    }
+    stored_entry = write_set->find_previous_entry(tree_id, entry.key);
+  }
+  return {Resolution::Kind::kAbsent, {}};
+}
+
+std::optional<Entry> DataAccess::read_entry(TreeId tree_id, std::string_view key, ReadMode mode) {
+  while (true) {
+    check_interrupts();
+    TreeCursor& cursor = point_cursor_.emplace(manager_.versions.get_pages(), tree_id);
+    if (key.size() > kMaxKeySize || !cursor.seek_exact(key)) return std::nullopt;
+    Entry entry{.key = key};
+    const Resolution resolution = resolve_version(tree_id, cursor.get_value(), mode, entry);
+    if (resolution.kind == Resolution::Kind::kVisible) return entry;
+    if (resolution.kind == Resolution::Kind::kAbsent) return std::nullopt;
+    wait_for_transaction(resolution.blocking_transaction_id);
+  }
+}
+
+bool DataAccess::has_changed_since_snapshot(TreeId tree_id, std::string_view key) {
+  TreeCursor cursor(manager_.versions.get_pages(), tree_id);
+  if (key.size() > kMaxKeySize || !cursor.seek_exact(key)) return false;
+  Entry entry{.key = key};
+  resolve_version(tree_id, cursor.get_value(), ReadMode::kLatest, entry);
+  return entry.is_newer_than_snapshot;
+}
+
+bool DataAccess::insert_entry(TreeId tree_id, std::string_view key, std::string_view value) {
+  return write_entry(WriteKind::kInsert, tree_id, key, value);
+}
+
+void DataAccess::put_entry(TreeId tree_id, std::string_view key, std::string_view value) {
+  write_entry(WriteKind::kPut, tree_id, key, value);
+}
+
+void DataAccess::erase_entry(TreeId tree_id, std::string_view key) {
+  write_entry(WriteKind::kErase, tree_id, key, {});
+}
+
+bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view key,
+                             std::string_view value) {
+  check_entry_size(key, value);
+  account_for_record(key.size() + value.size());
+  const WriteRecord record{get_current_write_id(), tree_id, key,
+                           kind == WriteKind::kErase ? std::nullopt : std::optional(value)};
+  const LockRequest request{
+      tree_id, kind == WriteKind::kPut ? LockMode::kForNoKeyUpdate : LockMode::kForUpdate,
+      LockScope::kTransaction, LockTarget::make_key(key)};
+  const TransactionTable& table = manager_.versions.get_table();
+
+  // Nothing suspends between the construction of the slot and the write.
+  for (bool is_locked = false;;) {
+    check_interrupts();
+    TreeSlot slot(manager_.versions.get_pages(), tree_id, key, get_max_entry_size(record));
+    const std::string_view stored_entry = slot.get_value().value_or(std::string_view());
+    Entry entry{.key = key};
+    const Resolution resolution = resolve_version(tree_id, stored_entry, ReadMode::kCurrent, entry);
+    if (resolution.kind == Resolution::Kind::kBlocked) {
+      wait_for_transaction(resolution.blocking_transaction_id);
+      continue;
+    }
+    const bool is_present = resolution.kind == Resolution::Kind::kVisible;
+    if (kind == (is_present ? WriteKind::kInsert : WriteKind::kErase)) return false;
+
+    if (!is_locked && manager_.locks.is_contended(session_id_, request)) {
+      // A reader that locked the key after this transaction wrote it is waiting for the
+      // transaction.
+      const WriteSet* last_writer =
+          stored_entry.empty() ? nullptr
+                               : table.find_write_set(decode_version(stored_entry).write_id);
+      const bool is_own_entry = last_writer != nullptr && last_writer->state == WriteState::kOpen;
+      if (!is_own_entry) {
+        is_locked = acquire_lock(request, WaitPolicy::kWait);
+        continue;
+      }
+    }
+    manager_.versions.write_entry(slot, record);
+    return true;
+  }
+}
+
+WriteId DataAccess::get_current_write_id() {
+  if (current_write_id_) return *current_write_id_;
+  const WriteSet& write_set = manager_.versions.open_write_set(session_id_);
+  current_write_id_ = write_set.id;
+  if (write_set.id == write_set.transaction_id) {
+    acquire_lock(make_transaction_lock(encode_value(write_set.id), LockMode::kExclusive),
+                 WaitPolicy::kWait);
+  }
+  return *current_write_id_;
+}
+
+void DataAccess::advance_command() {
+  current_write_id_.reset();
+  write_id_limit_ = manager_.versions.get_next_write_id();
+}
+
+void DataAccess::wait_for_transaction(WriteId transaction_id) {
+  acquire_lock(make_transaction_lock(encode_value(transaction_id), LockMode::kShare),
+               WaitPolicy::kWait);
+}
+
+bool DataAccess::lock_key(TreeId space, std::string_view key, LockMode mode, WaitPolicy policy,
+                          LockScope scope) {
+  account_for_record(key.size());
+  return acquire_lock({space, mode, scope, LockTarget::make_key(truncate_bound(key))}, policy);
+}
+
+bool DataAccess::lock_range(TreeId space, const KeyRange& range, LockMode mode, WaitPolicy policy) {
+  LockTarget target = LockTarget::make_range(range);
+  target.begin = truncate_bound(target.begin);
+  target.end = truncate_bound(target.end);
+  if (!target.extends_to(target.begin)) return true;
+  account_for_record(target.begin.size() + target.end.size());
+  return acquire_lock({space, mode, LockScope::kTransaction, target}, policy);
+}
+
+bool DataAccess::acquire_lock(const LockRequest& request, WaitPolicy policy) {
+  const LockResult result =
+      manager_.locks.acquire_lock(session_id_, request, policy, interrupts_.get_signal());
+  if (result == LockResult::kQueued) wait_for_grant();
+  return result != LockResult::kUnavailable;
+}
+
+// On an error the queue entry remains, until the session ends the statement.
+void DataAccess::wait_for_grant() {
+  while (const Waiter* waiter = manager_.locks.get_state().find_waiter(session_id_)) {
+    interrupts_.throw_if_raised();
+    const TimePoint deadline = waiter->enqueue_time + lock_timeout_;
+    if (lock_timeout_ == Duration::zero()) {
+      interrupts_.get_signal().wait_for_notification();
+    } else if (manager_.scheduler.get_loop().get_time() < deadline) {
+      interrupts_.get_signal().wait_until_deadline(deadline);
+    } else {
+      throw_sql_error(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
+    }
+  }
+}
+
+void DataAccess::account_for_record(std::size_t size) {
+  const bool is_first_record = unchecked_record_size_ == 0;
+  unchecked_record_size_ += size + kRecordOverhead;
+  if (unchecked_record_size_ >= kRecordSizePerCheck) {
+    unchecked_record_size_ = kRecordOverhead;
+    manager_.wait_for_stream_capacity();
+  } else if (!is_first_record) {
+    return;
+  }
+  const Transaction* transaction = manager_.versions.get_table().find_transaction(session_id_);
+  const std::size_t memory_size = (transaction == nullptr ? 0 : transaction->get_memory_size()) +
+                                  manager_.locks.get_memory_size(session_id_);
+  if (memory_size > manager_.transaction_memory_limit) {
+    throw SqlException({.sqlstate = sqlstate::kOutOfMemory,
+                        .message = "transaction exceeds its memory limit",
+                        .detail = fmt::format("Its undo and locks use {} bytes; the limit is {}.",
+                                              memory_size, manager_.transaction_memory_limit),
+                        .hint = "Split the work into several transactions."});
+  }
+}
+
+void DataAccess::refresh_snapshot() {
+  if (owns_snapshot_) snapshot_ = manager_.versions.take_snapshot();
+}
+
+TreeId DataAccess::allocate_id() { return manager_.versions.allocate_id(get_current_write_id()); }
+
+void DataAccess::drop_id(TreeId id) { manager_.versions.drop_id(get_current_write_id(), id); }
+
+std::optional<std::int64_t> DataAccess::get_counter(TreeId id) const {
+  return manager_.versions.get_counter(id);
+}
+
+void DataAccess::set_counter(TreeId id, std::optional<std::int64_t> value) {
+  manager_.versions.set_counter(id, value);
+}
+
+std::uint64_t DataAccess::estimate_entry_count(TreeId tree_id) const {
+  return manager_.versions.get_pages().get_entry_count(tree_id);
+}
+
+std::optional<std::uint64_t> DataAccess::get_stable_catalog_version() const {
+  return manager_.versions.get_table().get_stable_catalog_version();
+}
+
+bool DataAccess::has_written_tree(TreeId tree_id) const {
+  return manager_.versions.has_written_system_tree(session_id_, tree_id);
+}
+
+void DataAccess::sleep_for(Duration duration) {
+  const TimePoint deadline = manager_.scheduler.get_loop().get_time() + duration;
+  do {
+    interrupts_.throw_if_raised();
+  } while (interrupts_.get_signal().wait_until_deadline(deadline));
+}
+
+Scanner::Scanner(DataAccess& access, TreeId tree_id, KeyRange range, ScanDirection direction,
+                 ReadMode mode)
+    : access_(access),
+      tree_id_(tree_id),
+      range_(std::move(range)),
+      direction_(direction),
+      mode_(mode),
+      cursor_(access.manager_.versions.get_pages(), tree_id),
+      is_finished_(range_.is_empty()) {}
+
+bool Scanner::seek_to_start() {
+  is_positioned_ = true;
+  if (direction_ == ScanDirection::kForward) {
+    return cursor_.seek_at_or_after(truncate_bound(range_.begin));
+  }
+  return cursor_.seek_before(range_.end ? std::optional(truncate_bound(*range_.end))
+                                        : std::nullopt);
+}
+
+const Entry* Scanner::read_next() {
+  const bool is_forward = direction_ == ScanDirection::kForward;
+  while (!is_finished_) {
+    access_.check_interrupts();
+    const bool has_entry = !is_positioned_ ? seek_to_start()
+                           : is_forward    ? cursor_.move_next()
+                                           : cursor_.move_previous();
+    if (!has_entry) break;
+    entry_.key = cursor_.get_key();
+    if (is_forward ? range_.end && entry_.key >= *range_.end : entry_.key < range_.begin) break;
+
+    const DataAccess::Resolution resolution =
+        access_.resolve_version(tree_id_, cursor_.get_value(), mode_, entry_);
+    if (resolution.kind == DataAccess::Resolution::Kind::kVisible) return &entry_;
+    if (resolution.kind == DataAccess::Resolution::Kind::kAbsent) continue;
+    if (is_forward) {
+      range_.begin = entry_.key;
+    } else {
+      range_.end = get_next_key(entry_.key);
+    }
+    is_positioned_ = false;
+    access_.wait_for_transaction(resolution.blocking_transaction_id);
+  }
+  is_finished_ = true;
+  return nullptr;
+}
+
+}  // namespace holdfast

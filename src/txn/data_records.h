@@ -1,0 +1,80 @@
+#pragma once
+
+// The durable records (RecordClass::kData). A session has at most one transaction with writes, so
+// its id names that transaction.
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <variant>
+
+#include "common/ids.h"
+#include "txn/write_set.h"
+
+namespace holdfast {
+
+// Opens a write set, and with the first one a transaction.
+struct WriteSetRecord {
+  WriteId write_id;
+  SessionId session_id;
+};
+
+struct WriteRecord {
+  WriteId write_id;
+  TreeId tree_id;
+  std::string_view key;
+  std::optional<std::string_view> payload;  // Absent: a tombstone.
+};
+
+struct AllocateIdRecord {
+  WriteId write_id;
+  TreeId id;
+};
+
+struct DropIdRecord {
+  WriteId write_id;
+  TreeId id;
+};
+
+struct CounterRecord {
+  TreeId id;
+  std::optional<std::int64_t> value;
+};
+
+// Rolls back the transaction's write sets from `first_write_id` on.
+struct RollbackRecord {
+  SessionId session_id;
+  WriteId first_write_id;
+};
+
+struct CommitRecord {
+  SessionId session_id;
+};
+
+// Publishes the commit records in frames up to `lsn`.
+struct PublishRecord {
+  Lsn lsn;
+};
+
+// No snapshot older than `lsn` remains.
+struct PurgeRecord {
+  Lsn lsn;
+};
+
+// Publishes the commit records up to `published_lsn` and voids the others.
+struct EpochStartRecord {
+  Lsn published_lsn;
+  bool is_recovery;  // Also rolls back every open transaction.
+};
+
+// Removes an entry outside any transaction.
+struct ExpireRecord {
+  TreeId tree_id;
+  std::string_view key;
+};
+
+using DataRecord = std::variant<WriteSetRecord, WriteRecord, AllocateIdRecord, DropIdRecord,
+                                CounterRecord, RollbackRecord, CommitRecord, PublishRecord,
+                                PurgeRecord, EpochStartRecord, ExpireRecord>;
+
+}  // namespace holdfast

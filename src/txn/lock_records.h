@@ -1,0 +1,37 @@
+#pragma once
+
+// The records of RecordClass::kLock. Applying a grant or an enqueue twice has one effect, so the
+// same records also serve as the image of a session's locks.
+
+#include <variant>
+
+#include "txn/lock_request.h"
+
+namespace holdfast {
+
+struct GrantRecord {
+  LockRequest request;
+};
+
+// Replaces the session's queue entry, if any.
+struct EnqueueRecord {
+  LockRequest request;
+  Ticket ticket;
+};
+
+struct DequeueRecord {};
+
+struct ReleaseTransactionLocksRecord {};
+
+struct ReleaseSessionLockRecord {
+  LockRequest request;
+};
+
+struct LockRecord {
+  SessionId session_id;
+  std::variant<GrantRecord, EnqueueRecord, DequeueRecord, ReleaseTransactionLocksRecord,
+               ReleaseSessionLockRecord>
+      change;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "common/ids.h"
+#include "txn/key_range.h"
+#include "txn/lock_mode.h"
+
+namespace holdfast {
+
+// One key, or the keys in [begin, end).
+struct LockTarget {
+  enum class Kind : std::uint8_t { kKey, kBoundedRange, kUnboundedRange };
+
+  Kind kind;
+  std::string_view begin;
+  std::string_view end;  // Empty unless the kind is kBoundedRange.
+
+  static LockTarget make_key(std::string_view key) { return {Kind::kKey, key, {}}; }
+  static LockTarget make_range(const KeyRange& range) {
+    return range.end ? LockTarget{Kind::kBoundedRange, range.begin, *range.end}
+                     : LockTarget{Kind::kUnboundedRange, range.begin, {}};
+  }
+
+  // Returns whether `key` is in the target or before it.
+  [[nodiscard]] bool extends_to(std::string_view key) const {
+    return kind == Kind::kKey ? key <= begin : kind == Kind::kUnboundedRange || key < end;
+  }
+  // Returns whether `other` has a key that is after this target. A range that ends directly after a
+  // kKey target counts as having one, which only costs a redundant lock.
+  [[nodiscard]] bool ends_before(const LockTarget& other) const {
+    if (kind == Kind::kUnboundedRange) return false;
+    if (other.kind == Kind::kUnboundedRange) return true;
+    if (other.kind == Kind::kKey) return !extends_to(other.begin);
+    return (kind == Kind::kKey ? begin : end) < other.end;
+  }
+  [[nodiscard]] bool contains(const LockTarget& other) const {
+    return begin <= other.begin && !ends_before(other);
+  }
+
+  friend bool operator==(const LockTarget&, const LockTarget&) = default;
+};
+
+struct LockRequest {
+  TreeId space;
+  LockMode mode;
+  LockScope scope;
+  LockTarget target;
+
+  friend bool operator==(const LockRequest&, const LockRequest&) = default;
+};
+
+// Orders waiters. Ascending in the order of arrival, and equal on all nodes.
+enum class Ticket : std::uint64_t {};
+
+}  // namespace holdfast

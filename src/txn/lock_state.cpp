@@ -1,0 +1,204 @@
+#include "txn/lock_state.h"
+
+#include <algorithm>
+
+#include "common/overloaded.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxImmediateReleaseCount = 64;
+constexpr std::size_t kMaxRequestOverhead = 14;
+
+constexpr std::array<unsigned, kLockModeCount> kCoveringModeMasks = [] {
+  std::array<unsigned, kLockModeCount> masks{};
+  for (std::uint8_t requested = 0; requested < kLockModeCount; ++requested) {
+    for (std::uint8_t held = 0; held < kLockModeCount; ++held) {
+      if (is_at_least(LockMode{held}, LockMode{requested})) masks[requested] |= 1U << held;
+    }
+  }
+  return masks;
+}();
+
+}  // namespace
+
+LockState::LockState(Scheduler& scheduler)
+    : scheduler_(scheduler),
+      released_(scheduler),
+      cleanup_task_(scheduler.start_task([this] { free_released_locks(); })) {}
+
+void LockState::apply_record(const LockRecord& record) {
+  const SessionId session_id = record.session_id;
+  const auto entry = sessions_.try_emplace(session_id).first;
+  if (!entry->second) entry->second = std::make_unique<SessionLocks>();
+  SessionLocks& locks = *entry->second;
+  std::visit(Overloaded{
+                 [&](const GrantRecord& grant) { apply_grant(session_id, locks, grant.request); },
+                 [&](const EnqueueRecord& enqueue) { apply_enqueue(session_id, locks, enqueue); },
+                 [&](const DequeueRecord&) { apply_dequeue(locks); },
+                 [&](const ReleaseTransactionLocksRecord&) { apply_transaction_release(locks); },
+                 [&](const ReleaseSessionLockRecord& release) {
+                   apply_session_release(session_id, locks, release.request);
+                 },
+             },
+             record.change);
+  if (!locks.holds_locks() && !locks.waiter) sessions_.erase(entry);
+}
+
+void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const LockRequest& request) {
+  if (request.scope == LockScope::kSession) {
+    const auto [bytes, is_new] = locks.session_requests.insert(encode_value(request));
+    if (!is_new) return;
+    index_.insert_lock({session_id, 0}, decode_value<LockRequest>(*bytes), 0);
+  } else {
+    auto& [owner, requests] = locks.transaction_locks;
+    if (owner.generation == 0) {
+      last_generation_ = std::max(1U, last_generation_ + 1);
+      owner = {session_id, last_generation_};
+    } else if (index_.is_covered(owner, request, 1U << to_integer(request.mode))) {
+      return;
+    }
+    const auto ordinal = static_cast<std::uint32_t>(requests.get_record_count());
+    const std::string_view bytes = requests.append_record(
+        request, request.target.begin.size() + request.target.end.size() + kMaxRequestOverhead);
+    index_.insert_lock(owner, decode_value<LockRequest>(bytes), ordinal);
+  }
+  ++lock_count_;
+}
+
+void LockState::apply_enqueue(SessionId session_id, SessionLocks& locks,
+                              const EnqueueRecord& record) {
+  if (locks.waiter && locks.waiter->ticket == record.ticket) return;
+  apply_dequeue(locks);
+  locks.waiter = std::make_unique<Waiter>(Waiter{.request_bytes = encode_value(record.request),
+                                                 .ticket = record.ticket,
+                                                 .enqueue_time = scheduler_.get_loop().get_time()});
+  locks.waiter->request = decode_value<LockRequest>(locks.waiter->request_bytes);
+  index_.insert_waiter(session_id, locks.waiter->request, record.ticket);
+  next_ticket_ = std::max(next_ticket_, get_successor(record.ticket));
+  ++waiter_count_;
+}
+
+void LockState::apply_dequeue(SessionLocks& locks) {
+  if (!locks.waiter) return;
+  index_.erase_waiter(locks.waiter->request, locks.waiter->ticket);
+  locks.waiter.reset();
+  --waiter_count_;
+}
+
+void LockState::apply_transaction_release(SessionLocks& locks) {
+  TransactionLocks released_locks = std::exchange(locks.transaction_locks, {});
+  const std::size_t count = released_locks.requests.get_record_count();
+  lock_count_ -= count;
+  if (count <= kMaxImmediateReleaseCount) {
+    erase_from_index(released_locks, [] {});
+  } else {
+    released_locks_.push_back(std::move(released_locks));
+    released_.notify_all();
+  }
+}
+
+void LockState::apply_session_release(SessionId session_id, SessionLocks& locks,
+                                      const LockRequest& request) {
+  const auto bytes = locks.session_requests.find(encode_value(request));
+  if (bytes == locks.session_requests.end()) return;
+  index_.erase_lock({session_id, 0}, request, 0);
+  locks.session_requests.erase(bytes);
+  --lock_count_;
+}
+
+void LockState::erase_from_index(const TransactionLocks& locks,
+                                 absl::FunctionRef<void()> after_each) {
+  RecordLog<LockRequest>::Cursor cursor;
+  for (std::uint32_t ordinal = 0; const auto request = locks.requests.read_record(cursor);
+       ++ordinal) {
+    index_.erase_lock(locks.owner, *request, ordinal);
+    after_each();
+  }
+}
+
+void LockState::free_released_locks() {
+  while (true) {
+    released_.wait_until([this] { return !released_locks_.empty(); });
+    erase_from_index(released_locks_.front(), [this] { scheduler_.yield_if_due(); });
+    released_locks_.pop_front();
+  }
+}
+
+void LockState::clear_locks() {
+  if (sessions_.empty()) return;
+  cleanup_task_ = scheduler_.start_task([this] { free_released_locks(); });
+  index_ = {};
+  sessions_.clear();
+  released_locks_.clear();
+  lock_count_ = 0;
+  waiter_count_ = 0;
+}
+
+SessionLocks* LockState::find_session(SessionId session_id) const {
+  const auto entry = sessions_.find(session_id);
+  return entry == sessions_.end() ? nullptr : entry->second.get();
+}
+
+Waiter* LockState::find_waiter(SessionId session_id) const {
+  const SessionLocks* locks = find_session(session_id);
+  return locks == nullptr ? nullptr : locks->waiter.get();
+}
+
+bool LockState::is_held(SessionId session_id, const LockRequest& request) const {
+  const SessionLocks* locks = find_session(session_id);
+  if (locks == nullptr) return false;
+  // Session-scope locks are released one mode at a time, so a stronger mode does not stand in.
+  if (request.scope == LockScope::kSession) {
+    return locks->session_requests.contains(encode_value(request));
+  }
+  const LockOwner owner = locks->transaction_locks.owner;
+  return owner.generation != 0 &&
+         index_.is_covered(owner, request, kCoveringModeMasks[to_integer(request.mode)]);
+}
+
+bool LockState::find_conflicting_holders(SessionId session_id, const LockRequest& request,
+                                         absl::FunctionRef<bool(SessionId)> visit) const {
+  return index_.find_conflicting_holders(request, [&](LockOwner owner) {
+    if (owner.session_id == session_id) return false;
+    const SessionLocks* locks = find_session(owner.session_id);
+    const bool is_released =
+        locks == nullptr || (owner.generation != 0 && owner != locks->transaction_locks.owner);
+    return !is_released && visit(owner.session_id);
+  });
+}
+
+bool LockState::find_conflicting_waiters(SessionId session_id, const LockRequest& request,
+                                         LockIndex::WaiterVisitor visit) const {
+  return waiter_count_ > 0 &&
+         index_.find_conflicting_waiters(request, [&](SessionId waiter_id, Ticket ticket) {
+           return waiter_id != session_id && visit(waiter_id, ticket);
+         });
+}
+
+void LockState::produce_image(SessionId session_id,
+                              absl::FunctionRef<void(const LockRecord&)> consume) const {
+  if (const Waiter* waiter = find_waiter(session_id)) {
+    consume({session_id, EnqueueRecord{waiter->request, waiter->ticket}});
+  }
+
+  std::string last_bytes;
+  while (const SessionLocks* locks = find_session(session_id)) {
+    const auto bytes = locks->session_requests.upper_bound(last_bytes);
+    if (bytes == locks->session_requests.end()) break;
+    last_bytes = *bytes;
+    consume({session_id, GrantRecord{decode_value<LockRequest>(last_bytes)}});
+  }
+
+  const SessionLocks* locks = find_session(session_id);
+  if (locks == nullptr) return;
+  const LockOwner owner = locks->transaction_locks.owner;
+  RecordLog<LockRequest>::Cursor cursor;
+  for (std::size_t count = locks->transaction_locks.requests.get_record_count();
+       count > 0 && locks != nullptr && locks->transaction_locks.owner == owner;
+       --count, locks = find_session(session_id)) {
+    consume({session_id, GrantRecord{*locks->transaction_locks.requests.read_record(cursor)}});
+  }
+}
+
+}  // namespace holdfast

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/record_log.h"
+#include "common/scheduler.h"
+#include "txn/lock_index.h"
+#include "txn/lock_records.h"
+
+namespace holdfast {
+
+struct Waiter {
+  std::string request_bytes;
+  LockRequest request;  // Points into `request_bytes`.
+  Ticket ticket;
+  TimePoint enqueue_time;
+
+  // Not mirrored: a new primary derives these when the statement repeats its request.
+  Signal* grant_signal = nullptr;
+  std::optional<SessionId> blocker_id;
+  bool may_pass_queue = false;
+};
+
+struct TransactionLocks {
+  LockOwner owner{};
+  RecordLog<LockRequest> requests;
+};
+
+struct SessionLocks {
+  TransactionLocks transaction_locks;      // Generation 0 while there are none.
+  std::set<std::string> session_requests;  // Encoded LockRequests.
+  std::unique_ptr<Waiter> waiter;
+  // Waiters to reconsider when this session releases a lock or leaves a queue. Not mirrored.
+  std::vector<SessionId> dependent_ids;
+
+  [[nodiscard]] bool holds_locks() const {
+    return transaction_locks.owner.generation != 0 || !session_requests.empty();
+  }
+};
+
+// Who holds and who waits for what. It changes only by applying lock records and decides nothing.
+// Releasing a transaction's locks takes constant time; a background task frees large sets.
+class LockState {
+ public:
+  explicit LockState(Scheduler& scheduler);
+
+  void apply_record(const LockRecord& record);
+  // Releases every lock and drops every waiter.
+  void clear_locks();
+
+  // Returns nullptr if the session neither holds nor awaits a lock.
+  [[nodiscard]] SessionLocks* find_session(SessionId session_id) const;
+  [[nodiscard]] Waiter* find_waiter(SessionId session_id) const;
+  // Returns whether the session holds the target of `request` in its scope and at least its mode.
+  [[nodiscard]] bool is_held(SessionId session_id, const LockRequest& request) const;
+  // These visit other sessions than `session_id`, and return whether `visit` stopped the search.
+  bool find_conflicting_holders(SessionId session_id, const LockRequest& request,
+                                absl::FunctionRef<bool(SessionId)> visit) const;
+  bool find_conflicting_waiters(SessionId session_id, const LockRequest& request,
+                                LockIndex::WaiterVisitor visit) const;
+
+  // Passes `consume` the records that recreate the session's locks. `consume` may suspend; locks
+  // that change meanwhile have records of their own.
+  void produce_image(SessionId session_id,
+                     absl::FunctionRef<void(const LockRecord&)> consume) const;
+
+  [[nodiscard]] Ticket get_next_ticket() const { return next_ticket_; }
+  [[nodiscard]] std::uint64_t get_lock_count() const { return lock_count_; }
+  [[nodiscard]] std::uint64_t get_waiter_count() const { return waiter_count_; }
+
+ private:
+  void apply_grant(SessionId session_id, SessionLocks& locks, const LockRequest& request);
+  void apply_enqueue(SessionId session_id, SessionLocks& locks, const EnqueueRecord& record);
+  void apply_dequeue(SessionLocks& locks);
+  void apply_transaction_release(SessionLocks& locks);
+  void apply_session_release(SessionId session_id, SessionLocks& locks, const LockRequest& request);
+  void erase_from_index(const TransactionLocks& locks, absl::FunctionRef<void()> after_each);
+  void free_released_locks();
+
+  Scheduler& scheduler_;
+  LockIndex index_;
+  absl::flat_hash_map<SessionId, std::unique_ptr<SessionLocks>> sessions_;
+  std::deque<TransactionLocks> released_locks_;  // Still in the index, but without effect.
+  std::uint32_t last_generation_ = 0;
+  Ticket next_ticket_{1};
+  std::uint64_t lock_count_ = 0;
+  std::uint64_t waiter_count_ = 0;
+  Signal released_;
+  Task cleanup_task_;
+};
+
+}  // namespace holdfast

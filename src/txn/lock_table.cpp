@@ -1,0 +1,200 @@
+#include "txn/lock_table.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/sql_error.h"
+#include "txn/deadlock_detection.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kIndexBytesPerLock = 36;
+
+SqlError make_deadlock_error(const std::vector<WaitEdge>& cycle) {
+  std::string detail;
+  for (std::size_t index = 0; index < cycle.size(); ++index) {
+    detail += fmt::format("{}Process {} waits for a lock held by process {}.",
+                          index > 0 ? "\n" : "", to_integer(cycle[index].waiter_id),
+                          to_integer(cycle[(index + 1) % cycle.size()].waiter_id));
+  }
+  return {.sqlstate = sqlstate::kDeadlockDetected,
+          .message = "deadlock detected",
+          .detail = std::move(detail),
+          .hint = "Retry the transaction."};
+}
+
+}  // namespace
+
+LockResult LockTable::acquire_lock(SessionId session_id, const LockRequest& request,
+                                   WaitPolicy policy, Signal& grant_signal) {
+  if (state_.is_held(session_id, request)) return LockResult::kGranted;
+
+  const Waiter* inherited_waiter = state_.find_waiter(session_id);
+  if (inherited_waiter == nullptr || inherited_waiter->request != request) {
+    if (!is_contended(session_id, request)) {
+      emit_record({session_id, GrantRecord{request}});
+      return LockResult::kGranted;
+    }
+    const bool must_wait =
+        state_.find_session(session_id) == nullptr ||
+        state_.find_conflicting_holders(session_id, request, [](SessionId) { return true; });
+    // Otherwise only queued requests are in the way, and they may be waiting for this session.
+    if (policy == WaitPolicy::kNoWait && (must_wait || inherited_waiter != nullptr)) {
+      return LockResult::kUnavailable;
+    }
+    cancel_wait(session_id);
+    emit_record({session_id, EnqueueRecord{request, state_.get_next_ticket()}});
+  }
+
+  state_.find_waiter(session_id)->grant_signal = &grant_signal;
+  reconsider_waiter(session_id);
+  resolve_cycles(session_id);
+  if (state_.find_waiter(session_id) == nullptr) return LockResult::kGranted;
+  if (policy == WaitPolicy::kWait) return LockResult::kQueued;
+  cancel_wait(session_id);
+  return LockResult::kUnavailable;
+}
+
+bool LockTable::is_contended(SessionId session_id, const LockRequest& request) const {
+  return state_.find_conflicting_holders(session_id, request, [](SessionId) { return true; }) ||
+         state_.find_conflicting_waiters(session_id, request,
+                                         [](SessionId, Ticket) { return true; });
+}
+
+void LockTable::reconsider_waiter(SessionId session_id) {
+  Waiter& waiter = *state_.find_waiter(session_id);
+  waiter.blocker_id.reset();
+  // Attaching to the nearest predecessor makes a queue a chain, so a release wakes one waiter.
+  if (!waiter.may_pass_queue) {
+    Ticket nearest_ticket{};
+    state_.find_conflicting_waiters(session_id, waiter.request, [&](SessionId id, Ticket ticket) {
+      if (ticket < waiter.ticket && ticket > nearest_ticket) {
+        nearest_ticket = ticket;
+        waiter.blocker_id = id;
+      }
+      return false;
+    });
+  }
+  if (!waiter.blocker_id) {
+    state_.find_conflicting_holders(session_id, waiter.request, [&](SessionId holder_id) {
+      waiter.blocker_id = holder_id;
+      return true;
+    });
+  }
+  if (waiter.blocker_id) {
+    state_.find_session(*waiter.blocker_id)->dependent_ids.push_back(session_id);
+    return;
+  }
+
+  // Dependents stay attached: what conflicted with the request conflicts with the lock.
+  if (waiter.grant_signal != nullptr) waiter.grant_signal->notify_all();
+  emit_record({session_id, GrantRecord{waiter.request}});
+  emit_record({session_id, DequeueRecord{}});
+}
+
+void LockTable::resolve_cycles(SessionId session_id) {
+  while (const Waiter* waiter = state_.find_waiter(session_id)) {
+    const bool can_block_others = state_.find_session(session_id)->holds_locks() ||
+                                  get_successor(waiter->ticket) != state_.get_next_ticket();
+    if (!can_block_others) return;
+    const auto cycle = find_wait_cycle(state_, session_id, EdgeKinds::kHoldersAndQueueOrder);
+    if (!cycle) return;
+    if (const auto deadlock = find_wait_cycle(state_, session_id, EdgeKinds::kHoldersOnly)) {
+      cancel_wait(session_id);
+      throw SqlException(make_deadlock_error(*deadlock));
+    }
+    const SessionId passing_id = std::ranges::find_if(*cycle, &WaitEdge::is_queue_order)->waiter_id;
+    state_.find_waiter(passing_id)->may_pass_queue = true;
+    reconsider_waiter(passing_id);
+  }
+}
+
+void LockTable::cancel_wait(SessionId session_id) {
+  if (state_.get_waiter_count() > 0 && state_.find_waiter(session_id) != nullptr) {
+    emit_removal({session_id, DequeueRecord{}});
+  }
+}
+
+void LockTable::release_transaction_locks(SessionId session_id) {
+  const SessionLocks* locks = state_.find_session(session_id);
+  if (locks != nullptr && locks->transaction_locks.owner.generation != 0) {
+    emit_removal({session_id, ReleaseTransactionLocksRecord{}});
+  }
+}
+
+void LockTable::release_session_lock(SessionId session_id, const LockRequest& request) {
+  if (state_.is_held(session_id, request)) {
+    emit_removal({session_id, ReleaseSessionLockRecord{request}});
+  }
+}
+
+void LockTable::release_all_locks(SessionId session_id) {
+  cancel_wait(session_id);
+  release_transaction_locks(session_id);
+  while (const SessionLocks* locks = state_.find_session(session_id)) {
+    const std::string bytes = *locks->session_requests.begin();
+    release_session_lock(session_id, decode_value<LockRequest>(bytes));
+  }
+}
+
+void LockTable::emit_record(const LockRecord& record) {
+  writer_->append_record(RecordClass::kLock, record);
+  state_.apply_record(record);
+}
+
+void LockTable::emit_removal(const LockRecord& record) {
+  const std::vector<SessionId> dependent_ids =
+      std::exchange(state_.find_session(record.session_id)->dependent_ids, {});
+  emit_record(record);
+
+  std::vector<std::pair<Ticket, SessionId>> waiters;
+  for (const SessionId id : dependent_ids) {
+    Waiter* waiter = state_.find_waiter(id);
+    if (waiter == nullptr || waiter->blocker_id != record.session_id) continue;
+    waiter->blocker_id.reset();
+    waiters.emplace_back(waiter->ticket, id);
+  }
+  std::ranges::sort(waiters);
+  for (const auto& [ticket, id] : waiters) reconsider_waiter(id);
+}
+
+std::size_t LockTable::get_memory_size(SessionId session_id) const {
+  const SessionLocks* locks = state_.find_session(session_id);
+  if (locks == nullptr) return 0;
+  const RecordLog<LockRequest>& requests = locks->transaction_locks.requests;
+  return requests.get_memory_size() + requests.get_record_count() * kIndexBytesPerLock;
+}
+
+void LockTable::add_to_digest(SessionId session_id, Digest& digest) const {
+  // A node that joined by image holds the same locks in another order, without those that a later
+  // and wider lock of the same mode contains.
+  std::vector<std::string> records;
+  std::vector<LockRequest> requests;
+  state_.produce_image(session_id, [&](const LockRecord& record) {
+    const auto* grant = std::get_if<GrantRecord>(&record.change);
+    if (grant != nullptr && grant->request.scope == LockScope::kTransaction) {
+      requests.push_back(grant->request);
+    } else {
+      records.push_back(encode_value(record));
+    }
+  });
+  std::ranges::sort(requests, [](const LockRequest& left, const LockRequest& right) {
+    const auto order = std::tie(left.space, left.mode, left.target.begin) <=>
+                       std::tie(right.space, right.mode, right.target.begin);
+    return std::is_eq(order) ? right.target.ends_before(left.target) : std::is_lt(order);
+  });
+  const LockRequest* widest = nullptr;
+  for (const LockRequest& request : requests) {
+    if (widest != nullptr && widest->space == request.space && widest->mode == request.mode &&
+        widest->target.contains(request.target)) {
+      continue;
+    }
+    widest = &request;
+    records.push_back(encode_value(request));
+  }
+  digest.add_values(records);
+}
+
+}  // namespace holdfast

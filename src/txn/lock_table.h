@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "common/digest.h"
+#include "stream/record_writer.h"
+#include "txn/lock_state.h"
+
+namespace holdfast {
+
+enum class LockResult { kGranted, kQueued, kUnavailable };
+
+// The primary's lock decisions. Each is appended to the stream and applied to the LockState.
+//
+// Invariants: locks that overlap and belong to different sessions have compatible modes; a request
+// is not granted before an earlier conflicting one, unless that order alone would be a deadlock.
+// No function suspends.
+class LockTable {
+ public:
+  explicit LockTable(Scheduler& scheduler) : state_(scheduler) {}
+
+  void set_record_writer(RecordWriter& writer) { writer_ = &writer; }
+
+  // After kQueued, `grant_signal` is notified when the session is no longer a waiter. A session
+  // that repeats its queued request after a takeover keeps its position. Throws 40P01 instead of
+  // queuing a request that would deadlock.
+  [[nodiscard]] LockResult acquire_lock(SessionId session_id, const LockRequest& request,
+                                        WaitPolicy policy, Signal& grant_signal);
+  // Returns whether another session holds or awaits a lock that conflicts with `request`.
+  [[nodiscard]] bool is_contended(SessionId session_id, const LockRequest& request) const;
+
+  // These have no effect if there is nothing to remove, and grant what becomes available.
+  void cancel_wait(SessionId session_id);
+  void release_transaction_locks(SessionId session_id);
+  void release_session_lock(SessionId session_id, const LockRequest& request);
+  void release_all_locks(SessionId session_id);
+
+  [[nodiscard]] std::size_t get_memory_size(SessionId session_id) const;
+  void add_to_digest(SessionId session_id, Digest& digest) const;
+  [[nodiscard]] LockState& get_state() { return state_; }
+  [[nodiscard]] const LockState& get_state() const { return state_; }
+
+ private:
+  void emit_record(const LockRecord& record);
+  void emit_removal(const LockRecord& record);
+  // Grants the queued request, or attaches the waiter to the session that blocks it.
+  void reconsider_waiter(SessionId session_id);
+  void resolve_cycles(SessionId session_id);
+
+  LockState state_;
+  RecordWriter* writer_ = nullptr;
+};
+
+}  // namespace holdfast

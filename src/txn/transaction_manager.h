@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "common/scheduler.h"
+#include "common/sql_error.h"
+#include "txn/lock_table.h"
+#include "txn/version_store.h"
+
+namespace holdfast {
+
+// The transactional state of one node.
+struct TransactionManager {
+  // `checkpoint` is a result of VersionStore::capture_checkpoint(), or empty. Called from a task.
+  TransactionManager(Scheduler& task_scheduler, PageStore& pages, std::string_view checkpoint)
+      : scheduler(task_scheduler), versions(scheduler, pages, checkpoint), locks(scheduler) {}
+
+  // Makes this node the one that produces records.
+  void set_record_writer(RecordWriter& writer) {
+    versions.set_record_writer(writer);
+    locks.set_record_writer(writer);
+  }
+
+  // Precondition: the transaction has no commit record that is pending.
+  void roll_back_transaction(SessionId session_id) {
+    versions.roll_back_writes(session_id, WriteId{});
+    locks.cancel_wait(session_id);
+    locks.release_transaction_locks(session_id);
+  }
+
+  Scheduler& scheduler;
+  VersionStore versions;
+  LockTable locks;
+  // Bytes of undo and locks that one transaction may hold; beyond it, 53200.
+  std::size_t transaction_memory_limit = std::size_t{4} << 30;
+  // Suspends a statement that produces records faster than the stream accepts them.
+  std::function<void()> wait_for_stream_capacity = [] {};
+};
+
+// Lets other tasks and timers stop a running statement.
+class Interrupts {
+ public:
+  explicit Interrupts(Scheduler& scheduler) : signal_(scheduler) {}
+
+  // The statement throws `error` at its next check, and stops waiting. The first error wins.
+  void raise_error(SqlError error) {
+    if (!error_) error_ = std::make_unique<SqlError>(std::move(error));
+    signal_.notify_all();
+  }
+  void throw_if_raised() {
+    if (error_) throw SqlException(std::move(*std::exchange(error_, nullptr)));
+  }
+  void clear_error() { error_.reset(); }
+
+  // Every wait of the statement is on this signal.
+  [[nodiscard]] Signal& get_signal() { return signal_; }
+
+ private:
+  Signal signal_;
+  std::unique_ptr<SqlError> error_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,140 @@
+#include "txn/transaction_table.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "txn/system_trees.h"
+
+namespace holdfast {
+
+const Transaction* TransactionTable::find_transaction(SessionId session_id) const {
+  const auto entry = transactions_.find(session_id);
+  return entry == transactions_.end() ? nullptr : &entry->second;
+}
+
+std::string_view TransactionTable::skip_rolled_back_versions(TreeId tree_id, std::string_view key,
+                                                             std::string_view entry) const {
+  while (!entry.empty()) {
+    const Version version = decode_version(entry);
+    const WriteSet* write_set = find_write_set(version.write_id);
+    if (write_set == nullptr) return version.is_tombstone ? std::string_view() : entry;
+    if (write_set->state != WriteState::kRolledBack) break;
+    entry = write_set->find_previous_entry(tree_id, key);
+  }
+  return entry;
+}
+
+void TransactionTable::open_write_set(WriteId write_id, SessionId session_id) {
+  const Transaction* transaction = find_transaction(session_id);
+  HOLDFAST_CHECK(transaction == nullptr || !transaction->is_committing());
+  restore_write_set(std::make_shared<WriteSet>(WriteSetHeader{
+      .id = write_id,
+      .transaction_id = transaction != nullptr ? transaction->write_sets.front()->id : write_id,
+      .session_id = session_id}));
+}
+
+void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_set) {
+  write_sets_.try_emplace(write_sets_.end(), write_set->id, write_set);
+  oldest_write_id_ = std::min(oldest_write_id_, write_set->id);
+  if (write_set->has_written_system_tree(kCatalogTree)) ++catalog_writer_count_;
+  if (write_set->state == WriteState::kRolledBack) return;
+  if (write_set->state == WriteState::kPublished) {
+    published_write_sets_.push_back(write_set);
+    return;
+  }
+  Transaction& transaction = transactions_[write_set->session_id];
+  if (!transaction.write_sets.empty()) {
+    transaction.earlier_memory_size = transaction.get_memory_size();
+  } else if (write_set->state == WriteState::kCommitting) {
+    const std::pair commit(write_set->commit_lsn, write_set->session_id);
+    pending_commits_.insert(std::ranges::upper_bound(pending_commits_, commit), commit);
+  }
+  transaction.write_sets.push_back(write_set);
+}
+
+WriteSetList TransactionTable::roll_back_write_sets(SessionId session_id, WriteId first_write_id) {
+  Transaction& transaction = transactions_.at(session_id);
+  HOLDFAST_CHECK(!transaction.is_committing());
+  WriteSetList rolled_back_sets;
+  WriteSetList& write_sets = transaction.write_sets;
+  while (!write_sets.empty() && write_sets.back()->id >= first_write_id) {
+    write_sets.back()->state = WriteState::kRolledBack;
+    rolled_back_sets.push_back(std::move(write_sets.back()));
+    write_sets.pop_back();
+    if (!write_sets.empty()) {
+      transaction.earlier_memory_size -=
+          std::min(transaction.earlier_memory_size, write_sets.back()->get_memory_size());
+    }
+  }
+  if (write_sets.empty()) transactions_.erase(session_id);
+  return rolled_back_sets;
+}
+
+void TransactionTable::set_state(Transaction& transaction, WriteState state, Lsn commit_lsn) {
+  for (const auto& write_set : transaction.write_sets) {
+    write_set->state = state;
+    write_set->commit_lsn = commit_lsn;
+  }
+}
+
+void TransactionTable::start_commit(SessionId session_id, Lsn commit_lsn) {
+  Transaction& transaction = transactions_.at(session_id);
+  HOLDFAST_CHECK(!transaction.is_committing());
+  set_state(transaction, WriteState::kCommitting, commit_lsn);
+  pending_commits_.emplace_back(commit_lsn, session_id);
+}
+
+std::optional<SessionId> TransactionTable::publish_next_commit(Lsn lsn) {
+  if (pending_commits_.empty() || pending_commits_.front().first > lsn) return std::nullopt;
+  const auto [commit_lsn, session_id] = pending_commits_.front();
+  pending_commits_.pop_front();
+  const auto entry = transactions_.find(session_id);
+  set_state(entry->second, WriteState::kPublished, commit_lsn);
+  std::ranges::move(entry->second.write_sets, std::back_inserter(published_write_sets_));
+  transactions_.erase(entry);
+  return session_id;
+}
+
+void TransactionTable::void_pending_commits() {
+  for (const auto& [commit_lsn, session_id] : pending_commits_) {
+    set_state(transactions_.at(session_id), WriteState::kOpen, Lsn{});
+  }
+  pending_commits_.clear();
+}
+
+WriteSetList TransactionTable::purge_write_sets(Lsn lsn) {
+  WriteSetList purged_sets;
+  while (!published_write_sets_.empty() && published_write_sets_.front()->commit_lsn <= lsn) {
+    purged_sets.push_back(std::move(published_write_sets_.front()));
+    published_write_sets_.pop_front();
+  }
+  return purged_sets;
+}
+
+void TransactionTable::forget_write_set(WriteId write_id) {
+  const auto entry = write_sets_.find(write_id);
+  if (entry->second->has_written_system_tree(kCatalogTree)) {
+    --catalog_writer_count_;
+    ++catalog_version_;
+  }
+  write_sets_.erase(entry);
+  oldest_write_id_ = write_sets_.empty() ? kNoWriteId : write_sets_.begin()->first;
+}
+
+void TransactionTable::mark_system_tree(WriteSet& write_set, TreeId tree_id) {
+  if (write_set.has_written_system_tree(tree_id)) return;
+  write_set.system_tree_mask |= 1U << to_integer(tree_id);
+  if (tree_id == kCatalogTree) ++catalog_writer_count_;
+}
+
+std::optional<Lsn> TransactionTable::get_oldest_pending_commit() const {
+  if (pending_commits_.empty()) return std::nullopt;
+  return pending_commits_.front().first;
+}
+
+std::optional<Lsn> TransactionTable::get_oldest_published_commit() const {
+  if (published_write_sets_.empty()) return std::nullopt;
+  return published_write_sets_.front()->commit_lsn;
+}
+
+}  // namespace holdfast

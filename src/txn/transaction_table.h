@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "txn/write_set.h"
+
+namespace holdfast {
+
+using WriteSetList = std::vector<std::shared_ptr<WriteSet>>;
+
+// A transaction that has writes and is not yet published.
+struct Transaction {
+  WriteSetList write_sets;              // Ascending, never empty, and all in the same state.
+  std::size_t earlier_memory_size = 0;  // Of all write sets but the last.
+
+  [[nodiscard]] bool is_committing() const {
+    return write_sets.front()->state == WriteState::kCommitting;
+  }
+  [[nodiscard]] std::size_t get_memory_size() const {
+    return earlier_memory_size + write_sets.back()->get_memory_size();
+  }
+};
+
+// The write sets that readers must still consult, and their progress from open to forgotten:
+//
+//   kOpen <-> kCommitting -> kPublished -> (purged) -> forgotten
+//     '-----> kRolledBack ---------------------------> forgotten
+//
+// Rolled-back and purged write sets are handed to the caller, who forgets them after cleanup.
+class TransactionTable {
+ public:
+  [[nodiscard]] WriteSet* find_write_set(WriteId write_id) const {
+    if (write_id < oldest_write_id_) return nullptr;
+    const auto entry = write_sets_.find(write_id);
+    return entry == write_sets_.end() ? nullptr : entry->second.get();
+  }
+  [[nodiscard]] const Transaction* find_transaction(SessionId session_id) const;
+
+  // Follows `entry` to the newest version that is not rolled back. Returns an empty view if there
+  // is none, or if it is a tombstone that everyone sees.
+  [[nodiscard]] std::string_view skip_rolled_back_versions(TreeId tree_id, std::string_view key,
+                                                           std::string_view entry) const;
+
+  void open_write_set(WriteId write_id, SessionId session_id);
+  // Restores a write set from a checkpoint. Published ones must arrive in commit order, and others
+  // in id order.
+  void restore_write_set(const std::shared_ptr<WriteSet>& write_set);
+  [[nodiscard]] WriteSetList roll_back_write_sets(SessionId session_id, WriteId first_write_id);
+  void start_commit(SessionId session_id, Lsn commit_lsn);
+  // Publishes the oldest pending commit if its LSN is at most `lsn`, and returns its session.
+  std::optional<SessionId> publish_next_commit(Lsn lsn);
+  void void_pending_commits();
+  [[nodiscard]] WriteSetList purge_write_sets(Lsn lsn);
+  void forget_write_set(WriteId write_id);
+
+  void mark_system_tree(WriteSet& write_set, TreeId tree_id);
+  [[nodiscard]] std::optional<std::uint64_t> get_stable_catalog_version() const {
+    return catalog_writer_count_ == 0 ? std::optional(catalog_version_) : std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<Lsn> get_oldest_pending_commit() const;
+  [[nodiscard]] std::optional<Lsn> get_oldest_published_commit() const;
+  [[nodiscard]] const absl::btree_map<SessionId, Transaction>& get_transactions() const {
+    return transactions_;
+  }
+  [[nodiscard]] const absl::btree_map<WriteId, std::shared_ptr<WriteSet>>& get_write_sets() const {
+    return write_sets_;
+  }
+
+ private:
+  static constexpr WriteId kNoWriteId{~std::uint64_t{0}};
+
+  void set_state(Transaction& transaction, WriteState state, Lsn commit_lsn);
+
+  absl::btree_map<WriteId, std::shared_ptr<WriteSet>> write_sets_;
+  WriteId oldest_write_id_ = kNoWriteId;
+  absl::btree_map<SessionId, Transaction> transactions_;
+  std::deque<std::pair<Lsn, SessionId>> pending_commits_;       // In log order.
+  std::deque<std::shared_ptr<WriteSet>> published_write_sets_;  // In commit order.
+  std::size_t catalog_writer_count_ = 0;
+  std::uint64_t catalog_version_ = 0;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,185 @@
+#include "txn/version_store.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/overloaded.h"
+
+namespace holdfast {
+
+VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages, std::string_view checkpoint)
+    : scheduler_(scheduler), pages_(pages), cleaner_(scheduler, pages, table_) {
+  if (!checkpoint.empty()) restore_checkpoint(checkpoint);
+}
+
+void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
+  std::visit(Overloaded{
+                 [&](const WriteSetRecord& opening) {
+                   table_.open_write_set(opening.write_id, opening.session_id);
+                   state_.next_write_id = get_successor(opening.write_id);
+                 },
+                 [&](const WriteRecord& write) {
+                   TreeSlot slot(pages_, write.tree_id, write.key, get_max_entry_size(write));
+                   apply_write(slot, write);
+                 },
+                 [&](const AllocateIdRecord& allocation) {
+                   get_write_set(allocation.write_id).allocated_ids.push_back(allocation.id);
+                   state_.next_id = get_successor(allocation.id);
+                 },
+                 [&](const DropIdRecord& drop) {
+                   get_write_set(drop.write_id).dropped_ids.push_back(drop.id);
+                 },
+                 [&](const CounterRecord& counter) { apply_counter(counter); },
+                 [&](const RollbackRecord& rollback) { apply_rollback(rollback); },
+                 [&](const CommitRecord& commit) { table_.start_commit(commit.session_id, lsn); },
+                 [&](const PublishRecord& publication) { apply_publication(publication.lsn); },
+                 [&](const PurgeRecord& purge) { apply_purge(purge.lsn); },
+                 [&](const EpochStartRecord& start) { apply_epoch_start(start, lsn); },
+                 [&](const ExpireRecord& expiry) {
+                   TreeSlot slot(pages_, expiry.tree_id, expiry.key, 0);
+                   if (slot.get_value()) slot.erase_entry();
+                 },
+             },
+             record);
+}
+
+void VersionStore::apply_write(TreeSlot& slot, const WriteRecord& record) {
+  WriteSet& write_set = get_write_set(record.write_id);
+  const std::string_view previous_entry = table_.skip_rolled_back_versions(
+      record.tree_id, record.key, slot.get_value().value_or(std::string_view()));
+  if (previous_entry.empty() || decode_version(previous_entry).write_id != record.write_id) {
+    write_set.remember_write({record.tree_id, record.key, previous_entry});
+  }
+  write_set.has_tombstones |= !record.payload;
+  if (record.tree_id < kTableLockSpace) table_.mark_system_tree(write_set, record.tree_id);
+
+  entry_buffer_.clear();
+  append_version(entry_buffer_,
+                 {record.write_id, !record.payload, record.payload.value_or(std::string_view())});
+  slot.put_value(entry_buffer_);
+}
+
+void VersionStore::apply_counter(const CounterRecord& record) {
+  if (record.value) {
+    state_.counters[record.id] = *record.value;
+  } else {
+    state_.counters.erase(record.id);
+  }
+}
+
+void VersionStore::apply_rollback(const RollbackRecord& record) {
+  WriteSetList write_sets = table_.roll_back_write_sets(record.session_id, record.first_write_id);
+  for (const auto& write_set : write_sets) {
+    for (const TreeId id : write_set->allocated_ids) state_.counters.erase(id);
+  }
+  cleaner_.enqueue_batch(std::move(write_sets));
+}
+
+void VersionStore::apply_publication(Lsn lsn) {
+  state_.published_lsn = std::max(state_.published_lsn, lsn);
+  while (const std::optional<SessionId> session_id = table_.publish_next_commit(lsn)) {
+    if (on_published_) on_published_(*session_id);
+  }
+}
+
+void VersionStore::apply_purge(Lsn lsn) {
+  state_.purged_lsn = lsn;
+  WriteSetList write_sets = table_.purge_write_sets(lsn);
+  for (const auto& write_set : write_sets) {
+    for (const TreeId id : write_set->dropped_ids) state_.counters.erase(id);
+  }
+  cleaner_.enqueue_batch(std::move(write_sets));
+}
+
+void VersionStore::apply_epoch_start(const EpochStartRecord& record, Lsn lsn) {
+  // A flush marker may name a frame that a crash lost. Its LSN is now reused, and a snapshot must
+  // not cover commits that are yet to come.
+  apply_publication(std::min(record.published_lsn, Lsn{to_integer(lsn) - 1}));
+  table_.void_pending_commits();
+  while (record.is_recovery && !table_.get_transactions().empty()) {
+    apply_rollback({table_.get_transactions().begin()->first, WriteId{}});
+  }
+}
+
+WriteSet& VersionStore::get_write_set(WriteId write_id) const {
+  WriteSet* write_set = table_.find_write_set(write_id);
+  HOLDFAST_CHECK(write_set != nullptr && write_set->state == WriteState::kOpen);
+  return *write_set;
+}
+
+void VersionStore::emit_record(const DataRecord& record) {
+  writer_->append_record(RecordClass::kData, record);
+  apply_record(record, writer_->get_lsn());
+}
+
+WriteSet& VersionStore::open_write_set(SessionId session_id) {
+  const WriteId write_id = state_.next_write_id;
+  emit_record(WriteSetRecord{write_id, session_id});
+  return get_write_set(write_id);
+}
+
+void VersionStore::write_entry(TreeSlot& slot, const WriteRecord& record) {
+  writer_->append_record(RecordClass::kData, DataRecord(record));
+  apply_write(slot, record);
+}
+
+void VersionStore::expire_entry(TreeSlot& slot, const ExpireRecord& record) {
+  writer_->append_record(RecordClass::kData, DataRecord(record));
+  slot.erase_entry();
+}
+
+TreeId VersionStore::allocate_id(WriteId write_id) {
+  const TreeId id = state_.next_id;
+  emit_record(AllocateIdRecord{write_id, id});
+  return id;
+}
+
+void VersionStore::drop_id(WriteId write_id, TreeId id) { emit_record(DropIdRecord{write_id, id}); }
+
+void VersionStore::set_counter(TreeId id, std::optional<std::int64_t> value) {
+  apply_counter({id, value});
+  changed_counters_.insert(id);
+  writer_->mark_pending();
+}
+
+std::optional<std::int64_t> VersionStore::get_counter(TreeId id) const {
+  const auto counter = state_.counters.find(id);
+  return counter == state_.counters.end() ? std::nullopt : std::optional(counter->second);
+}
+
+void VersionStore::roll_back_writes(SessionId session_id, WriteId first_write_id) {
+  const Transaction* transaction = table_.find_transaction(session_id);
+  if (transaction == nullptr || transaction->write_sets.back()->id < first_write_id) return;
+  emit_record(RollbackRecord{session_id, first_write_id});
+}
+
+void VersionStore::append_commit(SessionId session_id) {
+  emit_record(CommitRecord{session_id});
+  writer_->require_sync();
+}
+
+void VersionStore::publish_commits(Lsn lsn) { emit_record(PublishRecord{lsn}); }
+
+void VersionStore::start_epoch(const EpochStartRecord& record) {
+  emit_record(record);
+  writer_->require_sync();
+}
+
+void VersionStore::finish_frame() {
+  for (const TreeId id : changed_counters_) emit_record(CounterRecord{id, get_counter(id)});
+  changed_counters_.clear();
+
+  const Lsn horizon = snapshots_.get_oldest_lsn().value_or(state_.published_lsn);
+  const std::optional<Lsn> oldest_commit = table_.get_oldest_published_commit();
+  if (oldest_commit && *oldest_commit <= horizon) emit_record(PurgeRecord{horizon});
+}
+
+bool VersionStore::has_written_system_tree(SessionId session_id, TreeId tree_id) const {
+  const Transaction* transaction = table_.find_transaction(session_id);
+  return transaction != nullptr &&
+         std::ranges::any_of(transaction->write_sets, [&](const auto& write_set) {
+           return write_set->has_written_system_tree(tree_id);
+         });
+}
+
+}  // namespace holdfast

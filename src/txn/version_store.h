@@ -1,0 +1,107 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "common/digest.h"
+#include "common/scheduler.h"
+#include "storage/page_store.h"
+#include "storage/tree_access.h"
+#include "stream/record_writer.h"
+#include "txn/data_records.h"
+#include "txn/snapshot.h"
+#include "txn/system_trees.h"
+#include "txn/transaction_table.h"
+#include "txn/undo_cleaner.h"
+
+namespace holdfast {
+
+// The durable state: trees, transactions and counters. It changes only by applying data records,
+// whether the node is executing statements, following a primary or replaying its WAL.
+class VersionStore {
+ public:
+  // `checkpoint` is a result of capture_checkpoint(), or empty. Must be called from a task.
+  VersionStore(Scheduler& scheduler, PageStore& pages, std::string_view checkpoint);
+
+  // Applies a record of the frame `lsn`. Only WriteRecord and ExpireRecord can suspend.
+  void apply_record(const DataRecord& record, Lsn lsn);
+
+  // Primary: each of these appends a record to the stream and applies it, without suspending.
+
+  void set_record_writer(RecordWriter& writer) { writer_ = &writer; }
+  WriteSet& open_write_set(SessionId session_id);
+  void write_entry(TreeSlot& slot, const WriteRecord& record);
+  void expire_entry(TreeSlot& slot, const ExpireRecord& record);
+  TreeId allocate_id(WriteId write_id);
+  void drop_id(WriteId write_id, TreeId id);
+  // The record is deferred to finish_frame(), so a bulk insert logs each counter once per frame.
+  void set_counter(TreeId id, std::optional<std::int64_t> value);
+  // Has no effect if the session has no write set from `first_write_id` on.
+  void roll_back_writes(SessionId session_id, WriteId first_write_id);
+  void append_commit(SessionId session_id);
+  void publish_commits(Lsn lsn);
+  void start_epoch(const EpochStartRecord& record);
+  // Appends changed counters and the purge horizon.
+  void finish_frame();
+
+  // `observer` is called for each transaction that is published. It must not call the store.
+  void set_publication_observer(std::function<void(SessionId)> observer) {
+    on_published_ = std::move(observer);
+  }
+
+  [[nodiscard]] Snapshot take_snapshot() { return {snapshots_, state_.published_lsn}; }
+  [[nodiscard]] Snapshot restore_snapshot(Lsn lsn) { return {snapshots_, lsn}; }
+  [[nodiscard]] Lsn get_published_lsn() const { return state_.published_lsn; }
+  // Every later write set has this id or a higher one.
+  [[nodiscard]] WriteId get_next_write_id() const { return state_.next_write_id; }
+  [[nodiscard]] std::optional<std::int64_t> get_counter(TreeId id) const;
+  [[nodiscard]] bool has_written_system_tree(SessionId session_id, TreeId tree_id) const;
+  [[nodiscard]] const TransactionTable& get_table() const { return table_; }
+  [[nodiscard]] PageStore& get_pages() const { return pages_; }
+
+  // See ReplicatedState for both. Implemented in version_store_checkpoint.cpp.
+  [[nodiscard]] std::function<std::string()> capture_checkpoint() const;
+  void add_to_digest(Digest& digest);
+
+ private:
+  // Part of the checkpoint format.
+  struct ScalarState {
+    WriteId next_write_id{1};
+    TreeId next_id = kFirstUserTree;
+    Lsn published_lsn{};
+    Lsn purged_lsn{};
+    std::map<TreeId, std::int64_t> counters;
+  };
+
+  void restore_checkpoint(std::string_view checkpoint);
+  void emit_record(const DataRecord& record);
+  void apply_write(TreeSlot& slot, const WriteRecord& record);
+  void apply_counter(const CounterRecord& record);
+  void apply_rollback(const RollbackRecord& record);
+  void apply_publication(Lsn lsn);
+  void apply_purge(Lsn lsn);
+  void apply_epoch_start(const EpochStartRecord& record, Lsn lsn);
+  [[nodiscard]] WriteSet& get_write_set(WriteId write_id) const;
+
+  Scheduler& scheduler_;
+  PageStore& pages_;
+  RecordWriter* writer_ = nullptr;
+  std::function<void(SessionId)> on_published_;
+  ScalarState state_;
+  absl::btree_set<TreeId> changed_counters_;
+  SnapshotRegistry snapshots_;
+  TransactionTable table_;
+  std::string entry_buffer_;
+  UndoCleaner cleaner_;
+};
+
+// Returns the `max_value_size` for the TreeSlot of `record`.
+inline std::size_t get_max_entry_size(const WriteRecord& record) {
+  return kMaxVersionTagSize + (record.payload ? record.payload->size() : 0);
+}
+
+}  // namespace holdfast

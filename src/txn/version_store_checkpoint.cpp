@@ -1,0 +1,100 @@
+// Serializes, restores and hashes the state of VersionStore.
+
+#include <algorithm>
+#include <tuple>
+
+#include "txn/version_store.h"
+
+namespace holdfast {
+namespace {
+
+// Undo logs only grow, so a record count fixes their content without a copy.
+struct CapturedWriteSet {
+  WriteSetHeader header;
+  std::size_t record_count;
+  std::shared_ptr<const WriteSet> source;
+};
+
+}  // namespace
+
+// Format: ScalarState, then for each write set its header, its record count and its undo records.
+std::function<std::string()> VersionStore::capture_checkpoint() const {
+  std::vector<CapturedWriteSet> captured_sets;
+  captured_sets.reserve(table_.get_write_sets().size());
+  for (const auto& [write_id, write_set] : table_.get_write_sets()) {
+    captured_sets.push_back({*write_set, write_set->get_undo_log().get_record_count(), write_set});
+  }
+  return [&scheduler = scheduler_, prefix = encode_value(state_),
+          write_sets = std::move(captured_sets)] {
+    std::string output = prefix;
+    std::size_t size_bound = output.size();
+    for (const CapturedWriteSet& write_set : write_sets) {
+      size_bound += sizeof(WriteSetHeader) + write_set.source->get_undo_log().get_memory_size();
+      scheduler.yield_if_due();
+    }
+    output.reserve(size_bound);
+    for (const CapturedWriteSet& write_set : write_sets) {
+      append_encoded(output, write_set.header);
+      append_encoded(output, write_set.record_count);
+      RecordLog<UndoRecord>::Cursor cursor;
+      for (std::size_t index = 0; index < write_set.record_count; ++index) {
+        append_encoded(output, *write_set.source->get_undo_log().read_record(cursor));
+        scheduler.yield_if_due();
+      }
+    }
+    return output;
+  };
+}
+
+void VersionStore::restore_checkpoint(std::string_view checkpoint) {
+  Decoder decoder(checkpoint);
+  decoder.read_into(state_);
+  WriteSetList write_sets;
+  while (!decoder.is_at_end()) {
+    auto write_set = std::make_shared<WriteSet>(decoder.read_value<WriteSetHeader>());
+    for (auto count = decoder.read_value<std::size_t>(); count > 0; --count) {
+      write_set->add_undo_record(decoder.read_value<UndoRecord>());
+      scheduler_.yield_if_due();
+    }
+    write_sets.push_back(std::move(write_set));
+  }
+
+  std::ranges::sort(write_sets, {}, [](const auto& write_set) {
+    return std::tuple(write_set->commit_lsn, write_set->id);
+  });
+  WriteSetList rolled_back_sets;
+  for (const auto& write_set : write_sets) {
+    table_.restore_write_set(write_set);
+    if (write_set->state == WriteState::kRolledBack) rolled_back_sets.push_back(write_set);
+  }
+  cleaner_.enqueue_batch(std::move(rolled_back_sets));
+  apply_purge(state_.purged_lsn);
+}
+
+void VersionStore::add_to_digest(Digest& digest) {
+  cleaner_.wait_until_idle();
+  digest.add_values(state_);
+  for (const auto& [write_id, write_set] : table_.get_write_sets()) {
+    digest.add_values(write_id, write_set->transaction_id, write_set->session_id, write_set->state,
+                      write_set->commit_lsn, write_set->allocated_ids, write_set->dropped_ids);
+  }
+
+  const auto add_tree = [&](TreeId tree_id) {
+    TreeCursor cursor(pages_, tree_id);
+    for (bool has_entry = cursor.seek_at_or_after({}); has_entry; has_entry = cursor.move_next()) {
+      const std::string_view key = cursor.get_key();
+      std::string_view entry = cursor.get_value();
+      while (!(entry = table_.skip_rolled_back_versions(tree_id, key, entry)).empty()) {
+        digest.add_values(tree_id, key, entry);
+        const WriteSet* write_set = table_.find_write_set(decode_version(entry).write_id);
+        if (write_set == nullptr) break;
+        entry = write_set->find_previous_entry(tree_id, key);
+      }
+      scheduler_.yield_if_due();
+    }
+  };
+  for (TreeId id = kCatalogTree; id < kTableLockSpace; id = get_successor(id)) add_tree(id);
+  for (TreeId id = kFirstUserTree; id < state_.next_id; id = get_successor(id)) add_tree(id);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "common/encoding.h"
+#include "common/ids.h"
+#include "common/record_log.h"
+
+namespace holdfast {
+
+// Identifies a write set. Ascending, and equal on all nodes.
+enum class WriteId : std::uint64_t {};
+
+// The value of a tree entry: a tag that holds the write id and the tombstone bit, then the payload.
+struct Version {
+  WriteId write_id;
+  bool is_tombstone;
+  std::string_view payload;
+};
+
+inline constexpr std::size_t kMaxVersionTagSize = 10;
+
+inline void append_version(std::string& output, const Version& version) {
+  append_varint(output, (to_integer(version.write_id) << 1) | (version.is_tombstone ? 1U : 0U));
+  output.append(version.payload);
+}
+
+inline Version decode_version(std::string_view entry) {
+  Decoder decoder(entry);
+  const std::uint64_t tag = decoder.read_varint();
+  return {WriteId{tag >> 1}, (tag & 1) != 0, decoder.get_remaining_bytes()};
+}
+
+struct UndoRecord {
+  TreeId tree_id;
+  std::string_view key;
+  std::string_view previous_entry;  // Empty if the key was absent.
+};
+
+// Contains every key of a tree that a write set inserted without an undo record.
+struct InsertedRange {
+  TreeId tree_id;
+  std::string first_key;
+  std::string last_key;
+};
+
+// Widens the range of `tree_id` in `ranges` to contain `key`.
+void include_key(std::vector<InsertedRange>& ranges, TreeId tree_id, std::string_view key);
+
+enum class WriteState : std::uint8_t { kOpen, kCommitting, kPublished, kRolledBack };
+
+// Everything about a write set except its undo records. Part of the checkpoint format.
+struct WriteSetHeader {
+  WriteId id;
+  WriteId transaction_id;  // The id of the transaction's first write set.
+  SessionId session_id;
+  WriteState state = WriteState::kOpen;
+  Lsn commit_lsn{};  // Meaningful in kCommitting and kPublished.
+  bool has_tombstones = false;
+  std::uint8_t system_tree_mask = 0;  // Bit N: it wrote the system tree N.
+  std::vector<InsertedRange> inserted_ranges;
+  std::vector<TreeId> allocated_ids;
+  std::vector<TreeId> dropped_ids;
+};
+
+// The writes of one command, and what they replaced.
+class WriteSet : public WriteSetHeader {
+ public:
+  explicit WriteSet(WriteSetHeader header) : WriteSetHeader(std::move(header)) {}
+
+  // Remembers the first write to a key. Beyond a few thousand records, an insert only widens a
+  // range.
+  void remember_write(const UndoRecord& record);
+  void add_undo_record(const UndoRecord& record);
+  // Returns the entry that this write set replaced, or an empty view if the key was absent.
+  [[nodiscard]] std::string_view find_previous_entry(TreeId tree_id, std::string_view key) const;
+
+  [[nodiscard]] bool has_written_system_tree(TreeId tree_id) const {
+    return ((system_tree_mask >> to_integer(tree_id)) & 1) != 0;
+  }
+  [[nodiscard]] const RecordLog<UndoRecord>& get_undo_log() const { return undo_log_; }
+  [[nodiscard]] std::size_t get_memory_size() const;
+
+  // Frees part of the lookup index, and returns false once it is empty. Only for a write set that
+  // nobody reads any more.
+  bool release_index_slice();
+
+ private:
+  void index_record(const UndoRecord& stored_record);
+
+  RecordLog<UndoRecord> undo_log_;
+  // Built only when the log is too long to search linearly.
+  absl::btree_map<std::pair<TreeId, std::string_view>, std::string_view> previous_entries_;
+};
+
+}  // namespace holdfast
