@@ -25,6 +25,8 @@ class FileDescriptor {
 
   [[nodiscard]] bool is_valid() const { return value_ >= 0; }
   [[nodiscard]] int get_value() const { return value_; }
+  // Transfers ownership to the caller.
+  [[nodiscard]] int release_value() { return std::exchange(value_, -1); }
 
  private:
   int value_ = -1;

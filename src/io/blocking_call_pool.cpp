@@ -1,0 +1,100 @@
+#include "io/blocking_call_pool.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <pthread.h>
+
+#include <exception>
+
+namespace holdfast {
+
+struct BlockingCallPool::Call {
+  const std::function<void()>& function;
+  Signal completion;
+  std::exception_ptr failure;
+  bool is_running = false;   // Guarded by mutex_.
+  bool is_complete = false;  // Used only on the event loop.
+};
+
+struct BlockingCallPool::Worker {
+  std::condition_variable wakeup;
+  bool is_idle = false;
+  std::jthread thread;
+};
+
+BlockingCallPool::BlockingCallPool(SystemEventLoop& loop, Scheduler& scheduler,
+                                   std::string thread_name, std::size_t max_thread_count)
+    : loop_(loop),
+      scheduler_(scheduler),
+      thread_name_(std::move(thread_name)),
+      max_thread_count_(max_thread_count) {}
+
+BlockingCallPool::~BlockingCallPool() {
+  std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  lock.unlock();
+  for (const auto& worker : workers_) worker->wakeup.notify_one();
+  workers_.clear();
+}
+
+void BlockingCallPool::run_call(const std::function<void()>& function) {
+  const auto call = std::make_shared<Call>(function, Signal(scheduler_));
+  const auto withdraw_on_cancellation = absl::MakeCleanup([&] {
+    if (!call->is_complete) withdraw_call(call);
+  });
+  submit_call(call);
+  call->completion.wait_until([&] { return call->is_complete; });
+  if (call->failure) std::rethrow_exception(call->failure);
+}
+
+void BlockingCallPool::submit_call(const std::shared_ptr<Call>& call) {
+  std::unique_lock lock(mutex_);
+  queued_calls_.push_back(call);
+  if (!idle_workers_.empty()) {
+    Worker& worker = *idle_workers_.back();
+    idle_workers_.pop_back();
+    worker.is_idle = false;
+    lock.unlock();
+    worker.wakeup.notify_one();
+  } else if (workers_.size() < max_thread_count_) {
+    lock.unlock();
+    Worker& worker = *workers_.emplace_back(std::make_unique<Worker>());
+    worker.thread = std::jthread([this, &worker] { run_worker(worker); });
+  }
+}
+
+void BlockingCallPool::withdraw_call(const std::shared_ptr<Call>& call) {
+  std::unique_lock lock(mutex_);
+  std::erase(queued_calls_, call);
+  call_finished_.wait(lock, [&] { return !call->is_running; });
+}
+
+void BlockingCallPool::run_worker(Worker& worker) {
+  pthread_setname_np(pthread_self(), thread_name_.c_str());
+  std::unique_lock lock(mutex_);
+  while (!is_stopping_) {
+    if (queued_calls_.empty()) {
+      worker.is_idle = true;
+      idle_workers_.push_back(&worker);
+      worker.wakeup.wait(lock, [&] { return !worker.is_idle || is_stopping_; });
+      continue;
+    }
+    std::shared_ptr<Call> call = std::move(queued_calls_.front());
+    queued_calls_.pop_front();
+    call->is_running = true;
+    lock.unlock();
+    try {
+      call->function();
+    } catch (const std::exception&) {
+      call->failure = std::current_exception();
+    }
+    loop_.post_callback([call] {
+      call->is_complete = true;
+      call->completion.notify_all();
+    });
+    lock.lock();
+    call->is_running = false;
+    call_finished_.notify_all();
+  }
+}
+
+}  // namespace holdfast

@@ -1,0 +1,156 @@
+#include "io/system_disk.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "io/directory.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxReadThreadCount = 32;
+// Above the number of tasks that write concurrently, so that a write never queues.
+constexpr std::size_t kMaxWriteThreadCount = 128;
+
+// Returns `result`, or throws DiskError with the description of errno if it is negative.
+template <typename Result>
+Result check_result(Result result, std::string_view operation, const std::filesystem::path& path) {
+  if (result >= 0) return result;
+  throw DiskError(fmt::format("cannot {} {}: {}", operation, path.string(),
+                              std::generic_category().message(errno)));
+}
+
+}  // namespace
+
+class SystemDisk::DirectFile final : public File {
+ public:
+  DirectFile(SystemDisk& disk, std::filesystem::path path, FileDescriptor descriptor)
+      : disk_(disk), path_(std::move(path)), descriptor_(std::move(descriptor)) {}
+
+  void read_at(std::uint64_t offset, std::span<std::byte> buffer) override {
+    disk_.read_pool_.run_call([&] {
+      while (!buffer.empty()) {
+        const auto size = check_result(pread(descriptor_.get_value(), buffer.data(), buffer.size(),
+                                             static_cast<off_t>(offset)),
+                                       "read", path_);
+        buffer = buffer.subspan(size);
+        offset += size;
+        if (size == 0 || size % kDiskBlockSize != 0) break;  // End of file.
+      }
+      std::ranges::fill(buffer, std::byte{0});
+    });
+  }
+
+  void write_at(std::uint64_t offset, std::span<const std::byte> buffer) override {
+    disk_.write_pool_.run_call([&] { write_fully(offset, buffer); });
+  }
+
+  void sync_data() override {
+    disk_.write_pool_.run_call([&] { sync_blocking(); });
+  }
+
+  std::uint64_t get_size() override {
+    struct stat status {};
+    disk_.write_pool_.run_call(
+        [&] { check_result(fstat(descriptor_.get_value(), &status), "get the size of", path_); });
+    return status.st_size;
+  }
+
+  void set_size(std::uint64_t size) override {
+    disk_.write_pool_.run_call([&] {
+      check_result(ftruncate(descriptor_.get_value(), static_cast<off_t>(size)), "resize", path_);
+    });
+  }
+
+ private:
+  void write_fully(std::uint64_t offset, std::span<const std::byte> buffer) {
+    while (!buffer.empty()) {
+      const auto size = check_result(
+          pwrite(descriptor_.get_value(), buffer.data(), buffer.size(), static_cast<off_t>(offset)),
+          "write", path_);
+      buffer = buffer.subspan(size);
+      offset += size;
+    }
+  }
+
+  void sync_blocking() { check_result(fdatasync(descriptor_.get_value()), "sync", path_); }
+
+  SystemDisk& disk_;
+  std::filesystem::path path_;
+  FileDescriptor descriptor_;
+};
+
+SystemDisk::SystemDisk(SystemEventLoop& loop, Scheduler& scheduler,
+                       const std::filesystem::path& directory)
+    : directory_(directory),
+      read_pool_(loop, scheduler, "disk-read", kMaxReadThreadCount),
+      write_pool_(loop, scheduler, "disk-write", kMaxWriteThreadCount) {
+  create_private_directory(directory);
+  directory_descriptor_ = try_lock_directory(directory);
+  if (!directory_descriptor_.is_valid()) {
+    throw std::runtime_error(
+        fmt::format("data directory {} is locked: it is in use by another process; stop that "
+                    "process or choose another directory",
+                    directory.string()));
+  }
+}
+
+std::unique_ptr<File> SystemDisk::open_file(const std::string& name) {
+  const std::filesystem::path path = directory_ / name;
+  FileDescriptor descriptor;
+  write_pool_.run_call([&] {
+    descriptor = FileDescriptor(check_result(openat(directory_descriptor_.get_value(), name.c_str(),
+                                                    O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR),
+                                             "open", path));
+    // Durability rests on fdatasync, so buffered I/O is correct too; it only caches pages twice.
+    if (fcntl(descriptor.get_value(), F_SETFL, O_DIRECT) != 0) {
+      std::call_once(direct_io_warning_, [&] {
+        spdlog::warn("the file system of {} does not support direct I/O", directory_.string());
+      });
+    }
+  });
+  return std::make_unique<DirectFile>(*this, path, std::move(descriptor));
+}
+
+std::vector<std::string> SystemDisk::list_files() {
+  std::vector<std::string> names;
+  write_pool_.run_call([&] {
+    try {
+      for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+        if (entry.is_regular_file()) names.push_back(entry.path().filename());
+      }
+    } catch (const std::filesystem::filesystem_error& error) {
+      throw DiskError(
+          fmt::format("cannot list {}: {}", directory_.string(), error.code().message()));
+    }
+  });
+  std::ranges::sort(names);
+  return names;
+}
+
+void SystemDisk::remove_file(const std::string& name) {
+  write_pool_.run_call([&] {
+    const int result = unlinkat(directory_descriptor_.get_value(), name.c_str(), 0);
+    if (result != 0 && errno != ENOENT) check_result(result, "remove", directory_ / name);
+  });
+}
+
+void SystemDisk::rename_file(const std::string& old_name, const std::string& new_name) {
+  const std::filesystem::path old_path = directory_ / old_name;
+  write_pool_.run_call([&] {
+    const int directory = directory_descriptor_.get_value();
+    check_result(renameat(directory, old_name.c_str(), directory, new_name.c_str()), "rename",
+                 old_path);
+  });
+}
+
+void SystemDisk::sync_directory() {
+  write_pool_.run_call(
+      [&] { check_result(fsync(directory_descriptor_.get_value()), "sync", directory_); });
+}
+
+}  // namespace holdfast

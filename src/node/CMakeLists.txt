@@ -1,0 +1,1 @@
+holdfast_add_library(node holdfast_io nlohmann_json::nlohmann_json)

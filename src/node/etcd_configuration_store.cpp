@@ -1,0 +1,131 @@
+#include "node/etcd_configuration_store.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/check.h"
+
+namespace holdfast {
+namespace {
+
+using nlohmann::json;
+
+// The gateway encodes 64-bit integers as strings.
+std::int64_t parse_integer(const json& field) { return std::stoll(field.get<std::string>()); }
+
+// The gateway omits fields that have their default value: `kvs` for an absent key, and `value` if
+// it is empty.
+StoredValue parse_range_response(const json& response) {
+  if (!response.contains("kvs")) return {};
+  const json& entry = response.at("kvs").at(0);
+  StoredValue stored{.revision = parse_integer(entry.at("mod_revision"))};
+  if (!absl::Base64Unescape(entry.value("value", ""), &stored.value)) {
+    throw std::runtime_error("the value is not valid base64");
+  }
+  return stored;
+}
+
+}  // namespace
+
+EtcdConfigurationStore::EtcdConfigurationStore(SystemEventLoop& loop, Scheduler& scheduler,
+                                               std::vector<std::string> endpoints,
+                                               const std::string& key)
+    : loop_(loop),
+      scheduler_(scheduler),
+      endpoints_(std::move(endpoints)),
+      encoded_key_(absl::Base64Escape(key)) {
+  HOLDFAST_CHECK(!endpoints_.empty());
+}
+
+std::optional<StoredValue> EtcdConfigurationStore::read_value(Duration timeout) {
+  return call_etcd("/v3/kv/range", {{"key", encoded_key_}}, timeout, parse_range_response);
+}
+
+std::optional<StoredValue> EtcdConfigurationStore::compare_and_swap(std::int64_t expected_revision,
+                                                                    const std::string& value,
+                                                                    Duration timeout) {
+  // etcd ignores unknown fields, so a misspelled comparison would write unconditionally.
+  json transaction;
+  transaction["compare"][0] = {{"key", encoded_key_},
+                               {"target", "MOD"},
+                               {"result", "EQUAL"},
+                               {"mod_revision", std::to_string(expected_revision)}};
+  transaction["success"][0]["request_put"] = {{"key", encoded_key_},
+                                              {"value", absl::Base64Escape(value)}};
+  transaction["failure"][0]["request_range"] = {{"key", encoded_key_}};
+
+  return call_etcd("/v3/kv/txn", transaction, timeout, [&](const json& response) {
+    if (!response.value("succeeded", false)) {
+      return parse_range_response(response.at("responses").at(0).at("response_range"));
+    }
+    return StoredValue{.value = value,
+                       .revision = parse_integer(response.at("header").at("revision"))};
+  });
+}
+
+std::optional<StoredValue> EtcdConfigurationStore::call_etcd(const std::string& path,
+                                                             const json& body, Duration timeout,
+                                                             const ResponseParser& parse_response) {
+  const TimePoint deadline = loop_.get_time() + timeout;
+  for (std::size_t attempt_count = 0; attempt_count < endpoints_.size(); ++attempt_count) {
+    const Duration remaining_time = deadline - loop_.get_time();
+    if (remaining_time <= Duration::zero()) break;
+    const std::size_t endpoint_index = endpoint_index_;
+    const std::string& endpoint = endpoints_[endpoint_index];
+    const HttpResult result = wait_for_result(
+        {.address = endpoint,
+         .path = path,
+         .json_body = body.dump(),
+         // Without this header, a member that has no leader blocks the request for seconds.
+         .headers = {{"Grpc-Metadata-Hasleader", "true"}},
+         .timeout = remaining_time});
+    try {
+      if (!result.error.empty()) throw std::runtime_error(result.error);
+      const json response = json::parse(result.body);
+      check_raft_term(response);
+      StoredValue stored = parse_response(response);
+      if (std::exchange(is_failing_, false)) spdlog::info("etcd at {} answers again", endpoint);
+      return stored;
+    } catch (const std::exception& error) {
+      if (!std::exchange(is_failing_, true)) {
+        spdlog::warn("request to etcd at {} failed: {}", endpoint, error.what());
+      }
+    }
+    endpoint_index_ = (endpoint_index + 1) % endpoints_.size();
+  }
+  return std::nullopt;
+}
+
+HttpResult EtcdConfigurationStore::wait_for_result(HttpRequest request) {
+  // Shared with the callback, which still runs if the task is cancelled or times out.
+  struct Exchange {
+    Signal completion;
+    HttpResult result;
+  };
+  const auto exchange =
+      std::make_shared<Exchange>(Signal(scheduler_), HttpResult{.error = "timed out"});
+  const TimePoint deadline = loop_.get_time() + request.timeout;
+  http_client_.send_request(std::move(request), [&loop = loop_, exchange](HttpResult result) {
+    loop.post_callback([exchange, result = std::move(result)] {
+      exchange->result = result;
+      exchange->completion.notify_all();
+    });
+  });
+  exchange->completion.wait_until_deadline(deadline);
+  return exchange->result;
+}
+
+// A member that has missed an election may serve an old value.
+void EtcdConfigurationStore::check_raft_term(const json& response) {
+  const std::int64_t raft_term = parse_integer(response.at("header").at("raft_term"));
+  if (raft_term < highest_raft_term_) {
+    throw std::runtime_error(
+        fmt::format("raft_term decreased from {} to {}", highest_raft_term_, raft_term));
+  }
+  highest_raft_term_ = raft_term;
+}
+
+}  // namespace holdfast

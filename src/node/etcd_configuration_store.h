@@ -1,0 +1,45 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "common/scheduler.h"
+#include "failover/configuration_store.h"
+#include "io/system_event_loop.h"
+#include "node/http_client.h"
+
+namespace holdfast {
+
+// One key in etcd, through its v3 JSON gateway. Requests go to one endpoint until it fails, and
+// then to the next, within the same timeout if any of it remains.
+class EtcdConfigurationStore final : public ConfigurationStore {
+ public:
+  // `endpoints` is a non-empty list of client addresses of one etcd cluster.
+  EtcdConfigurationStore(SystemEventLoop& loop, Scheduler& scheduler,
+                         std::vector<std::string> endpoints, const std::string& key);
+
+  std::optional<StoredValue> read_value(Duration timeout) override;
+  std::optional<StoredValue> compare_and_swap(std::int64_t expected_revision,
+                                              const std::string& value, Duration timeout) override;
+
+ private:
+  // Throws a std::exception if the response is malformed.
+  using ResponseParser = std::function<StoredValue(const nlohmann::json&)>;
+
+  std::optional<StoredValue> call_etcd(const std::string& path, const nlohmann::json& body,
+                                       Duration timeout, const ResponseParser& parse_response);
+  HttpResult wait_for_result(HttpRequest request);
+  void check_raft_term(const nlohmann::json& response);
+
+  SystemEventLoop& loop_;
+  Scheduler& scheduler_;
+  std::vector<std::string> endpoints_;
+  std::string encoded_key_;
+  std::size_t endpoint_index_ = 0;
+  std::int64_t highest_raft_term_ = 0;
+  bool is_failing_ = false;
+  HttpClient http_client_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "common/event_loop.h"
+
+namespace holdfast {
+
+struct HttpRequest {
+  std::string address;  // As SocketAddress accepts it.
+  std::string path;
+  std::string json_body;  // The method is GET if this is empty, and POST otherwise.
+  std::map<std::string, std::string> headers;
+  Duration timeout;
+};
+
+struct HttpResult {
+  std::string error;  // Empty if the server answered with status 200.
+  std::string body;
+};
+
+// An HTTP/1.1 client with its own thread, which keeps connections alive between requests.
+class HttpClient {
+ public:
+  HttpClient();
+  // Abandons the requests in progress; their callbacks do not run afterwards.
+  ~HttpClient();
+
+  // Calls `on_result` on the client's thread, within the request's timeout. The request must be
+  // idempotent: it is repeated if a kept-alive connection turns out to be closed.
+  void send_request(HttpRequest request, std::function<void(HttpResult)> on_result);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace holdfast
