@@ -1,1 +1,2 @@
-holdfast_add_library(protocol holdfast_common OpenSSL::Crypto)
+pkg_check_modules(idn REQUIRED IMPORTED_TARGET GLOBAL libidn)
+holdfast_add_library(protocol holdfast_common OpenSSL::Crypto PkgConfig::idn)

@@ -167,7 +167,7 @@ struct BackendKeyData {
 // For CopyData and every message without a body, such as ParseComplete, NoData or CopyDone.
 void append_message(std::string& output, BackendType type, std::string_view body = {});
 // Appends ErrorResponse for kFatal and kError, else NoticeResponse. `error.position` is sent as it
-// is; clients read it as a character index. A field is cut at its first zero byte.
+// is; clients read it as a character index. A field is cut at its first zero byte or 32 KiB.
 void append_error(std::string& output, const SqlError& error, Severity severity = Severity::kError);
 void append_row_description(std::string& output, std::span<const FieldDescription> fields);
 void append_parameter_description(std::string& output, std::span<const std::uint32_t> type_oids);

@@ -73,4 +73,10 @@ using NodeEnvelope = std::variant<StampedMessage, NodeStatus>;
 void append_client_envelope(std::string& output, const ClientMessageView& message);
 void append_node_envelope(std::string& output, Epoch epoch, const EngineMessage& message);
 
+// Empties a reused buffer, and frees it if an unusually large message has grown it.
+inline void clear_encode_buffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > 4 * kChunkSize) buffer.shrink_to_fit();
+}
+
 }  // namespace holdfast

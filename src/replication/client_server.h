@@ -70,6 +70,7 @@ class ClientServer {
   void remove_peer(Peer& peer);
   void broadcast_status();
   void handle_heartbeat_timer();
+  void log_rejection(std::string_view cause);
 
   EventLoop& loop_;
   Random& random_;

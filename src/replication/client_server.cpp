@@ -1,0 +1,167 @@
+#include "replication/client_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/silence_detector.h"
+
+namespace holdfast {
+namespace {
+
+// A misconfigured client reconnects many times a second.
+constexpr Duration kMinWarningInterval = std::chrono::seconds(10);
+
+}  // namespace
+
+struct ClientServer::Peer {
+  std::uint64_t accept_number = 0;
+  std::unique_ptr<Connection> connection;
+  std::optional<ClientHello> hello;
+  SilenceDetector silence_detector;
+};
+
+ClientServer::ClientServer(EventLoop& loop, Network& network, Random& random,
+                           ClientServerOptions options, ClientServerHandlers handlers)
+    : loop_(loop),
+      random_(random),
+      options_(std::move(options)),
+      handshake_options_{.cluster_secret = options_.cluster_secret,
+                         .pair_name = options_.pair_name,
+                         .purpose = ConnectionPurpose::kSession,
+                         .timeout = options_.silence_timeout},
+      handlers_(std::move(handlers)),
+      heartbeat_timer_(loop, [this] { handle_heartbeat_timer(); }),
+      listener_(network.listen_on(options_.listen_address, [this](auto transport) {
+        accept_connection(std::move(transport));
+      })) {
+  heartbeat_timer_.start_after(options_.heartbeat_interval);
+}
+
+ClientServer::~ClientServer() = default;
+
+void ClientServer::set_status(NodeStatus status) {
+  if (std::exchange(status_, status) != status) broadcast_status();
+}
+
+void ClientServer::send_message(ClientId client_id, const EngineMessage& message) {
+  const auto entry = peers_by_client_id_.find(client_id);
+  if (entry == peers_by_client_id_.end() || status_.state == ServingState::kNotPrimary) return;
+  append_node_envelope(encode_buffer_, status_.epoch, message);
+  entry->second->connection->send_message(encode_buffer_);
+  clear_encode_buffer(encode_buffer_);
+}
+
+std::vector<ClientId> ClientServer::get_connected_clients() const {
+  std::vector<ClientId> client_ids;
+  client_ids.reserve(peers_by_client_id_.size());
+  for (const auto& [client_id, peer] : peers_by_client_id_) client_ids.push_back(client_id);
+  return client_ids;
+}
+
+std::optional<TimePoint> ClientServer::get_last_receive_time() const {
+  std::optional<TimePoint> latest_time;
+  for (const auto& [client_id, peer] : peers_by_client_id_) {
+    latest_time = std::max(latest_time, std::optional(peer->connection->get_last_receive_time()));
+  }
+  return latest_time;
+}
+
+std::optional<TimePoint> ClientServer::get_last_receive_time(ClientId client_id) const {
+  const auto entry = peers_by_client_id_.find(client_id);
+  if (entry == peers_by_client_id_.end()) return std::nullopt;
+  return entry->second->connection->get_last_receive_time();
+}
+
+void ClientServer::accept_connection(std::unique_ptr<Connection> transport) {
+  auto owned_peer = std::make_unique<Peer>();
+  Peer& peer = *owned_peer;
+  peer.accept_number = ++accept_count_;
+  peer.connection = authenticate_connection(
+      std::move(transport), HandshakeRole::kAcceptor, handshake_options_, loop_, random_,
+      {.on_failed = [this](const HandshakeFailure& failure) { log_rejection(failure.message); }});
+  peer.connection->set_max_message_size(kMaxEnvelopeSize);
+  peer.connection->set_handlers({
+      .on_message = [this, &peer](std::string_view bytes) { handle_envelope(peer, bytes); },
+      .on_closed = [this, &peer](CloseReason) { remove_peer(peer); },
+  });
+  peers_by_accept_number_.emplace(peer.accept_number, std::move(owned_peer));
+}
+
+void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
+  ClientEnvelope envelope;
+  try {
+    envelope = decode_value<ClientEnvelope>(bytes);
+    if (std::holds_alternative<ClientHello>(envelope) == peer.hello.has_value()) {
+      throw DecodeError("ClientHello must be the first message, and be sent once");
+    }
+  } catch (const DecodeError& error) {
+    log_rejection(std::string("invalid message: ") + error.what());
+    remove_peer(peer);
+    return;
+  }
+  if (auto* message = std::get_if<ClientMessage>(&envelope)) {
+    if (status_.state != ServingState::kNotPrimary) {
+      handlers_.on_message(peer.hello->client_id, std::move(*message));
+    }
+  } else if (const auto* hello = std::get_if<ClientHello>(&envelope)) {
+    identify_peer(peer, *hello);
+  }
+}
+
+void ClientServer::identify_peer(Peer& peer, const ClientHello& hello) {
+  const auto [entry, is_new_client] = peers_by_client_id_.try_emplace(hello.client_id, &peer);
+  if (!is_new_client) {
+    if (entry->second->hello->connection_number > hello.connection_number) {
+      remove_peer(peer);
+      return;
+    }
+    const std::uint64_t replaced_number = std::exchange(entry->second, &peer)->accept_number;
+    peers_by_accept_number_.erase(replaced_number);
+  }
+  peer.hello = hello;
+  peer.connection->send_message(encode_value(NodeEnvelope{status_}));
+  if (is_new_client) handlers_.on_connection_change(hello.client_id, true);
+}
+
+void ClientServer::remove_peer(Peer& peer) {
+  const std::optional<ClientHello> hello = peer.hello;
+  const std::uint64_t accept_number = peer.accept_number;
+  peers_by_accept_number_.erase(accept_number);
+  if (!hello) return;
+  peers_by_client_id_.erase(hello->client_id);
+  handlers_.on_connection_change(hello->client_id, false);
+}
+
+void ClientServer::broadcast_status() {
+  const std::string envelope = encode_value(NodeEnvelope{status_});
+  for (const auto& [client_id, peer] : peers_by_client_id_) {
+    peer->connection->send_message(envelope);
+  }
+}
+
+void ClientServer::handle_heartbeat_timer() {
+  heartbeat_timer_.start_after(options_.heartbeat_interval);
+  std::vector<Peer*> silent_peers;
+  for (const auto& [accept_number, peer] : peers_by_accept_number_) {
+    if (peer->silence_detector.measure_silence(*peer->connection, options_.heartbeat_interval) >=
+        options_.silence_timeout) {
+      silent_peers.push_back(peer.get());
+    }
+  }
+  for (Peer* peer : silent_peers) {
+    log_rejection("no heartbeat within silence_timeout");
+    remove_peer(*peer);
+  }
+  broadcast_status();
+}
+
+void ClientServer::log_rejection(std::string_view cause) {
+  const TimePoint now = loop_.get_time();
+  if (last_warning_time_ && now - *last_warning_time_ < kMinWarningInterval) return;
+  last_warning_time_ = now;
+  spdlog::warn("closed a client connection on {}: {}", options_.listen_address, cause);
+}
+
+}  // namespace holdfast
