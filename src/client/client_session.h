@@ -56,7 +56,8 @@ class ClientSession : public boost::intrusive::list_base_hook<> {
   // the token.
   void resume_session(const SessionHandle& handle);
 
-  // Sends whole PostgreSQL frontend messages. Precondition: is_open(), and !has_request().
+  // Sends whole PostgreSQL frontend messages. Throws SqlException 54000 if `payload` exceeds
+  // kMaxRequestSize. Precondition: is_open(), and !has_request().
   void send_request(std::string_view payload);
   // Continues after a reply with the status kPartial.
   void fetch_partial_reply() { send_request({}); }

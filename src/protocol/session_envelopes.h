@@ -14,7 +14,9 @@
 
 namespace holdfast {
 
-// The limit on one encoded envelope: a chunk, a PostgreSQL message that ends it, and slack.
+// The limit on a request's payload: almost a chunk, and then the largest PostgreSQL message.
+inline constexpr std::size_t kMaxRequestSize = kChunkSize + kMaxPostgresMessageSize;
+// The limit on one encoded envelope.
 inline constexpr std::size_t kMaxEnvelopeSize = kMaxPostgresMessageSize + 4 * kChunkSize;
 
 // The client's first message.

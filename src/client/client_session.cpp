@@ -1,0 +1,143 @@
+#include "client/client_session.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "client/pair_client.h"
+#include "common/check.h"
+#include "protocol/digest.h"
+
+namespace holdfast {
+namespace {
+
+postgres::BackendKeyData find_backend_key(std::string_view payload) {
+  while (!payload.empty()) {
+    const postgres::BackendMessage message = postgres::take_backend_message(payload);
+    if (message.type == postgres::BackendType::kBackendKeyData) {
+      return postgres::decode_backend_key_data(message.body);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void ClientSession::open_with_password(std::string user, std::string password,
+                                       StartupParameters parameters) {
+  HOLDFAST_CHECK(!is_open_ && !open_call_id_);
+  OpenRequest request{.user = user, .parameters = std::move(parameters)};
+  auto on_salt = [this, request = std::move(request),
+                  password = std::move(password)](const EngineMessageView* answer) mutable {
+    open_call_id_.reset();
+    if (answer == nullptr) {
+      fail_open(client_.make_login_timeout_error());
+      return;
+    }
+    request.auth_message = scram::generate_nonce(client_.random_);
+    scram::Proof proof = client_.derive_keys(password, std::get<SaltReply>(*answer))
+                             .compute_proof(request.auth_message);
+    request.client_proof = std::move(proof.client_proof);
+    send_open_request(std::move(request), std::move(proof.server_signature));
+  };
+  open_call_id_ = client_.request_salt(std::move(user), std::move(on_salt));
+}
+
+void ClientSession::open_with_proof(std::string user, scram::RelayedProof proof,
+                                    StartupParameters parameters) {
+  HOLDFAST_CHECK(!is_open_ && !open_call_id_);
+  send_open_request({.user = std::move(user),
+                     .auth_message = std::move(proof.auth_message),
+                     .client_proof = std::move(proof.client_proof),
+                     .parameters = std::move(parameters)},
+                    std::nullopt);
+}
+
+void ClientSession::resume_session(const SessionHandle& handle) {
+  HOLDFAST_CHECK(!is_open_ && !open_call_id_);
+  HOLDFAST_CHECK(client_.sessions_by_token_.emplace(handle.token, this).second);
+  handle_ = handle;
+  is_open_ = true;
+}
+
+void ClientSession::send_request(std::string_view payload) {
+  HOLDFAST_CHECK(is_open_ && !has_request());
+  if (payload.size() > kMaxRequestSize) {
+    throw_sql_error(sqlstate::kProgramLimitExceeded,
+                    fmt::format("request of {} bytes exceeds the limit of {} bytes", payload.size(),
+                                kMaxRequestSize));
+  }
+  client_.start_request(*this, payload);
+}
+
+void ClientSession::cancel_request() {
+  if (!has_request()) return;
+  client_.cancel_request({.session_id = SessionId{key_.process_id},
+                          .secret_key = key_.secret_key,
+                          .sequence_number = get_successor(handle_.answered_number)});
+}
+
+void ClientSession::close_session() {
+  if (open_call_id_) client_.abandon_call(*std::exchange(open_call_id_, std::nullopt));
+  if (is_open_) client_.close_session(detach_session().token);
+}
+
+SessionHandle ClientSession::detach_session() {
+  HOLDFAST_CHECK(is_open_);
+  if (has_request()) client_.finish_request(*this);
+  client_.sessions_by_token_.erase(handle_.token);
+  is_open_ = false;
+  return handle_;
+}
+
+void ClientSession::send_open_request(OpenRequest request,
+                                      std::optional<std::string> expected_signature) {
+  auto on_answer = [this, signature = std::move(expected_signature)](const auto* answer) {
+    open_call_id_.reset();
+    if (answer == nullptr) {
+      fail_open(client_.make_login_timeout_error());
+      return;
+    }
+    const auto& reply = std::get<OpenReply>(*answer);
+    if (reply.token && signature && !are_digests_equal(*signature, reply.server_signature)) {
+      client_.close_session(*reply.token);
+      fail_open({.sqlstate = sqlstate::kInvalidAuthorizationSpecification,
+                 .message = "incorrect server signature"});
+      return;
+    }
+    handle_open_reply(reply);
+  };
+  open_call_id_ = client_.open_session(std::move(request), std::move(on_answer));
+}
+
+void ClientSession::handle_open_reply(const OpenReply& reply) {
+  if (reply.token) {
+    resume_session({.token = *reply.token});
+    key_ = find_backend_key(reply.payload);
+  }
+  observer_.handle_open_reply(reply);
+}
+
+void ClientSession::fail_open(const SqlError& error) {
+  OpenReply reply{};
+  postgres::append_error(reply.payload, error, postgres::Severity::kFatal);
+  observer_.handle_open_reply(reply);
+}
+
+void ClientSession::handle_reply(const ReplyView& reply) {
+  if (!has_request() || reply.sequence_number != get_successor(handle_.answered_number)) return;
+  if (reply.status == ReplyStatus::kSessionEnded) {
+    handle_end(reply.payload);
+    return;
+  }
+  client_.finish_request(*this);
+  if (reply.status != ReplyStatus::kRejected) handle_.answered_number = reply.sequence_number;
+  observer_.handle_reply(reply.status, reply.payload);
+}
+
+void ClientSession::handle_end(std::string_view payload) {
+  detach_session();
+  observer_.handle_reply(ReplyStatus::kSessionEnded, payload);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,219 @@
+#include "client/pair_client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+#include "common/overloaded.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxFreeBufferCount = 1024;
+constexpr std::size_t kMaxFreeBufferSize = 4096;
+// The precision of unavailable_timeout, as a divisor.
+constexpr int kExpiryChecksPerTimeout = 100;
+
+bool is_cancel_by_key(const ClientMessageView& message) {
+  const auto* cancel = std::get_if<CancelRequest>(&message);
+  return cancel != nullptr && !cancel->sequence_number;
+}
+
+SqlError make_timeout_error(SqlState sqlstate, const ClientOptions& options) {
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(options.unavailable_timeout);
+  return {.sqlstate = sqlstate,
+          .message = fmt::format("no primary of pair \"{}\" answered within {} ms",
+                                 options.pair_name, timeout.count())};
+}
+
+}  // namespace
+
+PairClient::PairClient(EventLoop& loop, Network& network, Random& random, ClientOptions options)
+    : loop_(loop),
+      random_(random),
+      options_(std::move(options)),
+      cancel_delay_timer_(loop, [this] { send_deferred_cancels(); }),
+      expiry_timer_(loop, [this] { expire_unanswered(); }),
+      router_(loop, network, random, options_,
+              {.on_new_route = [this] { resend_unanswered(); },
+               .on_message = [this](const auto& message) { handle_message(message); }}) {
+  expire_unanswered();
+}
+
+PairClient::~PairClient() { HOLDFAST_CHECK(sessions_by_token_.empty()); }
+
+template <typename Message>
+CallId PairClient::start_call(Message message, CallCallback on_answer) {
+  const CallId call_id = last_call_id_ = get_successor(last_call_id_);
+  message.call_id = call_id;
+  Call& call = calls_[call_id] = {std::move(message), std::move(on_answer), loop_.get_time()};
+  send_call(call);
+  return call_id;
+}
+
+CallId PairClient::request_salt(std::string user, CallCallback on_answer) {
+  return start_call(SaltRequest{.user = std::move(user)}, std::move(on_answer));
+}
+
+CallId PairClient::cancel_by_key(SessionId session_id, std::uint32_t secret_key,
+                                 CallCallback on_answer) {
+  return start_call(CancelRequest{.session_id = session_id, .secret_key = secret_key},
+                    std::move(on_answer));
+}
+
+CallId PairClient::open_session(OpenRequest request, CallCallback on_answer) {
+  return start_call(std::move(request), std::move(on_answer));
+}
+
+void PairClient::close_session(const SessionToken& token) {
+  start_call(CloseRequest{.token = token}, nullptr);
+}
+
+void PairClient::cancel_request(const CancelRequest& request) { start_call(request, nullptr); }
+
+void PairClient::abandon_call(CallId call_id) {
+  const auto entry = calls_.find(call_id);
+  if (entry == calls_.end()) return;
+  Call& call = entry->second;
+  call.on_answer = nullptr;
+  if (std::holds_alternative<SaltRequest>(call.message) ||
+      (std::holds_alternative<OpenRequest>(call.message) && !call.was_sent)) {
+    calls_.erase(entry);
+  }
+}
+
+SqlError PairClient::make_login_timeout_error() const {
+  return make_timeout_error(sqlstate::kCannotConnectNow, options_);
+}
+
+void PairClient::start_request(ClientSession& session, std::string_view payload) {
+  if (!free_buffers_.empty()) {
+    session.payload_ = std::move(free_buffers_.back());
+    free_buffers_.pop_back();
+  }
+  session.payload_.assign(payload);
+  session.request_start_time_ = loop_.get_time();
+  requesting_sessions_.push_back(session);
+  send_request(session, Duration::zero());
+}
+
+void PairClient::finish_request(ClientSession& session) {
+  requesting_sessions_.erase(requesting_sessions_.iterator_to(session));
+  std::string buffer;
+  buffer.swap(session.payload_);
+  if (free_buffers_.size() < kMaxFreeBufferCount && buffer.capacity() <= kMaxFreeBufferSize) {
+    free_buffers_.push_back(std::move(buffer));
+  }
+}
+
+const scram::ClientKeys& PairClient::derive_keys(const std::string& password,
+                                                 const SaltReply& salt) {
+  if (!cached_keys_ || cached_password_ != password ||
+      cached_keys_->get_verifier().salt != salt.salt ||
+      cached_keys_->get_verifier().iteration_count != salt.iteration_count) {
+    cached_keys_.emplace(password, salt.salt, salt.iteration_count);
+    cached_password_ = password;
+  }
+  return *cached_keys_;
+}
+
+void PairClient::send_call(Call& call) {
+  if (is_cancel_by_key(call.message) && cancel_delay_timer_.is_pending()) return;
+  if (router_.send_message(call.message)) call.was_sent = true;
+}
+
+void PairClient::send_request(const ClientSession& session, Duration age) {
+  const SessionHandle& handle = session.handle_;
+  router_.send_message(RequestView{.token = handle.token,
+                                   .sequence_number = get_successor(handle.answered_number),
+                                   .acknowledged_number = handle.answered_number,
+                                   .age = age,
+                                   .payload = session.payload_});
+}
+
+void PairClient::resend_unanswered() {
+  // Requests go first, because a cancel has no effect on a request that has not arrived.
+  const TimePoint now = loop_.get_time();
+  for (const ClientSession& session : requesting_sessions_) {
+    send_request(session, now - session.request_start_time_);
+  }
+  cancel_delay_timer_.start_after(options_.cancel_delay);
+  for (auto& [call_id, call] : calls_) send_call(call);
+}
+
+void PairClient::send_deferred_cancels() {
+  for (auto& [call_id, call] : calls_) {
+    if (is_cancel_by_key(call.message)) send_call(call);
+  }
+}
+
+void PairClient::handle_message(const EngineMessageView& message) {
+  const auto find_session = [&](const SessionToken& token) {
+    const auto entry = sessions_by_token_.find(token);
+    return entry == sessions_by_token_.end() ? nullptr : entry->second;
+  };
+  const Overloaded handle{
+      [&](const ReplyView& reply) {
+        if (ClientSession* session = find_session(reply.token)) session->handle_reply(reply);
+      },
+      [&](const SessionEndNotice& notice) {
+        // An unanswered request gets its own reply, which says whether it committed.
+        ClientSession* session = find_session(notice.token);
+        if (session != nullptr && !session->has_request()) session->handle_end(notice.payload);
+      },
+      [&](const auto& answer) { complete_call(answer.call_id, message); }};
+  std::visit(handle, message);
+}
+
+void PairClient::complete_call(CallId call_id, const EngineMessageView& answer) {
+  const auto entry = calls_.find(call_id);
+  if (entry == calls_.end()) return;  // A duplicate.
+  const auto* open_reply = std::get_if<OpenReply>(&answer);
+  const ClientMessageView& question = entry->second.message;
+  if (std::holds_alternative<OpenRequest>(question) != (open_reply != nullptr) ||
+      std::holds_alternative<SaltRequest>(question) != std::holds_alternative<SaltReply>(answer)) {
+    return;
+  }
+  const CallCallback on_answer = std::move(entry->second.on_answer);
+  calls_.erase(entry);
+  if (on_answer) {
+    on_answer(&answer);
+  } else if (open_reply != nullptr && open_reply->token) {
+    close_session(*open_reply->token);
+  }
+}
+
+void PairClient::expire_unanswered() {
+  expiry_timer_.start_after(options_.unavailable_timeout / kExpiryChecksPerTimeout);
+  const TimePoint cutoff_time = loop_.get_time() - options_.unavailable_timeout;
+  const std::optional<TimePoint> outage_start = router_.get_outage_start();
+  if (!outage_start || *outage_start > cutoff_time) return;
+
+  while (!requesting_sessions_.empty() &&
+         requesting_sessions_.front().request_start_time_ <= cutoff_time) {
+    SqlError error = make_timeout_error(sqlstate::kTransactionResolutionUnknown, options_);
+    error.detail = "The outcome of the last statement, and of its transaction, is unknown.";
+    error.hint = "Reconnect, and check whether the transaction committed before repeating it.";
+    std::string payload;
+    postgres::append_error(payload, error, postgres::Severity::kFatal);
+    ClientSession& session = requesting_sessions_.front();
+    close_session(session.handle_.token);
+    session.handle_end(payload);
+  }
+
+  // A callback may add or remove calls, so each step searches anew. Calls that close a session, or
+  // that may have opened one, stay until they are answered: the session would hold its locks.
+  for (auto entry = calls_.begin();
+       entry != calls_.end() && entry->second.start_time <= cutoff_time;) {
+    const CallId call_id = entry->first;
+    const CallCallback on_answer = std::move(entry->second.on_answer);
+    if (std::holds_alternative<CancelRequest>(entry->second.message)) calls_.erase(entry);
+    abandon_call(call_id);
+    if (on_answer) on_answer(nullptr);
+    entry = calls_.upper_bound(call_id);
+  }
+}
+
+}  // namespace holdfast

@@ -1,0 +1,174 @@
+#include "client/primary_router.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/handshake.h"
+#include "protocol/silence_detector.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(2);
+
+}  // namespace
+
+// The connection to one node, replaced whenever it fails or falls silent.
+class PrimaryRouter::NodeLink {
+ public:
+  NodeLink(PrimaryRouter& router, std::string address)
+      : router_(router),
+        options_(router.options_),
+        address_(std::move(address)),
+        reconnect_timer_(router.loop_, [this] { start_connection(); }),
+        heartbeat_timer_(router.loop_, [this] { handle_heartbeat_timer(); }) {
+    start_connection();
+  }
+
+  [[nodiscard]] const std::string& get_address() const { return address_; }
+  // Precondition: the node has sent its status on the current connection.
+  void send_envelope(std::string_view envelope) { connection_->send_message(envelope); }
+
+  NodeStatus status;
+
+ private:
+  void start_connection() {
+    connection_ = authenticate_connection(
+        router_.network_.connect_to(address_), HandshakeRole::kInitiator,
+        {.cluster_secret = options_.cluster_secret,
+         .pair_name = options_.pair_name,
+         .purpose = ConnectionPurpose::kSession,
+         .timeout = options_.silence_timeout},
+        router_.loop_, router_.random_,
+        {.on_authenticated = [this] { send_hello(); },
+         .on_failed = [this](const HandshakeFailure& failure) { log_failure(failure.message); }});
+    connection_->set_max_message_size(kMaxEnvelopeSize);
+    connection_->set_handlers({
+        .on_message = [this](std::string_view bytes) { handle_bytes(bytes); },
+        .on_closed = [this](CloseReason) { drop_connection(); },
+    });
+  }
+
+  void send_hello() {
+    send_envelope(
+        encode_value(ClientEnvelope{ClientHello{router_.client_id_, ++router_.connection_count_}}));
+    silence_detector_ = {};
+    heartbeat_timer_.start_after(options_.heartbeat_interval);
+  }
+
+  void handle_bytes(std::string_view bytes) {
+    NodeEnvelope envelope;
+    try {
+      envelope = decode_value<NodeEnvelope>(bytes);
+    } catch (const DecodeError& error) {
+      log_failure(std::string("invalid message: ") + error.what());
+      drop_connection();
+      return;
+    }
+    reconnect_delay_ = kMinReconnectDelay;
+    last_failure_.clear();
+    router_.handle_envelope(*this, envelope);
+  }
+
+  void handle_heartbeat_timer() {
+    if (silence_detector_.measure_silence(*connection_, options_.heartbeat_interval) >=
+        options_.silence_timeout) {
+      log_failure("no heartbeat within silence_timeout");
+      drop_connection();
+      return;
+    }
+    send_envelope(encode_value(ClientEnvelope{ClientHeartbeat{}}));
+    heartbeat_timer_.start_after(options_.heartbeat_interval);
+  }
+
+  void drop_connection() {
+    connection_.reset();
+    heartbeat_timer_.cancel();
+    // The jitter spreads the reconnects of many clients.
+    const Duration half_delay = reconnect_delay_ / 2;
+    const auto random_value = router_.random_.generate_value<std::uint32_t>();
+    reconnect_timer_.start_after(half_delay + Duration(random_value % (half_delay.count() + 1)));
+    reconnect_delay_ = std::min(2 * reconnect_delay_, options_.max_reconnect_delay);
+    router_.handle_status(*this, {});
+  }
+
+  void log_failure(const std::string& cause) {
+    if (std::exchange(last_failure_, cause) == cause) return;
+    spdlog::warn("connection to node {} of pair {} failed: {}", address_, options_.pair_name,
+                 cause);
+  }
+
+  PrimaryRouter& router_;
+  const ClientOptions& options_;
+  std::string address_;
+  std::unique_ptr<Connection> connection_;
+  SilenceDetector silence_detector_;
+  Duration reconnect_delay_ = kMinReconnectDelay;
+  std::string last_failure_;
+  Timer reconnect_timer_;
+  Timer heartbeat_timer_;
+};
+
+PrimaryRouter::PrimaryRouter(EventLoop& loop, Network& network, Random& random,
+                             const ClientOptions& options, RouterHandlers handlers)
+    : loop_(loop),
+      network_(network),
+      random_(random),
+      options_(options),
+      handlers_(std::move(handlers)),
+      client_id_(random.generate_value<ClientId>()),
+      outage_start_(loop.get_time()) {
+  for (const std::string& address : options.node_addresses) {
+    links_.push_back(std::make_unique<NodeLink>(*this, address));
+  }
+}
+
+PrimaryRouter::~PrimaryRouter() = default;
+
+bool PrimaryRouter::send_message(const ClientMessageView& message) {
+  if (primary_ == nullptr) return false;
+  append_client_envelope(encode_buffer_, message);
+  primary_->send_envelope(encode_buffer_);
+  clear_encode_buffer(encode_buffer_);
+  return true;
+}
+
+NodeStatus PrimaryRouter::get_primary_status() const {
+  return primary_ != nullptr ? primary_->status : NodeStatus{.epoch = highest_epoch_};
+}
+
+void PrimaryRouter::handle_envelope(NodeLink& link, const NodeEnvelope& envelope) {
+  if (const auto* stamped = std::get_if<StampedMessage>(&envelope)) {
+    if (stamped->epoch >= highest_epoch_) handlers_.on_message(stamped->message);
+  } else {
+    handle_status(link, std::get<NodeStatus>(envelope));
+  }
+}
+
+void PrimaryRouter::handle_status(NodeLink& link, NodeStatus status) {
+  link.status = status;
+  const bool is_primary =
+      status.state != ServingState::kNotPrimary && status.epoch >= highest_epoch_;
+  const bool is_new_route = is_primary && (primary_ != &link || status.epoch != highest_epoch_);
+  if (is_primary) {
+    primary_ = &link;
+    highest_epoch_ = status.epoch;
+  } else if (primary_ == &link) {
+    primary_ = nullptr;
+  }
+
+  if (get_primary_status().state == ServingState::kServing) {
+    outage_start_.reset();
+  } else if (!outage_start_) {
+    outage_start_ = loop_.get_time();
+  }
+  if (is_new_route) {
+    spdlog::debug("pair {} has primary {} in epoch {}", options_.pair_name, link.get_address(),
+                  to_integer(status.epoch));
+    handlers_.on_new_route();
+  }
+}
+
+}  // namespace holdfast
