@@ -63,6 +63,8 @@ class CatalogReader {
   TablePtr find_table(ObjectId id);
   SequencePtr find_sequence(ObjectId id);
 
+  // Returns the tables and views of the schema public in name order.
+  std::vector<TablePtr> list_tables();
   // Returns the relations of the schema public in name order. The read set does not cover this.
   std::vector<RelationEntry> list_relations();
 
@@ -79,6 +81,9 @@ class CatalogReader {
 
 // Throws 42P01 for `name`.
 [[noreturn]] void throw_undefined_relation(const ast::RelationName& name);
+
+// Throws 42809 with the message `"<name>" is not a <expected_kind>`.
+[[noreturn]] void throw_wrong_kind(std::string_view name, RelationKind expected_kind);
 
 // Locks a table, view or sequence until the transaction ends. Returns false only with kNoWait.
 bool lock_table(DataAccess& access, ObjectId table_id, LockMode mode,

@@ -1,6 +1,7 @@
 #include "sql/catalog/definitions.h"
 
 #include <algorithm>
+#include <array>
 
 namespace holdfast::sql {
 
@@ -23,6 +24,11 @@ const IndexDefinition* TableDefinition::find_index(ObjectId index_id) const {
 const ForeignKeyDefinition* TableDefinition::find_foreign_key(ObjectId constraint_id) const {
   const auto key = std::ranges::find(foreign_keys, constraint_id, &ForeignKeyDefinition::id);
   return key == foreign_keys.end() ? nullptr : &*key;
+}
+
+std::string_view get_kind_name(RelationKind kind) {
+  constexpr std::array kNames = {"table", "index", "sequence", "view", "table"};
+  return kNames[to_integer(kind)];
 }
 
 }  // namespace holdfast::sql

@@ -144,9 +144,11 @@ struct TableDefinition {
 struct SequenceDefinition {
   ObjectId id{};
   std::string name;
-  // Its counter holds the last value returned. While the counter is absent, the next value is
-  // `first_value`. A restart allocates a new counter, so that it can roll back.
+  // The counter `counter_id` holds the last value returned. While it is absent, the next value is
+  // the counter `pending_counter_id` (set by setval), or else `first_value`. A restart allocates
+  // new counters, so that it can roll back.
   TreeId counter_id{};
+  TreeId pending_counter_id{};
   std::int64_t first_value = 1;
   TypeId type_id{};
   std::int64_t start = 1;
@@ -158,6 +160,9 @@ struct SequenceDefinition {
   ColumnNumber owner_column_number = 0;
   std::string comment;
 };
+
+// Returns "table", "index", "sequence" or "view".
+std::string_view get_kind_name(RelationKind kind);
 
 // What a name refers to. Tables, views, indexes and sequences share one namespace.
 struct RelationEntry {

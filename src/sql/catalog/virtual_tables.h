@@ -12,6 +12,13 @@
 
 namespace holdfast::sql {
 
+inline constexpr std::int64_t kCatalogSchemaOid = 11;
+inline constexpr std::int64_t kPublicSchemaOid = 2200;
+// The only role that pg_catalog shows. It has the session's user name and owns everything.
+inline constexpr std::int64_t kOwnerRoleOid = 10;
+
+std::span<const TablePtr> get_virtual_tables();
+
 // These return null if there is no match.
 TablePtr find_virtual_table(std::string_view name);
 TablePtr find_virtual_table(ObjectId id);

@@ -210,6 +210,7 @@ struct Rename {
 };
 
 struct Comment {
+  RelationKind kind = RelationKind::kTable;
   RelationName relation;
   std::string column_name;  // Empty for a comment on the relation.
   std::string text;         // Empty removes the comment.

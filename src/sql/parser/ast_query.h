@@ -86,7 +86,7 @@ struct SetOperation {
 };
 
 // `column = value`. `(a, b) = (x, y)` becomes two assignments. `(a, b) = (SELECT x, y ...)` becomes
-// two assignments of scalar subqueries, each with one of the select items.
+// two assignments of scalar subqueries, each of which selects one column of that query.
 struct Assignment {
   ColumnName column;
   ExpressionPtr value;

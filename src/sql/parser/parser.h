@@ -5,6 +5,7 @@
 // past kMaxSyntaxDepth. An error position refers to the whole input.
 
 #include <cstddef>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -14,7 +15,7 @@ namespace holdfast::sql {
 
 // The maximum nesting of expressions, joins, set operations and subqueries. Lists, including chains
 // of AND or of OR, do not nest.
-inline constexpr int kMaxSyntaxDepth = 400;
+inline constexpr int kMaxSyntaxDepth = 1000;
 
 struct ParsedStatement {
   ast::Statement statement;  // Its locations are relative to `text_offset`.
@@ -30,5 +31,8 @@ std::vector<ParsedStatement> parse_statements(std::string_view script);
 // cannot be confused with a location in the statement that is being bound.
 ast::ExpressionPtr parse_expression(std::string_view text);
 ast::QueryPtr parse_query(std::string_view text);
+
+// Returns whether `word`, in lowercase, is a keyword that some contexts reject as an identifier.
+bool is_restricted_keyword(const std::string& word);
 
 }  // namespace holdfast::sql

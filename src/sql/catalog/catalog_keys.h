@@ -1,0 +1,24 @@
+#pragma once
+
+// The entries of kCatalogTree. Values use common/encoding.h.
+//
+//   'n' name   RelationEntry
+//   'i' id     RelationEntry
+//   'd' id     StoredDefinition of a table, view or sequence. A table's includes its indexes.
+
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "common/encoding.h"
+#include "sql/catalog/definitions.h"
+
+namespace holdfast::sql {
+
+using StoredDefinition = std::variant<TableDefinition, SequenceDefinition>;
+
+inline std::string make_name_key(std::string_view name) { return 'n' + std::string(name); }
+inline std::string make_id_key(ObjectId id) { return 'i' + encode_value(id); }
+inline std::string make_definition_key(ObjectId id) { return 'd' + encode_value(id); }
+
+}  // namespace holdfast::sql

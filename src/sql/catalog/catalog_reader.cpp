@@ -1,0 +1,129 @@
+#include "sql/catalog/catalog_reader.h"
+
+#include <fmt/format.h>
+
+#include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/virtual_tables.h"
+
+namespace holdfast::sql {
+namespace {
+
+RelationEntry make_virtual_entry(const TableDefinition& table) {
+  return {table.kind, table.id, table.id, table.name};
+}
+
+std::optional<RelationEntry> decode_entry(const std::optional<std::string>& value) {
+  if (!value) return std::nullopt;
+  return decode_value<RelationEntry>(*value);
+}
+
+template <typename Definition>
+std::shared_ptr<const Definition> decode_definition(const std::optional<std::string>& value) {
+  if (!value) return nullptr;
+  auto stored = decode_value<StoredDefinition>(*value);
+  auto* definition = std::get_if<Definition>(&stored);
+  return definition ? std::make_shared<const Definition>(std::move(*definition)) : nullptr;
+}
+
+}  // namespace
+
+bool CatalogReadSet::is_current(DataAccess& access, ReadMode mode) const {
+  const std::optional<std::uint64_t> version = access.get_stable_catalog_version();
+  if (version && version == validated_version_) return true;
+  for (const auto& [key, value] : values_by_key_) {
+    const std::optional<Entry> entry = access.read_entry(kCatalogTree, key, mode);
+    if (entry.has_value() != value.has_value() || (entry && entry->value != *value)) return false;
+  }
+  if (version && version == access.get_stable_catalog_version()) validated_version_ = version;
+  return true;
+}
+
+void CatalogReadSet::merge_entries(const CatalogReadSet& other) {
+  values_by_key_.insert(other.values_by_key_.begin(), other.values_by_key_.end());
+  validated_version_.reset();
+}
+
+const std::optional<std::string>& CatalogReader::read_value(std::string key) {
+  auto& values = read_set_.values_by_key_;
+  if (const auto known = values.find(key); known != values.end()) return known->second;
+  std::optional<std::string> value;
+  if (const auto entry = access_.read_entry(kCatalogTree, key, mode_)) value = entry->value;
+  read_set_.validated_version_.reset();
+  return values.emplace(std::move(key), std::move(value)).first->second;
+}
+
+std::optional<RelationEntry> CatalogReader::find_relation(std::string_view schema,
+                                                          std::string_view name) {
+  if (schema.empty() || schema == kCatalogSchema) {
+    if (const TablePtr table = find_virtual_table(name)) return make_virtual_entry(*table);
+  }
+  if (!schema.empty() && schema != kPublicSchema) return std::nullopt;
+  return decode_entry(read_value(make_name_key(name)));
+}
+
+std::optional<RelationEntry> CatalogReader::find_relation(ObjectId id) {
+  if (const TablePtr table = find_virtual_table(id)) return make_virtual_entry(*table);
+  return decode_entry(read_value(make_id_key(id)));
+}
+
+TablePtr CatalogReader::get_table(const ast::RelationName& name) {
+  const std::optional<RelationEntry> entry = find_relation(name.schema, name.name);
+  if (!entry) throw_undefined_relation(name);
+  if (entry->kind == RelationKind::kIndex || entry->kind == RelationKind::kSequence) {
+    throw_wrong_kind(name.name, RelationKind::kTable);
+  }
+  // With ReadMode::kLatest, a DROP may have been published since the name was read.
+  TablePtr table = find_table(entry->id);
+  if (!table) throw_undefined_relation(name);
+  return table;
+}
+
+TablePtr CatalogReader::find_table(ObjectId id) {
+  if (id < kFirstUserTree) return find_virtual_table(id);
+  if (const auto known = tables_by_id_.find(id); known != tables_by_id_.end()) return known->second;
+  return tables_by_id_[id] =
+             decode_definition<TableDefinition>(read_value(make_definition_key(id)));
+}
+
+SequencePtr CatalogReader::find_sequence(ObjectId id) {
+  return decode_definition<SequenceDefinition>(read_value(make_definition_key(id)));
+}
+
+std::vector<TablePtr> CatalogReader::list_tables() {
+  std::vector<TablePtr> tables;
+  for (const RelationEntry& entry : list_relations()) {
+    if (entry.kind != RelationKind::kTable && entry.kind != RelationKind::kView) continue;
+    if (TablePtr table = find_table(entry.id)) tables.push_back(std::move(table));
+  }
+  return tables;
+}
+
+std::vector<RelationEntry> CatalogReader::list_relations() {
+  std::vector<RelationEntry> relations;
+  Scanner scanner(access_, kCatalogTree, make_prefix_range(make_name_key("")),
+                  ScanDirection::kForward, mode_);
+  while (const Entry* entry = scanner.read_next()) {
+    relations.push_back(decode_value<RelationEntry>(entry->value));
+  }
+  return relations;
+}
+
+void throw_undefined_relation(const ast::RelationName& name) {
+  throw SqlException({.sqlstate = sqlstate::kUndefinedTable,
+                      .message = fmt::format("relation \"{}{}{}\" does not exist", name.schema,
+                                             name.schema.empty() ? "" : ".", name.name),
+                      .position = name.location + 1});
+}
+
+void throw_wrong_kind(std::string_view name, RelationKind expected_kind) {
+  throw_sql_error(
+      sqlstate::kWrongObjectType,
+      fmt::format("\"{}\" is not {} {}", name, expected_kind == RelationKind::kIndex ? "an" : "a",
+                  get_kind_name(expected_kind)));
+}
+
+bool lock_table(DataAccess& access, ObjectId table_id, LockMode mode, WaitPolicy policy) {
+  return access.lock_key(kTableLockSpace, encode_value(table_id), mode, policy);
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,45 @@
+#pragma once
+
+// The SQL text of catalog objects: as stored, and as pg_catalog shows it.
+//
+// A stored expression names columns without a qualifier, and relations by OID (`16390::regclass`),
+// so that only RENAME COLUMN has to rewrite it.
+
+#include <string>
+#include <vector>
+
+#include "sql/catalog/catalog_reader.h"
+
+namespace holdfast::sql {
+
+// Precondition: `expression` has been bound without error.
+std::string make_stored_expression(const ast::Expression& expression, CatalogReader& catalog);
+std::string make_nextval_expression(ObjectId sequence_id);
+
+// An empty `stored_text` gives an empty result.
+std::string rename_expression_column(const std::string& stored_text, std::string_view old_name,
+                                     std::string_view new_name);
+bool has_relation_reference(const std::string& stored_text, ObjectId relation_id);
+// Replaces OIDs with names.
+std::string format_stored_expression(const std::string& stored_text, CatalogReader& catalog);
+
+// Parses the text input of regclass: a name that may be quoted and qualified. Throws 42602.
+ast::RelationName parse_relation_name(std::string_view text);
+
+// Returns a comma-separated list of quoted names.
+std::string format_column_names(const TableDefinition& table,
+                                const std::vector<ColumnNumber>& numbers);
+
+// These return what pg_get_indexdef and pg_get_constraintdef do.
+std::string format_index_key(const TableDefinition& table, const IndexKey& key);
+std::string format_index_definition(const TableDefinition& table, const IndexDefinition& index,
+                                    bool is_pretty);
+// Returns nothing if `table` has no such constraint.
+std::optional<std::string> format_constraint_definition(const TableDefinition& table,
+                                                        ObjectId constraint_id, bool is_pretty,
+                                                        CatalogReader& catalog);
+
+// Removes the parentheses that enclose all of a formatted expression, if there are any.
+std::string_view remove_outer_parentheses(std::string_view text);
+
+}  // namespace holdfast::sql

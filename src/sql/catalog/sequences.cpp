@@ -1,0 +1,74 @@
+#include "sql/catalog/sequences.h"
+
+#include <fmt/format.h>
+
+#include "sql/catalog/catalog_keys.h"
+
+namespace holdfast::sql {
+namespace {
+
+void check_writable(const ExecutionContext& context, std::string_view function_name) {
+  if (!context.is_read_only) return;
+  throw_sql_error(sqlstate::kReadOnlySqlTransaction,
+                  fmt::format("cannot execute {}() in a read-only transaction", function_name));
+}
+
+std::int64_t compute_successor(const SequenceDefinition& sequence, std::int64_t last_value) {
+  const bool is_ascending = sequence.increment > 0;
+  std::int64_t value = 0;
+  if (!__builtin_add_overflow(last_value, sequence.increment, &value) &&
+      (is_ascending ? value <= sequence.maximum : value >= sequence.minimum)) {
+    return value;
+  }
+  if (sequence.is_cyclic) return is_ascending ? sequence.minimum : sequence.maximum;
+  throw_sql_error(sqlstate::kSequenceGeneratorLimitExceeded,
+                  fmt::format("nextval: reached {} value of sequence \"{}\" ({})",
+                              is_ascending ? "maximum" : "minimum", sequence.name,
+                              is_ascending ? sequence.maximum : sequence.minimum));
+}
+
+}  // namespace
+
+SequenceDefinition read_sequence(ObjectId id, DataAccess& access) {
+  if (const auto entry =
+          access.read_entry(kCatalogTree, make_definition_key(id), ReadMode::kLatest)) {
+    auto stored = decode_value<StoredDefinition>(entry->value);
+    if (auto* sequence = std::get_if<SequenceDefinition>(&stored)) return std::move(*sequence);
+  }
+  if (const auto relation = CatalogReader(access, ReadMode::kLatest).find_relation(id)) {
+    throw_wrong_kind(relation->name, RelationKind::kSequence);
+  }
+  throw_sql_error(sqlstate::kUndefinedTable,
+                  fmt::format("relation with OID {} does not exist", to_integer(id)));
+}
+
+std::int64_t advance_sequence(const SequenceDefinition& sequence, ExecutionContext& context) {
+  check_writable(context, "nextval");
+  const std::optional<std::int64_t> last_value = context.access.get_counter(sequence.counter_id);
+  const std::int64_t value =
+      last_value
+          ? compute_successor(sequence, *last_value)
+          : context.access.get_counter(sequence.pending_counter_id).value_or(sequence.first_value);
+  context.access.set_counter(sequence.counter_id, value);
+  context.session.set_sequence_value(sequence.id, value);
+  return value;
+}
+
+void set_sequence_position(const SequenceDefinition& sequence, std::int64_t value, bool is_called,
+                           ExecutionContext& context) {
+  check_writable(context, "setval");
+  if (value < sequence.minimum || value > sequence.maximum) {
+    throw_sql_error(sqlstate::kNumericValueOutOfRange,
+                    fmt::format("setval: value {} is out of bounds for sequence \"{}\" ({}..{})",
+                                value, sequence.name, sequence.minimum, sequence.maximum));
+  }
+  if (is_called) {
+    context.access.set_counter(sequence.counter_id, value);
+    context.session.set_sequence_value(sequence.id, value);
+  } else {
+    context.access.set_counter(sequence.pending_counter_id, value);
+    context.access.set_counter(sequence.counter_id, std::nullopt);
+  }
+}
+
+}  // namespace holdfast::sql

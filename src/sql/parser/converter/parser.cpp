@@ -1,0 +1,101 @@
+#include "sql/parser/parser.h"
+
+#include <absl/strings/match.h>
+
+#include <memory>
+
+#include "common/check.h"
+#include "sql/parser/converter/converter.h"
+
+namespace holdfast::sql {
+namespace {
+
+using converter::Converter;
+
+// libpg_query reports positions in characters.
+int convert_character_position(std::string_view text, int character_position) {
+  if (character_position <= 0) return 0;
+  std::size_t offset = 0;
+  for (; offset < text.size(); ++offset) {
+    const bool is_continuation_byte = (static_cast<unsigned char>(text[offset]) & 0xC0) == 0x80;
+    if (!is_continuation_byte && --character_position == 0) break;
+  }
+  return static_cast<int>(offset) + 1;
+}
+
+// libpg_query drops the SQLSTATE, so it is derived from the message.
+[[noreturn]] void throw_parse_error(const PgQueryError& raw_error, std::string_view script) {
+  SqlError error{.sqlstate = sqlstate::kSyntaxError,
+                 .message = raw_error.message,
+                 .position = convert_character_position(script, raw_error.cursorpos)};
+  if (error.message.starts_with("memory exhausted")) {
+    error.sqlstate = sqlstate::kStatementTooComplex;
+    error.message = "statement is nested too deeply";
+  } else if (error.message.starts_with("invalid byte sequence")) {
+    error.sqlstate = sqlstate::kCharacterNotInRepertoire;
+  } else if (error.message.starts_with("frame ")) {
+    error.sqlstate = sqlstate::kWindowingError;
+  } else if (!absl::StrContains(error.message, " at or near ") &&
+             absl::StrContains(error.message, "implemented")) {
+    error.sqlstate = sqlstate::kFeatureNotSupported;
+  }
+  throw SqlException(std::move(error));
+}
+
+// The raw tree lives in thread-local memory contexts, so the task must not suspend in this scope.
+class MemoryContextScope {
+ public:
+  MemoryContextScope() : context_(pg_query_enter_memory_context()) {}
+  MemoryContextScope(const MemoryContextScope&) = delete;
+  MemoryContextScope& operator=(const MemoryContextScope&) = delete;
+  ~MemoryContextScope() { pg_query_exit_memory_context(context_); }
+
+ private:
+  MemoryContext context_;
+};
+
+std::vector<ParsedStatement> parse_and_convert(std::string_view script, bool has_locations) {
+  if (script.find('\0') != std::string_view::npos) {
+    throw_sql_error(sqlstate::kCharacterNotInRepertoire,
+                    "invalid byte sequence for encoding \"UTF8\": 0x00");
+  }
+  const MemoryContextScope scope;
+  const PgQueryInternalParsetreeAndError result = pg_query_raw_parse(std::string(script).c_str());
+  std::free(result.stderr_buffer);
+  const std::unique_ptr<PgQueryError, decltype(&pg_query_free_error)> error(result.error,
+                                                                            &pg_query_free_error);
+  if (error) throw_parse_error(*error, script);
+
+  std::vector<ParsedStatement> statements;
+  for (const RawStmt* raw : converter::get_elements<RawStmt>(result.tree)) {
+    const std::size_t size =
+        raw->stmt_len == 0 ? std::string_view::npos : static_cast<std::size_t>(raw->stmt_len);
+    constexpr std::string_view kWhiteSpace = " \t\n\r\f";
+    std::string_view text = script.substr(static_cast<std::size_t>(raw->stmt_location), size);
+    text.remove_prefix(text.find_first_not_of(kWhiteSpace));
+    text = text.substr(0, text.find_last_not_of(kWhiteSpace) + 1);
+    const auto offset = static_cast<std::size_t>(text.data() - script.data());
+    Converter converter(text, has_locations ? std::optional<int>(offset) : std::nullopt);
+    statements.push_back({converter.convert_statement(*raw->stmt), offset, text.size()});
+  }
+  return statements;
+}
+
+}  // namespace
+
+std::vector<ParsedStatement> parse_statements(std::string_view script) {
+  return parse_and_convert(script, /*has_locations=*/true);
+}
+
+ast::QueryPtr parse_query(std::string_view text) {
+  const std::vector<ParsedStatement> statements = parse_and_convert(text, /*has_locations=*/false);
+  HOLDFAST_CHECK(statements.size() == 1);
+  return std::get<ast::QueryPtr>(statements.front().statement.node);
+}
+
+ast::ExpressionPtr parse_expression(std::string_view text) {
+  const ast::QueryPtr query = parse_query("SELECT " + std::string(text));
+  return std::get<ast::Select>(query->body).items.at(0).expression;
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,341 @@
+// Converts SELECT, VALUES, INSERT, UPDATE and DELETE.
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/parser/converter/converter.h"
+
+namespace holdfast::sql::converter {
+namespace {
+
+ast::Alias convert_alias(const Alias* alias) {
+  if (alias == nullptr) return {};
+  return {alias->aliasname, get_strings(alias->colnames)};
+}
+
+LockMode convert_lock_strength(LockClauseStrength strength) {
+  switch (strength) {
+    case LCS_FORKEYSHARE:
+      return LockMode::kForKeyShare;
+    case LCS_FORSHARE:
+      return LockMode::kForShare;
+    case LCS_FORNOKEYUPDATE:
+      return LockMode::kForNoKeyUpdate;
+    default:
+      return LockMode::kForUpdate;
+  }
+}
+
+ast::LockingClause::WaitAction convert_wait_policy(LockWaitPolicy policy) {
+  using WaitAction = ast::LockingClause::WaitAction;
+  if (policy == LockWaitSkip) return WaitAction::kSkipLocked;
+  return policy == LockWaitError ? WaitAction::kNoWait : WaitAction::kWait;
+}
+
+// Returns the number of output columns, unless it depends on the expansion of `*`.
+std::optional<std::size_t> count_select_items(const ast::Query& query) {
+  const auto* select = std::get_if<ast::Select>(&query.body);
+  if (select == nullptr) return std::nullopt;
+  for (const ast::SelectItem& item : select->items) {
+    const auto* column = std::get_if<ast::ColumnReference>(&item.expression->node);
+    if (column != nullptr && column->is_star) return std::nullopt;
+  }
+  return select->items.size();
+}
+
+// Returns `(SELECT columnN FROM (query) AS source (column1, ...))`.
+ast::ExpressionPtr make_column_subquery(ast::QueryPtr query, int column_number, int column_count) {
+  ast::Alias alias{"source"};
+  for (int number = 1; number <= column_count; ++number) {
+    alias.column_names.push_back("column" + std::to_string(number));
+  }
+  ast::Select select;
+  select.items.push_back(
+      {ast::make_expression(ast::ColumnReference{{"column" + std::to_string(column_number)}})});
+  select.from.push_back(std::make_shared<const ast::FromItem>(
+      ast::FromItem{ast::DerivedTable{std::move(query)}, std::move(alias)}));
+  return ast::make_expression(
+      ast::Subquery{.kind = ast::Subquery::Kind::kScalar,
+                    .query = std::make_shared<const ast::Query>(ast::Query{.body = select})});
+}
+
+}  // namespace
+
+ast::QueryPtr Converter::convert_query(const Node& node) {
+  const DepthGuard guard(*this);
+  std::vector<const WindowDef*> outer_windows = std::exchange(named_windows_, {});
+  auto query = std::make_shared<ast::Query>();
+  has_write_or_lock_ |= node.type != T_SelectStmt;
+  switch (node.type) {
+    case T_SelectStmt:
+      convert_select(cast_node<SelectStmt>(&node), *query);
+      break;
+    case T_InsertStmt: {
+      const auto& statement = cast_node<InsertStmt>(&node);
+      convert_with_clause(statement.withClause, *query);
+      query->body = convert_insert(statement);
+      break;
+    }
+    case T_UpdateStmt: {
+      const auto& statement = cast_node<UpdateStmt>(&node);
+      convert_with_clause(statement.withClause, *query);
+      query->body = ast::Update{.table = convert_relation_name(*statement.relation),
+                                .alias = convert_alias(statement.relation->alias).name,
+                                .assignments = convert_assignments(statement.targetList),
+                                .from = convert_from_items(statement.fromClause),
+                                .where = convert_expression(statement.whereClause),
+                                .returning = convert_select_items(statement.returningList)};
+      break;
+    }
+    case T_DeleteStmt: {
+      const auto& statement = cast_node<DeleteStmt>(&node);
+      convert_with_clause(statement.withClause, *query);
+      query->body = ast::Delete{.table = convert_relation_name(*statement.relation),
+                                .alias = convert_alias(statement.relation->alias).name,
+                                .from = convert_from_items(statement.usingClause),
+                                .where = convert_expression(statement.whereClause),
+                                .returning = convert_select_items(statement.returningList)};
+      break;
+    }
+    default:
+      throw_unsupported("a nested statement other than SELECT, VALUES, INSERT, UPDATE or DELETE");
+  }
+  named_windows_ = std::move(outer_windows);
+  return query;
+}
+
+void Converter::convert_with_clause(const WithClause* clause, ast::Query& query) {
+  if (clause == nullptr) return;
+  query.is_recursive = clause->recursive;
+  for (const CommonTableExpr* cte : get_elements<CommonTableExpr>(clause->ctes)) {
+    reject_feature_if(cte->search_clause != nullptr || cte->cycle_clause != nullptr,
+                      "SEARCH or CYCLE in a WITH query");
+    query.ctes.push_back(
+        {.name = cte->ctename,
+         .column_names = get_strings(cte->aliascolnames),
+         .is_materialized = cte->ctematerialized == CTEMaterializeDefault
+                                ? std::nullopt
+                                : std::optional(cte->ctematerialized == CTEMaterializeAlways),
+         .query = convert_query(*cte->ctequery),
+         .location = convert_location(cte->location)});
+  }
+}
+
+void Converter::convert_select(const SelectStmt& statement, ast::Query& query) {
+  if (statement.intoClause != nullptr && statement.intoClause != select_into_target_) {
+    throw_error_at(statement.intoClause->rel->location, sqlstate::kSyntaxError,
+                   "SELECT ... INTO is not allowed here");
+  }
+  reject_feature_if(statement.limitOption == LIMIT_OPTION_WITH_TIES, "FETCH FIRST WITH TIES");
+  convert_with_clause(statement.withClause, query);
+  named_windows_ = get_elements<WindowDef>(statement.windowClause);
+
+  if (statement.op != SETOP_NONE) {
+    using Kind = ast::SetOperation::Kind;
+    query.body = ast::SetOperation{.kind = statement.op == SETOP_UNION       ? Kind::kUnion
+                                           : statement.op == SETOP_INTERSECT ? Kind::kIntersect
+                                                                             : Kind::kExcept,
+                                   .is_all = statement.all,
+                                   .left = convert_query(cast_node<Node>(statement.larg)),
+                                   .right = convert_query(cast_node<Node>(statement.rarg))};
+  } else if (statement.valuesLists != nullptr) {
+    auto& values = query.body.emplace<ast::Values>();
+    for (const List* row : get_elements<List>(statement.valuesLists)) {
+      values.rows.push_back(convert_expressions(row));
+    }
+  } else {
+    query.body = convert_select_body(statement);
+  }
+
+  query.order_by = convert_sort_items(statement.sortClause);
+  query.limit = convert_expression(statement.limitCount);
+  query.offset = convert_expression(statement.limitOffset);
+  for (const LockingClause* clause : get_elements<LockingClause>(statement.lockingClause)) {
+    has_write_or_lock_ = true;
+    query.locking_clauses.push_back({convert_lock_strength(clause->strength),
+                                     convert_wait_policy(clause->waitPolicy),
+                                     convert_relation_names(clause->lockedRels)});
+  }
+}
+
+ast::Select Converter::convert_select_body(const SelectStmt& statement) {
+  ast::Select select{.is_distinct = statement.distinctClause != nullptr,
+                     .distinct_on = convert_expressions(statement.distinctClause),
+                     .items = convert_select_items(statement.targetList),
+                     .from = convert_from_items(statement.fromClause),
+                     .where = convert_expression(statement.whereClause),
+                     .having = convert_expression(statement.havingClause)};
+  // A plain DISTINCT is a list of one null pointer.
+  std::erase(select.distinct_on, nullptr);
+  for (const Node* key : get_elements(statement.groupClause)) {
+    // GROUP BY (a, b) means GROUP BY a, b.
+    if (key->type == T_RowExpr && cast_node<RowExpr>(key).row_format == COERCE_IMPLICIT_CAST) {
+      std::ranges::copy(convert_expressions(cast_node<RowExpr>(key).args),
+                        std::back_inserter(select.group_by));
+    } else {
+      select.group_by.push_back(convert_expression(key));
+    }
+  }
+  return select;
+}
+
+ast::Insert Converter::convert_insert(const InsertStmt& statement) {
+  using Overriding = ast::Insert::Overriding;
+  ast::Insert insert{
+      .table = convert_relation_name(*statement.relation),
+      .alias = convert_alias(statement.relation->alias).name,
+      .overriding = statement.override == OVERRIDING_SYSTEM_VALUE ? Overriding::kSystemValue
+                    : statement.override == OVERRIDING_USER_VALUE ? Overriding::kUserValue
+                                                                  : Overriding::kNone,
+      .returning = convert_select_items(statement.returningList)};
+  for (ast::Assignment& target : convert_assignments(statement.cols)) {
+    insert.columns.push_back(std::move(target.column));
+  }
+  if (statement.selectStmt != nullptr) insert.source = convert_query(*statement.selectStmt);
+  if (statement.onConflictClause != nullptr) {
+    insert.on_conflict = convert_on_conflict(*statement.onConflictClause);
+  }
+  return insert;
+}
+
+ast::OnConflict Converter::convert_on_conflict(const OnConflictClause& clause) {
+  ast::OnConflict converted{.is_update = clause.action == ONCONFLICT_UPDATE,
+                            .assignments = convert_assignments(clause.targetList),
+                            .where = convert_expression(clause.whereClause),
+                            .location = convert_location(clause.location)};
+  if (clause.infer != nullptr) {
+    for (const IndexElem* key : get_elements<IndexElem>(clause.infer->indexElems)) {
+      converted.index_keys.push_back(convert_index_key(*key).expression);
+    }
+    converted.index_predicate = convert_expression(clause.infer->whereClause);
+    converted.constraint_name = copy_string(clause.infer->conname);
+  } else if (converted.is_update) {
+    throw_error_at(clause.location, sqlstate::kSyntaxError,
+                   "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+  }
+  return converted;
+}
+
+std::vector<ast::Assignment> Converter::convert_assignments(const List* list) {
+  std::vector<ast::Assignment> assignments;
+  for (const ResTarget* target : get_elements<ResTarget>(list)) {
+    reject_feature_if(target->indirection != nullptr,
+                      "assignment to an array element or to a field of a column");
+    assignments.push_back(
+        {{target->name, convert_location(target->location)}, convert_expression(target->val)});
+  }
+  return assignments;
+}
+
+ast::ExpressionPtr Converter::convert_row_field(const MultiAssignRef& reference) {
+  const auto check_value_count = [&](std::optional<std::size_t> value_count) {
+    if (value_count && std::cmp_not_equal(*value_count, reference.ncolumns)) {
+      throw_sql_error(sqlstate::kSyntaxError, "number of columns does not match number of values");
+    }
+  };
+  if (reference.source->type == T_RowExpr) {
+    const std::vector<const Node*> fields = get_elements(cast_node<RowExpr>(reference.source).args);
+    check_value_count(fields.size());
+    return convert_expression(fields[static_cast<std::size_t>(reference.colno - 1)]);
+  }
+  reject_feature_if(reference.source->type != T_SubLink ||
+                        cast_node<SubLink>(reference.source).subLinkType != EXPR_SUBLINK,
+                    "a multiple-column assignment from anything but a row or a subquery");
+  // The columns share one tree, which keeps the conversion linear in the size of the input.
+  ast::QueryPtr& query = assigned_subqueries_[reference.source];
+  if (!query) query = convert_query(*cast_node<SubLink>(reference.source).subselect);
+  check_value_count(count_select_items(*query));
+  return make_column_subquery(query, reference.colno, reference.ncolumns);
+}
+
+std::vector<ast::SelectItem> Converter::convert_select_items(const List* list) {
+  std::vector<ast::SelectItem> items;
+  for (const ResTarget* target : get_elements<ResTarget>(list)) {
+    items.push_back({convert_expression(target->val), copy_string(target->name)});
+  }
+  return items;
+}
+
+std::vector<ast::FromItemPtr> Converter::convert_from_items(const List* list) {
+  std::vector<ast::FromItemPtr> items;
+  for (const Node* node : get_elements(list)) items.push_back(convert_from_item(*node));
+  return items;
+}
+
+ast::FromItemPtr Converter::convert_from_item(const Node& node) {
+  const DepthGuard guard(*this);
+  auto item = std::make_shared<ast::FromItem>();
+  switch (node.type) {
+    case T_RangeVar: {
+      const auto& relation = cast_node<RangeVar>(&node);
+      *item = {ast::TableReference{convert_relation_name(relation)}, convert_alias(relation.alias)};
+      break;
+    }
+    case T_RangeSubselect: {
+      const auto& range = cast_node<RangeSubselect>(&node);
+      *item = {ast::DerivedTable{convert_query(*range.subquery), range.lateral},
+               convert_alias(range.alias)};
+      break;
+    }
+    case T_RangeFunction: {
+      const auto& range = cast_node<RangeFunction>(&node);
+      reject_feature_if(range.is_rowsfrom, "ROWS FROM");
+      reject_feature_if(range.coldeflist != nullptr, "a column definition list");
+      const Node* call = get_elements(get_elements(range.functions).front()).front();
+      *item = {ast::FunctionTable{convert_expression(call), range.ordinality},
+               convert_alias(range.alias)};
+      break;
+    }
+    case T_JoinExpr: {
+      const auto& join = cast_node<JoinExpr>(&node);
+      *item = {convert_join(join), convert_alias(join.alias)};
+      break;
+    }
+    default:
+      throw_unsupported(node.type == T_RangeTableSample ? "TABLESAMPLE" : "XMLTABLE");
+  }
+  return item;
+}
+
+ast::Join Converter::convert_join(const JoinExpr& join) {
+  using Kind = ast::Join::Kind;
+  reject_feature_if(join.join_using_alias != nullptr, "an alias for JOIN USING");
+  return {.kind = join.jointype == JOIN_LEFT    ? Kind::kLeft
+                  : join.jointype == JOIN_RIGHT ? Kind::kRight
+                  : join.jointype == JOIN_FULL  ? Kind::kFull
+                                                : Kind::kInner,
+          .left = convert_from_item(*join.larg),
+          .right = convert_from_item(*join.rarg),
+          .condition = convert_expression(join.quals),
+          .using_columns = get_strings(join.usingClause),
+          .is_natural = join.isNatural};
+}
+
+// Text is ordered by bytes, so the pattern operator classes equal the default ones.
+ast::SortItem Converter::convert_index_key(const IndexElem& element) {
+  if (element.collation != nullptr) convert_collation(element.collation);
+  if (element.opclass != nullptr) {
+    const std::string name = get_strings(element.opclass).back();
+    reject_feature_if(!name.ends_with("_pattern_ops") || element.opclassopts != nullptr,
+                      "operator class \"" + name + "\"");
+  }
+  return make_sort_item(element.name != nullptr
+                            ? ast::make_expression(ast::ColumnReference{{element.name}})
+                            : convert_expression(element.expr),
+                        element.ordering, element.nulls_ordering);
+}
+
+ast::RelationName Converter::convert_relation_name(const RangeVar& relation) const {
+  reject_feature_if(relation.catalogname != nullptr, "a database name in a relation name");
+  return {copy_string(relation.schemaname), relation.relname, convert_location(relation.location)};
+}
+
+std::vector<ast::RelationName> Converter::convert_relation_names(const List* list) const {
+  std::vector<ast::RelationName> names;
+  for (const RangeVar* relation : get_elements<RangeVar>(list)) {
+    names.push_back(convert_relation_name(*relation));
+  }
+  return names;
+}
+
+}  // namespace holdfast::sql::converter

@@ -1,0 +1,170 @@
+// Converts the statements that the session layer runs.
+
+#include <absl/strings/ascii.h>
+
+#include "sql/parser/converter/converter.h"
+#include "sql/parser/sql_text.h"
+
+namespace holdfast::sql::converter {
+namespace {
+
+TransactionModes convert_transaction_modes(const List* options) {
+  TransactionModes modes;
+  for (const DefElem* option : get_elements<DefElem>(options)) {
+    const std::string_view name = option->defname;
+    const auto& value = cast_node<A_Const>(option->arg).val;
+    if (name == "transaction_isolation") {
+      const std::string_view level = value.sval.sval;
+      modes.isolation_level = level == "serializable"      ? IsolationLevel::kSerializable
+                              : level == "repeatable read" ? IsolationLevel::kRepeatableRead
+                                                           : IsolationLevel::kReadCommitted;
+    } else if (name == "transaction_read_only") {
+      modes.is_read_only = value.ival.ival != 0;
+    }
+  }
+  return modes;
+}
+
+SessionCommand convert_transaction_statement(const TransactionStmt& statement) {
+  using Action = SavepointCommand::Action;
+  switch (statement.kind) {
+    case TRANS_STMT_BEGIN:
+    case TRANS_STMT_START:
+      return BeginCommand{convert_transaction_modes(statement.options),
+                          statement.kind == TRANS_STMT_START};
+    case TRANS_STMT_COMMIT:
+      return CommitCommand{statement.chain};
+    case TRANS_STMT_ROLLBACK:
+      return RollbackCommand{statement.chain};
+    case TRANS_STMT_SAVEPOINT:
+      return SavepointCommand{Action::kCreate, statement.savepoint_name};
+    case TRANS_STMT_RELEASE:
+      return SavepointCommand{Action::kRelease, statement.savepoint_name};
+    case TRANS_STMT_ROLLBACK_TO:
+      return SavepointCommand{Action::kRollback, statement.savepoint_name};
+    default:
+      throw_unsupported("two-phase commit");
+  }
+}
+
+std::string format_setting_argument(const std::string& setting_name, const Node& argument) {
+  // SET TIME ZONE INTERVAL '...'.
+  if (argument.type == T_TypeCast) {
+    const auto& literal = cast_node<A_Const>(cast_node<TypeCast>(&argument).arg);
+    return "INTERVAL " + format_string_literal(literal.val.sval.sval);
+  }
+  reject_feature_if(argument.type != T_A_Const, "a parameter in SET");
+  const auto& value = cast_node<A_Const>(&argument).val;
+  if (value.node.type == T_Integer) return std::to_string(value.ival.ival);
+  if (value.node.type == T_Float) return value.fval.fval;
+  return setting_name == "search_path" ? format_identifier(value.sval.sval) : value.sval.sval;
+}
+
+SessionCommand convert_set_statement(const VariableSetStmt& statement) {
+  const std::string name = absl::AsciiStrToLower(copy_string(statement.name));
+  reject_feature_if(statement.kind == VAR_SET_CURRENT, "SET FROM CURRENT");
+  if (statement.kind == VAR_SET_MULTI) {
+    reject_feature_if(name == "transaction snapshot", "SET TRANSACTION SNAPSHOT");
+    return SetTransactionCommand{convert_transaction_modes(statement.args), name != "transaction"};
+  }
+  SetCommand command{.name = name,
+                     .is_local = statement.is_local,
+                     .is_reset = statement.kind == VAR_RESET || statement.kind == VAR_RESET_ALL};
+  for (const Node* argument : get_elements(statement.args)) {
+    if (command.value) {
+      *command.value += ", ";
+    } else {
+      command.value.emplace();
+    }
+    *command.value += format_setting_argument(name, *argument);
+  }
+  return command;
+}
+
+FetchCommand convert_fetch(const FetchStmt& statement) {
+  const bool is_next = statement.direction == FETCH_RELATIVE && statement.howMany == 1;
+  // FETCH 0 would return the current row again.
+  const bool is_forward =
+      statement.direction == FETCH_FORWARD && statement.howMany >= (statement.ismove ? 0 : 1);
+  if (!is_next && !is_forward) {
+    throw_sql_error(sqlstate::kObjectNotInPrerequisiteState, "cursor can only scan forward");
+  }
+  FetchCommand command{.name = statement.portalname, .is_move = statement.ismove};
+  if (statement.howMany != FETCH_ALL) command.row_count = statement.howMany;
+  return command;
+}
+
+DiscardCommand convert_discard(const DiscardStmt& statement) {
+  using Target = DiscardCommand::Target;
+  switch (statement.target) {
+    case DISCARD_PLANS:
+      return {Target::kPlans};
+    case DISCARD_SEQUENCES:
+      return {Target::kSequences};
+    case DISCARD_TEMP:
+      return {Target::kTemporary};
+    default:
+      return {Target::kAll};
+  }
+}
+
+// Converts the commands that contain no query or expression.
+std::optional<SessionCommand> convert_simple_command(const Node& node) {
+  switch (node.type) {
+    case T_TransactionStmt:
+      return convert_transaction_statement(cast_node<TransactionStmt>(&node));
+    case T_VariableSetStmt:
+      return convert_set_statement(cast_node<VariableSetStmt>(&node));
+    case T_VariableShowStmt:
+      return ShowCommand{absl::AsciiStrToLower(cast_node<VariableShowStmt>(&node).name)};
+    case T_FetchStmt:
+      return convert_fetch(cast_node<FetchStmt>(&node));
+    case T_ClosePortalStmt:
+      return CloseCursorCommand{copy_string(cast_node<ClosePortalStmt>(&node).portalname)};
+    case T_DeallocateStmt:
+      return DeallocateCommand{copy_string(cast_node<DeallocateStmt>(&node).name)};
+    case T_DiscardStmt:
+      return convert_discard(cast_node<DiscardStmt>(&node));
+    case T_UnlistenStmt:
+      return UnlistenCommand{};
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+std::optional<ast::SessionStatement> Converter::convert_session_statement(const Node& node) {
+  switch (node.type) {
+    case T_DeclareCursorStmt: {
+      const auto& statement = cast_node<DeclareCursorStmt>(&node);
+      reject_feature_if((statement.options & CURSOR_OPT_SCROLL) != 0, "a SCROLL cursor");
+      return ast::SessionStatement{
+          .command = DeclareCursorCommand{.name = statement.portalname,
+                                          .is_binary = (statement.options & CURSOR_OPT_BINARY) != 0,
+                                          .is_held = (statement.options & CURSOR_OPT_HOLD) != 0},
+          .query = convert_query(*statement.query)};
+    }
+    case T_PrepareStmt: {
+      const auto& statement = cast_node<PrepareStmt>(&node);
+      ast::SessionStatement converted{.command = PrepareCommand{statement.name},
+                                      .query = convert_query(*statement.query)};
+      for (const TypeName* type : get_elements<TypeName>(statement.argtypes)) {
+        converted.parameter_types.push_back(convert_type_name(*type));
+      }
+      return converted;
+    }
+    case T_ExecuteStmt: {
+      const auto& statement = cast_node<ExecuteStmt>(&node);
+      return ast::SessionStatement{.command = ExecuteCommand{statement.name},
+                                   .arguments = convert_expressions(statement.params)};
+    }
+    default:
+      if (auto command = convert_simple_command(node)) {
+        return ast::SessionStatement{.command = std::move(*command)};
+      }
+      return std::nullopt;
+  }
+}
+
+}  // namespace holdfast::sql::converter

@@ -1,0 +1,243 @@
+// Converts CREATE TABLE and ALTER TABLE.
+
+#include "sql/parser/converter/converter.h"
+
+namespace holdfast::sql::converter {
+namespace {
+
+ReferentialAction convert_referential_action(char action) {
+  switch (action) {
+    case FKCONSTR_ACTION_RESTRICT:
+      return ReferentialAction::kRestrict;
+    case FKCONSTR_ACTION_CASCADE:
+      return ReferentialAction::kCascade;
+    case FKCONSTR_ACTION_SETNULL:
+      return ReferentialAction::kSetNull;
+    case FKCONSTR_ACTION_SETDEFAULT:
+      return ReferentialAction::kSetDefault;
+    default:
+      return ReferentialAction::kNoAction;
+  }
+}
+
+IdentityKind convert_identity_kind(int generated_when) {
+  return generated_when == 'a' ? IdentityKind::kAlways : IdentityKind::kByDefault;
+}
+
+// Applies DEFERRABLE or INITIALLY DEFERRED of a column constraint to the constraint before it.
+void make_deferrable(ast::Constraint* constraint, bool is_initially_deferred) {
+  if (constraint == nullptr || std::holds_alternative<ast::CheckConstraint>(constraint->node)) {
+    throw_sql_error(sqlstate::kSyntaxError, "misplaced DEFERRABLE clause");
+  }
+  auto* foreign_key = std::get_if<ast::ForeignKeyConstraint>(&constraint->node);
+  reject_feature_if(foreign_key == nullptr, "a deferrable PRIMARY KEY or UNIQUE constraint");
+  foreign_key->is_deferrable = true;
+  foreign_key->is_initially_deferred |= is_initially_deferred;
+}
+
+}  // namespace
+
+ast::CreateTable Converter::convert_create_table(const CreateStmt& statement) {
+  reject_feature_if(statement.partspec != nullptr || statement.partbound != nullptr,
+                    "table partitioning");
+  reject_feature_if(statement.inhRelations != nullptr, "table inheritance");
+  reject_feature_if(statement.ofTypename != nullptr, "a typed table");
+  reject_feature_if(statement.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
+  ast::CreateTable table{.name = convert_new_relation_name(*statement.relation),
+                         .if_not_exists = statement.if_not_exists};
+  for (const Node* element : get_elements(statement.tableElts)) {
+    reject_feature_if(element->type == T_TableLikeClause, "CREATE TABLE LIKE");
+    if (element->type == T_ColumnDef) {
+      table.columns.push_back(convert_column(cast_node<ColumnDef>(element), table.constraints));
+    } else {
+      table.constraints.push_back(convert_constraint(cast_node<Constraint>(element), nullptr));
+    }
+  }
+  return table;
+}
+
+ast::ColumnDeclaration Converter::convert_column(const ColumnDef& column,
+                                                 std::vector<ast::Constraint>& constraints) {
+  if (column.collClause != nullptr) convert_collation(column.collClause->collname);
+  ast::ColumnDeclaration declaration{column.colname, convert_type_name(*column.typeName)};
+  bool is_declared_nullable = false;
+  ast::Constraint* previous_constraint = nullptr;
+  for (const Constraint* constraint : get_elements<Constraint>(column.constraints)) {
+    const auto reject_conflict_if = [&](bool is_conflict, const std::string& message) {
+      if (!is_conflict) return;
+      throw_error_at(constraint->location, sqlstate::kSyntaxError,
+                     message + " for column \"" + declaration.name + "\"");
+    };
+    switch (constraint->contype) {
+      case CONSTR_NULL:
+        is_declared_nullable = true;
+        break;
+      case CONSTR_NOTNULL:
+        declaration.is_not_null = true;
+        break;
+      case CONSTR_DEFAULT:
+        reject_conflict_if(declaration.default_value != nullptr,
+                           "multiple default values specified");
+        declaration.default_value = convert_expression(constraint->raw_expr);
+        break;
+      case CONSTR_IDENTITY:
+        reject_conflict_if(declaration.identity.has_value(), "multiple identity specifications");
+        declaration.identity = convert_identity(*constraint);
+        declaration.is_not_null = true;
+        break;
+      case CONSTR_ATTR_DEFERRABLE:
+      case CONSTR_ATTR_DEFERRED:
+        make_deferrable(previous_constraint, constraint->contype == CONSTR_ATTR_DEFERRED);
+        break;
+      case CONSTR_ATTR_NOT_DEFERRABLE:
+      case CONSTR_ATTR_IMMEDIATE:
+        break;
+      default:
+        previous_constraint =
+            &constraints.emplace_back(convert_constraint(*constraint, column.colname));
+    }
+    reject_conflict_if(is_declared_nullable && declaration.is_not_null,
+                       "conflicting NULL/NOT NULL declarations");
+    reject_conflict_if(declaration.default_value && declaration.identity,
+                       "both default and identity specified");
+  }
+  return declaration;
+}
+
+// `column_name` is null for a table constraint.
+ast::Constraint Converter::convert_constraint(const Constraint& constraint,
+                                              const char* column_name) {
+  const auto get_column_names = [&](const List* list) {
+    return column_name != nullptr ? std::vector<std::string>{column_name} : get_strings(list);
+  };
+  ast::Constraint converted{.name = copy_string(constraint.conname),
+                            .is_validated = !constraint.skip_validation,
+                            .location = convert_location(constraint.location)};
+  switch (constraint.contype) {
+    case CONSTR_CHECK:
+      converted.node = ast::CheckConstraint{convert_expression(constraint.raw_expr)};
+      break;
+    case CONSTR_PRIMARY:
+    case CONSTR_UNIQUE:
+      reject_feature_if(constraint.nulls_not_distinct, "NULLS NOT DISTINCT");
+      reject_feature_if(constraint.indexname != nullptr, "ADD CONSTRAINT USING INDEX");
+      converted.node =
+          ast::KeyConstraint{constraint.contype == CONSTR_PRIMARY,
+                             get_column_names(constraint.keys), get_strings(constraint.including)};
+      break;
+    case CONSTR_FOREIGN:
+      reject_feature_if(constraint.fk_del_set_cols != nullptr,
+                        "a column list for ON DELETE SET NULL or SET DEFAULT");
+      converted.node = ast::ForeignKeyConstraint{
+          .column_names = get_column_names(constraint.fk_attrs),
+          .referenced_table = convert_relation_name(*constraint.pktable),
+          .referenced_column_names = get_strings(constraint.pk_attrs),
+          .is_match_full = constraint.fk_matchtype == FKCONSTR_MATCH_FULL,
+          .on_update = convert_referential_action(constraint.fk_upd_action),
+          .on_delete = convert_referential_action(constraint.fk_del_action)};
+      break;
+    default:
+      throw_unsupported(constraint.contype == CONSTR_GENERATED ? "a generated column"
+                                                               : "an exclusion constraint");
+  }
+  if (constraint.deferrable) make_deferrable(&converted, constraint.initdeferred);
+  return converted;
+}
+
+ast::Identity Converter::convert_identity(const Constraint& constraint) const {
+  return {convert_identity_kind(constraint.generated_when),
+          convert_sequence_options(constraint.options)};
+}
+
+ast::AlterTable Converter::convert_alter_table(const AlterTableStmt& statement) {
+  ast::AlterTable converted{.kind = convert_relation_kind(statement.objtype),
+                            .name = convert_relation_name(*statement.relation),
+                            .if_exists = statement.missing_ok};
+  for (const AlterTableCmd* command : get_elements<AlterTableCmd>(statement.cmds)) {
+    if (auto action = convert_alter_action(*command)) {
+      converted.actions.push_back(std::move(*action));
+    }
+  }
+  return converted;
+}
+
+// Returns nothing for an action that cannot change a result.
+std::optional<ast::AlterTableAction> Converter::convert_alter_action(const AlterTableCmd& command) {
+  const std::string name = copy_string(command.name);
+  const bool is_cascade = command.behavior == DROP_CASCADE;
+  switch (command.subtype) {
+    case AT_AddColumn: {
+      ast::AddColumn action{.if_not_exists = command.missing_ok};
+      action.column = convert_column(cast_node<ColumnDef>(command.def), action.constraints);
+      return action;
+    }
+    case AT_DropColumn:
+      return ast::DropColumn{name, command.missing_ok, is_cascade};
+    case AT_AlterColumnType: {
+      const auto& column = cast_node<ColumnDef>(command.def);
+      if (column.collClause != nullptr) convert_collation(column.collClause->collname);
+      return ast::SetColumnType{name, convert_type_name(*column.typeName),
+                                convert_expression(column.raw_default)};
+    }
+    case AT_ColumnDefault:
+      return ast::SetColumnDefault{name, convert_expression(command.def)};
+    case AT_SetNotNull:
+    case AT_DropNotNull:
+      return ast::SetColumnNullability{name, command.subtype == AT_SetNotNull};
+    case AT_AddIdentity:
+      return ast::AddIdentity{name, convert_identity(cast_node<Constraint>(command.def))};
+    case AT_SetIdentity: {
+      ast::SetIdentity action{.column_name = name,
+                              .options = convert_sequence_options(&cast_node<List>(command.def))};
+      for (const DefElem* option : get_elements<DefElem>(command.def)) {
+        if (option->defname == std::string_view("generated")) {
+          action.kind = convert_identity_kind(cast_node<Integer>(option->arg).ival);
+        }
+      }
+      return action;
+    }
+    case AT_DropIdentity:
+      return ast::DropIdentity{name, command.missing_ok};
+    case AT_AddConstraint:
+      return ast::AddConstraint{convert_constraint(cast_node<Constraint>(command.def), nullptr)};
+    case AT_DropConstraint:
+      return ast::DropConstraint{name, command.missing_ok, is_cascade};
+    case AT_ValidateConstraint:
+      return ast::ValidateConstraint{name};
+    case AT_ChangeOwner:
+    case AT_SetStatistics:
+    case AT_SetOptions:
+    case AT_ResetOptions:
+    case AT_SetStorage:
+    case AT_SetCompression:
+    case AT_ClusterOn:
+    case AT_DropCluster:
+    case AT_SetLogged:
+    case AT_SetUnLogged:
+    case AT_DropOids:
+    case AT_SetRelOptions:
+    case AT_ResetRelOptions:
+    case AT_ReplicaIdentity:
+      return std::nullopt;
+    case AT_AlterConstraint:
+      throw_unsupported("ALTER CONSTRAINT");
+    case AT_EnableRowSecurity:
+    case AT_DisableRowSecurity:
+    case AT_ForceRowSecurity:
+    case AT_NoForceRowSecurity:
+      throw_unsupported("row-level security");
+    case AT_AttachPartition:
+    case AT_DetachPartition:
+    case AT_DetachPartitionFinalize:
+      throw_unsupported("table partitioning");
+    case AT_AddInherit:
+    case AT_DropInherit:
+      throw_unsupported("table inheritance");
+    default:
+      throw_unsupported(
+          "ALTER TABLE of triggers, rules, generated columns, tablespaces, access methods, row "
+          "types or foreign options");
+  }
+}
+
+}  // namespace holdfast::sql::converter
