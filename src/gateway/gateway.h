@@ -23,8 +23,8 @@ struct GatewayOptions {
 };
 
 // Serves PostgreSQL connections until SIGTERM or SIGINT, then closes its sessions and returns.
-// Calls `on_listening`, if given, once every thread accepts connections. Throws std::runtime_error,
-// naming the cause, if an option is invalid or the address cannot be bound.
+// Calls `on_listening`, if given, once every thread accepts connections. Throws an exception that
+// names the cause if an option is invalid or the address cannot be bound.
 void run_gateway(const GatewayOptions& options, const std::function<void()>& on_listening = {});
 
 }  // namespace holdfast

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace holdfast {
+
+// The unconsumed input of a connection. Input that is consumed at once is never copied, and an
+// empty buffer holds no memory.
+class InputBuffer {
+ public:
+  InputBuffer() = default;
+  InputBuffer(const InputBuffer&) = delete;
+  InputBuffer& operator=(const InputBuffer&) = delete;
+
+  // `bytes` must stay valid until the next retain_bytes().
+  void borrow_bytes(std::string_view bytes) {
+    if (unconsumed_.empty()) {
+      unconsumed_ = bytes;
+    } else if (!bytes.empty()) {
+      // Discarding the consumed prefix only when it is the larger part keeps the cost linear.
+      const std::size_t size = unconsumed_.size();
+      if (storage_.size() > 2 * size) storage_.erase(0, storage_.size() - size);
+      storage_.append(bytes);
+      unconsumed_ = std::string_view(storage_).substr(storage_.size() - size - bytes.size());
+    }
+  }
+
+  // Copies what is unconsumed of the borrowed bytes.
+  void retain_bytes() {
+    if (unconsumed_.empty()) {
+      if (!storage_.empty()) std::string().swap(storage_);
+    } else if (storage_.empty()) {
+      unconsumed_ = storage_.assign(unconsumed_);
+    }
+  }
+
+  // Callers consume input by removing a prefix of the result.
+  std::string_view& get_bytes() { return unconsumed_; }
+
+ private:
+  std::string storage_;
+  std::string_view unconsumed_;  // A suffix of `storage_`, unless that is empty.
+};
+
+}  // namespace holdfast

@@ -1,0 +1,103 @@
+#include "gateway/request_splitter.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "protocol/postgres_messages.h"
+#include "protocol/session_messages.h"
+
+namespace holdfast {
+namespace {
+
+using postgres::FrontendType;
+
+// Checked before the body arrives, so that a stream that is out of step fails at once.
+void check_type(char code) {
+  if (static_cast<FrontendType>(code) == FrontendType::kFunctionCall) {
+    throw_unsupported("the FunctionCall message");
+  }
+  constexpr std::string_view kSessionMessageTypes = "BEQSDPCHXdcf";
+  if (kSessionMessageTypes.find(code) == std::string_view::npos) {
+    throw_sql_error(sqlstate::kProtocolViolation, fmt::format("invalid frontend message type {}",
+                                                              static_cast<std::uint8_t>(code)));
+  }
+}
+
+void check_body(const postgres::FrontendMessage& message) {
+  thread_local postgres::Bind bind;
+  switch (message.type) {
+    case FrontendType::kBind:
+      postgres::decode_bind(message.body, bind);
+      break;
+    case FrontendType::kClose:
+      postgres::decode_close(message.body);
+      break;
+    case FrontendType::kCopyData:
+      break;
+    case FrontendType::kCopyFail:
+      postgres::decode_copy_fail(message.body);
+      break;
+    case FrontendType::kDescribe:
+      postgres::decode_describe(message.body);
+      break;
+    case FrontendType::kExecute:
+      postgres::decode_execute(message.body);
+      break;
+    case FrontendType::kParse:
+      postgres::decode_parse(message.body);
+      break;
+    case FrontendType::kQuery:
+      postgres::decode_query(message.body);
+      break;
+    default:
+      postgres::check_empty_body(message);
+  }
+}
+
+bool ends_request(FrontendType type) {
+  return type == FrontendType::kSync || type == FrontendType::kQuery ||
+         type == FrontendType::kFlush || type == FrontendType::kCopyDone ||
+         type == FrontendType::kCopyFail;
+}
+
+}  // namespace
+
+std::optional<RequestBatch> RequestSplitter::take_batch(std::string_view& input) {
+  const auto cut_input = [&](std::size_t size, bool is_last) {
+    const RequestBatch batch{input.substr(0, size), is_last};
+    input.remove_prefix(is_last ? input.size() : size);
+    checked_size_ = 0;
+    return batch;
+  };
+  while (checked_size_ < input.size()) {
+    std::string_view unchecked = input.substr(checked_size_);
+    check_type(unchecked[0]);
+    const std::optional<std::size_t> size = postgres::peek_message_size(unchecked);
+    if (!size || *size > unchecked.size()) break;
+    const postgres::FrontendMessage message = postgres::take_frontend_message(unchecked);
+    check_body(message);
+
+    const std::size_t offset = std::exchange(checked_size_, checked_size_ + *size);
+    if (message.type == FrontendType::kTerminate) return cut_input(offset, true);
+    if (checked_size_ >= kChunkSize && message.type == FrontendType::kExecute && offset > 0) {
+      return cut_input(offset, false);  // A Sync may follow.
+    }
+    if (checked_size_ >= kChunkSize || ends_request(message.type)) {
+      return cut_input(checked_size_, false);
+    }
+  }
+  return std::nullopt;
+}
+
+bool reaches_terminate(std::string_view input) try {
+  RequestSplitter splitter;
+  while (const std::optional<RequestBatch> batch = splitter.take_batch(input)) {
+    if (batch->is_last) return true;
+  }
+  return false;
+} catch (const SqlException&) {
+  return false;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <string_view>
+
+namespace holdfast {
+
+struct RequestBatch {
+  std::string_view payload;  // Whole frontend messages. Empty only if `is_last`.
+  bool is_last = false;      // Terminate followed the payload.
+};
+
+// Splits an application's input into requests. A request ends after the first Sync, Flush, Query,
+// CopyDone or CopyFail, before Terminate, or once it reaches kChunkSize. Messages before such a
+// boundary are held back, so the node sees Execute and its Sync together.
+class RequestSplitter {
+ public:
+  // Removes the next request from `input` and returns it, or nothing if it is incomplete; the next
+  // call must then pass an extension of the same input. Throws SqlException at an invalid message.
+  std::optional<RequestBatch> take_batch(std::string_view& input);
+
+ private:
+  std::size_t checked_size_ = 0;
+};
+
+// Returns whether `input`, which starts at a message, has only valid messages up to a Terminate.
+bool reaches_terminate(std::string_view input);
+
+}  // namespace holdfast

@@ -1,0 +1,67 @@
+#include "gateway/session_connection.h"
+
+#include <utility>
+
+#include "common/check.h"
+
+namespace holdfast {
+namespace {
+
+// Input is read ahead up to this size while a request is in progress.
+constexpr std::size_t kReadAheadSize = 2 * kChunkSize;
+// While the output is blocked, the application may be blocked in a write of its own, and read only
+// after that. Reading on resolves this deadlock for pipelines of up to this size.
+constexpr std::size_t kBlockedReadAheadSize = kMaxPostgresMessageSize;
+// The messages before Terminate run although the socket has closed, but a request that takes
+// longer than this ends the session, so that it does not keep its locks while it waits for others.
+constexpr Duration kOrphanedRequestTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+SessionConnection::SessionConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket,
+                                     PairClient& client, const SessionHandle& handle)
+    : ApplicationConnection(owner, std::move(socket)), session_(client, *this) {
+  session_.resume_session(handle);
+}
+
+void SessionConnection::process_input(std::string_view& input) {
+  const bool is_output_blocked = get_unsent_size() > (has_partial_reply_ ? 0 : kChunkSize);
+  if (!session_.has_request() && !is_output_blocked) send_next_request(input);
+  // With no request and no blocked output, the input is an incomplete request of bounded size.
+  set_reading_paused(session_.has_request()
+                         ? input.size() >= kReadAheadSize
+                         : is_output_blocked && input.size() >= kBlockedReadAheadSize);
+}
+
+void SessionConnection::send_next_request(std::string_view& input) {
+  if (has_partial_reply_) {
+    session_.fetch_partial_reply();
+  } else if (has_reached_terminate_) {
+    finish_phase();
+  } else if (const std::optional<RequestBatch> batch = splitter_.take_batch(input)) {
+    has_reached_terminate_ = batch->is_last;
+    if (batch->payload.empty()) {
+      finish_phase();
+    } else {
+      session_.send_request(batch->payload);
+    }
+  }
+}
+
+bool SessionConnection::outlives_socket(std::string_view input) {
+  if (!has_reached_terminate_ && !reaches_terminate(input)) return false;
+  start_timeout(kOrphanedRequestTimeout);
+  return true;
+}
+
+void SessionConnection::handle_open_reply(const OpenReply& /*reply*/) { HOLDFAST_UNREACHABLE(); }
+
+void SessionConnection::handle_reply(ReplyStatus status, std::string_view payload) {
+  send_bytes(payload);
+  has_partial_reply_ = status == ReplyStatus::kPartial;
+  if (!has_partial_reply_ && status != ReplyStatus::kComplete) finish_phase();
+  if (!has_socket()) start_timeout(kOrphanedRequestTimeout);
+  process_events();
+}
+
+}  // namespace holdfast

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "client/client_session.h"
+#include "gateway/application_connection.h"
+#include "gateway/request_splitter.h"
+
+namespace holdfast {
+
+// Relays between a logged-in application and its session, one request at a time. An application
+// that does not read its output stops only its own session.
+class SessionConnection final : public ApplicationConnection, private SessionObserver {
+ public:
+  SessionConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket, PairClient& client,
+                    const SessionHandle& handle);
+
+ private:
+  void process_input(std::string_view& input) override;
+  bool outlives_socket(std::string_view input) override;
+  void handle_open_reply(const OpenReply& reply) override;
+  void handle_reply(ReplyStatus status, std::string_view payload) override;
+
+  void send_next_request(std::string_view& input);
+
+  ClientSession session_;
+  RequestSplitter splitter_;
+  bool has_partial_reply_ = false;
+  bool has_reached_terminate_ = false;
+};
+
+}  // namespace holdfast

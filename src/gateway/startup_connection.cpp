@@ -1,0 +1,189 @@
+#include "gateway/startup_connection.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "common/check.h"
+#include "common/overloaded.h"
+#include "gateway/session_connection.h"
+
+namespace holdfast {
+namespace {
+
+using postgres::AuthenticationStep;
+
+// A client may try GSSAPI and then TLS.
+constexpr int kMaxEncryptionRequestCount = 2;
+// A driver blocks until its cancel connection closes, which a pair that is down must not delay for
+// long. The cancel itself stays pending.
+constexpr Duration kCancelAnswerTimeout = std::chrono::seconds(5);
+
+// Removes the first message from `input` and returns its body, or nothing if it is incomplete.
+std::optional<std::string_view> take_sasl_message(std::string_view& input) {
+  const std::optional<std::size_t> size = postgres::peek_message_size(input);
+  if (!size) return std::nullopt;
+  if (static_cast<postgres::FrontendType>(input[0]) != postgres::FrontendType::kPassword) {
+    throw_sql_error(sqlstate::kProtocolViolation,
+                    fmt::format("expected a SASL response, but got message type {}",
+                                static_cast<std::uint8_t>(input[0])));
+  }
+  if (*size > postgres::kMaxStartupPacketSize) {
+    throw_sql_error(sqlstate::kProtocolViolation,
+                    fmt::format("SASL response of {} bytes exceeds the limit of {} bytes", *size,
+                                postgres::kMaxStartupPacketSize));
+  }
+  if (*size > input.size()) return std::nullopt;
+  return postgres::take_frontend_message(input).body;
+}
+
+std::string take_parameter(StartupParameters& parameters, const std::string& name) {
+  auto entry = parameters.extract(name);
+  return entry ? std::move(entry.mapped()) : "";
+}
+
+}  // namespace
+
+StartupConnection::StartupConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket,
+                                     PairClients& clients, Random& random, Duration startup_timeout)
+    : ApplicationConnection(owner, std::move(socket)), clients_(clients), random_(random) {
+  start_timeout(startup_timeout);
+}
+
+StartupConnection::~StartupConnection() {
+  for (const PendingCall& call : calls_) call.client->abandon_call(call.call_id);
+}
+
+void StartupConnection::process_input(std::string_view& input) {
+  if (step_ == Step::kHandover) {
+    get_owner()
+        .add_connection<SessionConnection>(release_socket(), *client_, session_->detach_session())
+        .process_events(input);
+    return;
+  }
+  while (run_step(input)) {
+  }
+  set_reading_paused(input.size() > postgres::kMaxStartupPacketSize);
+}
+
+bool StartupConnection::run_step(std::string_view& input) {
+  if (step_ == Step::kPairAnswer) return false;
+  if (step_ == Step::kStartupPacket) {
+    std::optional<postgres::StartupPacket> packet = postgres::take_startup_packet(input);
+    if (!packet) return false;
+    const Overloaded handle_packet{
+        [&](postgres::StartupMessage& message) { start_login(std::move(message)); },
+        [&](const postgres::BackendKeyData& key) { start_cancel(key); },
+        [&](postgres::EncryptionRequest) {
+          if (++encryption_request_count_ > kMaxEncryptionRequestCount) {
+            throw_sql_error(sqlstate::kProtocolViolation, "too many encryption requests");
+          }
+          send_bytes("N");
+        }};
+    std::visit(handle_packet, *packet);
+    return true;
+  }
+
+  const std::optional<std::string_view> body = take_sasl_message(input);
+  if (!body) return false;
+  if (step_ == Step::kSaslInitialResponse) {
+    start_exchange(*body);
+  } else {
+    session_.emplace(*client_, static_cast<SessionObserver&>(*this));
+    session_->open_with_proof(std::move(user_), exchange_->read_client_final_message(*body),
+                              std::move(parameters_));
+  }
+  step_ = Step::kPairAnswer;
+  return true;
+}
+
+void StartupConnection::start_login(postgres::StartupMessage message) {
+  std::string negotiation;
+  postgres::negotiate_protocol_version(negotiation, message);
+  send_bytes(negotiation);
+
+  parameters_ = std::move(message.parameters);
+  user_ = take_parameter(parameters_, "user");
+  if (user_.empty()) {
+    throw_sql_error(sqlstate::kInvalidAuthorizationSpecification,
+                    "no user name specified in startup packet");
+  }
+  std::string database = take_parameter(parameters_, "database");
+  if (database.empty()) database = user_;
+  const auto entry = clients_.find(database);
+  if (entry == clients_.end()) {
+    throw SqlException({.sqlstate = sqlstate::kInvalidCatalogName,
+                        .message = fmt::format("database \"{}\" does not exist", database),
+                        .hint = "The database name is the name of a pair."});
+  }
+  client_ = &entry->second;
+  send_authentication(AuthenticationStep::kSasl, scram::kMechanismName);
+  step_ = Step::kSaslInitialResponse;
+}
+
+// The packet names no database, so every pair gets the key. Closing the socket tells the driver
+// that the cancel can no longer hit its next statement.
+void StartupConnection::start_cancel(const postgres::BackendKeyData& key) {
+  const auto on_answer = [this](const EngineMessageView*) {
+    if (++cancel_answer_count_ == calls_.size()) finish_phase();
+    process_events();
+  };
+  for (auto& [name, client] : clients_) {
+    calls_.push_back(
+        {&client, client.cancel_by_key(SessionId{key.process_id}, key.secret_key, on_answer)});
+  }
+  start_timeout(kCancelAnswerTimeout);
+  step_ = Step::kPairAnswer;
+}
+
+void StartupConnection::start_exchange(std::string_view body) {
+  const postgres::SaslInitialResponse response = postgres::decode_sasl_initial_response(body);
+  if (response.mechanism != scram::kMechanismName) {
+    throw_sql_error(sqlstate::kProtocolViolation,
+                    fmt::format("invalid SASL mechanism: expected {}", scram::kMechanismName));
+  }
+  exchange_.emplace(response.data);
+  calls_.push_back(
+      {client_, client_->request_salt(user_, [this](const auto* answer) { handle_salt(answer); })});
+}
+
+void StartupConnection::handle_salt(const EngineMessageView* answer) {
+  if (answer == nullptr) {
+    fail_connection(client_->make_login_timeout_error());
+  } else {
+    const auto& reply = std::get<SaltReply>(*answer);
+    send_authentication(AuthenticationStep::kSaslContinue,
+                        exchange_->make_server_first_message(reply.salt, reply.iteration_count,
+                                                             scram::generate_nonce(random_)));
+    step_ = Step::kSaslResponse;
+  }
+  process_events();
+}
+
+void StartupConnection::handle_open_reply(const OpenReply& reply) {
+  if (!reply.server_signature.empty()) {
+    send_authentication(AuthenticationStep::kSaslFinal,
+                        scram::ServerExchange::make_server_final_message(reply.server_signature));
+    send_authentication(AuthenticationStep::kOk);
+  }
+  send_bytes(reply.payload);
+  if (reply.token) {
+    step_ = Step::kHandover;
+  } else {
+    finish_phase();
+  }
+  process_events();
+}
+
+// The session passes to a SessionConnection as soon as it is open.
+void StartupConnection::handle_reply(ReplyStatus /*status*/, std::string_view /*payload*/) {
+  HOLDFAST_UNREACHABLE();
+}
+
+void StartupConnection::send_authentication(AuthenticationStep step, std::string_view data) {
+  std::string output;
+  postgres::append_authentication(output, step, data);
+  send_bytes(output);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/pair_client.h"
+#include "gateway/application_connection.h"
+#include "protocol/postgres_startup.h"
+
+namespace holdfast {
+
+using PairClients = std::map<std::string, PairClient>;
+
+// A new connection, until it has logged in or delivered a CancelRequest.
+class StartupConnection final : public ApplicationConnection, private SessionObserver {
+ public:
+  StartupConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket, PairClients& clients,
+                    Random& random, Duration startup_timeout);
+  ~StartupConnection() override;
+
+ private:
+  // What the connection waits for.
+  enum class Step {
+    kStartupPacket,
+    kSaslInitialResponse,
+    kSaslResponse,
+    kPairAnswer,
+    kHandover,  // Nothing: the session is open.
+  };
+
+  struct PendingCall {
+    PairClient* client;
+    CallId call_id;
+  };
+
+  void process_input(std::string_view& input) override;
+  void handle_open_reply(const OpenReply& reply) override;
+  void handle_reply(ReplyStatus status, std::string_view payload) override;
+
+  // Returns false if the step needs more input or an answer.
+  bool run_step(std::string_view& input);
+  void start_login(postgres::StartupMessage message);
+  void start_cancel(const postgres::BackendKeyData& key);
+  void start_exchange(std::string_view body);
+  void handle_salt(const EngineMessageView* answer);
+  void send_authentication(postgres::AuthenticationStep step, std::string_view data = {});
+
+  PairClients& clients_;
+  Random& random_;
+  Step step_ = Step::kStartupPacket;
+  int encryption_request_count_ = 0;
+  PairClient* client_ = nullptr;
+  std::string user_;
+  StartupParameters parameters_;
+  std::optional<scram::ServerExchange> exchange_;
+  std::optional<ClientSession> session_;
+  std::vector<PendingCall> calls_;
+  std::size_t cancel_answer_count_ = 0;
+};
+
+}  // namespace holdfast
