@@ -54,7 +54,7 @@ class SystemDisk::DirectFile final : public File {
   }
 
   std::uint64_t get_size() override {
-    struct stat status {};
+    struct stat status{};
     disk_.write_pool_.run_call(
         [&] { check_result(fstat(descriptor_.get_value(), &status), "get the size of", path_); });
     return status.st_size;
@@ -103,9 +103,10 @@ std::unique_ptr<File> SystemDisk::open_file(const std::string& name) {
   const std::filesystem::path path = directory_ / name;
   FileDescriptor descriptor;
   write_pool_.run_call([&] {
-    descriptor = FileDescriptor(check_result(openat(directory_descriptor_.get_value(), name.c_str(),
-                                                    O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR),
-                                             "open", path));
+    descriptor =
+        FileDescriptor(check_result(openat(directory_descriptor_.get_value(), name.c_str(),
+                                           O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR),
+                                    "open", path));
     // Durability rests on fdatasync, so buffered I/O is correct too; it only caches pages twice.
     if (fcntl(descriptor.get_value(), F_SETFL, O_DIRECT) != 0) {
       std::call_once(direct_io_warning_, [&] {

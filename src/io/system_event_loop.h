@@ -21,9 +21,8 @@ namespace holdfast {
 class SystemEventLoop;
 
 // A file descriptor in the poll set of a loop, level-triggered. Destruction closes it.
-class PolledDescriptor
-    : public boost::intrusive::list_base_hook<
-          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+class PolledDescriptor : public boost::intrusive::list_base_hook<
+                             boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   PolledDescriptor(const PolledDescriptor&) = delete;
   PolledDescriptor& operator=(const PolledDescriptor&) = delete;

@@ -5,14 +5,27 @@
 #include <csignal>
 
 namespace holdfast {
+namespace {
 
-TerminationSignals::TerminationSignals(SystemEventLoop& loop, std::function<void()> on_signal)
-    : PolledDescriptor(loop), on_signal_(std::move(on_signal)) {
+sigset_t get_termination_signals() {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   sigaddset(&signals, SIGINT);
+  return signals;
+}
+
+}  // namespace
+
+void block_termination_signals() {
+  const sigset_t signals = get_termination_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+TerminationSignals::TerminationSignals(SystemEventLoop& loop, std::function<void()> on_signal)
+    : PolledDescriptor(loop), on_signal_(std::move(on_signal)) {
+  block_termination_signals();
+  const sigset_t signals = get_termination_signals();
   FileDescriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
   if (!descriptor.is_valid()) throw_system_error("cannot create a signalfd");
   start_polling(std::move(descriptor), EPOLLIN);

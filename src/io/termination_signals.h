@@ -6,8 +6,11 @@
 
 namespace holdfast {
 
-// Calls `on_signal` on the event loop for SIGTERM and SIGINT. Construct it before starting any
-// thread, because threads inherit the signal mask that it sets.
+// Blocks SIGTERM and SIGINT in the calling thread, and so in the threads that it starts later.
+void block_termination_signals();
+
+// Calls `on_signal` on the event loop for SIGTERM and SIGINT. Construct it, or call
+// block_termination_signals(), before starting any thread.
 class TerminationSignals final : private PolledDescriptor {
  public:
   TerminationSignals(SystemEventLoop& loop, std::function<void()> on_signal);

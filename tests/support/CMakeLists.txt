@@ -1,2 +1,2 @@
-holdfast_add_library(test_support holdfast_common)
+holdfast_add_library(test_support holdfast_io holdfast_common)
 target_include_directories(holdfast_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
