@@ -1,0 +1,1 @@
+"""Controls local Holdfast clusters, for the demo and the tests."""

@@ -1,0 +1,157 @@
+"""A local cluster, controlled through `holdfast cluster` and signals."""
+
+import http.client
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+import psycopg
+
+from holdfast_tools.ports import reserve_ports
+
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+HOLDFAST_PROGRAM = Path(os.environ.get("HOLDFAST_PROGRAM", REPOSITORY_ROOT / "build/holdfast"))
+
+Connection = psycopg.Connection[tuple[Any, ...]]
+Result = TypeVar("Result")
+
+
+def wait_until(get_result: Callable[[], Result | None], timeout_s: float = 30) -> Result:
+    """Poll `get_result`, and return its first true result."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := get_result()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{get_result.__qualname__} is still false after {timeout_s} s")
+        time.sleep(0.01)
+    return result
+
+
+def run_holdfast(*arguments: object, timeout_s: float = 120) -> subprocess.CompletedProcess[str]:
+    command = [str(argument) for argument in (HOLDFAST_PROGRAM, *arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
+
+
+@dataclass(frozen=True)
+class Node:
+    """A node as one `holdfast cluster status` described it."""
+
+    name: str
+    role: str
+    pid: int | None
+    data_directory: str
+    client_address: str
+    status_address: str
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        if self.pid is None:
+            raise RuntimeError(f"cannot send {signal_number.name} to {self.name}: it is down")
+        os.kill(self.pid, signal_number)
+
+    def fetch_status(self) -> Any:
+        """Return the document of the node's status endpoint."""
+        with closing(http.client.HTTPConnection(self.status_address, timeout=10)) as connection:
+            connection.request("GET", "/status")
+            return json.load(connection.getresponse())
+
+
+@dataclass(frozen=True)
+class Pair:
+    name: str
+    uri: str
+    epoch: int
+    in_sync: bool
+    nodes: list[Node]
+
+
+class Cluster:
+    """Methods without a `pair_index` parameter refer to the first pair."""
+
+    def __init__(self, directory: Path, port: int) -> None:
+        self.directory = directory
+        self.port = port
+        self.uris: list[str] = []
+
+    @property
+    def uri(self) -> str:
+        return self.uris[0]
+
+    def run_command(self, name: str, *arguments: object) -> str:
+        result = run_holdfast("cluster", name, "--data-dir", self.directory, *arguments)
+        if result.returncode != 0:
+            raise RuntimeError(f"holdfast cluster {name} failed: {result.stderr}")
+        return result.stdout
+
+    def start_processes(self, *arguments: object) -> None:
+        """Start whatever is down, and wait until every pair is in sync."""
+        self.uris = self.run_command("start", "--port", self.port, *arguments).split()
+
+    def stop_processes(self) -> None:
+        self.run_command("stop")
+
+    def fetch_status(self) -> Any:
+        return json.loads(self.run_command("status", "--json"))
+
+    def fetch_pair(self, pair_index: int = 0) -> Pair:
+        fields = self.fetch_status()["pairs"][pair_index]
+        return Pair(**fields | {"nodes": [Node(**node) for node in fields["nodes"]]})
+
+    def find_node(self, role: str, pair_index: int = 0) -> Node:
+        """Wait until a node has `role`, and return it."""
+
+        def find_node_with_role() -> Node | None:
+            nodes = self.fetch_pair(pair_index).nodes
+            return next((node for node in nodes if node.role == role), None)
+
+        return wait_until(find_node_with_role)
+
+    def kill_node(self, role: str, pair_index: int = 0) -> Node:
+        node = self.find_node(role, pair_index)
+        node.send_signal(signal.SIGKILL)
+        return node
+
+    @contextmanager
+    def pause_node(self, role: str) -> Iterator[Node]:
+        node = self.find_node(role)
+        node.send_signal(signal.SIGSTOP)
+        try:
+            yield node
+        finally:
+            node.send_signal(signal.SIGCONT)
+
+    def wait_until_in_sync(self) -> None:
+        wait_until(lambda: self.fetch_pair().in_sync)
+
+    def wait_for_lock_waiters(self, waiter_count: int) -> None:
+        primary = self.find_node("primary")
+        wait_until(lambda: primary.fetch_status()["engine"]["waiter_count"] == waiter_count)
+
+    def open_connection(self, pair_index: int = 0, **parameters: Any) -> Connection:
+        """Connect in autocommit mode, in which a transaction needs an explicit BEGIN."""
+        return psycopg.connect(self.uris[pair_index], autocommit=True, **parameters)
+
+
+@contextmanager
+def run_cluster(
+    directory: Path, pairs: int = 1, spares: int = 1, gateways: int = 1, buffer_pool: str = "256MB"
+) -> Iterator[Cluster]:
+    """Create a cluster on free ports, and stop it afterwards."""
+    with reserve_ports(3 + 3 * pairs * (2 + spares)) as port:
+        cluster = Cluster(directory, port)
+        try:
+            cluster.start_processes(
+                f"--pairs={pairs}",
+                f"--spares={spares}",
+                f"--gateways={gateways}",
+                f"--buffer-pool={buffer_pool}",
+            )
+            yield cluster
+        finally:
+            if (directory / "cluster.json").exists():
+                cluster.stop_processes()

@@ -1,0 +1,66 @@
+# shellcheck shell=bash
+# Sourced by the other scripts. Changes to the repository root.
+
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+# Debian's interpreter, which finds the python3-* packages whatever PATH holds.
+readonly PYTHON=/usr/bin/python3
+
+run_python() {
+  "$PYTHON" "$@"
+}
+
+list_missing_packages() {
+  local package
+  sed 's/#.*//' scripts/packages.txt | xargs --max-args=1 | while read -r package; do
+    if [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
+      echo "$package"
+    fi
+  done
+}
+
+install_missing_packages() {
+  if ! command -v dpkg-query >/dev/null; then
+    echo "This is not Debian: install the equivalents of scripts/packages.txt yourself." >&2
+    return
+  fi
+  local packages
+  mapfile -t packages < <(list_missing_packages)
+  ((${#packages[@]} > 0)) || return 0
+  echo "Installing ${packages[*]}" >&2
+  if ((EUID == 0)); then
+    scripts/install-packages "${packages[@]}" >&2
+  elif command -v sudo >/dev/null; then
+    sudo scripts/install-packages "${packages[@]}" >&2
+  else
+    echo "sudo is missing. Run as root: $PWD/scripts/install-packages ${packages[*]}" >&2
+    return 1
+  fi
+}
+
+# Prints the number of parallel jobs: one per core, with 1.5 GiB of memory each. JOBS overrides it.
+get_job_count() {
+  local memory_kib cgroup_limit job_count
+  memory_kib=$(awk '$1 == "MemAvailable:" { print $2 }' /proc/meminfo)
+  cgroup_limit=$(cat /sys/fs/cgroup/memory.max 2>/dev/null || true)
+  if [[ $cgroup_limit =~ ^[0-9]+$ ]] && ((cgroup_limit / 1024 < memory_kib)); then
+    memory_kib=$((cgroup_limit / 1024))
+  fi
+  job_count=$((memory_kib / (1536 * 1024)))
+  job_count=$((job_count < $(nproc) ? job_count : $(nproc)))
+  echo "${JOBS:-$((job_count > 0 ? job_count : 1))}"
+}
+
+configure_build() {
+  install_missing_packages
+  if [[ ! -f build/build.ninja && ! -f build/Makefile ]]; then
+    cmake -S . -B build -G Ninja --log-level=WARNING >&2
+  fi
+}
+
+# Usage: build_target TARGET
+build_target() {
+  configure_build
+  cmake --build build --parallel "$(get_job_count)" --target "$1" >&2
+}
