@@ -24,7 +24,8 @@ class SessionObserver {
  public:
   virtual ~SessionObserver() = default;
 
-  // The session is open if `reply.token` is present. Otherwise the payload is a FATAL ErrorResponse.
+  // The session is open if `reply.token` is present. Otherwise the payload is a FATAL
+  // ErrorResponse.
   virtual void handle_open_reply(const OpenReply& reply) = 0;
   // Answers a request. The status kSessionEnded also reports the end of an idle session, and a
   // request that no primary answered in time (08007).

@@ -154,16 +154,18 @@ void PairClient::handle_message(const EngineMessageView& message) {
     const auto entry = sessions_by_token_.find(token);
     return entry == sessions_by_token_.end() ? nullptr : entry->second;
   };
-  const Overloaded handle{
-      [&](const ReplyView& reply) {
-        if (ClientSession* session = find_session(reply.token)) session->handle_reply(reply);
-      },
-      [&](const SessionEndNotice& notice) {
-        // An unanswered request gets its own reply, which says whether it committed.
-        ClientSession* session = find_session(notice.token);
-        if (session != nullptr && !session->has_request()) session->handle_end(notice.payload);
-      },
-      [&](const auto& answer) { complete_call(answer.call_id, message); }};
+  const Overloaded handle{[&](const ReplyView& reply) {
+                            if (ClientSession* session = find_session(reply.token))
+                              session->handle_reply(reply);
+                          },
+                          [&](const SessionEndNotice& notice) {
+                            // An unanswered request gets its own reply, which says whether it
+                            // committed.
+                            ClientSession* session = find_session(notice.token);
+                            if (session != nullptr && !session->has_request())
+                              session->handle_end(notice.payload);
+                          },
+                          [&](const auto& answer) { complete_call(answer.call_id, message); }};
   std::visit(handle, message);
 }
 

@@ -124,8 +124,8 @@ class AuthenticatedConnection final : public Connection {
     [[nodiscard]] std::string compute_proof(HandshakeRole prover) const {
       const bool is_initiator = role == HandshakeRole::kInitiator;
       return compute_hmac(options.cluster_secret,
-                          encode_value(prover) + (is_initiator ? greeting + peer_greeting
-                                                               : peer_greeting + greeting));
+                          encode_value(prover) +
+                              (is_initiator ? greeting + peer_greeting : peer_greeting + greeting));
     }
 
     HandshakeRole role;

@@ -1,0 +1,1 @@
+holdfast_add_test(client holdfast_client holdfast_replication)

@@ -1,0 +1,65 @@
+#include "replication/client_server.h"
+
+#include <gmock/gmock.h>
+
+#include "support/virtual_event_loop.h"
+#include "unit/client/fake_pair.h"
+#include "unit/network/recorded_connection.h"
+
+namespace holdfast::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+
+class ClientServerTest : public ::testing::Test {
+ protected:
+  void connect_and_send(RecordedConnection& client, const std::vector<ClientEnvelope>& envelopes,
+                        const std::string& address = "node0:1") {
+    client.adopt_connection(authenticate_connection(
+        network->connect_to(address), HandshakeRole::kInitiator, {"secret", "main"}, loop, random));
+    for (const auto& envelope : envelopes) client.connection->send_message(encode_value(envelope));
+    loop.run_for(5ms);
+  }
+
+  VirtualEventLoop loop;
+  SeededRandom random{1};
+  SimulatedNetwork fabric{loop, 1};
+  FakePair pair{loop, fabric};
+  std::unique_ptr<Network> network = fabric.attach_process("client", loop);
+  std::array<RecordedConnection, 3> clients;
+};
+
+TEST_F(ClientServerTest, NewestConnectionOfAClientWinsInAnyArrivalOrder) {
+  connect_and_send(clients[0], {ClientHello{ClientId{7}, 1}});
+  connect_and_send(clients[1], {ClientHello{ClientId{7}, 3}});
+  connect_and_send(clients[2], {ClientHello{ClientId{7}, 2}});
+  EXPECT_EQ(clients[0].close_reason, CloseReason::kClosed);
+  EXPECT_EQ(clients[1].close_reason, std::nullopt);
+  EXPECT_EQ(clients[2].close_reason, CloseReason::kClosed);
+  EXPECT_THAT(pair.connection_events, ElementsAre(true));
+}
+
+TEST_F(ClientServerTest, FollowerDropsMessagesAndAnnouncesItsPromotionAtOnce) {
+  connect_and_send(clients[0], {ClientHello{ClientId{7}, 1}, SaltRequest{}}, "node1:1");
+  pair.promote_node(1);
+  loop.run_for(1ms);
+  EXPECT_THAT(
+      clients[0].messages,
+      ElementsAre(encode_value(NodeEnvelope{NodeStatus{}}),
+                  encode_value(NodeEnvelope{NodeStatus{ServingState::kServing, Epoch{2}}})));
+}
+
+TEST_F(ClientServerTest, ProtocolViolationClosesOnlyThatConnection) {
+  connect_and_send(clients[0], {SaltRequest{}});
+  connect_and_send(clients[1], {ClientHello{ClientId{7}, 1}});
+  connect_and_send(clients[2], {ClientHello{ClientId{8}, 1}});
+  clients[1].connection->send_message("\x09");
+  loop.run_for(1ms);
+  EXPECT_EQ(clients[0].close_reason, CloseReason::kClosed);
+  EXPECT_EQ(clients[1].close_reason, CloseReason::kClosed);
+  EXPECT_THAT(pair.nodes[0]->get_connected_clients(), ElementsAre(ClientId{8}));
+}
+
+}  // namespace
+}  // namespace holdfast::testing

@@ -1,0 +1,268 @@
+#include "client/pair_client.h"
+
+#include <gmock/gmock.h>
+
+#include "support/virtual_event_loop.h"
+#include "unit/client/fake_pair.h"
+
+namespace holdfast::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+// Records each event as the echoed payload, the SQLSTATE of its error, or "open".
+struct RecordedSession final : SessionObserver {
+  explicit RecordedSession(PairClient& client) : session(client, *this) {}
+
+  void handle_open_reply(const OpenReply& reply) override {
+    events.push_back(reply.token ? "open" : describe_payload(reply.payload));
+  }
+
+  void handle_reply(ReplyStatus status, std::string_view payload) override {
+    events.push_back(describe_payload(payload));
+    if (status == ReplyStatus::kPartial) session.fetch_partial_reply();
+  }
+
+  static std::string describe_payload(std::string_view payload) {
+    const postgres::BackendMessage message = postgres::take_backend_message(payload);
+    const bool is_error = message.type == postgres::BackendType::kErrorResponse;
+    return std::string(is_error ? postgres::decode_error(message.body).sqlstate : message.body);
+  }
+
+  ClientSession session;
+  std::vector<std::string> events;
+};
+
+// A pair, and a client with one open session.
+struct ClientScenario {
+  explicit ClientScenario(std::uint64_t seed = 1) : random(seed + 100), fabric(loop, seed) {
+    session.open_with_password("user", std::string(FakePair::kPassword));
+    loop.run_for(1s);
+    EXPECT_THAT(std::exchange(events, {}), ElementsAre("open"));
+  }
+
+  VirtualEventLoop loop;
+  SeededRandom random;
+  SimulatedNetwork fabric;
+  FakePair pair{loop, fabric};
+  std::unique_ptr<Network> network = fabric.attach_process("client", loop);
+  PairClient client{loop, *network, random, FakePair::make_client_options()};
+  std::unique_ptr<Network> other_network = fabric.attach_process("other", loop);
+  PairClient other_client{loop, *other_network, random, FakePair::make_client_options()};
+  RecordedSession recorded{client};
+  ClientSession& session = recorded.session;
+  std::vector<std::string>& events = recorded.events;
+};
+
+class PairClientTest : public ::testing::Test, protected ClientScenario {};
+
+TEST_F(PairClientTest, RefusesAWrongPassword) {
+  RecordedSession second(client);
+  second.session.open_with_password("user", "wrong");
+  loop.run_for(10ms);
+  EXPECT_THAT(second.events, ElementsAre("28P01"));
+  EXPECT_FALSE(second.session.is_open());
+}
+
+TEST_F(PairClientTest, FetchesPartialReplies) {
+  session.send_request("large");
+  loop.run_for(1s);
+  EXPECT_EQ(events.size(), FakePair::kLargeChunkCount);
+}
+
+TEST_F(PairClientTest, ResendsToTheNewPrimaryWithTheAge) {
+  fabric.cut_one_way("node0", "client", CutMode::kLoss);
+  session.send_request("first");
+  loop.run_for(300ms);
+  pair.promote_node(1);
+  loop.run_for(1ms);
+  EXPECT_THAT(events, ElementsAre("first"));
+  EXPECT_THAT(pair.get_only_session().executed_payloads, ElementsAre("first"));
+  EXPECT_GE(pair.get_only_session().last_age, 300ms);
+}
+
+TEST_F(PairClientTest, IgnoresASupersededPrimary) {
+  session.send_request("wait");
+  pair.promote_node(1);
+  loop.run_for(1s);
+  pair.nodes[0]->send_message(client.get_client_id(),
+                              Reply{session.get_handle().token, SequenceNumber{1}});
+  pair.crash_node(1);
+  loop.run_for(1s);
+  EXPECT_TRUE(session.has_request());
+  EXPECT_EQ(client.get_primary_status(), (NodeStatus{ServingState::kNotPrimary, Epoch{2}}));
+}
+
+TEST_F(PairClientTest, FindsARestartedNodeWithin100Milliseconds) {
+  pair.crash_node(0);
+  session.send_request("first");
+  loop.run_for(10s);
+  pair.start_node(0);
+  pair.promote_node(0);
+  loop.run_for(100ms);
+  EXPECT_THAT(events, ElementsAre("first"));
+}
+
+TEST_F(PairClientTest, ReplacesASilentConnection) {
+  fabric.cut_two_way("node0", "client", CutMode::kLoss);
+  session.send_request("first");
+  loop.run_for(200ms);
+  fabric.heal_all();
+  pair.connection_events.clear();
+  loop.run_for(10s);
+  EXPECT_THAT(events, ElementsAre("first"));
+  EXPECT_THAT(pair.connection_events, IsEmpty());
+}
+
+TEST_F(PairClientTest, NodeReportsASilentClientAsDisconnected) {
+  fabric.isolate_host("client");
+  const TimePoint cut_time = loop.get_time();
+  loop.run_for(4s);
+  EXPECT_LE(pair.nodes[0]->get_last_receive_time(client.get_client_id()).value(), cut_time);
+  EXPECT_GE(pair.nodes[0]->get_last_receive_time(), loop.get_time() - 101ms);
+  pair.connection_events.clear();
+  loop.run_for(2s);
+  EXPECT_THAT(pair.connection_events, ElementsAre(false, false));
+  EXPECT_THAT(pair.nodes[0]->get_connected_clients(), ElementsAre(other_client.get_client_id()));
+}
+
+TEST_F(PairClientTest, LongLockWaitSurvivesATakeoverAndCanBeCancelled) {
+  session.send_request("wait");
+  loop.run_for(5min);
+  pair.crash_node(0);
+  loop.run_for(2s);
+  session.cancel_request();
+  pair.promote_node(1);
+  loop.run_for(10ms);
+  EXPECT_THAT(events, ElementsAre("57014"));
+}
+
+TEST_F(PairClientTest, CancelByKeyWaitsForTheRequestToReachTheNewPrimary) {
+  pair.crash_node(0);
+  session.send_request("wait");
+  bool is_answered = false;
+  other_client.cancel_by_key(SessionId{session.get_key().process_id}, FakePair::kSecretKey,
+                             [&](const auto* answer) { is_answered = answer != nullptr; });
+  fabric.cut_two_way("node1", "client");
+  pair.promote_node(1);
+  loop.run_for(100ms);
+  fabric.heal_all();
+  loop.run_for(1s);
+  EXPECT_TRUE(is_answered);
+  EXPECT_THAT(events, ElementsAre("57014"));
+}
+
+TEST_F(PairClientTest, GivesUpOnAStalledPrimaryAndClosesTheSession) {
+  pair.nodes[0]->set_status({ServingState::kStalled, pair.epoch});
+  session.send_request("wait");
+  loop.run_for(29s);
+  EXPECT_THAT(events, IsEmpty());
+  loop.run_for(2s);
+  EXPECT_THAT(events, ElementsAre("08007"));
+  EXPECT_THAT(pair.sessions, IsEmpty());
+}
+
+TEST_F(PairClientTest, OutageFailsOnlyRequestsThatWaitedForTheWholeTimeout) {
+  pair.crash_node(0);
+  RecordedSession second(client);
+  second.session.open_with_password("user", "password");
+  loop.run_for(5min);
+  EXPECT_THAT(second.events, ElementsAre("57P03"));
+  session.send_request("first");
+  loop.run_for(29s);
+  pair.promote_node(1);
+  loop.run_for(10ms);
+  EXPECT_THAT(events, ElementsAre("first"));
+  EXPECT_EQ(client.get_pending_call_count(), 0);
+}
+
+TEST_F(PairClientTest, RepeatsACloseUntilItIsConfirmed) {
+  pair.crash_node(0);
+  session.close_session();
+  loop.run_for(5min);
+  EXPECT_EQ(pair.sessions.size(), 1);
+  pair.promote_node(1);
+  loop.run_for(10ms);
+  EXPECT_THAT(pair.sessions, IsEmpty());
+  EXPECT_EQ(client.get_pending_call_count(), 0);
+}
+
+TEST_F(PairClientTest, ClosesASessionWhoseOpeningWasAbandoned) {
+  RecordedSession second(client);
+  second.session.open_with_password("user", "password");
+  ASSERT_TRUE(loop.run_until([&] { return pair.sessions.size() == 2; }));
+  second.session.close_session();
+  loop.run_for(10ms);
+  EXPECT_EQ(pair.sessions.size(), 1);
+  EXPECT_THAT(second.events, IsEmpty());
+}
+
+TEST_F(PairClientTest, ResumedSessionGetsTheReplyOfAnUnansweredRequest) {
+  session.send_request("first");
+  const SessionHandle handle = session.detach_session();
+  loop.run_for(10ms);
+  RecordedSession resumed(other_client);
+  resumed.session.resume_session(handle);
+  resumed.session.send_request("first");
+  loop.run_for(10ms);
+  EXPECT_THAT(resumed.events, ElementsAre("first"));
+  EXPECT_THAT(pair.get_only_session().executed_payloads, ElementsAre("first"));
+}
+
+TEST_F(PairClientTest, ReportsTheEndOfAnIdleSession) {
+  std::string payload;
+  postgres::append_error(payload, {.sqlstate = sqlstate::kIdleSessionTimeout});
+  pair.nodes[0]->send_message(client.get_client_id(),
+                              SessionEndNotice{session.get_handle().token, payload});
+  loop.run_for(10ms);
+  EXPECT_THAT(events, ElementsAre("57P05"));
+  EXPECT_FALSE(session.is_open());
+}
+
+void inject_fault(ClientScenario& scenario) {
+  const int index = static_cast<int>(scenario.random.generate_below(2));
+  const std::string host = FakePair::get_host(index);
+  const CutMode mode = scenario.random.generate_bool(0.5) ? CutMode::kLoss : CutMode::kDelay;
+  switch (scenario.random.generate_below(5)) {
+    case 0:
+      scenario.pair.crash_node(index);
+      scenario.pair.start_node(index);
+      break;
+    case 1:
+      scenario.fabric.reset_connections(host, "client");
+      break;
+    case 2:
+      scenario.fabric.cut_one_way(host, "client", mode);
+      break;
+    case 3:
+      scenario.fabric.cut_one_way("client", host, mode);
+      break;
+    default:
+      scenario.pair.promote_node(index);
+  }
+}
+
+TEST(PairClientFaultTest, EveryRequestRunsOnceAndIsAnsweredOnce) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    ClientScenario scenario(seed);
+    std::vector<std::string> payloads;
+    for (int index = 0; index < 20; ++index) {
+      scenario.session.send_request(payloads.emplace_back(std::to_string(index)));
+      for (int fault_index = 0; fault_index < 3; ++fault_index) {
+        inject_fault(scenario);
+        scenario.loop.run_for(Duration(1 << scenario.random.generate_below(22)));
+      }
+      scenario.fabric.heal_all();
+      scenario.pair.promote_node(index % 2);
+      ASSERT_TRUE(scenario.loop.run_until([&] { return !scenario.session.has_request(); }, 8s));
+    }
+    EXPECT_EQ(scenario.events, payloads);
+    EXPECT_EQ(scenario.pair.get_only_session().executed_payloads, payloads);
+  }
+}
+
+}  // namespace
+}  // namespace holdfast::testing

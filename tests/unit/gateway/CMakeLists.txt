@@ -1,0 +1,1 @@
+holdfast_add_test(gateway holdfast_gateway holdfast_replication)
