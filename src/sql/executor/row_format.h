@@ -2,8 +2,8 @@
 
 // The stored form of a table's rows.
 //
-//   key     The primary key columns in key_codec.h's encoding, or a hidden row id.
-//   value   The other columns in column order, in storage_codec.h's encoding. A key column is
+//   key     The primary key columns in key_encoding.h's encoding, or a hidden row id.
+//   value   The other columns in column order, in storage_encoding.h's encoding. A key column is
 //           repeated only if its key encoding is inexact. A dropped column is stored as NULL.
 //
 // A row that was stored before ADD COLUMN ends early, and reads as the column's missing value. So
@@ -18,8 +18,8 @@
 #include <vector>
 
 #include "sql/catalog/definitions.h"
-#include "sql/types/key_codec.h"
-#include "sql/types/storage_codec.h"
+#include "sql/types/key_encoding.h"
+#include "sql/types/storage_encoding.h"
 #include "sql/types/value.h"
 
 namespace holdfast::sql {

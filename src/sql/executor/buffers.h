@@ -1,0 +1,216 @@
+#pragma once
+
+// Containers for the intermediate results of a statement.
+//
+// They grow in chunks, so growth never copies, and they charge all chunks but the first to the
+// statement's memory limit. clear() may suspend between chunks, and keeps the first one, so a
+// small execution of a cached plan does not allocate.
+
+#include <boost/iterator/iterator_facade.hpp>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/binder/expression.h"
+#include "sql/executor/statement_runtime.h"
+
+namespace holdfast::sql {
+
+// A vector whose elements never move.
+template <typename T>
+class ChunkedVector {
+ public:
+  class Iterator : public boost::iterator_facade<Iterator, T, std::random_access_iterator_tag> {
+   public:
+    Iterator() = default;
+    Iterator(ChunkedVector* vector, std::ptrdiff_t index) : vector_(vector), index_(index) {}
+
+   private:
+    friend class boost::iterator_core_access;
+
+    [[nodiscard]] T& dereference() const { return (*vector_)[static_cast<std::size_t>(index_)]; }
+    [[nodiscard]] bool equal(const Iterator& other) const { return index_ == other.index_; }
+    [[nodiscard]] std::ptrdiff_t distance_to(const Iterator& other) const {
+      return other.index_ - index_;
+    }
+    void increment() { ++index_; }
+    void decrement() { --index_; }
+    void advance(std::ptrdiff_t distance) { index_ += distance; }
+
+    ChunkedVector* vector_ = nullptr;
+    std::ptrdiff_t index_ = 0;
+  };
+
+  explicit ChunkedVector(StatementRuntime& runtime) : runtime_(&runtime) {}
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  T& operator[](std::size_t index) { return chunks_[index / kChunkLength][index % kChunkLength]; }
+  const T& operator[](std::size_t index) const {
+    return chunks_[index / kChunkLength][index % kChunkLength];
+  }
+  Iterator begin() { return {this, 0}; }
+  Iterator end() { return {this, static_cast<std::ptrdiff_t>(size_)}; }
+
+  void push_back(T element) {
+    if (size_ == chunks_.size() * kChunkLength) {
+      if (!chunks_.empty()) runtime_->charge_memory(kChunkLength * sizeof(T));
+      chunks_.push_back(std::make_unique_for_overwrite<T[]>(kChunkLength));
+    }
+    (*this)[size_++] = std::move(element);
+  }
+
+  void clear() {
+    size_ = std::min(size_, kChunkLength);
+    while (chunks_.size() > 1) {
+      chunks_.pop_back();
+      runtime_->release_memory(kChunkLength * sizeof(T));
+      runtime_->check_interrupts();
+    }
+    if constexpr (!std::is_trivially_destructible_v<T>) {
+      for (std::size_t index = 0; index < size_; ++index) (*this)[index] = T();
+    }
+    size_ = 0;
+  }
+
+ private:
+  static constexpr std::size_t kChunkLength = 256;
+
+  StatementRuntime* runtime_;
+  std::vector<std::unique_ptr<T[]>> chunks_;
+  std::size_t size_ = 0;
+};
+
+// Byte strings that never move.
+class ByteArena {
+ public:
+  explicit ByteArena(StatementRuntime& runtime) : runtime_(&runtime) {}
+
+  std::string_view copy_bytes(std::string_view bytes);
+  void clear();
+
+ private:
+  struct Chunk {
+    std::unique_ptr<char[]> bytes;
+    std::size_t size;
+  };
+
+  void add_chunk(std::size_t minimum_size);
+
+  StatementRuntime* runtime_;
+  std::vector<Chunk> chunks_;
+  std::size_t used_size_ = 0;  // Of the last chunk.
+};
+
+// Append and restore the listed slots, in the storage encoding.
+void append_slots(std::string& output, const Value* values, std::span<const Slot> slots);
+void restore_slots(std::string_view input, Value* values, std::span<const Slot> slots);
+
+// A sequence of encoded rows.
+class RowBuffer {
+ public:
+  explicit RowBuffer(StatementRuntime& runtime) : arena_(runtime), rows_(runtime) {}
+
+  [[nodiscard]] std::size_t get_row_count() const { return rows_.size(); }
+  [[nodiscard]] std::string_view get_row(std::size_t index) const { return rows_[index]; }
+  void append_row(std::string_view row) { rows_.push_back(arena_.copy_bytes(row)); }
+  void clear() {
+    rows_.clear();
+    arena_.clear();
+  }
+
+ private:
+  ByteArena arena_;
+  ChunkedVector<std::string_view> rows_;
+};
+
+// A hash set of byte strings that numbers them in insertion order. Values that compare equal have
+// equal key encodings, so it serves joins, grouping and DISTINCT. Insertion may suspend.
+class KeyTable {
+ public:
+  struct Insertion {
+    std::size_t index;
+    bool is_new;
+  };
+
+  explicit KeyTable(StatementRuntime& runtime)
+      : runtime_(&runtime), keys_(runtime), buckets_(runtime) {}
+
+  [[nodiscard]] std::size_t get_key_count() const { return keys_.get_row_count(); }
+  [[nodiscard]] std::optional<std::size_t> find_key(std::string_view key) const;
+  Insertion insert_key(std::string_view key);
+  void clear() {
+    buckets_.clear();
+    keys_.clear();
+  }
+
+ private:
+  struct Bucket {
+    std::uint32_t hash;
+    std::uint32_t key_number;  // The key's index plus 1, or 0 in an empty bucket.
+  };
+
+  // Returns the index of the bucket that holds `key`, or of the empty one that would.
+  [[nodiscard]] std::size_t find_bucket(std::string_view key, std::uint32_t hash) const;
+  void grow_buckets();
+
+  StatementRuntime* runtime_;
+  RowBuffer keys_;
+  ChunkedVector<Bucket> buckets_;  // Linear probing. The size is 0 or a power of two.
+};
+
+// A stable sort of encoded rows by byte-string keys. Its functions may suspend.
+class RowSorter {
+ public:
+  explicit RowSorter(StatementRuntime& runtime)
+      : runtime_(runtime), arena_(runtime), records_(runtime) {}
+
+  // Lets the sorter discard all but the first `row_count` rows, until clear().
+  void set_row_limit(std::uint64_t row_count) { row_limit_ = row_count; }
+  // Returns whether a row with `key` is already known to be past the row limit.
+  [[nodiscard]] bool is_past_limit(std::string_view key) const {
+    return last_kept_key_ && key >= *last_kept_key_;
+  }
+  void add_row(std::string_view key, std::string_view row);
+  void sort_rows();
+
+  [[nodiscard]] std::size_t get_row_count() const { return records_.size(); }
+  [[nodiscard]] std::string_view get_row(std::size_t index) const {
+    return records_[index].get_row();
+  }
+  void clear();
+
+ private:
+  struct Record {
+    std::uint64_t key_prefix;  // The first 8 bytes, big-endian, which decide most comparisons.
+    std::uint64_t arrival_index;
+    const char* bytes;  // The key, then the row.
+    std::uint32_t key_size;
+    std::uint32_t row_size;
+
+    [[nodiscard]] std::string_view get_key() const { return {bytes, key_size}; }
+    [[nodiscard]] std::string_view get_row() const { return {bytes + key_size, row_size}; }
+  };
+
+  void discard_rows_past_limit();
+
+  StatementRuntime& runtime_;
+  ByteArena arena_;
+  ChunkedVector<Record> records_;
+  std::string record_bytes_;
+  std::uint64_t arrival_count_ = 0;
+  std::optional<std::uint64_t> row_limit_;
+  std::optional<std::string_view> last_kept_key_;
+};
+
+// Frees the memory of a scratch string that an unusually large value has grown.
+inline void trim_scratch_string(std::string& scratch) {
+  constexpr std::size_t kMaxRetainedCapacity = 4096;
+  if (scratch.capacity() > kMaxRetainedCapacity) std::string().swap(scratch);
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,38 @@
+#pragma once
+
+// A transaction's deferred foreign key checks and its SET CONSTRAINTS modes. Both are entries of
+// kDeferredCheckTree under the session's id, so they are mirrored and follow savepoints.
+
+#include <string>
+
+#include "sql/catalog/definitions.h"
+#include "sql/execution_context.h"
+#include "sql/parser/ast.h"
+
+namespace holdfast::sql {
+
+// Part of the data format.
+struct ForeignKeyCheck {
+  enum class Kind : std::uint8_t {
+    kReferencingRow,  // `subject` is the key of a row that must have a referenced row.
+    kDeletedKey,      // `subject` holds the referenced columns of a deleted row.
+    kUpdatedKey,      // `subject` holds their old values, then their new values.
+  };
+  ObjectId table_id{};  // The referencing table.
+  ObjectId constraint_id{};
+  Kind kind = Kind::kReferencingRow;
+  TreeId tree_id{};  // For kReferencingRow, the tree that `subject` is a key of.
+  std::string subject;
+};
+
+// Returns whether the checks of `foreign_key` currently wait for the commit.
+bool is_constraint_deferred(const ForeignKeyDefinition& foreign_key, DataAccess& access);
+void store_deferred_check(const ForeignKeyCheck& check, DataAccess& access);
+
+// SET CONSTRAINTS.
+void set_constraint_modes(const ast::SetConstraints& statement, ExecutionContext& context);
+
+// Runs all stored checks, and erases the transaction's entries.
+void run_deferred_checks(ExecutionContext& context);
+
+}  // namespace holdfast::sql

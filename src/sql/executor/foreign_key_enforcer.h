@@ -1,0 +1,65 @@
+#pragma once
+
+// Foreign key checks and referential actions.
+//
+// A check locks the referenced row with kForKeyShare, and removing a key needs kForUpdate. So the
+// transaction that removes a key either waits for the referencing row to be published and then
+// finds it, or comes first and fails the check. That holds in every concurrency mode.
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/binder/table_expressions.h"
+#include "sql/executor/buffers.h"
+#include "sql/executor/deferred_checks.h"
+#include "sql/executor/row_format.h"
+
+namespace holdfast::sql {
+
+class TableWriter;
+
+// Collects the foreign key work of a statement's writes, and performs it at the statement's end.
+// It takes the locks of the other tables itself. Violations throw 23503.
+class ForeignKeyEnforcer {
+ public:
+  explicit ForeignKeyEnforcer(StatementRuntime& runtime);
+  ~ForeignKeyEnforcer();
+
+  // Called by TableWriter after each write. `old_row` is empty for an insertion, and `new_row` for
+  // a deletion.
+  void record_write(const WritePlan& plan, std::string_view old_key, std::span<const Value> old_row,
+                    std::string_view new_key, std::span<const Value> new_row);
+
+  // Runs the actions and the immediate checks, and stores the deferred ones. It advances the
+  // command, so no scan of the statement may continue afterwards.
+  void finish_statement();
+
+  // Runs a check that was deferred.
+  void run_check(const ForeignKeyCheck& check);
+  // For ADD CONSTRAINT: checks all rows of `table`. The caller's locks exclude writers of both
+  // tables, and it has advanced the command. Neither definition needs to be stored yet.
+  void validate_table(const TableDefinition& table, const ForeignKeyDefinition& foreign_key,
+                      const TableDefinition& referenced_table);
+
+ private:
+  struct OpenTable;
+  struct Constraint;
+
+  OpenTable* open_table(ObjectId table_id, LockMode mode);
+  std::optional<Constraint> open_constraint(const ForeignKeyCheck& check, LockMode mode);
+  void record_reference(const WritePlan& plan, const ForeignKeyDefinition& foreign_key,
+                        std::string_view key, std::span<const Value> row);
+  void run_action(const ForeignKeyCheck& check, ReferentialAction action);
+  void check_referencing_row(const ForeignKeyCheck& check);
+  void check_removed_key(const ForeignKeyCheck& check, ReferentialAction action);
+
+  StatementRuntime& runtime_;
+  RowBuffer pending_work_;
+  std::map<ObjectId, std::unique_ptr<OpenTable>> open_tables_;
+  std::uint64_t statement_number_ = 1;
+};
+
+}  // namespace holdfast::sql

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "sql/planner/plan.h"
+#include "sql/sql_processor.h"
+
+namespace holdfast::sql {
+
+// Runs a plan without parameters to its end, as for CREATE TABLE AS, and returns its row count. It
+// does not call RowSink::start_result, and ignores requests to pause. The caller holds the plan's
+// table locks.
+std::uint64_t run_plan(const StatementPlanPtr& plan, ExecutionContext& context, RowSink& sink);
+
+}  // namespace holdfast::sql

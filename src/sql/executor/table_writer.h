@@ -1,0 +1,102 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/binder/table_expressions.h"
+#include "sql/executor/evaluator.h"
+#include "sql/executor/row_format.h"
+
+namespace holdfast::sql {
+
+class ForeignKeyEnforcer;
+
+// Writes the rows of one table, maintains its indexes and enforces its constraints.
+//
+// A row has one value for each element of TableDefinition::columns, with the column's type and
+// modifier. The caller holds the table lock and has checked ExecutionContext::is_read_only. No
+// argument may point into an Entry. Violations throw 23502, 23505 and 23514.
+//
+// Usage:
+//   StatementRuntime runtime(context);
+//   ForeignKeyEnforcer foreign_keys(runtime);
+//   TableWriter writer(bind_write_plan(table, binding), runtime, &foreign_keys);
+//   writer.insert_row(row);
+//   foreign_keys.finish_statement();
+class TableWriter {
+ public:
+  // The row that prevents an insertion.
+  struct Conflict {
+    std::string row_key;
+    TreeId tree_id;  // Of the unique index.
+    std::string entry_key;
+  };
+
+  // Without `foreign_keys`, as in a table rewrite, foreign keys are not enforced.
+  TableWriter(WritePlanPtr plan, StatementRuntime& runtime, ForeignKeyEnforcer* foreign_keys);
+
+  [[nodiscard]] const TableDefinition& get_table() const { return *plan_->table; }
+  [[nodiscard]] const RowFormat& get_row_format() const { return format_; }
+
+  Value evaluate_default(ColumnNumber column_number);
+
+  void insert_row(std::span<const Value> row);
+  // Like insert_row, but if the row conflicts in one of `arbiter_indexes`, which are indexes of
+  // TableDefinition::indexes, it leaves no entry and returns the other row, which it does not lock.
+  std::optional<Conflict> insert_row_unless_conflict(std::span<const Value> row,
+                                                     std::span<const std::size_t> arbiter_indexes);
+  // Precondition of both: the row `key` is locked, and `old_row` is its latest version.
+  void update_row(std::string_view key, std::span<const Value> old_row,
+                  std::span<const Value> new_row);
+  void delete_row(std::string_view key, std::span<const Value> old_row);
+
+  // For CREATE INDEX: adds the entry of the stored row `key` to the secondary index at `index` of
+  // TableDefinition::indexes. A duplicate throws 23505 "could not create unique index".
+  void build_index_entry(std::size_t index, std::string_view key, std::span<const Value> row);
+
+  // Drops the values of the finished statement.
+  void clear_values();
+
+ private:
+  // A row's entry in one of the table's trees.
+  struct IndexEntry {
+    bool is_present = false;  // False if the predicate of a partial index excludes the row.
+    bool is_unique = false;
+    std::string key;
+    std::string value;
+  };
+
+  void check_constraints(std::span<const Value> row);
+  // Fills `new_entries_`. `key` is the row's current key, or empty for a new row.
+  void encode_new_entries(std::string_view key, std::span<const Value> row);
+  void encode_index_entry(std::size_t index, std::string_view row_key, std::span<const Value> row,
+                          IndexEntry& entry);
+  void load_row_if_needed(std::span<const Value> row);
+  [[nodiscard]] bool try_insert_entry(TreeId tree_id, const IndexEntry& entry);
+  void insert_new_entry(std::size_t tree_index, std::span<const Value> row);
+  std::optional<Conflict> find_conflict(std::span<const std::size_t> arbiter_indexes);
+  [[nodiscard]] bool insert_arbiter_entries(std::span<const std::size_t> arbiter_indexes);
+  [[nodiscard]] std::size_t get_tree_index(std::size_t index) const {
+    return format_.has_primary_key() ? index : index + 1;
+  }
+  [[nodiscard]] std::size_t get_index_of_tree(std::size_t tree_index) const {
+    return format_.has_primary_key() ? tree_index : tree_index - 1;
+  }
+  [[nodiscard]] std::string describe_index_key(std::size_t index, std::span<const Value> row);
+
+  WritePlanPtr plan_;
+  StatementRuntime& runtime_;
+  ForeignKeyEnforcer* foreign_keys_;  // Null if there is nothing to enforce.
+  RowFormat format_;
+  Evaluator evaluator_;
+  std::vector<std::size_t> not_null_column_indexes_;
+  bool has_index_expressions_ = false;
+  // These two are indexed by tree index: the table's tree is 0, and the secondary indexes follow.
+  std::vector<TreeId> tree_ids_;
+  std::vector<IndexEntry> new_entries_;
+  IndexEntry old_entry_;
+};
+
+}  // namespace holdfast::sql
