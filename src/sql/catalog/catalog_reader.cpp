@@ -115,6 +115,10 @@ void throw_undefined_relation(const ast::RelationName& name) {
                       .position = name.location + 1});
 }
 
+void throw_undefined_schema(std::string_view name) {
+  throw_sql_error(sqlstate::kInvalidSchemaName, fmt::format("schema \"{}\" does not exist", name));
+}
+
 void throw_wrong_kind(std::string_view name, RelationKind expected_kind) {
   throw_sql_error(
       sqlstate::kWrongObjectType,

@@ -82,6 +82,9 @@ class CatalogReader {
 // Throws 42P01 for `name`.
 [[noreturn]] void throw_undefined_relation(const ast::RelationName& name);
 
+// Throws 3F000.
+[[noreturn]] void throw_undefined_schema(std::string_view name);
+
 // Throws 42809 with the message `"<name>" is not a <expected_kind>`.
 [[noreturn]] void throw_wrong_kind(std::string_view name, RelationKind expected_kind);
 

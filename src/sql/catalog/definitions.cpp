@@ -1,7 +1,11 @@
 #include "sql/catalog/definitions.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
+
+#include "common/sql_error.h"
 
 namespace holdfast::sql {
 
@@ -10,6 +14,13 @@ const ColumnDefinition* TableDefinition::find_column(std::string_view column_nam
     return !candidate.is_dropped && candidate.name == column_name;
   });
   return column == columns.end() ? nullptr : &*column;
+}
+
+const ColumnDefinition& TableDefinition::get_column(std::string_view column_name) const {
+  if (const ColumnDefinition* column = find_column(column_name)) return *column;
+  throw_sql_error(
+      sqlstate::kUndefinedColumn,
+      fmt::format("column \"{}\" of relation \"{}\" does not exist", column_name, name));
 }
 
 const IndexDefinition* TableDefinition::find_primary_key() const {

@@ -134,6 +134,9 @@ struct TableDefinition {
     return columns[static_cast<std::size_t>(number - 1)];
   }
 
+  // Throws 42703 if there is no such column.
+  [[nodiscard]] const ColumnDefinition& get_column(std::string_view column_name) const;
+
   // These return nullptr if there is no match. Dropped columns never match.
   [[nodiscard]] const ColumnDefinition* find_column(std::string_view column_name) const;
   [[nodiscard]] const IndexDefinition* find_primary_key() const;
@@ -158,6 +161,7 @@ struct SequenceDefinition {
   bool is_cyclic = false;
   ObjectId owner_table_id = kNoObject;
   ColumnNumber owner_column_number = 0;
+  bool is_identity = false;  // Part of an identity column, and so not droppable by itself.
   std::string comment;
 };
 

@@ -1,0 +1,290 @@
+#include "sql/catalog/catalog_functions.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "sql/catalog/definition_text.h"
+#include "sql/catalog/sequences.h"
+#include "sql/catalog/virtual_tables.h"
+#include "sql/parser/sql_text.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast::sql {
+namespace {
+
+ObjectId get_object_id(const Value& value) { return static_cast<ObjectId>(value.get_integer()); }
+
+Value make_oid_value(ObjectId id) { return Value::from_integer(to_integer(id)); }
+
+Value make_comment_value(const std::string& comment) {
+  return comment.empty() ? Value() : Value::from_string(comment);
+}
+
+bool get_optional_flag(Arguments arguments, std::size_t index) {
+  return index < arguments.size() && arguments[index].get_bool();
+}
+
+// Sequences.
+
+SequenceDefinition read_sequence_argument(Arguments arguments, const CallContext& context) {
+  return read_sequence(get_object_id(arguments[0]), context.execution->access);
+}
+
+Value evaluate_nextval(Arguments arguments, const CallContext& context) {
+  return Value::from_integer(
+      advance_sequence(read_sequence_argument(arguments, context), *context.execution));
+}
+
+Value evaluate_currval(Arguments arguments, const CallContext& context) {
+  const SequenceDefinition sequence = read_sequence_argument(arguments, context);
+  if (const auto value = context.execution->session.get_sequence_value(sequence.id)) {
+    return Value::from_integer(*value);
+  }
+  throw_sql_error(
+      sqlstate::kObjectNotInPrerequisiteState,
+      fmt::format("currval of sequence \"{}\" is not yet defined in this session", sequence.name));
+}
+
+Value evaluate_lastval(Arguments /*arguments*/, const CallContext& context) {
+  if (const auto value = context.execution->session.get_sequence_value(std::nullopt)) {
+    return Value::from_integer(*value);
+  }
+  throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
+                  "lastval is not yet defined in this session");
+}
+
+Value evaluate_setval(Arguments arguments, const CallContext& context) {
+  set_sequence_position(read_sequence_argument(arguments, context), arguments[1].get_integer(),
+                        arguments.size() == 2 || arguments[2].get_bool(), *context.execution);
+  return arguments[1];
+}
+
+Value get_serial_sequence(Arguments arguments, const CallContext& context) {
+  CatalogReader catalog(*context.execution);
+  const TablePtr table = catalog.get_table(parse_relation_name(arguments[0].get_string()));
+  const ColumnNumber number = table->get_column(arguments[1].get_string()).number;
+  for (const ObjectId id : table->owned_sequence_ids) {
+    const SequencePtr sequence = catalog.find_sequence(id);
+    if (sequence && sequence->owner_column_number == number) {
+      return Value::from_string("public." + format_identifier(sequence->name));
+    }
+  }
+  return {};
+}
+
+// The reg* types. Their text is a name, a number, or "-" for zero.
+
+std::optional<Value> parse_oid_text(std::string_view text) {
+  if (text == "-") return Value::from_integer(0);
+  std::uint32_t oid = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), oid);
+  if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;
+  return Value::from_integer(oid);
+}
+
+Value format_unnamed_oid(const Value& oid) {
+  return Value::from_string(oid.get_integer() == 0 ? "-" : std::to_string(oid.get_integer()));
+}
+
+Value find_regclass(Arguments arguments, const CallContext& context) {
+  const ast::RelationName name = parse_relation_name(arguments[0].get_string());
+  const auto relation = CatalogReader(*context.execution).find_relation(name.schema, name.name);
+  return relation ? make_oid_value(relation->id) : Value();
+}
+
+Value parse_regclass(Arguments arguments, const CallContext& context) {
+  if (auto oid = parse_oid_text(arguments[0].get_string())) return *oid;
+  Value oid = find_regclass(arguments, context);
+  if (oid.is_null()) throw_undefined_relation(parse_relation_name(arguments[0].get_string()));
+  return oid;
+}
+
+Value format_regclass(Arguments arguments, const CallContext& context) {
+  const auto relation =
+      CatalogReader(*context.execution).find_relation(get_object_id(arguments[0]));
+  return relation ? Value::from_string(format_identifier(relation->name))
+                  : format_unnamed_oid(arguments[0]);
+}
+
+Value parse_regnamespace(Arguments arguments, const CallContext& /*context*/) {
+  if (auto oid = parse_oid_text(arguments[0].get_string())) return *oid;
+  const std::string name = parse_relation_name(arguments[0].get_string()).name;
+  if (name == kPublicSchema) return Value::from_integer(kPublicSchemaOid);
+  if (name == kCatalogSchema) return Value::from_integer(kCatalogSchemaOid);
+  throw_undefined_schema(name);
+}
+
+Value format_regnamespace(Arguments arguments, const CallContext& /*context*/) {
+  if (arguments[0].get_integer() == kPublicSchemaOid) return Value::from_string(kPublicSchema);
+  if (arguments[0].get_integer() == kCatalogSchemaOid) return Value::from_string(kCatalogSchema);
+  return format_unnamed_oid(arguments[0]);
+}
+
+Value parse_regproc(Arguments arguments, const CallContext& /*context*/) {
+  if (auto oid = parse_oid_text(arguments[0].get_string())) return *oid;
+  if (parse_relation_name(arguments[0].get_string()).name != "array_in") {
+    throw_unsupported("regproc input of a function other than array_in");
+  }
+  return Value::from_integer(kArrayInputFunctionOid);
+}
+
+Value format_regproc(Arguments arguments, const CallContext& /*context*/) {
+  return arguments[0].get_integer() == kArrayInputFunctionOid ? Value::from_string("array_in")
+                                                              : format_unnamed_oid(arguments[0]);
+}
+
+// Descriptions of objects. As in PostgreSQL, an unknown OID gives NULL.
+
+Value is_table_visible(Arguments arguments, const CallContext& context) {
+  CatalogReader catalog(*context.execution);
+  const auto relation = catalog.find_relation(get_object_id(arguments[0]));
+  if (!relation) return {};
+  const auto visible_relation = catalog.find_relation("", relation->name);
+  return Value::from_bool(visible_relation && visible_relation->id == relation->id);
+}
+
+Value is_type_visible(Arguments arguments, const CallContext& /*context*/) {
+  const TypeInfo* type = find_type_info(static_cast<TypeId>(arguments[0].get_integer()));
+  return type != nullptr ? Value::from_bool(true) : Value();
+}
+
+Value get_role_name(Arguments arguments, const CallContext& context) {
+  const std::int64_t oid = arguments[0].get_integer();
+  if (oid == kOwnerRoleOid) return Value::from_string(context.execution->user_name);
+  return Value::from_string(fmt::format("unknown (OID={})", oid));
+}
+
+// A pg_node_tree value already holds SQL text.
+Value get_expression_text(Arguments arguments, const CallContext& /*context*/) {
+  const std::string_view text = arguments[0].get_string();
+  return Value::from_string(get_optional_flag(arguments, 2) ? remove_outer_parentheses(text)
+                                                            : text);
+}
+
+Value get_index_definition(Arguments arguments, const CallContext& context) {
+  CatalogReader catalog(*context.execution);
+  const auto relation = catalog.find_relation(get_object_id(arguments[0]));
+  const TablePtr table = relation ? catalog.find_table(relation->table_id) : nullptr;
+  const IndexDefinition* index = table ? table->find_index(relation->id) : nullptr;
+  if (index == nullptr) return {};
+  const auto number =
+      static_cast<std::size_t>(arguments.size() > 1 ? arguments[1].get_integer() : 0);
+  if (number == 0) {
+    return Value::from_string(
+        format_index_definition(*table, *index, get_optional_flag(arguments, 2)));
+  }
+  if (number <= index->keys.size()) {
+    return Value::from_string(format_index_key(*table, index->keys[number - 1]));
+  }
+  const std::size_t included_index = number - 1 - index->keys.size();
+  if (included_index >= index->included_columns.size()) return Value::from_string("");
+  return Value::from_string(format_column_names(*table, {index->included_columns[included_index]}));
+}
+
+Value get_constraint_definition(Arguments arguments, const CallContext& context) {
+  CatalogReader catalog(*context.execution);
+  for (const TablePtr& table : catalog.list_tables()) {
+    if (const auto text = format_constraint_definition(*table, get_object_id(arguments[0]),
+                                                       get_optional_flag(arguments, 1), catalog)) {
+      return Value::from_string(*text);
+    }
+  }
+  return {};
+}
+
+Value get_view_definition(Arguments arguments, const CallContext& context) {
+  const TablePtr view = CatalogReader(*context.execution).find_table(get_object_id(arguments[0]));
+  if (!view || view->kind != RelationKind::kView) return {};
+  return Value::from_string(" " + view->view_query + ";");
+}
+
+Value get_object_comment(Arguments arguments, const CallContext& context) {
+  if (arguments.size() == 2 && arguments[1].get_string() != "pg_class") return {};
+  CatalogReader catalog(*context.execution);
+  const auto relation = catalog.find_relation(get_object_id(arguments[0]));
+  if (!relation) return {};
+  if (const SequencePtr sequence = catalog.find_sequence(relation->id)) {
+    return make_comment_value(sequence->comment);
+  }
+  const TablePtr table = catalog.find_table(relation->table_id);
+  if (!table) return {};
+  const IndexDefinition* index = table->find_index(relation->id);
+  return make_comment_value(index != nullptr ? index->comment : table->comment);
+}
+
+Value get_column_comment(Arguments arguments, const CallContext& context) {
+  const TablePtr table = CatalogReader(*context.execution).find_table(get_object_id(arguments[0]));
+  const std::int64_t number = arguments[1].get_integer();
+  if (!table || number < 1 || number > std::ssize(table->columns)) return {};
+  return make_comment_value(table->get_column(static_cast<ColumnNumber>(number)).comment);
+}
+
+// Describes a kind of object that cannot exist, so that every OID is unknown.
+Value describe_absent_object(Arguments /*arguments*/, const CallContext& /*context*/) { return {}; }
+
+// There is no logical replication.
+Value is_publishable(Arguments /*arguments*/, const CallContext& /*context*/) {
+  return Value::from_bool(false);
+}
+
+// No table is partitioned or is a partition.
+std::unique_ptr<RowGenerator> list_partition_ancestors(Arguments /*arguments*/,
+                                                       const CallContext& /*context*/) {
+  struct EmptyGenerator : RowGenerator {
+    bool read_next(std::span<Value> /*row*/) override { return false; }
+  };
+  return std::make_unique<EmptyGenerator>();
+}
+
+}  // namespace
+
+FunctionTable make_catalog_functions() {
+  using enum TypeId;
+  constexpr Volatility kStable = Volatility::kStable;
+  constexpr Volatility kVolatile = Volatility::kVolatile;
+  return {
+      .functions =
+          {
+              {"nextval", {kRegclass}, kInt8, evaluate_nextval, kVolatile},
+              {"currval", {kRegclass}, kInt8, evaluate_currval, kVolatile},
+              {"lastval", {}, kInt8, evaluate_lastval, kVolatile},
+              {"setval", {kRegclass, kInt8}, kInt8, evaluate_setval, kVolatile},
+              {"setval", {kRegclass, kInt8, kBool}, kInt8, evaluate_setval, kVolatile},
+              {"pg_get_serial_sequence", {kText, kText}, kText, get_serial_sequence, kStable},
+              {"to_regclass", {kText}, kRegclass, find_regclass, kStable},
+              {"pg_table_is_visible", {kOid}, kBool, is_table_visible, kStable},
+              {"pg_type_is_visible", {kOid}, kBool, is_type_visible, kStable},
+              {"pg_get_userbyid", {kOid}, kName, get_role_name, kStable},
+              {"pg_get_expr", {kPgNodeTree, kOid}, kText, get_expression_text, kStable},
+              {"pg_get_expr", {kPgNodeTree, kOid, kBool}, kText, get_expression_text, kStable},
+              {"pg_get_indexdef", {kOid}, kText, get_index_definition, kStable},
+              {"pg_get_indexdef", {kOid, kInt4, kBool}, kText, get_index_definition, kStable},
+              {"pg_get_constraintdef", {kOid}, kText, get_constraint_definition, kStable},
+              {"pg_get_constraintdef", {kOid, kBool}, kText, get_constraint_definition, kStable},
+              {"pg_get_viewdef", {kOid}, kText, get_view_definition, kStable},
+              {"pg_get_viewdef", {kOid, kBool}, kText, get_view_definition, kStable},
+              {"obj_description", {kOid}, kText, get_object_comment, kStable},
+              {"obj_description", {kOid, kName}, kText, get_object_comment, kStable},
+              {"col_description", {kOid, kInt4}, kText, get_column_comment, kStable},
+              {"pg_get_triggerdef", {kOid, kBool}, kText, describe_absent_object, kStable},
+              {"pg_get_ruledef", {kOid, kBool}, kText, describe_absent_object, kStable},
+              {"pg_get_statisticsobjdef_columns", {kOid}, kText, describe_absent_object, kStable},
+              {"pg_relation_is_publishable", {kRegclass}, kBool, is_publishable, kStable},
+              {.name = "pg_partition_ancestors",
+               .parameter_types = {kRegclass},
+               .result_type = kRegclass,
+               .volatility = kStable,
+               .create_generator = list_partition_ancestors},
+          },
+      .casts = {
+          {kText, kRegclass, CastContext::kImplicit, parse_regclass, kStable},
+          {kRegclass, kText, CastContext::kAssignment, format_regclass, kStable},
+          {kText, kRegnamespace, CastContext::kExplicit, parse_regnamespace, kStable},
+          {kRegnamespace, kText, CastContext::kAssignment, format_regnamespace, kStable},
+          {kText, kRegproc, CastContext::kExplicit, parse_regproc, kStable},
+          {kRegproc, kText, CastContext::kAssignment, format_regproc, kStable},
+      }};
+}
+
+}  // namespace holdfast::sql
