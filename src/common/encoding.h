@@ -13,6 +13,8 @@
 //   optional              bool, then the value if present
 //   variant               alternative index, then the value
 //   pair, aggregate       the fields in declaration order
+//   shared_ptr            the object, which must exist
+//   Transient             nothing
 //
 // Field order and alternative order are therefore part of the format of every encoded type.
 
@@ -23,6 +25,7 @@
 #include <cstdint>
 #include <limits>
 #include <map>
+#include <memory>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -38,6 +41,12 @@ namespace holdfast {
 class DecodeError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
+};
+
+// A cache inside an encoded aggregate. It is empty after decoding.
+template <typename T>
+struct Transient {
+  mutable T value{};
 };
 
 namespace encoding_detail {
@@ -97,7 +106,9 @@ void append_encoded(std::string& output, const T& value) {
   } else if constexpr (kIsInstanceOf<T, std::pair>) {
     append_encoded(output, value.first);
     append_encoded(output, value.second);
-  } else if constexpr (!std::is_empty_v<T>) {
+  } else if constexpr (kIsInstanceOf<T, std::shared_ptr>) {
+    append_encoded(output, *value);
+  } else if constexpr (!std::is_empty_v<T> && !kIsInstanceOf<T, Transient>) {
     boost::pfr::for_each_field(value, [&](const auto& field) { append_encoded(output, field); });
   }
 }
@@ -186,6 +197,11 @@ class Decoder {
     } else if constexpr (kIsInstanceOf<T, std::pair>) {
       read_into(value.first);
       read_into(value.second);
+    } else if constexpr (kIsInstanceOf<T, std::shared_ptr>) {
+      using Element = typename T::element_type;
+      value = std::make_shared<Element>(read_value<std::remove_const_t<Element>>());
+    } else if constexpr (kIsInstanceOf<T, Transient>) {
+      value = {};
     } else if constexpr (!std::is_empty_v<T>) {
       boost::pfr::for_each_field(value, [this](auto& field) { this->read_into(field); });
     }

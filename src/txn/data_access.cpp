@@ -240,6 +240,8 @@ std::optional<std::int64_t> DataAccess::get_counter(TreeId id) const {
 }
 
 void DataAccess::set_counter(TreeId id, std::optional<std::int64_t> value) {
+  // A write set gives the transaction a commit record, which makes the counter durable.
+  get_current_write_id();
   manager_.versions.set_counter(id, value);
 }
 

@@ -55,6 +55,7 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
     if (owner.generation == 0) {
       last_generation_ = std::max(1U, last_generation_ + 1);
       owner = {session_id, last_generation_};
+      ++transaction_count_;
     } else if (index_.is_covered(owner, request, 1U << to_integer(request.mode))) {
       return;
     }
@@ -89,6 +90,7 @@ void LockState::apply_dequeue(SessionLocks& locks) {
 void LockState::apply_transaction_release(SessionLocks& locks) {
   TransactionLocks released_locks = std::exchange(locks.transaction_locks, {});
   const std::size_t count = released_locks.requests.get_record_count();
+  if (count > 0) --transaction_count_;
   lock_count_ -= count;
   if (count <= kMaxImmediateReleaseCount) {
     erase_from_index(released_locks, [] {});
@@ -126,11 +128,12 @@ void LockState::free_released_locks() {
 }
 
 void LockState::clear_locks() {
-  if (sessions_.empty()) return;
+  if (sessions_.empty() && released_locks_.empty()) return;
   cleanup_task_ = scheduler_.start_task([this] { free_released_locks(); });
   index_ = {};
   sessions_.clear();
   released_locks_.clear();
+  transaction_count_ = 0;
   lock_count_ = 0;
   waiter_count_ = 0;
 }

@@ -72,6 +72,8 @@ class LockState {
                      absl::FunctionRef<void(const LockRecord&)> consume) const;
 
   [[nodiscard]] Ticket get_next_ticket() const { return next_ticket_; }
+  // Counts the transactions that hold a lock, which includes all that have written.
+  [[nodiscard]] std::uint64_t get_transaction_count() const { return transaction_count_; }
   [[nodiscard]] std::uint64_t get_lock_count() const { return lock_count_; }
   [[nodiscard]] std::uint64_t get_waiter_count() const { return waiter_count_; }
 
@@ -90,6 +92,7 @@ class LockState {
   std::deque<TransactionLocks> released_locks_;  // Still in the index, but without effect.
   std::uint32_t last_generation_ = 0;
   Ticket next_ticket_{1};
+  std::uint64_t transaction_count_ = 0;
   std::uint64_t lock_count_ = 0;
   std::uint64_t waiter_count_ = 0;
   Signal released_;

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "session/session.h"
+
+namespace holdfast {
+
+// Takes transactions from their last write to publication or refusal.
+//
+// The outcome of a commit is decided by the transaction table alone, so the wait can start over on
+// a new primary: a transaction that is absent was published, one with a pending commit record must
+// wait, and any other may append a record or roll back.
+class CommitCoordinator {
+ public:
+  CommitCoordinator(TransactionManager& transactions, Duration standby_wait_timeout);
+
+  void set_commits_enabled(bool is_enabled);
+
+  // Returns once the session's writes are published. Throws, with no commit record pending, if the
+  // session is interrupted or has no standby `standby_wait_timeout` after `start_time`.
+  void commit_transaction(Session& session, TimePoint start_time);
+
+  [[nodiscard]] bool has_pending_commit(SessionId session_id) const;
+
+ private:
+  TransactionManager& transactions_;
+  Duration standby_wait_timeout_;
+  bool is_enabled_ = false;
+  absl::btree_map<SessionId, Signal*> waiters_;
+};
+
+}  // namespace holdfast

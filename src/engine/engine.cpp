@@ -1,0 +1,133 @@
+#include "engine/engine.h"
+
+#include "common/check.h"
+#include "common/digest.h"
+#include "engine/commit_coordinator.h"
+#include "engine/session_mirror.h"
+#include "engine/session_server.h"
+
+namespace holdfast {
+namespace {
+
+// Routes records and calls to the components. A follower has no SessionServer.
+class Engine final : public ReplicatedState {
+ public:
+  Engine(Scheduler& scheduler, Random& random, EngineOptions options, PageStore& pages,
+         std::string_view checkpoint)
+      : options_(std::move(options)),
+        transactions_(scheduler, pages, checkpoint),
+        environment_{.transactions = transactions_,
+                     .sql = sql_,
+                     .random = random,
+                     .database_name = options_.database_name,
+                     .statement_memory_limit = options_.statement_memory_limit,
+                     .mark_changed = [this](Session& session) { mirror_.mark_changed(session); }},
+        commits_(transactions_, options_.standby_wait_timeout),
+        mirror_(transactions_, sessions_) {
+    transactions_.transaction_memory_limit = options_.transaction_memory_limit;
+  }
+
+  Lsn get_published_lsn() const override { return transactions_.versions.get_published_lsn(); }
+
+  std::function<std::string()> capture_checkpoint() override {
+    return transactions_.versions.capture_checkpoint();
+  }
+
+  std::uint64_t compute_digest() override {
+    Digest digest;
+    transactions_.versions.add_to_digest(digest);
+    for (const auto& [session_id, session] : sessions_.get_sessions()) {
+      std::string image;
+      session->append_image(image);
+      digest.add_values(session_id, image);
+      transactions_.locks.add_to_digest(session_id, digest);
+    }
+    return digest.get_hash();
+  }
+
+  EngineStatistics get_statistics() const override {
+    return {.session_count = sessions_.get_sessions().size(),
+            .transaction_count = transactions_.locks.get_state().get_transaction_count(),
+            .lock_count = transactions_.locks.get_state().get_lock_count(),
+            .waiter_count = transactions_.locks.get_state().get_waiter_count()};
+  }
+
+  void apply_frame(const Frame& frame) override {
+    if (frame.header.is_durable_only) mirror_.discard_state();
+    for (Decoder decoder(frame.records); !decoder.is_at_end();) {
+      const auto record = decoder.read_value<Record>();
+      if (record.record_class == RecordClass::kData) {
+        apply_data_record(decode_value<DataRecord>(record.body), frame.header.position.lsn);
+      } else if (record.record_class != RecordClass::kResidency) {
+        mirror_.apply_record(record);
+      }
+      transactions_.scheduler.yield_if_due();
+    }
+  }
+
+  bool has_volatile_state() const override { return server_ || mirror_.is_complete(); }
+
+  void start_epoch(PrimaryHost& host, EpochKind kind, Lsn published_lsn) override {
+    const bool is_recovery = kind == EpochKind::kRecovery;
+    HOLDFAST_CHECK(is_recovery ? !server_ : has_volatile_state());
+    if (is_recovery) mirror_.discard_state();
+    transactions_.set_record_writer(host.get_record_writer());
+    transactions_.wait_for_stream_capacity = [&host] { host.wait_for_stream_capacity(); };
+    mirror_.set_record_writer(host.get_record_writer());
+    transactions_.versions.start_epoch({published_lsn, is_recovery});
+    commits_.set_commits_enabled(false);
+    if (!server_) server_.emplace(host, options_, environment_, sessions_, mirror_, commits_);
+  }
+
+  void set_commits_enabled(bool is_enabled) override { commits_.set_commits_enabled(is_enabled); }
+
+  std::optional<Lsn> get_oldest_pending_commit() const override {
+    return transactions_.versions.get_table().get_oldest_pending_commit();
+  }
+
+  void publish_commits(Lsn lsn) override { transactions_.versions.publish_commits(lsn); }
+
+  void finish_frame() override {
+    // Sessions come first: the purge horizon assumes that followers know of closed cursors.
+    mirror_.finish_frame();
+    transactions_.versions.finish_frame();
+  }
+
+  void start_image_round() override { mirror_.start_image_round(); }
+
+  void handle_message(ClientId client_id, ClientMessage message) override {
+    server_->handle_message(client_id, std::move(message));
+  }
+
+  void set_client_connected(ClientId client_id, bool is_connected) override {
+    server_->set_client_connected(client_id, is_connected);
+  }
+
+ private:
+  void apply_data_record(const DataRecord& record, Lsn lsn) {
+    const auto* epoch_start = std::get_if<EpochStartRecord>(&record);
+    if (epoch_start != nullptr && epoch_start->is_recovery) mirror_.discard_state();
+    transactions_.versions.apply_record(record, lsn);
+  }
+
+  EngineOptions options_;
+  TransactionManager transactions_;
+  sql::SqlProcessor sql_;
+  SessionEnvironment environment_;
+  CommitCoordinator commits_;
+  SessionTable sessions_;
+  SessionMirror mirror_;
+  std::optional<SessionServer> server_;
+};
+
+}  // namespace
+
+ReplicatedStateFactory make_engine_factory(Scheduler& scheduler, Random& random,
+                                           EngineOptions options) {
+  return [&scheduler, &random, options = std::move(options)](PageStore& pages,
+                                                             std::string_view checkpoint) {
+    return std::make_unique<Engine>(scheduler, random, options, pages, checkpoint);
+  };
+}
+
+}  // namespace holdfast

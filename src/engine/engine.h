@@ -1,0 +1,35 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <string>
+
+#include "common/random.h"
+#include "common/scheduler.h"
+#include "engine/replicated_state.h"
+#include "protocol/scram.h"
+
+namespace holdfast {
+
+// Every node of a pair must have the same options.
+struct EngineOptions {
+  std::string database_name;
+  std::map<std::string, scram::Verifier> users;
+
+  // How long a commit waits for a synchronized standby before it is refused.
+  Duration standby_wait_timeout = std::chrono::seconds(5);
+  // How long sessions outlive the connection of their client.
+  Duration session_grace_period = std::chrono::seconds(10);
+  // How long a retried commit gets its outcome after its session was lost.
+  Duration commit_outcome_retention = std::chrono::minutes(10);
+
+  std::size_t max_session_count = 100'000;
+  std::size_t statement_memory_limit = std::size_t{1} << 30;
+  std::size_t transaction_memory_limit = std::size_t{4} << 30;
+};
+
+// Returns a factory of SQL engines. `scheduler` and `random` must outlive the engines.
+ReplicatedStateFactory make_engine_factory(Scheduler& scheduler, Random& random,
+                                           EngineOptions options);
+
+}  // namespace holdfast

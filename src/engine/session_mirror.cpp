@@ -1,0 +1,159 @@
+#include "engine/session_mirror.h"
+
+#include "common/overloaded.h"
+
+namespace holdfast {
+namespace {
+
+struct SessionContent {
+  SessionId session_id;
+  // The time since Session::request_start_time, so that timeouts continue on another clock.
+  std::chrono::milliseconds elapsed_time;
+  std::string_view state;
+};
+
+struct ChangeRecord {
+  SessionContent content;
+};
+// Creates the session on a node that lacks it.
+struct ImageRecord {
+  SessionContent content;
+};
+struct EndRecord {
+  SessionId session_id;
+};
+struct RoundStartRecord {};
+struct RoundEndRecord {};
+
+// The records of RecordClass::kSession.
+using SessionRecord =
+    std::variant<ChangeRecord, ImageRecord, EndRecord, RoundStartRecord, RoundEndRecord>;
+
+SessionContent make_content(const Session& session, TimePoint time, std::string_view state) {
+  return {session.id,
+          std::chrono::floor<std::chrono::milliseconds>(time - session.request_start_time), state};
+}
+
+void apply_content(Session& session, TimePoint time, const SessionContent& content) {
+  session.apply_changes(content.state);
+  session.request_start_time = time - content.elapsed_time;
+}
+
+}  // namespace
+
+void SessionMirror::announce_session(Session& session) {
+  // The image holds everything, so the changes only need to be marked as sent.
+  buffer_.clear();
+  session.append_changes(buffer_);
+  append_image(session);
+}
+
+void SessionMirror::mark_changed(Session& session) {
+  if (std::exchange(session.is_marked_changed, true)) return;
+  changed_session_ids_.push_back(session.id);
+  writer_->mark_pending();
+}
+
+void SessionMirror::announce_end(SessionId session_id) {
+  writer_->append_record(RecordClass::kSession, SessionRecord(EndRecord{session_id}));
+}
+
+void SessionMirror::finish_frame() {
+  for (const SessionId session_id : changed_session_ids_) {
+    if (Session* session = sessions_.find_by_id(session_id)) {
+      session->is_marked_changed = false;
+      append_changes(*session);
+    }
+  }
+  changed_session_ids_.clear();
+}
+
+void SessionMirror::append_changes(Session& session) {
+  if (!session.is_changed()) return;
+  buffer_.clear();
+  session.append_changes(buffer_);
+  writer_->append_record(RecordClass::kSession,
+                         SessionRecord(ChangeRecord{make_content(session, get_time(), buffer_)}));
+}
+
+void SessionMirror::append_image(const Session& session) {
+  buffer_.clear();
+  session.append_image(buffer_);
+  writer_->append_record(RecordClass::kSession,
+                         SessionRecord(ImageRecord{make_content(session, get_time(), buffer_)}));
+}
+
+void SessionMirror::start_image_round() {
+  writer_->append_record(RecordClass::kSession, SessionRecord(RoundStartRecord{}));
+  image_task_ = transactions_.scheduler.start_task([this] { run_image_round(); });
+}
+
+void SessionMirror::run_image_round() {
+  const auto pause = [this] {
+    transactions_.scheduler.yield_if_due();
+    transactions_.wait_for_stream_capacity();
+  };
+  for (SessionId session_id{}; Session* session = sessions_.find_next(session_id); pause()) {
+    session_id = session->id;
+    // Later changes are relative to the image, so earlier ones must precede it.
+    append_changes(*session);
+    append_image(*session);
+    transactions_.locks.get_state().produce_image(session_id, [&](const LockRecord& record) {
+      writer_->append_record(RecordClass::kLock, record);
+      pause();
+    });
+  }
+  writer_->append_record(RecordClass::kSession, SessionRecord(RoundEndRecord{}));
+}
+
+void SessionMirror::apply_record(const Record& record) {
+  if (record.record_class == RecordClass::kSession) {
+    apply_session_record(record.body);
+    return;
+  }
+  const auto lock_record = decode_value<LockRecord>(record.body);
+  if (sessions_.find_by_id(lock_record.session_id) != nullptr) {
+    transactions_.locks.get_state().apply_record(lock_record);
+  }
+}
+
+void SessionMirror::apply_session_record(std::string_view body) {
+  std::visit(Overloaded{
+                 [&](const ChangeRecord& change) {
+                   if (Session* session = sessions_.find_by_id(change.content.session_id)) {
+                     apply_content(*session, get_time(), change.content);
+                   }
+                 },
+                 [&](const ImageRecord& image) {
+                   const SessionId session_id = image.content.session_id;
+                   if (completeness_ == Completeness::kNothing ||
+                       sessions_.find_by_id(session_id) != nullptr) {
+                     return;
+                   }
+                   auto session = std::make_unique<Session>(transactions_.scheduler, session_id);
+                   apply_content(*session, get_time(), image.content);
+                   sessions_.insert_session(std::move(session));
+                 },
+                 [&](const EndRecord& end) {
+                   if (sessions_.find_by_id(end.session_id) != nullptr) {
+                     sessions_.erase_session(end.session_id);
+                   }
+                 },
+                 [&](const RoundStartRecord&) {
+                   completeness_ = std::max(completeness_, Completeness::kRoundStarted);
+                 },
+                 [&](const RoundEndRecord&) {
+                   if (completeness_ != Completeness::kNothing)
+                     completeness_ = Completeness::kComplete;
+                 },
+             },
+             decode_value<SessionRecord>(body));
+}
+
+void SessionMirror::discard_state() {
+  completeness_ = Completeness::kNothing;
+  sessions_.clear_sessions();
+  transactions_.locks.get_state().clear_locks();
+}
+
+}  // namespace holdfast

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "engine/session_table.h"
+#include "stream/record_writer.h"
+
+namespace holdfast {
+
+// Keeps the sessions and locks of followers equal to the primary's.
+//
+// Every volatile record belongs to one session, and a follower applies it only if it has that
+// session. A follower that joins late therefore needs no separate snapshot: during an image round
+// the primary writes each session into the stream, and from its image on the follower keeps up.
+class SessionMirror {
+ public:
+  SessionMirror(TransactionManager& transactions, SessionTable& sessions)
+      : transactions_(transactions), sessions_(sessions) {}
+
+  // Primary.
+
+  void set_record_writer(RecordWriter& writer) { writer_ = &writer; }
+  void announce_session(Session& session);
+  void mark_changed(Session& session);
+  void announce_end(SessionId session_id);
+  // Appends the changes of the marked sessions.
+  void finish_frame();
+  void start_image_round();
+
+  // Follower.
+
+  // Precondition: the class is kLock or kSession.
+  void apply_record(const Record& record);
+  void discard_state();
+  [[nodiscard]] bool is_complete() const { return completeness_ == Completeness::kComplete; }
+
+ private:
+  enum class Completeness : std::uint8_t { kNothing, kRoundStarted, kComplete };
+
+  void append_changes(Session& session);
+  void append_image(const Session& session);
+  void run_image_round();
+  void apply_session_record(std::string_view body);
+  [[nodiscard]] TimePoint get_time() const { return transactions_.scheduler.get_loop().get_time(); }
+
+  TransactionManager& transactions_;
+  SessionTable& sessions_;
+  RecordWriter* writer_ = nullptr;
+  std::vector<SessionId> changed_session_ids_;
+  std::string buffer_;
+  Completeness completeness_ = Completeness::kNothing;
+  Task image_task_;
+};
+
+}  // namespace holdfast

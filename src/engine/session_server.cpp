@@ -1,0 +1,325 @@
+#include "engine/session_server.h"
+
+#include <fmt/core.h>
+
+#include "common/overloaded.h"
+#include "engine/commit_outcomes.h"
+#include "engine/login.h"
+#include "engine/request_runner.h"
+
+namespace holdfast {
+namespace {
+
+SqlError make_unknown_session_error() {
+  return {.sqlstate = sqlstate::kConnectionFailure,
+          .message = "session does not exist",
+          .detail =
+              "It was closed, or both nodes of the pair lost their memory. Its open "
+              "transaction was rolled back.",
+          .hint = "Connect again."};
+}
+
+SqlError make_closing_error() { return {sqlstate::kAdminShutdown, "session is closing"}; }
+
+}  // namespace
+
+SessionServer::SessionServer(PrimaryHost& host, const EngineOptions& options,
+                             SessionEnvironment& environment, SessionTable& sessions,
+                             SessionMirror& mirror, CommitCoordinator& commits)
+    : host_(host),
+      options_(options),
+      environment_(environment),
+      sessions_(sessions),
+      mirror_(mirror),
+      commits_(commits),
+      scheduler_(environment.transactions.scheduler),
+      loop_(scheduler_.get_loop()),
+      client_disconnected_(scheduler_),
+      orphan_request_queued_(scheduler_),
+      closing_timer_(loop_, [this] { end_closing_sessions(); }),
+      orphan_task_(scheduler_.start_task([this] { answer_orphan_requests(); })),
+      abandonment_task_(scheduler_.start_task([this] { close_abandoned_sessions(); })),
+      expiry_task_(scheduler_.start_task([this] { expire_outcomes(); })) {
+  const TimePoint start_time = loop_.get_time();
+  for (const auto& [session_id, session] : sessions_.get_sessions()) {
+    session->update_snapshot_pin(environment_.transactions.versions);
+    disconnect_times_.try_emplace(session->attachment->client_id, start_time);
+    if (session->is_request_in_progress()) {
+      start_session_task(*session);
+    } else {
+      start_idle_timer(*session);
+    }
+  }
+}
+
+SessionServer::~SessionServer() { sessions_.clear_sessions(); }
+
+void SessionServer::handle_message(ClientId client_id, ClientMessage message) {
+  std::visit(Overloaded{
+                 [&](Request& request) { handle_request(client_id, std::move(request)); },
+                 [&](const SaltRequest& request) {
+                   const scram::Verifier verifier = get_user_verifier(options_, request.user);
+                   send_message(client_id, SaltReply{request.call_id, verifier.salt,
+                                                     verifier.iteration_count});
+                 },
+                 [&](const OpenRequest& request) { handle_open(client_id, request); },
+                 [&](const CancelRequest& request) {
+                   handle_cancel(request);
+                   send_message(client_id, CallCompletion{request.call_id});
+                 },
+                 [&](const CloseRequest& request) {
+                   if (Session* session = sessions_.find_by_token(request.token)) {
+                     close_session(*session);
+                   }
+                   send_message(client_id, CallCompletion{request.call_id});
+                 },
+             },
+             message);
+}
+
+void SessionServer::handle_open(ClientId client_id, const OpenRequest& request) {
+  OpenReply reply{.call_id = request.call_id};
+  try {
+    const std::optional<std::string> signature = scram::verify_proof(
+        get_user_verifier(options_, request.user), request.auth_message, request.client_proof);
+    const Session* session = sessions_.find_by_open_call({client_id, request.call_id});
+    if (!signature || (session != nullptr && session->identity->user_name != request.user)) {
+      throw_sql_error(sqlstate::kInvalidPassword,
+                      fmt::format("password authentication failed for user \"{}\"", request.user));
+    }
+    reply.server_signature = *signature;
+    if (session == nullptr) session = &open_session(client_id, request);
+    reply.token = session->identity->token;
+    reply.payload = make_login_payload(*session);
+  } catch (const SqlException& exception) {
+    reply.payload = make_fatal_payload(exception.get_error());
+  }
+  send_message(client_id, std::move(reply));
+}
+
+Session& SessionServer::open_session(ClientId client_id, const OpenRequest& request) {
+  if (sessions_.get_sessions().size() >= options_.max_session_count) {
+    throw_sql_error(sqlstate::kTooManyConnections,
+                    fmt::format("too many sessions: the limit is {}", options_.max_session_count));
+  }
+  auto session = std::make_unique<Session>(scheduler_, sessions_.allocate_id());
+  initialize_session(*session, client_id, request, environment_.random);
+  session->request_start_time = loop_.get_time();
+  mirror_.announce_session(*session);
+  return sessions_.insert_session(std::move(session));
+}
+
+void SessionServer::handle_request(ClientId client_id, Request request) {
+  Session* session = sessions_.find_by_token(request.token);
+  if (session == nullptr) {
+    orphan_requests_.push_back({client_id, request.token, request.sequence_number});
+    orphan_request_queued_.notify_all();
+    return;
+  }
+  const SequenceNumber last_number = session->queued_request
+                                         ? session->queued_request->sequence_number
+                                         : session->reply.get_sequence_number();
+  const bool is_busy = session->queued_request || session->is_request_in_progress();
+  const bool is_repeated = request.sequence_number == last_number && last_number > SequenceNumber{};
+  // After a takeover, the client may already have the reply to a commit that is still resuming.
+  const bool is_next = request.sequence_number == get_successor(last_number) &&
+                       !session->queued_request &&
+                       (!is_busy || request.acknowledged_number == last_number);
+  if (!is_repeated && !is_next) {
+    reject_request(client_id, *session, request.sequence_number);
+    return;
+  }
+
+  if (session->attachment->client_id != client_id) {
+    session->attachment.edit().client_id = client_id;
+    mirror_.mark_changed(*session);
+  }
+  if (is_next) {
+    session->queued_request = std::move(request);
+    if (session->idle_timer) session->idle_timer->cancel();
+    if (!session->task.is_active()) start_session_task(*session);
+  } else if (!is_busy) {
+    send_reply(*session, host_.get_record_writer().get_lsn());
+  }
+}
+
+void SessionServer::handle_cancel(const CancelRequest& request) {
+  Session* session = sessions_.find_by_id(request.session_id);
+  if (session == nullptr || session->identity->secret_key != request.secret_key) return;
+  const bool is_running = session->reply.get_status() != ReplyStatus::kComplete;
+  if (!is_running && !session->queued_request) return;
+  const SequenceNumber number = session->queued_request ? session->queued_request->sequence_number
+                                                        : session->reply.get_sequence_number();
+  if (request.sequence_number.value_or(number) != number) return;
+  if (session->queued_request && session->is_request_in_progress()) {
+    session->is_queued_request_cancelled = true;
+    return;
+  }
+  session->progress.edit().is_cancel_requested = true;
+  session->interrupts.raise_error(make_cancel_error());
+  mirror_.mark_changed(*session);
+}
+
+void SessionServer::start_session_task(Session& session) {
+  session.task = scheduler_.start_task([this, &session] { run_requests(session); });
+}
+
+void SessionServer::run_requests(Session& session) {
+  while (session.is_request_in_progress() || session.queued_request) {
+    RequestRunner runner(environment_, commits_, session);
+    if (session.is_request_in_progress()) {
+      runner.inherit_request();
+    } else {
+      host_.wait_for_stream_capacity();
+      Request request = *std::exchange(session.queued_request, std::nullopt);
+      if (session.reply.get_status() == ReplyStatus::kPartial && !request.payload.empty()) {
+        reject_request(session.attachment->client_id, session, request.sequence_number);
+        break;
+      }
+      runner.start_request(std::move(request));
+      session.progress.edit().is_cancel_requested |=
+          std::exchange(session.is_queued_request_cancelled, false);
+    }
+    runner.run_request();
+    if (session.attachment->is_closing) {
+      closing_session_ids_.push_back(session.id);
+      closing_timer_.start_soon();
+      return;
+    }
+    send_reply(session, runner.is_reply_implied_by_commit()
+                            ? environment_.transactions.versions.get_published_lsn()
+                            : host_.get_record_writer().get_lsn());
+  }
+  start_idle_timer(session);
+}
+
+void SessionServer::send_reply(const Session& session, Lsn required_lsn) {
+  host_.send_message(
+      session.attachment->client_id,
+      Reply{session.identity->token, session.reply.get_sequence_number(),
+            *session.reply.get_status(), std::string(session.reply.get_accepted_bytes())},
+      required_lsn);
+}
+
+void SessionServer::reject_request(ClientId client_id, const Session& session,
+                                   SequenceNumber sequence_number) {
+  Reply reply{session.identity->token, sequence_number, ReplyStatus::kRejected};
+  postgres::append_error(
+      reply.payload,
+      {.sqlstate = sqlstate::kProtocolViolation,
+       .message = fmt::format("request {} is out of sequence", to_integer(sequence_number)),
+       .detail = fmt::format("The session's latest request is {}. The next one must follow its "
+                             "reply, and must be empty if that reply is partial.",
+                             to_integer(session.reply.get_sequence_number()))});
+  send_message(client_id, std::move(reply));
+}
+
+void SessionServer::send_message(ClientId client_id, EngineMessage message) {
+  host_.send_message(client_id, std::move(message), host_.get_record_writer().get_lsn());
+}
+
+void SessionServer::start_idle_timer(Session& session) {
+  const BlockState state = session.transaction->block_state;
+  if (state < BlockState::kExplicit || session.reply.get_status() != ReplyStatus::kComplete ||
+      *session.copy_in) {
+    return;
+  }
+  const Duration timeout = session.get_settings().idle_in_transaction_timeout;
+  if (timeout == Duration::zero()) return;
+  if (!session.idle_timer) {
+    session.idle_timer = std::make_unique<Timer>(loop_, [this, &session] {
+      send_message(
+          session.attachment->client_id,
+          SessionEndNotice{session.identity->token,
+                           make_fatal_payload({sqlstate::kIdleInTransactionSessionTimeout,
+                                               "terminating connection due to idle-in-transaction "
+                                               "timeout"})});
+      close_session(session);
+    });
+  }
+  session.idle_timer->start_at(session.request_start_time + timeout);
+}
+
+void SessionServer::close_session(Session& session) {
+  if (commits_.has_pending_commit(session.id)) {
+    // Only replication decides this transaction. The session's task returns once it has.
+    session.attachment.edit().is_closing = true;
+    session.interrupts.raise_error(make_closing_error());
+    mirror_.mark_changed(session);
+    return;
+  }
+  const SessionId session_id = session.id;
+  session.task = {};
+  environment_.transactions.roll_back_transaction(session_id);
+  environment_.transactions.locks.release_all_locks(session_id);
+  // An unanswered request gets the same reply as its retry would.
+  if (session.queued_request || session.is_request_in_progress()) {
+    orphan_requests_.push_back({session.attachment->client_id, session.identity->token,
+                                session.queued_request ? session.queued_request->sequence_number
+                                                       : session.reply.get_sequence_number()});
+    orphan_request_queued_.notify_all();
+  }
+  mirror_.announce_end(session_id);
+  sessions_.erase_session(session_id);
+}
+
+void SessionServer::end_closing_sessions() {
+  for (const SessionId session_id : std::exchange(closing_session_ids_, {})) {
+    if (Session* session = sessions_.find_by_id(session_id)) close_session(*session);
+  }
+}
+
+void SessionServer::answer_orphan_requests() {
+  while (true) {
+    orphan_request_queued_.wait_until([this] { return !orphan_requests_.empty(); });
+    const OrphanRequest request = orphan_requests_.front();
+    orphan_requests_.pop_front();
+    Reply reply{request.token, request.sequence_number, ReplyStatus::kSessionEnded};
+    std::optional<CommitOutcome> outcome =
+        find_commit_outcome(environment_.transactions, request.token);
+    if (outcome && outcome->sequence_number == request.sequence_number) {
+      reply.payload = std::move(outcome->reply);
+    }
+    reply.payload += make_fatal_payload(make_unknown_session_error());
+    send_message(request.client_id, std::move(reply));
+  }
+}
+
+void SessionServer::set_client_connected(ClientId client_id, bool is_connected) {
+  if (is_connected) {
+    disconnect_times_.erase(client_id);
+  } else {
+    disconnect_times_.try_emplace(client_id, loop_.get_time());
+    client_disconnected_.notify_all();
+  }
+}
+
+void SessionServer::close_abandoned_sessions() {
+  while (true) {
+    client_disconnected_.wait_until([this] { return !disconnect_times_.empty(); });
+    scheduler_.sleep_for(options_.session_grace_period / 10);
+    const TimePoint cutoff_time = loop_.get_time() - options_.session_grace_period;
+    const auto is_expired = [&](const auto& entry) { return entry.second <= cutoff_time; };
+    if (std::ranges::none_of(disconnect_times_, is_expired)) continue;
+
+    for (SessionId session_id{}; Session* session = sessions_.find_next(session_id);) {
+      session_id = session->id;
+      const auto client = disconnect_times_.find(session->attachment->client_id);
+      if (client != disconnect_times_.end() && is_expired(*client)) close_session(*session);
+      scheduler_.yield_if_due();
+    }
+    absl::erase_if(disconnect_times_, is_expired);
+  }
+}
+
+void SessionServer::expire_outcomes() {
+  while (true) {
+    // A whole retention period passes first, because the clients of a recovered pair retry now,
+    // however long it was down.
+    scheduler_.sleep_for(options_.commit_outcome_retention);
+    expire_commit_outcomes(environment_.transactions,
+                           loop_.get_wall_time() - options_.commit_outcome_retention);
+  }
+}
+
+}  // namespace holdfast

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "engine/commit_coordinator.h"
+#include "engine/engine.h"
+#include "engine/session_mirror.h"
+#include "engine/session_table.h"
+
+namespace holdfast {
+
+// The primary's side of the session protocol: it opens and ends sessions, runs each request at most
+// once, and hands replies to the host. Construction resumes what an earlier primary left.
+class SessionServer {
+ public:
+  SessionServer(PrimaryHost& host, const EngineOptions& options, SessionEnvironment& environment,
+                SessionTable& sessions, SessionMirror& mirror, CommitCoordinator& commits);
+  ~SessionServer();
+
+  void handle_message(ClientId client_id, ClientMessage message);
+  void set_client_connected(ClientId client_id, bool is_connected);
+
+ private:
+  struct OrphanRequest {
+    ClientId client_id;
+    SessionToken token;
+    SequenceNumber sequence_number;
+  };
+
+  void handle_open(ClientId client_id, const OpenRequest& request);
+  Session& open_session(ClientId client_id, const OpenRequest& request);
+  void handle_request(ClientId client_id, Request request);
+  void handle_cancel(const CancelRequest& request);
+
+  void start_session_task(Session& session);
+  void run_requests(Session& session);
+  void send_reply(const Session& session, Lsn required_lsn);
+  void reject_request(ClientId client_id, const Session& session, SequenceNumber sequence_number);
+  // Sends `message` once followers have everything that has happened so far.
+  void send_message(ClientId client_id, EngineMessage message);
+
+  void start_idle_timer(Session& session);
+  void close_session(Session& session);
+  void end_closing_sessions();
+  void answer_orphan_requests();
+  void close_abandoned_sessions();
+  void expire_outcomes();
+
+  PrimaryHost& host_;
+  const EngineOptions& options_;
+  SessionEnvironment& environment_;
+  SessionTable& sessions_;
+  SessionMirror& mirror_;
+  CommitCoordinator& commits_;
+  Scheduler& scheduler_;
+  EventLoop& loop_;
+
+  absl::btree_map<ClientId, TimePoint> disconnect_times_;
+  Signal client_disconnected_;
+  std::deque<OrphanRequest> orphan_requests_;  // Their sessions are unknown.
+  Signal orphan_request_queued_;
+  std::vector<SessionId> closing_session_ids_;  // Their tasks have returned.
+  Timer closing_timer_;
+  Task orphan_task_;
+  Task abandonment_task_;
+  Task expiry_task_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,141 @@
+#pragma once
+
+// Containers that know what a follower lacks. Each offers:
+//   is_changed()       whether there is anything to send
+//   append_changes()   encodes it, and considers it sent
+//   append_image()     encodes the whole content in the same format
+//   apply_changes()    applies either encoding
+
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/encoding.h"
+
+namespace holdfast {
+
+// A value that is sent whole.
+template <typename T>
+class Mirrored {
+ public:
+  const T& operator*() const { return value_; }
+  const T* operator->() const { return &value_; }
+
+  T& edit() {
+    is_changed_ = true;
+    is_default_ = false;
+    return value_;
+  }
+  // A value that is edited and reset within one frame is never sent.
+  void reset() {
+    if (!is_default_) {
+      [[maybe_unused]] const T previous_value = std::exchange(value_, T{});
+    }
+    is_default_ = true;
+    is_changed_ = !is_follower_default_;
+  }
+
+  [[nodiscard]] bool is_changed() const { return is_changed_; }
+  void append_changes(std::string& output) {
+    append_image(output);
+    is_changed_ = false;
+    is_follower_default_ = is_default_;
+  }
+  void append_image(std::string& output) const {
+    append_encoded(output, is_default_);
+    if (!is_default_) append_encoded(output, value_);
+  }
+  void apply_changes(Decoder& decoder) {
+    is_follower_default_ = decoder.read_value<bool>();
+    reset();
+    if (!is_follower_default_) decoder.read_into(edit());
+    is_changed_ = false;
+  }
+
+ private:
+  T value_{};
+  bool is_changed_ = false;
+  bool is_default_ = true;
+  bool is_follower_default_ = true;
+};
+
+// A map of which only the changed entries are sent.
+template <typename Key, typename T>
+class MirroredMap {
+ public:
+  struct Slot {
+    T value;
+    bool is_changed = false;
+    bool is_on_follower = false;
+  };
+  using Slots = std::map<Key, Slot, std::less<>>;
+
+  template <typename Lookup>
+  [[nodiscard]] const T* find(const Lookup& key) const {
+    const auto slot = slots_.find(key);
+    return slot == slots_.end() ? nullptr : &slot->second.value;
+  }
+  [[nodiscard]] const Slots& get_slots() const { return slots_; }
+
+  T& edit(const Key& key) {
+    Slot& slot = slots_[key];
+    if (!std::exchange(slot.is_changed, true)) changed_keys_.push_back(key);
+    return slot.value;
+  }
+  template <typename Lookup>
+  void erase(const Lookup& key) {
+    if (const auto slot = slots_.find(key); slot != slots_.end()) erase_slot(slot);
+  }
+  // Erases the keys from `first_key` on.
+  void erase_from(const Key& first_key) {
+    for (auto slot = slots_.lower_bound(first_key); slot != slots_.end();) slot = erase_slot(slot);
+  }
+
+  [[nodiscard]] bool is_changed() const { return !changed_keys_.empty() || !erased_keys_.empty(); }
+  void append_changes(std::string& output) {
+    append_encoded(output, erased_keys_);
+    for (const Key& key : changed_keys_) {
+      const auto slot = slots_.find(key);
+      if (slot == slots_.end() || !std::exchange(slot->second.is_changed, false)) continue;
+      slot->second.is_on_follower = true;
+      append_entry(output, key, slot->second.value);
+    }
+    append_encoded(output, false);
+    erased_keys_.clear();
+    changed_keys_.clear();
+  }
+  void append_image(std::string& output) const {
+    append_encoded(output, std::vector<Key>());
+    for (const auto& [key, slot] : slots_) append_entry(output, key, slot.value);
+    append_encoded(output, false);
+  }
+  void apply_changes(Decoder& decoder) {
+    for (const Key& key : decoder.read_value<std::vector<Key>>()) slots_.erase(key);
+    while (decoder.read_value<bool>()) {
+      Slot& slot = slots_[decoder.read_value<Key>()];
+      decoder.read_into(slot.value);
+      slot.is_on_follower = true;
+    }
+  }
+
+ private:
+  static void append_entry(std::string& output, const Key& key, const T& value) {
+    append_encoded(output, true);
+    append_encoded(output, key);
+    append_encoded(output, value);
+  }
+
+  typename Slots::iterator erase_slot(typename Slots::iterator slot) {
+    if (slot->second.is_on_follower) erased_keys_.push_back(slot->first);
+    if (!changed_keys_.empty() && changed_keys_.back() == slot->first) changed_keys_.pop_back();
+    return slots_.erase(slot);
+  }
+
+  Slots slots_;
+  std::vector<Key> changed_keys_;  // May name erased keys.
+  std::vector<Key> erased_keys_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "session/row_consumer.h"
+#include "session/session.h"
+
+namespace holdfast {
+
+// Appends a NoticeResponse to the reply, unless client_min_messages suppresses it.
+void append_notice(Session& session, postgres::Severity severity, const SqlError& notice);
+
+// Appends a RowDescription, or NoData if `description` has no columns.
+void append_result_description(std::string& output, const sql::StatementDescription& description,
+                               std::span<const postgres::Format> formats);
+
+// Writes the rows of the session's current Execution into its reply, as DataRow or CopyData.
+class ReplyWriter final : public RowConsumer {
+ public:
+  ReplyWriter(Session& session, std::vector<postgres::Format> formats);
+
+  void start_result(const DescriptionPointer& description, sql::ExecutionContext& context) override;
+  void add_row(std::span<const sql::Value> row) override;
+  [[nodiscard]] bool is_full() const override { return is_at_row_limit() || is_reply_full(); }
+
+  [[nodiscard]] bool is_at_row_limit() const {
+    return max_row_count_ != 0 && row_count_ >= max_row_count_;
+  }
+  [[nodiscard]] bool is_copy() const { return description_ && description_->copy_format; }
+  // Includes the rows of earlier replies.
+  [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
+
+ private:
+  // Every step delivers a row, so that a request with a long reply before it still advances.
+  [[nodiscard]] bool is_reply_full() const {
+    return has_added_row_ && output_.size() >= kChunkSize;
+  }
+
+  std::string& output_;
+  std::vector<postgres::Format> formats_;
+  DescriptionPointer description_;
+  sql::ExecutionContext* context_ = nullptr;
+  std::uint64_t max_row_count_;
+  std::uint64_t row_count_;
+  bool needs_copy_header_;
+  bool needs_row_description_;
+  bool has_added_row_ = false;
+  bool has_oid_alias_ = false;  // A column prints as a name from the catalog.
+};
+
+}  // namespace holdfast

@@ -1,0 +1,80 @@
+#include "session/row_storage.h"
+
+#include <fmt/core.h>
+
+#include "session/statement_binding.h"
+#include "sql/types/storage_encoding.h"
+
+namespace holdfast {
+
+void StoringSink::start_result(const DescriptionPointer& description) {
+  if (source_ != nullptr) check_result_types(*source_, *description);
+  description_ = description;
+  consumer_.start_result(description, context_);
+}
+
+bool StoringSink::write_row(std::span<const sql::Value> row) {
+  if (!consumer_.is_full()) {
+    consumer_.add_row(row);
+    return pausing_ == Pausing::kNever || !consumer_.is_full();
+  }
+  // The value count comes first, so that a row without columns has a size.
+  append_varint(chunk_, row.size());
+  for (const sql::Value& value : row) sql::append_stored_value(chunk_, value);
+  if (chunk_.size() >= kChunkSize) {
+    store_chunk();
+    if (stored_size_ > environment_.statement_memory_limit) {
+      throw SqlException(
+          {.sqlstate = sqlstate::kOutOfMemory,
+           .message = "result exceeds the statement memory limit",
+           .detail = fmt::format("Only a scan of one table in index order is streamed; other "
+                                 "results are stored, up to {} bytes.",
+                                 environment_.statement_memory_limit),
+           .hint = "Request the rows in several queries."});
+    }
+    environment_.transactions.wait_for_stream_capacity();
+  }
+  return pausing_ == Pausing::kNever;
+}
+
+void StoringSink::store_chunk() {
+  stored_size_ += chunk_.size();
+  session_.row_chunks.edit(session_.counters->row_chunk_count + chunk_count_++) =
+      std::exchange(chunk_, {});
+  environment_.mark_changed(session_);
+}
+
+std::optional<StoredRows> StoringSink::finish_storing(bool must_keep_columns) {
+  if (!chunk_.empty()) store_chunk();
+  if (chunk_count_ == 0 && !must_keep_columns) return std::nullopt;
+  const std::uint64_t first_chunk_id = session_.counters->row_chunk_count;
+  session_.counters.edit().row_chunk_count += chunk_count_;
+  return StoredRows{.first_chunk_id = first_chunk_id,
+                    .end_chunk_id = first_chunk_id + chunk_count_,
+                    .columns = description_->columns.value_or(std::vector<sql::ResultColumn>()),
+                    .copy_format = description_->copy_format};
+}
+
+StoredRows read_stored_rows(Session& session, StoredRows rows, RowConsumer& consumer,
+                            sql::ExecutionContext& context) {
+  consumer.start_result(describe_stored_rows(rows), context);
+  const std::uint64_t first_chunk_id = rows.first_chunk_id;
+  std::vector<sql::Value> row;
+  while (rows.first_chunk_id < rows.end_chunk_id && !consumer.is_full()) {
+    context.access.check_interrupts();
+    const std::string_view chunk = *session.row_chunks.find(rows.first_chunk_id);
+    Decoder decoder(chunk.substr(rows.offset));
+    row.resize(decoder.read_varint());
+    std::string_view input = decoder.get_remaining_bytes();
+    for (sql::Value& value : row) sql::read_stored_value(input, value);
+    consumer.add_row(row);
+    rows.offset = input.empty() ? 0 : chunk.size() - input.size();
+    if (input.empty()) ++rows.first_chunk_id;
+  }
+  for (std::uint64_t id = first_chunk_id; id < rows.first_chunk_id; ++id) {
+    session.row_chunks.erase(id);
+  }
+  return rows;
+}
+
+}  // namespace holdfast

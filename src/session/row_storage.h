@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "session/row_consumer.h"
+#include "session/session.h"
+
+namespace holdfast {
+
+// Passes rows to a consumer until it is full, and stores the rest in the session's row chunks.
+class StoringSink final : public sql::RowSink {
+ public:
+  enum class Pausing : std::uint8_t { kWhenFull, kNever };
+
+  StoringSink(SessionEnvironment& environment, Session& session, RowConsumer& consumer,
+              sql::ExecutionContext& context, Pausing pausing)
+      : environment_(environment),
+        session_(session),
+        consumer_(consumer),
+        context_(context),
+        pausing_(pausing) {}
+
+  // The result must have the types that `source` promised.
+  void expect_types_of(const StatementSource& source) { source_ = &source; }
+
+  void start_result(const DescriptionPointer& description) override;
+  bool write_row(std::span<const sql::Value> row) override;
+
+  [[nodiscard]] bool returns_rows() const {
+    return description_ && (description_->columns || description_->copy_format);
+  }
+  // Makes the stored rows part of the session. Returns nothing if the consumer took every row,
+  // unless `must_keep_columns`, as for a held cursor, which can outlive its table.
+  [[nodiscard]] std::optional<StoredRows> finish_storing(bool must_keep_columns);
+
+ private:
+  void store_chunk();
+
+  SessionEnvironment& environment_;
+  Session& session_;
+  RowConsumer& consumer_;
+  sql::ExecutionContext& context_;
+  Pausing pausing_;
+  const StatementSource* source_ = nullptr;
+  DescriptionPointer description_;
+  std::string chunk_;
+  std::uint64_t chunk_count_ = 0;
+  std::size_t stored_size_ = 0;
+};
+
+// Passes rows of `rows` to `consumer` until it is full, then erases the chunks that were read.
+// Returns what remains. May suspend before the erasure.
+StoredRows read_stored_rows(Session& session, StoredRows rows, RowConsumer& consumer,
+                            sql::ExecutionContext& context);
+
+}  // namespace holdfast

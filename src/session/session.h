@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/random.h"
+#include "session/session_state.h"
+#include "txn/transaction_manager.h"
+
+namespace holdfast {
+
+struct Session;
+
+// What all sessions of a node share.
+struct SessionEnvironment {
+  TransactionManager& transactions;
+  sql::SqlProcessor& sql;
+  Random& random;
+  std::string database_name;
+  std::size_t statement_memory_limit;
+  // Schedules the session's changes for the frame that is being built.
+  std::function<void(Session&)> mark_changed;
+};
+
+// The mirrored state of a session, and what this node derives from it.
+struct Session : SessionState {
+  Session(Scheduler& scheduler, SessionId session_id) : id(session_id), interrupts(scheduler) {}
+
+  // Pins the oldest snapshot that the transaction or a portal uses. Called after each step that
+  // changes one, while the step's own snapshot still exists, and when a follower becomes primary.
+  void update_snapshot_pin(VersionStore& versions);
+  // Has no effect if there is no such portal.
+  void close_portal(std::string_view name);
+  void close_portals_if(const std::function<bool(const Portal&)>& should_close);
+  // Releases the session-scope locks whose count is zero, including any that an unfinished step
+  // took on an earlier primary.
+  void settle_advisory_locks(LockTable& locks);
+  void discard_unfinished_chunks() { row_chunks.erase_from(counters->row_chunk_count); }
+
+  [[nodiscard]] bool is_request_in_progress() const { return !reply.get_status(); }
+  [[nodiscard]] const ParsedSettings& get_settings() const { return settings->get_parsed_values(); }
+
+  const SessionId id;
+  std::optional<Snapshot> snapshot_pin;
+  Interrupts interrupts;
+  std::vector<sql::Statement> script;  // The parsed `query_text`, or empty.
+  // On this node's clock: the start of the request in progress, or else the end of the last one.
+  TimePoint request_start_time;
+  bool is_marked_changed = false;
+  bool has_unsettled_advisory_locks = false;
+
+  // Primary only.
+  std::optional<Request> queued_request;
+  bool is_queued_request_cancelled = false;
+  std::unique_ptr<Timer> idle_timer;
+  Task task;
+};
+
+// Throws 54000 if a session already has too many `description`, such as "savepoints".
+void check_object_count(std::size_t count, std::string_view description);
+
+}  // namespace holdfast

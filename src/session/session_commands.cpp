@@ -1,0 +1,194 @@
+#include "session/session_commands.h"
+
+#include <fmt/core.h>
+
+#include "common/check.h"
+#include "session/portal_runner.h"
+#include "session/reply_writer.h"
+#include "session/setting_definitions.h"
+#include "session/statement_binding.h"
+#include "session/transaction_block.h"
+
+namespace holdfast {
+namespace {
+
+class CommandVisitor {
+ public:
+  CommandVisitor(SessionEnvironment& environment, Session& session, const Portal& portal,
+                 const sql::Statement& statement)
+      : environment_(environment),
+        session_(session),
+        portal_(portal),
+        statement_(statement),
+        block_(environment, session),
+        binder_(environment, session) {}
+
+  CommandOutcome operator()(const sql::BeginCommand& command) {
+    if (!is_implicit()) {
+      send_warning(sqlstate::kActiveSqlTransaction, "there is already a transaction in progress");
+    }
+    block_.begin_block(command.modes);
+    return {command.is_start_transaction ? "START TRANSACTION" : "BEGIN"};
+  }
+
+  CommandOutcome operator()(const sql::CommitCommand& command) {
+    if (session_.transaction->block_state == BlockState::kFailed) {
+      return (*this)(sql::RollbackCommand{command.is_chained});
+    }
+    check_block_exists("COMMIT", command.is_chained);
+    return {.command_tag = "COMMIT", .requests_commit = true, .is_chained = command.is_chained};
+  }
+
+  CommandOutcome operator()(const sql::RollbackCommand& command) {
+    check_block_exists("ROLLBACK", command.is_chained);
+    block_.roll_back(command.is_chained);
+    return {"ROLLBACK"};
+  }
+
+  CommandOutcome operator()(const sql::SavepointCommand& command) {
+    switch (command.action) {
+      case sql::SavepointCommand::Action::kCreate:
+        block_.create_savepoint(command.name);
+        return {"SAVEPOINT"};
+      case sql::SavepointCommand::Action::kRelease:
+        block_.release_savepoint(command.name);
+        return {"RELEASE"};
+      case sql::SavepointCommand::Action::kRollback:
+        block_.roll_back_to_savepoint(command.name);
+        return {"ROLLBACK"};
+    }
+    HOLDFAST_UNREACHABLE();
+  }
+
+  CommandOutcome operator()(const sql::SetTransactionCommand& command) {
+    const auto& [level, is_read_only] = command.modes;
+    if (!command.is_session_default) {
+      warn_outside_block("SET TRANSACTION");
+      block_.set_modes(command.modes);
+      return {"SET"};
+    }
+    if (level) {
+      block_.set_setting("default_transaction_isolation",
+                         std::string(format_isolation_level(*level)), false);
+    }
+    if (is_read_only) {
+      block_.set_setting("default_transaction_read_only",
+                         std::string(format_boolean_setting(*is_read_only)), false);
+    }
+    return {"SET"};
+  }
+
+  CommandOutcome operator()(const sql::SetCommand& command) {
+    if (command.is_local) warn_outside_block("SET LOCAL");
+    if (command.name.empty()) {
+      block_.edit_settings().restore_values({});
+    } else {
+      block_.set_setting(command.name, command.value, command.is_local);
+    }
+    return {command.is_reset ? "RESET" : "SET"};
+  }
+
+  CommandOutcome operator()(const sql::DeclareCursorCommand& command) {
+    PortalRunner(environment_, session_).declare_cursor(command, portal_);
+    return {"DECLARE CURSOR"};
+  }
+
+  CommandOutcome operator()(const sql::CloseCursorCommand& command) {
+    if (command.name.empty()) {
+      close_all_portals();
+      return {"CLOSE CURSOR ALL"};
+    }
+    std::ignore = binder_.get_portal(command.name);
+    session_.close_portal(command.name);
+    session_.update_snapshot_pin(environment_.transactions.versions);
+    return {"CLOSE CURSOR"};
+  }
+
+  CommandOutcome operator()(const sql::PrepareCommand& command) {
+    binder_.prepare_inner_statement(command.name, statement_);
+    return {"PREPARE"};
+  }
+
+  CommandOutcome operator()(const sql::DeallocateCommand& command) {
+    if (command.name.empty()) {
+      deallocate_named_statements();
+      return {"DEALLOCATE ALL"};
+    }
+    std::ignore = binder_.get_prepared_statement(command.name);
+    session_.statements.erase(command.name);
+    return {"DEALLOCATE"};
+  }
+
+  CommandOutcome operator()(const sql::DiscardCommand& command) {
+    using Target = sql::DiscardCommand::Target;
+    if (command.target == Target::kPlans) return {"DISCARD PLANS"};
+    if (command.target == Target::kTemporary) return {"DISCARD TEMP"};
+    if (command.target == Target::kAll && (!is_implicit() || session_.script.size() > 1)) {
+      throw_sql_error(sqlstate::kActiveSqlTransaction,
+                      "DISCARD ALL cannot run inside a transaction block");
+    }
+    session_.sequences.reset();
+    if (command.target == Target::kSequences) return {"DISCARD SEQUENCES"};
+    close_all_portals();
+    deallocate_named_statements();
+    block_.edit_settings().restore_values({});
+    session_.advisory_lock_counts.erase_from({});
+    session_.has_unsettled_advisory_locks = true;
+    return {"DISCARD ALL"};
+  }
+
+  CommandOutcome operator()(const sql::UnlistenCommand&) { return {"UNLISTEN"}; }
+
+  CommandOutcome operator()(const sql::ShowCommand&) { HOLDFAST_UNREACHABLE(); }
+  CommandOutcome operator()(const sql::FetchCommand&) { HOLDFAST_UNREACHABLE(); }
+  CommandOutcome operator()(const sql::ExecuteCommand&) { HOLDFAST_UNREACHABLE(); }
+
+ private:
+  [[nodiscard]] bool is_implicit() const {
+    return session_.transaction->block_state == BlockState::kImplicit;
+  }
+
+  void send_warning(SqlState sqlstate, std::string message) {
+    append_notice(session_, postgres::Severity::kWarning, {sqlstate, std::move(message)});
+  }
+
+  void warn_outside_block(std::string_view command_name) {
+    if (!is_implicit() || session_.script.size() > 1) return;
+    send_warning(sqlstate::kNoActiveSqlTransaction,
+                 fmt::format("{} can only be used in transaction blocks", command_name));
+  }
+
+  void check_block_exists(std::string_view command_name, bool is_chained) {
+    if (!is_implicit()) return;
+    if (is_chained) block_.require_block(fmt::format("{} AND CHAIN", command_name), false);
+    send_warning(sqlstate::kNoActiveSqlTransaction, "there is no transaction in progress");
+  }
+
+  void close_all_portals() {
+    session_.close_portals_if([](const Portal&) { return true; });
+    session_.update_snapshot_pin(environment_.transactions.versions);
+  }
+
+  // Every other name sorts after the empty name of the unnamed statement.
+  void deallocate_named_statements() { session_.statements.erase_from(get_next_key("")); }
+
+  SessionEnvironment& environment_;
+  Session& session_;
+  const Portal& portal_;
+  const sql::Statement& statement_;
+  TransactionBlock block_;
+  StatementBinder binder_;
+};
+
+}  // namespace
+
+CommandOutcome run_session_command(SessionEnvironment& environment, Session& session,
+                                   const Portal& portal) {
+  // A copy, because the command may close the portal that owns it.
+  const sql::Statement statement =
+      *StatementBinder(environment, session).get_statement(*portal.source);
+  return std::visit(CommandVisitor(environment, session, portal, statement),
+                    statement.get_session_command());
+}
+
+}  // namespace holdfast

@@ -1,0 +1,45 @@
+#include "session/session_state.h"
+
+namespace holdfast {
+namespace {
+
+// An encoding starts with a mask that has one bit for each part that follows.
+template <typename Predicate>
+std::uint64_t make_mask(const SessionState& state, Predicate is_included) {
+  std::uint64_t mask = 0;
+  int index = 0;
+  SessionState::visit_parts(
+      state, [&](const auto& part) { mask |= std::uint64_t{is_included(part)} << index++; });
+  return mask;
+}
+
+std::uint64_t make_change_mask(const SessionState& state) {
+  return make_mask(state, [](const auto& part) { return part.is_changed(); });
+}
+
+}  // namespace
+
+bool SessionState::is_changed() const { return make_change_mask(*this) != 0; }
+
+void SessionState::append_changes(std::string& output) {
+  append_varint(output, make_change_mask(*this));
+  visit_parts(*this, [&](auto& part) {
+    if (part.is_changed()) part.append_changes(output);
+  });
+}
+
+void SessionState::append_image(std::string& output) const {
+  append_varint(output, make_mask(*this, [](const auto&) { return true; }));
+  visit_parts(*this, [&](const auto& part) { part.append_image(output); });
+}
+
+void SessionState::apply_changes(std::string_view changes) {
+  Decoder decoder(changes);
+  std::uint64_t mask = decoder.read_varint();
+  visit_parts(*this, [&](auto& part) {
+    if ((mask & 1) != 0) part.apply_changes(decoder);
+    mask >>= 1;
+  });
+}
+
+}  // namespace holdfast

@@ -1,0 +1,209 @@
+#pragma once
+
+// Everything that a session remembers between two steps. See README.md for the rule that keeps it
+// consistent. Field order is part of the stream format.
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/postgres_messages.h"
+#include "protocol/session_messages.h"
+#include "session/mirrored.h"
+#include "session/reply_buffer.h"
+#include "session/settings.h"
+#include "sql/sql_processor.h"
+#include "txn/write_set.h"
+
+namespace holdfast {
+
+struct SessionIdentity {
+  SessionToken token;
+  std::string token_hash;  // Stands for the token on disk.
+  std::uint32_t secret_key;
+  std::string user_name;
+  // Identifies the OpenRequest, which may be repeated.
+  std::pair<ClientId, CallId> open_call;
+};
+
+struct Attachment {
+  ClientId client_id;       // Sent the latest request, and gets the replies.
+  bool is_closing = false;  // The session ends as soon as no commit record is pending.
+};
+
+// A statement and the types that were resolved for it. Immutable.
+struct StatementSource {
+  std::string text;       // Holds no statement or one.
+  bool is_inner = false;  // The statement is the query of the DECLARE or PREPARE in `text`.
+  std::vector<sql::TypeId> parameter_types;
+  // The result types that the client was told; a plan must not change them.
+  std::optional<std::vector<sql::TypeId>> column_types;
+  Transient<std::optional<sql::Statement>> statement;
+};
+using StatementPointer = std::shared_ptr<const StatementSource>;
+
+// What a query sees.
+struct ReadView {
+  sql::ConcurrencyMode mode;
+  Lsn snapshot_lsn;
+  WriteId write_id_limit;
+};
+
+// A protocol portal or a SQL cursor. These fields never change after Bind or DECLARE.
+struct Portal {
+  StatementPointer source;
+  std::string parameters;  // sql/types/storage_encoding.h
+  std::vector<postgres::Format> result_formats;
+  bool is_held = false;
+  // The value of SessionCounters::savepoint_count when the portal was created.
+  std::uint64_t savepoint_serial = 0;
+};
+
+// Rows that a portal has produced and not yet delivered, as chunks in SessionState::row_chunks.
+struct StoredRows {
+  std::uint64_t first_chunk_id = 0;
+  std::uint64_t end_chunk_id = 0;
+  std::uint64_t offset = 0;  // In the first chunk.
+  std::vector<sql::ResultColumn> columns;
+  std::optional<sql::CopyFormat> copy_format;
+};
+
+// A portal without a position has not started.
+struct PortalPosition {
+  // Present while the query has more rows to compute.
+  std::optional<ReadView> view;
+  std::string resume_position;
+  std::optional<StoredRows> stored_rows;
+  // For a FETCH that has paused: the rows that it has moved over.
+  std::optional<std::uint64_t> fetched_row_count;
+  std::string command_tag;
+  bool has_row_count = false;
+  bool returns_rows = false;
+
+  [[nodiscard]] bool is_finished() const {
+    return !view && !fetched_row_count &&
+           (!stored_rows || stored_rows->first_chunk_id == stored_rows->end_chunk_id);
+  }
+};
+
+enum class BlockState : std::uint8_t { kIdle, kImplicit, kExplicit, kFailed };
+
+struct TransactionState {
+  BlockState block_state = BlockState::kIdle;
+  sql::IsolationLevel isolation_level{};
+  bool is_read_only = false;
+  WallTime start_time;
+  // Both are fixed by the first query.
+  std::optional<sql::ConcurrencyMode> concurrency_mode;
+  std::optional<Lsn> snapshot_lsn;
+  // The settings before the first SET.
+  std::optional<AssignedSettings> initial_settings;
+  // The value of SessionCounters::savepoint_count at the start. Portals that are not held, or that
+  // have a higher serial, belong to this transaction.
+  std::uint64_t first_savepoint_serial = 0;
+};
+
+struct Savepoint {
+  std::string name;
+  WriteId first_write_id;
+  AssignedSettings settings;
+  bool is_read_only;
+};
+
+struct SessionCounters {
+  std::uint64_t savepoint_count = 0;
+  std::uint64_t row_chunk_count = 0;
+};
+
+struct SequenceValues {
+  std::map<TreeId, std::int64_t> current_values;
+  TreeId last_sequence_id{};
+};
+
+// The step that runs next.
+enum class Phase : std::uint8_t {
+  kNextMessage,
+  kNextStatement,  // Of a simple Query.
+  kRunPortal,
+  kPrepareCommit,
+  kAwaitCommit,
+  kReadyForQuery,
+};
+
+// An Execute message or a statement of a simple Query, which may span several replies.
+struct Execution {
+  std::string portal_name;
+  std::uint64_t max_row_count = 0;  // 0: no limit.
+  std::uint64_t delivered_row_count = 0;
+  bool has_started = false;
+};
+
+struct CommitState {
+  bool is_implicit = false;  // At Sync or the end of a Query, not by a COMMIT statement.
+  bool is_chained = false;
+  std::string pending_output;  // The CommandComplete that is sent only if the commit succeeds.
+};
+
+struct RequestProgress {
+  Phase phase = Phase::kNextMessage;
+  std::uint64_t message_offset = 0;              // Of the next message in the request.
+  std::optional<std::uint64_t> statement_index;  // Of the next statement, during a simple Query.
+  Execution execution;
+  CommitState commit;
+  bool is_skipping_to_sync = false;
+  bool is_cancel_requested = false;
+  // Write sets from this id on belong to the unfinished step.
+  WriteId first_write_id{};
+  WallTime arrival_time;  // For now() and statement_timestamp().
+  // The start of the current statement or commit wait, from Session::request_start_time.
+  Duration timeout_start_offset{};
+  Duration initial_age{};  // Of the request when it first ran.
+};
+
+struct CopyInState {
+  StatementPointer source;
+  std::string loader_state;
+};
+
+struct SessionState {
+  // Calls `visit` for each part. The most often changed come first, for a short change mask.
+  template <typename Self, typename Visitor>
+  static void visit_parts(Self& state, Visitor visit) {
+    visit(state.reply), visit(state.transaction), visit(state.progress), visit(state.request);
+    visit(state.portal_positions), visit(state.portals), visit(state.sequences);
+    visit(state.statements), visit(state.query_text), visit(state.counters);
+    visit(state.row_chunks), visit(state.savepoints), visit(state.settings), visit(state.copy_in);
+    visit(state.advisory_lock_counts), visit(state.attachment), visit(state.identity);
+  }
+
+  [[nodiscard]] bool is_changed() const;
+  void append_changes(std::string& output);
+  void append_image(std::string& output) const;
+  void apply_changes(std::string_view changes);
+
+  Mirrored<SessionIdentity> identity;
+  Mirrored<Attachment> attachment;
+  Mirrored<Settings> settings;
+  MirroredMap<std::string, StatementPointer> statements;
+  MirroredMap<std::string, Portal> portals;
+  MirroredMap<std::string, PortalPosition> portal_positions;
+  // Chunks from SessionCounters::row_chunk_count on belong to the unfinished step. They are the one
+  // part that a step changes early, so that a large result is mirrored as it is produced.
+  MirroredMap<std::uint64_t, std::string> row_chunks;
+  Mirrored<SessionCounters> counters;
+  Mirrored<TransactionState> transaction;
+  MirroredMap<std::uint64_t, Savepoint> savepoints;  // By serial, from 1.
+  Mirrored<SequenceValues> sequences;
+  MirroredMap<std::pair<std::string, LockMode>, std::uint64_t> advisory_lock_counts;
+
+  Mirrored<std::string> request;     // The payload of the request in progress.
+  Mirrored<std::string> query_text;  // Of the simple Query in progress.
+  Mirrored<RequestProgress> progress;
+  Mirrored<std::optional<CopyInState>> copy_in;
+  ReplyBuffer reply;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,216 @@
+#include "session/setting_definitions.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <limits>
+
+#include "common/ids.h"
+#include "common/sql_error.h"
+#include "sql/types/format_settings.h"
+
+namespace holdfast {
+namespace {
+
+using OptionalText = std::optional<std::string>;
+using namespace std::chrono_literals;
+
+constexpr std::array<std::string_view, 3> kIsolationLevelNames = {
+    "read committed", "repeatable read", "serializable"};
+constexpr std::array<std::pair<std::string_view, Duration>, 6> kTimeUnits = {
+    {{"d", 24h}, {"h", 1h}, {"min", 1min}, {"s", 1s}, {"ms", 1ms}, {"us", 1us}}};
+
+std::string convert_to_lowercase(std::string_view text) {
+  return absl::AsciiStrToLower(std::string(text));
+}
+
+OptionalText accept_any_text(std::string_view value) { return std::string(value); }
+
+OptionalText normalize_boolean(std::string_view value) {
+  const std::optional<bool> parsed = parse_boolean_setting(value);
+  return parsed ? OptionalText(format_boolean_setting(*parsed)) : std::nullopt;
+}
+
+OptionalText normalize_duration(std::string_view value) {
+  const std::optional<Duration> duration = parse_duration_setting(value);
+  if (!duration) return std::nullopt;
+  if (*duration == Duration::zero()) return "0";
+  const auto* unit = std::ranges::find_if(
+      kTimeUnits, [&](const auto& entry) { return *duration % entry.second == Duration::zero(); });
+  return fmt::format("{}{}", *duration / unit->second, unit->first);
+}
+
+OptionalText normalize_isolation_level(std::string_view value) {
+  const std::optional<sql::IsolationLevel> level = parse_isolation_level(value);
+  return level ? OptionalText(format_isolation_level(*level)) : std::nullopt;
+}
+
+OptionalText normalize_time_zone(std::string_view value) {
+  const std::optional<sql::NamedTimeZone> zone = sql::find_time_zone(value);
+  return zone ? OptionalText(zone->name) : std::nullopt;
+}
+
+OptionalText normalize_float_digits(std::string_view value) {
+  int digits = 0;
+  if (!absl::SimpleAtoi(std::string(value), &digits) || digits < -15 || digits > 3) {
+    return std::nullopt;
+  }
+  return std::to_string(digits);
+}
+
+OptionalText normalize_application_name(std::string_view value) {
+  constexpr std::size_t kMaxNameSize = 63;
+  std::string name(value.substr(0, kMaxNameSize));
+  std::ranges::replace_if(name, [](unsigned char byte) { return !absl::ascii_isprint(byte); }, '?');
+  return name;
+}
+
+OptionalText normalize_client_encoding(std::string_view value) {
+  std::string name = convert_to_lowercase(value);
+  std::erase_if(name, [](unsigned char byte) { return !absl::ascii_isalnum(byte); });
+  if (name == "utf8" || name == "unicode") return "UTF8";
+  // SQL_ASCII asks for no conversion. Input is still validated as UTF-8.
+  if (name == "sqlascii") return "SQL_ASCII";
+  throw_unsupported(fmt::format("client encoding \"{}\"", value));
+}
+
+OptionalText normalize_date_style(std::string_view value) {
+  const std::string style = convert_to_lowercase(value);
+  for (const auto part : absl::StrSplit(style, absl::ByAnyChar(", "), absl::SkipEmpty())) {
+    if (part != "iso" && part != "mdy" && part != "us") {
+      throw_unsupported(fmt::format("DateStyle \"{}\"", value));
+    }
+  }
+  return "ISO, MDY";
+}
+
+// For settings whose other values would change results in a way that is not implemented.
+template <const std::string_view& kOnlyValue>
+OptionalText require_value(std::string_view value) {
+  const std::string canonical_value =
+      normalize_boolean(value).value_or(convert_to_lowercase(value));
+  if (canonical_value != kOnlyValue) {
+    throw_unsupported(fmt::format("the value \"{}\" (only \"{}\" is)", value, kOnlyValue));
+  }
+  return canonical_value;
+}
+
+constexpr std::string_view kOn = "on";
+constexpr std::string_view kOff = "off";
+constexpr std::string_view kPostgres = "postgres";
+constexpr std::string_view kHex = "hex";
+
+OptionalText normalize_message_level(std::string_view value) {
+  constexpr std::array<std::string_view, 11> kLevels = {"debug5", "debug4", "debug3", "debug2",
+                                                        "debug1", "debug",  "log",    "info",
+                                                        "notice", "error",  "warning"};
+  std::string level = convert_to_lowercase(value);
+  return std::ranges::find(kLevels, level) == kLevels.end() ? std::nullopt : OptionalText(level);
+}
+
+constexpr auto kDefinitions = std::to_array<SettingDefinition>({
+    {"application_name", "", normalize_application_name, true},
+    {"bytea_output", kHex, require_value<kHex>},
+    {"client_encoding", "UTF8", normalize_client_encoding, true},
+    {"client_min_messages", "notice", normalize_message_level},
+    {"DateStyle", "ISO, MDY", normalize_date_style, true},
+    {"default_transaction_isolation", "serializable", normalize_isolation_level},
+    {"default_transaction_read_only", kOff, normalize_boolean, true},
+    {"extra_float_digits", "1", normalize_float_digits},
+    {"idle_in_transaction_session_timeout", "0", normalize_duration},
+    {"in_hot_standby", kOff, nullptr, true},
+    {"integer_datetimes", kOn, nullptr, true},
+    {"IntervalStyle", kPostgres, require_value<kPostgres>, true},
+    {"is_superuser", kOff, nullptr, true},
+    {"lc_collate", "C", nullptr},
+    {"lc_ctype", "C", nullptr},
+    {"lock_timeout", "0", normalize_duration},
+    {"max_identifier_length", "63", nullptr},
+    {"max_index_keys", "32", nullptr},
+    {"search_path", "\"$user\", public", accept_any_text},
+    {"server_encoding", "UTF8", nullptr, true},
+    {"server_version", "15.0 (Holdfast)", nullptr, true},
+    {"server_version_num", "150000", nullptr},
+    {"standard_conforming_strings", kOn, require_value<kOn>, true},
+    {"statement_timeout", "0", normalize_duration},
+    {"TimeZone", "UTC", normalize_time_zone, true},
+
+    // Accepted because tools set them. They change no result here; every commit is synchronous.
+    {"check_function_bodies", kOn, normalize_boolean},
+    {"default_table_access_method", "heap", accept_any_text},
+    {"default_tablespace", "", accept_any_text},
+    {"default_transaction_deferrable", kOff, normalize_boolean},
+    {"enable_bitmapscan", kOn, normalize_boolean},
+    {"enable_indexonlyscan", kOn, normalize_boolean},
+    {"enable_indexscan", kOn, normalize_boolean},
+    {"enable_seqscan", kOn, normalize_boolean},
+    {"escape_string_warning", kOn, normalize_boolean},
+    {"jit", kOff, normalize_boolean},
+    {"maintenance_work_mem", "64MB", accept_any_text},
+    {"row_security", kOn, normalize_boolean},
+    {"synchronous_commit", kOn, accept_any_text},
+    {"work_mem", "4MB", accept_any_text},
+    {"xmloption", "content", accept_any_text},
+});
+
+}  // namespace
+
+std::span<const SettingDefinition> get_setting_definitions() { return kDefinitions; }
+
+const SettingDefinition* find_setting_definition(std::string_view name) {
+  const auto* definition = std::ranges::find_if(kDefinitions, [&](const SettingDefinition& entry) {
+    return absl::EqualsIgnoreCase({entry.name.data(), entry.name.size()},
+                                  {name.data(), name.size()});
+  });
+  return definition == kDefinitions.end() ? nullptr : definition;
+}
+
+std::optional<bool> parse_boolean_setting(std::string_view value) {
+  const std::string text = convert_to_lowercase(value);
+  if (text == kOn || text == kOff) return text == kOn;
+  bool result = false;
+  return absl::SimpleAtob(text, &result) ? std::optional(result) : std::nullopt;
+}
+
+std::optional<Duration> parse_duration_setting(std::string_view value) {
+  const std::size_t unit_offset = value.find_last_of("0123456789.") + 1;
+  double count = 0;
+  if (!absl::SimpleAtod(std::string(value.substr(0, unit_offset)), &count)) return std::nullopt;
+  std::string unit_name(value.substr(unit_offset));
+  absl::StripAsciiWhitespace(&unit_name);
+  const auto* unit = std::ranges::find(kTimeUnits, unit_name.empty() ? "ms" : unit_name,
+                                       [](const auto& entry) { return entry.first; });
+  if (unit == kTimeUnits.end()) return std::nullopt;
+  const double milliseconds = std::round(count * unit->second / 1ms);
+  if (milliseconds < 0 || milliseconds > std::numeric_limits<std::int32_t>::max()) {
+    return std::nullopt;
+  }
+  return std::chrono::milliseconds(static_cast<std::int64_t>(milliseconds));
+}
+
+std::optional<sql::IsolationLevel> parse_isolation_level(std::string_view value) {
+  const std::string name = convert_to_lowercase(value);
+  if (name == "read uncommitted") return sql::IsolationLevel::kReadCommitted;
+  const auto* entry = std::ranges::find(kIsolationLevelNames, name);
+  if (entry == kIsolationLevelNames.end()) return std::nullopt;
+  return static_cast<sql::IsolationLevel>(entry - kIsolationLevelNames.begin());
+}
+
+std::string_view format_isolation_level(sql::IsolationLevel level) {
+  return kIsolationLevelNames.at(to_integer(level));
+}
+
+std::string_view format_boolean_setting(bool value) { return value ? kOn : kOff; }
+
+void throw_invalid_setting(std::string_view name, std::string_view value) {
+  throw_sql_error(sqlstate::kInvalidParameterValue,
+                  fmt::format("invalid value for parameter \"{}\": \"{}\"", name, value));
+}
+
+}  // namespace holdfast

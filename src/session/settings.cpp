@@ -1,0 +1,172 @@
+#include "session/settings.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "common/sql_error.h"
+#include "protocol/postgres_messages.h"
+#include "session/setting_definitions.h"
+
+namespace holdfast {
+namespace {
+
+// All settings of a session are mirrored together, which bounds their size.
+constexpr std::size_t kMaxValueSize = 64 << 10;
+constexpr std::size_t kMaxSettingCount = 1000;
+
+std::string make_key(std::string_view name) { return absl::AsciiStrToLower(std::string(name)); }
+
+bool is_custom_name(std::string_view name) { return name.find('.') != std::string_view::npos; }
+
+// Returns nullptr for a custom setting.
+const SettingDefinition* get_writable_definition(std::string_view name) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  if (definition == nullptr && !is_custom_name(name)) {
+    throw_sql_error(sqlstate::kUndefinedObject,
+                    fmt::format("unrecognized configuration parameter \"{}\"", name));
+  }
+  if (definition != nullptr && definition->normalize_value == nullptr) {
+    throw_sql_error(sqlstate::kCantChangeRuntimeParam,
+                    fmt::format("parameter \"{}\" cannot be changed", definition->name));
+  }
+  return definition;
+}
+
+std::string normalize_value(std::string_view name, std::string_view value) {
+  const SettingDefinition* definition = get_writable_definition(name);
+  if (name.size() + value.size() > kMaxValueSize) {
+    throw_sql_error(sqlstate::kProgramLimitExceeded,
+                    fmt::format("configuration parameter exceeds {} bytes", kMaxValueSize));
+  }
+  if (definition == nullptr) return std::string(value);
+  std::optional<std::string> canonical_value = definition->normalize_value(value);
+  if (!canonical_value) throw_invalid_setting(definition->name, value);
+  return std::move(*canonical_value);
+}
+
+std::optional<std::string> find_initial_value(const SettingMap& startup_values,
+                                              const std::string& key) {
+  if (const auto entry = startup_values.find(key); entry != startup_values.end()) {
+    return entry->second;
+  }
+  const SettingDefinition* definition = find_setting_definition(key);
+  if (definition == nullptr) return std::nullopt;
+  return std::string(definition->default_value);
+}
+
+// Splits at whitespace. A backslash makes the next character literal.
+std::vector<std::string> split_options(std::string_view options) {
+  std::vector<std::string> words(1);
+  for (std::size_t index = 0; index < options.size(); ++index) {
+    if (options[index] == '\\' && index + 1 < options.size()) {
+      words.back() += options[++index];
+    } else if (absl::ascii_isspace(options[index])) {
+      words.emplace_back();
+    } else {
+      words.back() += options[index];
+    }
+  }
+  std::erase_if(words, [](const std::string& word) { return word.empty() || word == "-c"; });
+  return words;
+}
+
+}  // namespace
+
+void Settings::set_startup_value(std::string_view name, std::string_view value) {
+  if (name != "options") {
+    startup_values[make_key(name)] = normalize_value(name, value);
+    return;
+  }
+  for (const std::string& word : split_options(value)) {
+    const std::size_t name_offset = word.starts_with("-c") || word.starts_with("--") ? 2 : 0;
+    const std::size_t separator = word.find('=');
+    if (separator == std::string::npos) {
+      throw_sql_error(sqlstate::kSyntaxError,
+                      fmt::format("invalid startup option \"{}\": expected -c name=value", word));
+    }
+    std::string option_name = word.substr(name_offset, separator - name_offset);
+    std::ranges::replace(option_name, '-', '_');
+    startup_values[make_key(option_name)] =
+        normalize_value(option_name, word.substr(separator + 1));
+  }
+}
+
+void Settings::set_value(std::string_view name, const std::optional<std::string>& value,
+                         bool is_local) {
+  get_writable_definition(name);
+  const std::string key = make_key(name);
+  std::string new_value =
+      value ? normalize_value(name, *value) : find_initial_value(startup_values, key).value_or("");
+  SettingMap& values = is_local ? assigned.local_values : assigned.session_values;
+  if (values.size() >= kMaxSettingCount && !values.contains(key)) {
+    throw_sql_error(sqlstate::kProgramLimitExceeded,
+                    fmt::format("session has more than {} settings", kMaxSettingCount));
+  }
+  assigned.local_values.erase(key);
+  values[key] = std::move(new_value);
+  has_unreported_changes = true;
+  parsed_values.value.reset();
+}
+
+void Settings::restore_values(AssignedSettings values) {
+  assigned = std::move(values);
+  has_unreported_changes = true;
+  parsed_values.value.reset();
+}
+
+std::optional<std::string> Settings::find_value(std::string_view name) const {
+  const std::string key = make_key(name);
+  for (const SettingMap* values : {&assigned.local_values, &assigned.session_values}) {
+    if (const auto entry = values->find(key); entry != values->end()) return entry->second;
+  }
+  return find_initial_value(startup_values, key);
+}
+
+const ParsedSettings& Settings::get_parsed_values() const {
+  if (!parsed_values.value) {
+    const auto get_value = [this](std::string_view name) { return *find_value(name); };
+    parsed_values.value = {
+        .format = {.time_zone = sql::find_time_zone(get_value("timezone"))
+                                    .value_or(sql::NamedTimeZone{})
+                                    .time_zone,
+                   .extra_float_digits = std::stoi(get_value("extra_float_digits"))},
+        .statement_timeout = *parse_duration_setting(get_value("statement_timeout")),
+        .lock_timeout = *parse_duration_setting(get_value("lock_timeout")),
+        .idle_in_transaction_timeout =
+            *parse_duration_setting(get_value("idle_in_transaction_session_timeout")),
+        .default_isolation_level =
+            *parse_isolation_level(get_value("default_transaction_isolation")),
+        .is_read_only_by_default =
+            *parse_boolean_setting(get_value("default_transaction_read_only"))};
+  }
+  return *parsed_values.value;
+}
+
+void Settings::append_initial_statuses(std::string& output) const {
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    if (!definition.is_reported) continue;
+    postgres::append_parameter_status(
+        output, definition.name, *find_initial_value(startup_values, make_key(definition.name)));
+  }
+}
+
+void Settings::append_changed_statuses(std::string& output) {
+  has_unreported_changes = false;
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    if (!definition.is_reported) continue;
+    const std::string key = make_key(definition.name);
+    const std::string value = *find_value(key);
+    const auto reported = reported_values.find(key);
+    if (value == (reported == reported_values.end() ? *find_initial_value(startup_values, key)
+                                                    : reported->second)) {
+      continue;
+    }
+    postgres::append_parameter_status(output, definition.name, value);
+    reported_values[key] = value;
+  }
+}
+
+}  // namespace holdfast

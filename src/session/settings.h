@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/encoding.h"
+#include "common/event_loop.h"
+#include "sql/session_command.h"
+#include "sql/types/format_settings.h"
+
+namespace holdfast {
+
+// Canonical values by lowercase name.
+using SettingMap = std::map<std::string, std::string, std::less<>>;
+
+// The values that a rollback restores.
+struct AssignedSettings {
+  SettingMap session_values;
+  SettingMap local_values;  // SET LOCAL; they hide session values until the transaction ends.
+};
+
+// The settings that the engine reads for each statement. A zero timeout means none.
+struct ParsedSettings {
+  sql::FormatSettings format;
+  Duration statement_timeout;
+  Duration lock_timeout;
+  Duration idle_in_transaction_timeout;
+  sql::IsolationLevel default_isolation_level;
+  bool is_read_only_by_default;
+};
+
+// The run-time parameters of one session. Names are case-insensitive.
+struct Settings {
+  // Applies a startup parameter, which is also the value that RESET restores. Handles "options".
+  void set_startup_value(std::string_view name, std::string_view value);
+  // An absent `value` means the default. Throws SqlException for an unknown name or invalid value.
+  void set_value(std::string_view name, const std::optional<std::string>& value, bool is_local);
+  void restore_values(AssignedSettings values);
+
+  [[nodiscard]] std::optional<std::string> find_value(std::string_view name) const;
+  [[nodiscard]] const ParsedSettings& get_parsed_values() const;
+
+  // Append a ParameterStatus for every reported setting, or for those that the client has not seen.
+  void append_initial_statuses(std::string& output) const;
+  void append_changed_statuses(std::string& output);
+
+  SettingMap startup_values;
+  AssignedSettings assigned;
+  SettingMap reported_values;  // Only those that have differed from their startup value.
+  bool has_unreported_changes = false;
+  Transient<std::optional<ParsedSettings>> parsed_values;
+};
+
+}  // namespace holdfast

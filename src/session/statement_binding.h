@@ -1,0 +1,68 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "session/row_consumer.h"
+#include "session/session.h"
+
+namespace holdfast {
+
+// Turns statement text into prepared statements and portals, and describes them. These functions
+// may suspend; those that change the session do so last.
+class StatementBinder {
+ public:
+  StatementBinder(SessionEnvironment& environment, Session& session)
+      : environment_(environment), session_(session) {}
+
+  // The handlers of the extended protocol's messages. They append their responses.
+  void handle_parse(const postgres::Parse& parse);
+  void handle_bind(const postgres::Bind& bind);
+  void handle_describe(const postgres::ObjectReference& object);
+  void handle_close(const postgres::ObjectReference& object);
+
+  // Creates the unnamed portal for a statement of a simple Query.
+  void bind_simple_statement(const sql::Statement& statement);
+  // Runs PREPARE.
+  void prepare_inner_statement(const std::string& name, const sql::Statement& statement);
+  // Turns the portal of an EXECUTE statement into a portal of the prepared statement.
+  void resolve_execute_command(const std::string& portal_name);
+  void open_portal(const std::string& name, Portal portal);
+
+  // Returns nothing for empty text. Parses on first use on this node.
+  const std::optional<sql::Statement>& get_statement(const StatementSource& source);
+  [[nodiscard]] DescriptionPointer describe_source(const StatementSource& source);
+  [[nodiscard]] DescriptionPointer describe_portal(std::string_view name);
+  // These throw 26000 and 34000.
+  [[nodiscard]] const StatementPointer& get_prepared_statement(std::string_view name) const;
+  [[nodiscard]] const Portal& get_portal(std::string_view name) const;
+
+  // Throws 25P02 in a failed block, unless `statement` can end the failure.
+  void reject_if_failed(const std::optional<sql::Statement>& statement);
+
+ private:
+  void store_statement(const std::string& name, StatementSource source);
+  DescriptionPointer describe_command(const sql::Statement& statement,
+                                      const std::vector<sql::TypeId>& parameter_types);
+
+  SessionEnvironment& environment_;
+  Session& session_;
+};
+
+// Returns nullptr unless `statement` is a session command of type T.
+template <typename T>
+const T* find_command(const sql::Statement& statement) {
+  return statement.get_kind() == sql::StatementKind::kSessionCommand
+             ? std::get_if<T>(&statement.get_session_command())
+             : nullptr;
+}
+
+// Throws 0A000 if the result types differ from those that the client was told.
+void check_result_types(const StatementSource& source,
+                        const sql::StatementDescription& description);
+
+std::vector<sql::Value> decode_stored_values(std::string_view bytes);
+DescriptionPointer describe_stored_rows(const StoredRows& rows);
+DescriptionPointer describe_show_command(const sql::ShowCommand& command);
+
+}  // namespace holdfast

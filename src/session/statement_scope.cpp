@@ -1,0 +1,151 @@
+#include "session/statement_scope.h"
+
+#include "session/reply_writer.h"
+#include "session/transaction_block.h"
+
+namespace holdfast {
+namespace {
+
+using sql::ConcurrencyMode;
+
+ConcurrencyMode choose_mode(const TransactionState& transaction, StatementScope::Purpose purpose) {
+  if (transaction.concurrency_mode) return *transaction.concurrency_mode;
+  if (purpose == StatementScope::Purpose::kDescription ||
+      transaction.isolation_level == sql::IsolationLevel::kReadCommitted) {
+    return ConcurrencyMode::kStatementSnapshot;
+  }
+  // Commits are published in a serial order, so a reader of one snapshot is serializable.
+  const bool reads_only =
+      transaction.is_read_only || purpose == StatementScope::Purpose::kSoleQuery;
+  return transaction.isolation_level == sql::IsolationLevel::kRepeatableRead || reads_only
+             ? ConcurrencyMode::kTransactionSnapshot
+             : ConcurrencyMode::kTwoPhaseLocking;
+}
+
+}  // namespace
+
+StatementScope::StatementScope(SessionEnvironment& environment, Session& session, Purpose purpose)
+    : StatementScope(environment, session, choose_mode(*session.transaction, purpose),
+                     {.snapshot_lsn = session.transaction->snapshot_lsn,
+                      .lock_timeout = session.get_settings().lock_timeout}) {}
+
+StatementScope::StatementScope(SessionEnvironment& environment, Session& session,
+                               const ReadView& view)
+    : StatementScope(environment, session, view.mode,
+                     {.snapshot_lsn = view.mode == ConcurrencyMode::kTwoPhaseLocking
+                                          ? std::nullopt
+                                          : std::optional(view.snapshot_lsn),
+                      .write_id_limit = view.write_id_limit,
+                      .lock_timeout = session.get_settings().lock_timeout}) {}
+
+StatementScope::StatementScope(SessionEnvironment& environment, Session& session,
+                               ConcurrencyMode mode, const AccessOptions& options)
+    : environment_(environment),
+      session_(session),
+      access_(environment.transactions, session.id, session.interrupts, options),
+      format_settings_(session.get_settings().format),
+      context_{.access = access_,
+               .session = *this,
+               .random = environment.random,
+               .loop = environment.transactions.scheduler.get_loop(),
+               .format_settings = format_settings_,
+               .concurrency_mode = mode,
+               .is_read_only = session.transaction->is_read_only,
+               .transaction_time = session.transaction->start_time,
+               .statement_time = session.progress->arrival_time,
+               .user_name = session.identity->user_name,
+               .database_name = environment.database_name,
+               .memory_limit = environment.statement_memory_limit} {}
+
+StatementScope::~StatementScope() {
+  if (changed_sequences_) session_.sequences.edit() = std::move(*changed_sequences_);
+  for (const auto& [lock, count] : changed_lock_counts_) {
+    if (count == 0) {
+      session_.advisory_lock_counts.erase(lock);
+    } else {
+      session_.advisory_lock_counts.edit(lock) = count;
+    }
+    session_.has_unsettled_advisory_locks = true;
+  }
+}
+
+ReadView StatementScope::get_view() const {
+  return {context_.concurrency_mode, access_.get_snapshot().get_lsn(),
+          access_.get_write_id_limit()};
+}
+
+void StatementScope::finish_step() {
+  if (changed_settings_) {
+    TransactionBlock(environment_, session_).edit_settings() = std::move(*changed_settings_);
+  }
+  if (!session_.transaction->concurrency_mode) {
+    TransactionState& transaction = session_.transaction.edit();
+    transaction.concurrency_mode = context_.concurrency_mode;
+    if (context_.concurrency_mode == ConcurrencyMode::kTransactionSnapshot) {
+      transaction.snapshot_lsn = access_.get_snapshot().get_lsn();
+    }
+  }
+  session_.update_snapshot_pin(environment_.transactions.versions);
+}
+
+std::optional<std::string> StatementScope::get_setting(std::string_view name) const {
+  std::optional<std::string> value;
+  if (changed_settings_) value = changed_settings_->find_value(name);
+  return value ? value : TransactionBlock(environment_, session_).find_setting(name);
+}
+
+void StatementScope::set_setting(std::string_view name, std::optional<std::string> value,
+                                 bool is_local) {
+  if (!changed_settings_) changed_settings_ = std::make_unique<Settings>(*session_.settings);
+  changed_settings_->set_value(name, value, is_local);
+  format_settings_ = changed_settings_->get_parsed_values().format;
+}
+
+std::optional<std::int64_t> StatementScope::get_sequence_value(
+    std::optional<TreeId> sequence_id) const {
+  const SequenceValues& values = changed_sequences_ ? *changed_sequences_ : *session_.sequences;
+  const auto entry = values.current_values.find(sequence_id.value_or(values.last_sequence_id));
+  return entry == values.current_values.end() ? std::nullopt : std::optional(entry->second);
+}
+
+void StatementScope::set_sequence_value(TreeId sequence_id, std::int64_t value) {
+  if (!changed_sequences_) changed_sequences_ = *session_.sequences;
+  changed_sequences_->current_values[sequence_id] = value;
+  changed_sequences_->last_sequence_id = sequence_id;
+}
+
+std::uint64_t& StatementScope::edit_advisory_lock_count(const AdvisoryLock& lock) {
+  const std::uint64_t* count = session_.advisory_lock_counts.find(lock);
+  return changed_lock_counts_.try_emplace(lock, count == nullptr ? 0 : *count).first->second;
+}
+
+bool StatementScope::acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) {
+  check_object_count(session_.advisory_lock_counts.get_slots().size() + changed_lock_counts_.size(),
+                     "advisory locks");
+  std::uint64_t& count = edit_advisory_lock_count({std::string(key), mode});
+  if (!access_.lock_key(kAdvisoryLockSpace, key, mode, policy, LockScope::kSession)) return false;
+  ++count;
+  return true;
+}
+
+bool StatementScope::release_advisory_lock(std::string_view key, LockMode mode) {
+  std::uint64_t& count = edit_advisory_lock_count({std::string(key), mode});
+  if (count == 0) return false;
+  --count;
+  return true;
+}
+
+void StatementScope::release_all_advisory_locks() {
+  for (const auto& [lock, slot] : session_.advisory_lock_counts.get_slots()) {
+    changed_lock_counts_.try_emplace(lock);
+  }
+  for (auto& [lock, count] : changed_lock_counts_) count = 0;
+}
+
+void StatementScope::send_notice(std::string_view severity, const SqlError& notice) {
+  append_notice(session_,
+                severity == "WARNING" ? postgres::Severity::kWarning : postgres::Severity::kNotice,
+                notice);
+}
+
+}  // namespace holdfast

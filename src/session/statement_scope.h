@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "session/session.h"
+#include "txn/data_access.h"
+
+namespace holdfast {
+
+// The execution context of one step. It holds back the changes that SQL functions make to the
+// session until finish_step(), so that the step can be repeated.
+class StatementScope final : private sql::SessionServices {
+ public:
+  enum class Purpose : std::uint8_t {
+    kDescription,  // Resolves names only, and does not fix the transaction's snapshot.
+    kQuery,
+    kSoleQuery,  // A read-only query that is the whole of its transaction.
+  };
+
+  StatementScope(SessionEnvironment& environment, Session& session, Purpose purpose);
+  // Continues the query of a portal.
+  StatementScope(SessionEnvironment& environment, Session& session, const ReadView& view);
+  // Like PostgreSQL, keeps session-level advisory locks and sequence values even after an error.
+  ~StatementScope() override;
+
+  [[nodiscard]] sql::ExecutionContext& get_context() { return context_; }
+  [[nodiscard]] ReadView get_view() const;
+
+  // Applies changed settings, and fixes the snapshot and the mode if this was the first query.
+  // Called after the step's last suspension and its changes to portals.
+  void finish_step();
+
+ private:
+  using AdvisoryLock = std::pair<std::string, LockMode>;
+
+  StatementScope(SessionEnvironment& environment, Session& session, sql::ConcurrencyMode mode,
+                 const AccessOptions& options);
+
+  std::optional<std::string> get_setting(std::string_view name) const override;
+  void set_setting(std::string_view name, std::optional<std::string> value, bool is_local) override;
+  std::optional<std::int64_t> get_sequence_value(std::optional<TreeId> sequence_id) const override;
+  void set_sequence_value(TreeId sequence_id, std::int64_t value) override;
+  bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) override;
+  bool release_advisory_lock(std::string_view key, LockMode mode) override;
+  void release_all_advisory_locks() override;
+  void send_notice(std::string_view severity, const SqlError& notice) override;
+
+  std::uint64_t& edit_advisory_lock_count(const AdvisoryLock& lock);
+
+  SessionEnvironment& environment_;
+  Session& session_;
+  DataAccess access_;
+  sql::FormatSettings format_settings_;
+  sql::ExecutionContext context_;
+  std::unique_ptr<Settings> changed_settings_;
+  std::optional<SequenceValues> changed_sequences_;
+  std::map<AdvisoryLock, std::uint64_t> changed_lock_counts_;
+};
+
+}  // namespace holdfast

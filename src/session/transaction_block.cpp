@@ -1,0 +1,180 @@
+#include "session/transaction_block.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include "session/setting_definitions.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::string_view kIsolationSetting = "transaction_isolation";
+constexpr std::string_view kReadOnlySetting = "transaction_read_only";
+
+}  // namespace
+
+void TransactionBlock::start_if_idle() {
+  if (session_.transaction->block_state != BlockState::kIdle) return;
+  const ParsedSettings& settings = session_.get_settings();
+  session_.transaction.edit() = {.block_state = BlockState::kImplicit,
+                                 .isolation_level = settings.default_isolation_level,
+                                 .is_read_only = settings.is_read_only_by_default,
+                                 .start_time = session_.progress->arrival_time,
+                                 .first_savepoint_serial = session_.counters->savepoint_count};
+}
+
+void TransactionBlock::begin_block(const sql::TransactionModes& modes) {
+  set_modes(modes);
+  session_.transaction.edit().block_state = BlockState::kExplicit;
+}
+
+void TransactionBlock::set_modes(const sql::TransactionModes& modes) {
+  const TransactionState& current = *session_.transaction;
+  const bool is_too_late = current.concurrency_mode || !session_.savepoints.get_slots().empty();
+  const sql::IsolationLevel level = modes.isolation_level.value_or(current.isolation_level);
+  const bool is_read_only = modes.is_read_only.value_or(current.is_read_only);
+  if (is_too_late && level != current.isolation_level) {
+    throw_sql_error(sqlstate::kActiveSqlTransaction,
+                    "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+  }
+  if (is_too_late && current.is_read_only && !is_read_only) {
+    throw_sql_error(sqlstate::kActiveSqlTransaction,
+                    "transaction read-write mode must be set before any query");
+  }
+  TransactionState& transaction = session_.transaction.edit();
+  transaction.isolation_level = level;
+  transaction.is_read_only = is_read_only;
+}
+
+void TransactionBlock::create_savepoint(const std::string& name) {
+  require_block("SAVEPOINT", false);
+  check_object_count(session_.savepoints.get_slots().size(), "savepoints");
+  session_.savepoints.edit(++session_.counters.edit().savepoint_count) = {
+      name, transactions_.versions.get_next_write_id(), session_.settings->assigned,
+      session_.transaction->is_read_only};
+}
+
+std::uint64_t TransactionBlock::find_savepoint(const std::string& name) const {
+  const auto& savepoints = session_.savepoints.get_slots();
+  for (auto slot = savepoints.rbegin(); slot != savepoints.rend(); ++slot) {
+    if (slot->second.value.name == name) return slot->first;
+  }
+  throw_sql_error(sqlstate::kInvalidSavepointSpecification,
+                  fmt::format("savepoint \"{}\" does not exist", name));
+}
+
+void TransactionBlock::release_savepoint(const std::string& name) {
+  require_block("RELEASE SAVEPOINT", false);
+  session_.savepoints.erase_from(find_savepoint(name));
+}
+
+void TransactionBlock::roll_back_to_savepoint(const std::string& name) {
+  require_block("ROLLBACK TO SAVEPOINT", false);
+  const std::uint64_t serial = find_savepoint(name);
+  const Savepoint& savepoint = *session_.savepoints.find(serial);
+  transactions_.versions.roll_back_writes(session_.id, savepoint.first_write_id);
+  if (session_.transaction->initial_settings) {
+    session_.settings.edit().restore_values(savepoint.settings);
+  }
+  TransactionState& transaction = session_.transaction.edit();
+  transaction.block_state = BlockState::kExplicit;
+  transaction.is_read_only = savepoint.is_read_only;
+  session_.savepoints.erase_from(serial + 1);
+  session_.close_portals_if(
+      [&](const Portal& portal) { return portal.savepoint_serial >= serial; });
+  session_.update_snapshot_pin(transactions_.versions);
+}
+
+void TransactionBlock::finish_commit(bool is_chained) {
+  transactions_.locks.release_transaction_locks(session_.id);
+  if (!session_.settings->assigned.local_values.empty()) {
+    session_.settings.edit().restore_values({session_.settings->assigned.session_values, {}});
+  }
+  session_.close_portals_if([](const Portal& portal) { return !portal.is_held; });
+  end_transaction(is_chained);
+}
+
+void TransactionBlock::roll_back(bool is_chained) {
+  transactions_.roll_back_transaction(session_.id);
+  const TransactionState& transaction = *session_.transaction;
+  if (transaction.initial_settings) {
+    session_.settings.edit().restore_values(*transaction.initial_settings);
+  }
+  session_.close_portals_if([&](const Portal& portal) {
+    return !portal.is_held || portal.savepoint_serial > transaction.first_savepoint_serial;
+  });
+  end_transaction(is_chained);
+}
+
+void TransactionBlock::end_transaction(bool is_chained) {
+  const sql::TransactionModes modes{session_.transaction->isolation_level,
+                                    session_.transaction->is_read_only};
+  session_.savepoints.erase_from(0);
+  session_.transaction.reset();
+  session_.snapshot_pin.reset();
+  if (!is_chained) return;
+  start_if_idle();
+  begin_block(modes);
+}
+
+void TransactionBlock::fail_transaction() {
+  const BlockState state = session_.transaction->block_state;
+  if (state == BlockState::kImplicit) roll_back(false);
+  if (state != BlockState::kExplicit) return;
+  session_.transaction.edit().block_state = BlockState::kFailed;
+  // Without a savepoint nothing can be salvaged, so waiters need not wait for the client's
+  // ROLLBACK.
+  if (session_.savepoints.get_slots().empty()) transactions_.roll_back_transaction(session_.id);
+}
+
+void TransactionBlock::require_block(std::string_view command_name, bool allows_script) const {
+  if (session_.transaction->block_state != BlockState::kImplicit) return;
+  if (allows_script && session_.script.size() > 1) return;
+  throw_sql_error(sqlstate::kNoActiveSqlTransaction,
+                  fmt::format("{} can only be used in transaction blocks", command_name));
+}
+
+void TransactionBlock::reject_if_failed() const {
+  if (session_.transaction->block_state != BlockState::kFailed) return;
+  throw_sql_error(
+      sqlstate::kInFailedSqlTransaction,
+      "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+std::optional<std::string> TransactionBlock::find_setting(std::string_view name) const {
+  const std::string key = absl::AsciiStrToLower(std::string(name));
+  if (key == kIsolationSetting) {
+    return std::string(format_isolation_level(session_.transaction->isolation_level));
+  }
+  if (key == kReadOnlySetting) {
+    return std::string(format_boolean_setting(session_.transaction->is_read_only));
+  }
+  return session_.settings->find_value(key);
+}
+
+void TransactionBlock::set_setting(std::string_view name, const std::optional<std::string>& value,
+                                   bool is_local) {
+  const std::string key = absl::AsciiStrToLower(std::string(name));
+  const ParsedSettings& defaults = session_.get_settings();
+  sql::TransactionModes modes;
+  if (key == kIsolationSetting) {
+    modes.isolation_level =
+        value ? parse_isolation_level(*value) : defaults.default_isolation_level;
+  } else if (key == kReadOnlySetting) {
+    modes.is_read_only = value ? parse_boolean_setting(*value) : defaults.is_read_only_by_default;
+  } else {
+    edit_settings().set_value(name, value, is_local);
+    return;
+  }
+  if (!modes.isolation_level && !modes.is_read_only) throw_invalid_setting(key, *value);
+  set_modes(modes);
+}
+
+Settings& TransactionBlock::edit_settings() {
+  if (!session_.transaction->initial_settings) {
+    session_.transaction.edit().initial_settings = session_.settings->assigned;
+  }
+  return session_.settings.edit();
+}
+
+}  // namespace holdfast

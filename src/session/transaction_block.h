@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "session/session.h"
+
+namespace holdfast {
+
+// The transitions of a session's transaction state. None suspends, and one that throws has changed
+// nothing.
+class TransactionBlock {
+ public:
+  TransactionBlock(SessionEnvironment& environment, Session& session)
+      : transactions_(environment.transactions), session_(session) {}
+
+  // Starts an implicit transaction unless there is a transaction.
+  void start_if_idle();
+  void begin_block(const sql::TransactionModes& modes);
+  void set_modes(const sql::TransactionModes& modes);
+
+  void create_savepoint(const std::string& name);
+  void release_savepoint(const std::string& name);
+  void roll_back_to_savepoint(const std::string& name);
+
+  // Precondition: the transaction's writes, if any, are published.
+  void finish_commit(bool is_chained);
+  // Precondition of both: no commit record is pending.
+  void roll_back(bool is_chained);
+  // Handles the error of a statement: a block waits for ROLLBACK; anything else rolls back.
+  void fail_transaction();
+
+  // Throws 25P01 outside a block. A Query with several statements counts as one if `allows_script`.
+  void require_block(std::string_view command_name, bool allows_script) const;
+  // Throws 25P02 in a failed block.
+  void reject_if_failed() const;
+
+  // These also cover transaction_isolation and transaction_read_only.
+  [[nodiscard]] std::optional<std::string> find_setting(std::string_view name) const;
+  void set_setting(std::string_view name, const std::optional<std::string>& value, bool is_local);
+  // Returns the settings for a change that a rollback undoes.
+  Settings& edit_settings();
+
+ private:
+  [[nodiscard]] std::uint64_t find_savepoint(const std::string& name) const;
+  void end_transaction(bool is_chained);
+
+  TransactionManager& transactions_;
+  Session& session_;
+};
+
+}  // namespace holdfast

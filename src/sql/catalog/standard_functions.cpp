@@ -1,0 +1,12 @@
+#include "sql/catalog/standard_functions.h"
+
+#include "sql/catalog/catalog_functions.h"
+
+namespace holdfast::sql {
+
+const FunctionRegistry& get_function_registry() {
+  static const FunctionRegistry kRegistry({make_catalog_functions()});
+  return kRegistry;
+}
+
+}  // namespace holdfast::sql
