@@ -1,0 +1,44 @@
+# Row versions, rollback and locks
+
+## Problem
+
+Rollback of a million rows and release of a million locks must not stall the engine, followers must
+reach the same state, and a bulk insert must not need memory per row.
+
+## Finding a row's versions
+
+| option | cost |
+|---|---|
+| An in-memory ordered map from key to version chain | Nothing on disk, but every scan merges two structures, and an insert needs an entry |
+| A write-set id in each tree entry (chosen) | 1 to 5 bytes an entry. An id below the oldest live one is visible after one comparison, and an insert needs no undo to be invisible |
+
+Secondary index entries and catalog rows are versioned in the same way as rows. An index scan then
+needs no visit to the row to decide visibility, and DDL is transactional with no code of its own.
+
+## Rollback writes no compensation records
+
+ARIES logs each undone change, which doubles the stream for a large rollback and keeps locks until
+the end. Here a rollback is one record that marks write sets; readers and writers skip marked
+versions, and each node restores the entries in the background. Locks are released the same way:
+the owner's generation ends, and index entries of an ended generation are ignored until removed.
+
+The first sketch cleaned one write set at a time. That is wrong when two commands of a transaction
+wrote the same key: forgetting the earlier set first makes its version look committed. It is also
+quadratic for COPY, whose pieces each span a whole secondary index. A rollback is therefore cleaned
+as one batch, with one scan per tree.
+
+## The primary decides when to purge
+
+A statement's own snapshot is not mirrored, but becomes part of a cursor if the result pauses. A
+follower that purged by its own knowledge could by then have dropped the versions. So the purge
+horizon is a record, and followers track no snapshots until they take over.
+
+## Queue order and upgrades
+
+Strict FIFO deadlocks when a reader upgrades behind a queued writer. Special-casing upgrades misses
+the same shape with ranges, or with a third waiter in between. Instead the deadlock search separates
+edges to holders from edges to earlier waiters, as PostgreSQL's does. A cycle that needs an edge of
+the second kind lets that waiter pass the queue; only a cycle of holders is an error.
+
+Locks stay after ROLLBACK TO SAVEPOINT, as in InnoDB. PostgreSQL releases them, but under two-phase
+locking the client has already seen what they protect.

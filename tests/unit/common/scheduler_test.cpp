@@ -1,0 +1,75 @@
+#include "common/scheduler.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <gtest/gtest.h>
+
+#include "common/sql_error.h"
+#include "support/virtual_event_loop.h"
+
+namespace holdfast {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SchedulerTest : public ::testing::Test, public testing::TaskRunner {};
+
+TEST_F(SchedulerTest, WakesWaitersInTheirOrder) {
+  Signal signal(scheduler);
+  std::string order;
+  std::vector<Task> tasks;
+  for (const char name : std::string("abc")) {
+    tasks.push_back(scheduler.start_task([&, name] {
+      signal.wait_for_notification();
+      order += name;
+    }));
+  }
+  loop.run_for(1ms);
+  EXPECT_EQ(order, "");
+  signal.notify_all();
+  loop.run_for(1ms);
+  EXPECT_EQ(order, "abc");
+}
+
+TEST_F(SchedulerTest, ReportsWhetherADeadlinePassed) {
+  Signal signal(scheduler);
+  Timer notifier(loop, [&] { signal.notify_all(); });
+  notifier.start_after(3s);
+  run_task([&] {
+    EXPECT_FALSE(signal.wait_until_deadline(loop.get_time() + 2s));
+    EXPECT_TRUE(signal.wait_until_deadline(loop.get_time() + 2s));
+  });
+}
+
+TEST_F(SchedulerTest, UnwindsACancelledTask) {
+  std::string events;
+  Task task = scheduler.start_task([&] {
+    const absl::Cleanup cleanup = [&] { events += "unwound"; };
+    scheduler.sleep_for(1s);
+    events += "resumed";
+  });
+  loop.run_for(1ms);
+  task = {};
+  loop.run_for(2s);
+  EXPECT_EQ(events, "unwound");
+}
+
+TEST_F(SchedulerTest, PassesAnEscapedExceptionToTheFailureHandler) {
+  EXPECT_THROW(run_task([] { throw std::out_of_range("failure"); }), std::out_of_range);
+}
+
+void recurse_until_error(std::size_t& depth) {
+  check_stack_depth();
+  if (++depth < 100'000'000) recurse_until_error(depth);
+  asm volatile("");  // Prevents a tail call.
+}
+
+TEST_F(SchedulerTest, TurnsStackExhaustionIntoAnError) {
+  run_task([] {
+    std::size_t depth = 0;
+    EXPECT_THROW(recurse_until_error(depth), SqlException);
+    EXPECT_GT(depth, 10'000U);
+  });
+}
+
+}  // namespace
+}  // namespace holdfast
