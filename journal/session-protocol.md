@@ -1,0 +1,71 @@
+# The session protocol and the gateway
+
+## Problem
+
+No PostgreSQL driver resumes a transaction or numbers its statements, so something that outlives the
+primary has to keep the application's socket open and repeat its last statement exactly once. It sits
+on every statement's path, and must hold 40,000 mostly idle connections.
+
+The options below were compared by argument; only the chosen ones were built and measured.
+
+## Decisions
+
+**Payloads are raw PostgreSQL messages.** The alternative was a typed protocol (prepare, bind, fetch)
+that the gateway translates. Then the gateway would hold statement and portal state, which a resumed
+session on another client would lack, and every protocol feature would be written twice. With raw
+payloads a reply is a byte string that the node can store and repeat.
+
+**A request ends at the first Sync or Query, not the last one available.** Taking all buffered input
+would save round trips for pipelines. But the result of one statement would then wait for a lock wait
+in the next, and one sequence number would cover several commits more often.
+
+**The primary announces itself.** Clients keep an idle connection to every node, and `NodeStatus` is
+pushed when it changes. Reading etcd from clients would put etcd on the takeover path twice and give
+every application host access to it. Probing after a timeout would add that timeout to each stall. As a
+result the client's own silence timeout (1 s) plays no part in takeover time and can be generous.
+
+**Silence is counted in heartbeat intervals.** A process that was paused for 4 s would otherwise wake
+up, compare timestamps, and drop every healthy connection.
+
+**SCRAM is split at the proof.** Relaying the SASL messages to the node would leave half a login in the
+primary's memory, to be mirrored or lost. Giving verifiers to gateways would spread password
+equivalents over application hosts. Instead the gateway asks for the salt and forwards AuthMessage and
+proof. The cost is that the node does not choose the nonce, so it trusts its clients for freshness; they
+hold the cluster secret.
+
+**A cancel by key waits 250 ms after a change of primary.** A cancel enters through any gateway thread,
+which does not know the session's sequence number. During a takeover it can reach the new primary
+before the statement that it targets, and do nothing. Sharing a key table between gateway processes, or
+having the engine remember cancels for requests that have not arrived, would each add mirrored or shared
+state. The delay covers the 80 ms reconnect backoff. A cancel is still lost if the session's own gateway
+needs longer to reach the new primary.
+
+**Read-ahead has two limits.** With one small limit, an application that writes a whole pipeline before
+it reads deadlocks: the gateway waits for the output to drain, and the application for its write. So
+the limit rises from 512 KiB to 64 MiB while the output is blocked. Buffering output instead has no
+bound, since a short query can return any amount.
+
+**Terminate and a closed socket conflict.** Messages before Terminate should run, but libpq also sends
+Terminate when an application closes a connection in a lock wait, and that session should release its
+locks. The two look the same on the wire. The gateway runs the messages, and ends the session when one
+request takes more than 1 s after the socket has closed.
+
+## Measurements
+
+One gateway thread in front of a stand-in node that answers every statement with one row; pgbench
+`-M prepared -c 256 -j 4`, 3 s a run, on a shared 32-core Firecracker VM over loopback.
+
+| run | statements/s | gateway user µs per statement | gateway kernel µs per statement |
+|---|---|---|---|
+| 1 | 83,600 | 1.6 | 10.2 |
+| 2 | 78,900 | 1.6 | 11.0 |
+| 3 | 75,600 | 1.4 | 11.6 |
+
+Under strace, 19,200 statements from 64 connections took 19,963 `sendto`, 19,995 `recvfrom` and 793
+`epoll_wait` calls, logins included. 10,000 idle sessions added 569 bytes each to the gateway's
+resident memory.
+
+The thread is saturated, and about 87% of its time is in the kernel, for one receive and one send per
+statement. That is the minimum for this socket API, so tuning the gateway's own code can gain at most
+13%. A rate of 150,000 statements/s needs two to three threads on this machine. Submitting the socket
+calls of one loop iteration together through io_uring is untried.
