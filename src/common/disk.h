@@ -33,6 +33,11 @@ class File {
   virtual void write_at(std::uint64_t offset, std::span<const std::byte> buffer) = 0;
   // Makes all completed writes and size changes durable.
   virtual void sync_data() = 0;
+  // write_at and then sync_data. A real file suspends only once, which shortens every commit.
+  virtual void write_and_sync_at(std::uint64_t offset, std::span<const std::byte> buffer) {
+    write_at(offset, buffer);
+    sync_data();
+  }
   virtual std::uint64_t get_size() = 0;
   virtual void set_size(std::uint64_t size) = 0;
 };

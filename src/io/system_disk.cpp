@@ -53,6 +53,13 @@ class SystemDisk::DirectFile final : public File {
     disk_.write_pool_.run_call([&] { sync_blocking(); });
   }
 
+  void write_and_sync_at(std::uint64_t offset, std::span<const std::byte> buffer) override {
+    disk_.write_pool_.run_call([&] {
+      write_fully(offset, buffer);
+      sync_blocking();
+    });
+  }
+
   std::uint64_t get_size() override {
     struct stat status{};
     disk_.write_pool_.run_call(

@@ -27,15 +27,16 @@ TEST_F(SystemDiskTest, ReadsWrittenBlocksAndZerosElsewhere) {
   run_task([&] {
     const auto file = disk.open_file("pages");
     block->fill(std::byte{7});
-    file->write_at(kDiskBlockSize, *block);
-    file->sync_data();
+    file->write_and_sync_at(kDiskBlockSize, *block);
     EXPECT_EQ(file->get_size(), 2 * kDiskBlockSize);
     for (const std::size_t block_index : {0, 1, 2}) {
       block->fill(std::byte{9});
       file->read_at(block_index * kDiskBlockSize, *block);
       EXPECT_THAT(std::span(*block), Each(block_index == 1 ? std::byte{7} : std::byte{0}));
     }
-    file->set_size(kDiskBlockSize);
+    file->set_size(0);
+    file->write_at(0, *block);
+    file->sync_data();
     EXPECT_EQ(file->get_size(), kDiskBlockSize);
   });
 }
