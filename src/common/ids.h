@@ -41,4 +41,9 @@ constexpr Id get_successor(Id id) {
   return Id{to_integer(id) + 1};
 }
 
+template <typename Id>
+constexpr Id get_predecessor(Id id) {
+  return Id{to_integer(id) - 1};
+}
+
 }  // namespace holdfast

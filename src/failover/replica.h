@@ -11,8 +11,8 @@
 #include "common/scheduler.h"
 #include "engine/replicated_state.h"
 #include "failover/configuration_store.h"
-#include "failover/replica_options.h"
 #include "failover/replica_status.h"
+#include "replication/replica_options.h"
 
 namespace holdfast {
 

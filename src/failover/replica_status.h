@@ -41,7 +41,7 @@ struct ReplicaStatus {
   Lsn durable_lsn{};  // Every durable record up to this LSN is synced.
   Lsn published_lsn{};
   Lsn checkpoint_lsn{};
-  std::uint64_t stream_byte_count = 0;    // Frame bytes sealed or received since the node started.
+  std::uint64_t stream_byte_count = 0;  // Frame bytes sealed or received since the data was opened.
   std::vector<FollowerStatus> followers;  // Empty unless the node is primary.
 
   EngineStatistics engine;

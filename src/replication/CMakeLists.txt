@@ -1,1 +1,1 @@
-holdfast_add_library(replication holdfast_protocol)
+holdfast_add_library(replication holdfast_protocol holdfast_storage)

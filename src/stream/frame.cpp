@@ -11,7 +11,6 @@ namespace holdfast {
 namespace {
 
 constexpr std::uint8_t kFrameFormatVersion = 1;
-constexpr std::size_t kChecksumSize = 8;
 
 }  // namespace
 
@@ -21,14 +20,14 @@ void append_frame(std::string& output, const Frame& frame) {
   append_encoded(output, frame.header);
   output.append(frame.records);
   const std::size_t end = output.size();
-  output.resize(end + kChecksumSize);
+  output.resize(end + kFrameChecksumSize);
   boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(&output[end]),
                                   XXH3_64bits(&output[start], end - start));
 }
 
 Frame decode_frame(std::string_view bytes) {
-  if (bytes.size() < kChecksumSize) throw DecodeError("frame is truncated");
-  const std::string_view content = bytes.substr(0, bytes.size() - kChecksumSize);
+  if (bytes.size() < kFrameChecksumSize) throw DecodeError("frame is truncated");
+  const std::string_view content = bytes.substr(0, bytes.size() - kFrameChecksumSize);
   const std::uint64_t checksum =
       boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(content.end()));
   if (checksum != XXH3_64bits(content.data(), content.size())) {

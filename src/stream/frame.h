@@ -8,6 +8,8 @@
 
 namespace holdfast {
 
+inline constexpr std::size_t kFrameChecksumSize = 8;
+
 struct FrameHeader {
   // The epoch is that of the latest epoch start record. An admit does not change it.
   Position position;

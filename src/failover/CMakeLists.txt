@@ -1,0 +1,1 @@
+holdfast_add_library(failover holdfast_replication nlohmann_json::nlohmann_json)

@@ -1,0 +1,56 @@
+#include "failover/configuration.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+namespace holdfast {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kConfigurationFormatVersion = 1;
+
+Json format_member(const Member& member) {
+  return {{"node_name", member.node_name}, {"incarnation", member.incarnation}};
+}
+
+Member parse_member(const Json& json) { return {json.at("node_name"), json.at("incarnation")}; }
+
+}  // namespace
+
+std::string format_configuration(const Configuration& configuration) {
+  return Json{{"format_version", kConfigurationFormatVersion},
+              {"epoch", configuration.epoch},
+              {"data_id", configuration.data_id},
+              {"primary", format_member(configuration.primary)},
+              {"standby", configuration.standby ? format_member(*configuration.standby) : Json()},
+              {"start_epoch", configuration.start_position.epoch},
+              {"start_lsn", configuration.start_position.lsn},
+              {"published_lsn", configuration.published_lsn}}
+      .dump();
+}
+
+Configuration parse_configuration(std::string_view text) {
+  try {
+    const Json json = Json::parse(text);
+    if (const int version = json.at("format_version"); version != kConfigurationFormatVersion) {
+      throw std::runtime_error(
+          fmt::format("the pair's configuration record has format version {}, expected {}", version,
+                      kConfigurationFormatVersion));
+    }
+    const Json& standby = json.at("standby");
+    return {.epoch = json.at("epoch"),
+            .data_id = json.at("data_id"),
+            .primary = parse_member(json.at("primary")),
+            .standby = standby.is_null() ? std::nullopt : std::optional(parse_member(standby)),
+            .start_position = {json.at("start_epoch"), json.at("start_lsn")},
+            .published_lsn = json.at("published_lsn")};
+  } catch (const Json::exception& error) {
+    throw std::runtime_error(
+        fmt::format("the pair's configuration record is invalid: {}", error.what()));
+  }
+}
+
+}  // namespace holdfast

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/ids.h"
+#include "replication/member.h"
+
+namespace holdfast {
+
+// A pair's record in the configuration store. Every change increments the epoch.
+struct Configuration {
+  Epoch epoch{};
+  DataId data_id{};
+  Member primary;
+  std::optional<Member> standby;
+  // Durable on every member before the record was written. A log that lacks it is too old to
+  // recover from.
+  Position start_position;
+  // Without a standby: the commit records up to this LSN are published, and later ones are void.
+  Lsn published_lsn{};
+
+  friend bool operator==(const Configuration&, const Configuration&) = default;
+};
+
+struct VersionedConfiguration {
+  Configuration configuration;
+  std::int64_t revision = 0;
+};
+
+// The stored form is JSON, so that an operator can read it with etcdctl.
+std::string format_configuration(const Configuration& configuration);
+// Throws std::runtime_error if `text` is not a record of this format version.
+Configuration parse_configuration(std::string_view text);
+
+}  // namespace holdfast

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+
+#include "failover/configuration.h"
+#include "failover/configuration_store.h"
+#include "replication/node_context.h"
+
+namespace holdfast {
+
+// The newest configuration that this node has seen, in the store or in a peer's status. It may be
+// stale, which is harmless: a node gains a role only by a successful compare-and-swap.
+class ConfigurationTracker {
+ public:
+  ConfigurationTracker(NodeContext& context, ConfigurationStore& store);
+
+  // While polling, the record is read several times per failure_timeout. Initially on.
+  void set_polling(bool is_polling);
+  // Ignored unless the store itself has shown a record of the same data.
+  void learn_from_peer(const VersionedConfiguration& versioned);
+
+  // Returns whether the store answers, which a node checks before it gives up anything for a
+  // change. Suspends, unless the store has just answered.
+  bool check_availability();
+  // Writes `next` over the record of the preceding epoch, and returns whether it took effect.
+  // Suspends until that is certain, however long it takes: an unanswered write may land later.
+  bool write_configuration(const Configuration& next);
+
+  // Returns whether the store has ever answered. Only then does an absent record mean anything.
+  [[nodiscard]] bool has_answer() const { return answer_time_.has_value(); }
+  [[nodiscard]] const std::optional<VersionedConfiguration>& get_latest() const { return latest_; }
+  // Returns 0 if no record is known.
+  [[nodiscard]] Epoch get_epoch() const { return latest_ ? latest_->configuration.epoch : Epoch{}; }
+
+ private:
+  void poll_store();
+  bool handle_answer(const std::optional<StoredValue>& answer);
+  void learn_configuration(VersionedConfiguration versioned);
+
+  NodeContext& context_;
+  ConfigurationStore& store_;
+  std::optional<VersionedConfiguration> latest_;
+  std::optional<TimePoint> answer_time_;
+  bool is_polling_ = true;
+  Signal polling_started_;
+  Task poll_task_;
+};
+
+}  // namespace holdfast

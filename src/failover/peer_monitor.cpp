@@ -1,0 +1,112 @@
+#include "failover/peer_monitor.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <limits>
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxEndedIncarnationCount = 8;
+
+}  // namespace
+
+PeerMonitor::PeerMonitor(NodeContext& context, ConfigurationTracker& tracker,
+                         std::function<PeerStatus()> make_status)
+    : context_(context), tracker_(tracker), make_status_(std::move(make_status)) {
+  for (const PeerAddress& address : context.options.peers) {
+    Peer& peer = peers_[address.node_name];
+    const auto handle_message = [this, &address, &peer](std::string_view message) {
+      handle_status(address.node_name, peer, decode_value<PeerStatus>(message));
+    };
+    const auto handle_closure = [this, &peer](CloseReason reason) {
+      if (reason == CloseReason::kRefused && !std::exchange(peer.has_refused, true)) {
+        context_.role_event.notify_all();
+      }
+    };
+    peer.subscription = std::make_unique<PeerSubscription>(
+        context, address.node_name,
+        PeerSubscription::Handlers{
+            .make_request = [this] { return WatchRequest{context_.self.node_name}; },
+            .on_message = handle_message,
+            .on_closed = handle_closure});
+  }
+}
+
+void PeerMonitor::accept_watcher(const WatchRequest& request,
+                                 std::unique_ptr<PeerChannel> channel) {
+  const auto entry = peers_.find(request.node_name);
+  if (entry == peers_.end()) {
+    context_.logger.warn("node \"{}\" connected, but is not a configured peer", request.node_name);
+    return;
+  }
+  channel->set_handlers({.on_message = [](std::string_view) {}});
+  channel->send_message(encode_value(make_status_()));
+  entry->second.watcher = std::move(channel);
+  entry->second.subscription->connect_soon();
+}
+
+void PeerMonitor::broadcast_status() {
+  broadcast_time_ = context_.loop.get_time();
+  const std::string message = encode_value(make_status_());
+  for (const auto& [node_name, peer] : peers_) {
+    // A peer that does not read needs no queue of old statuses.
+    if (peer.watcher && peer.watcher->is_open() &&
+        peer.watcher->get_unsent_size() <= 16 * message.size()) {
+      peer.watcher->send_message(message);
+    }
+  }
+}
+
+void PeerMonitor::handle_tick() {
+  for (const auto& [node_name, peer] : peers_) peer.subscription->handle_tick();
+  if (context_.loop.get_time() - broadcast_time_ > get_tick_interval(context_.options) * 3 / 2) {
+    broadcast_status();
+  }
+}
+
+void PeerMonitor::handle_status(const std::string& node_name, Peer& peer, PeerStatus status) {
+  if (status.member.node_name != node_name) {
+    throw DecodeError(fmt::format("the address of node \"{}\" is answered by node \"{}\"",
+                                  node_name, status.member.node_name));
+  }
+  if (peer.status && peer.status->member != status.member) {
+    peer.ended_incarnations.push_back(peer.status->member.incarnation);
+    if (peer.ended_incarnations.size() > kMaxEndedIncarnationCount) {
+      peer.ended_incarnations.pop_front();
+    }
+  }
+  if (status.configuration) tracker_.learn_from_peer(*status.configuration);
+  peer.status = std::move(status);
+  peer.has_refused = false;
+  context_.role_event.notify_all();
+}
+
+std::vector<PeerStatus> PeerMonitor::get_live_statuses() const {
+  std::vector<PeerStatus> statuses;
+  for (const auto& [node_name, peer] : peers_) {
+    if (peer.status && !peer.has_refused &&
+        peer.subscription->get_silence() < context_.options.failure_timeout) {
+      statuses.push_back(*peer.status);
+    }
+  }
+  return statuses;
+}
+
+bool PeerMonitor::is_known_dead(const Member& member) const {
+  const auto entry = peers_.find(member.node_name);
+  if (entry == peers_.end()) return false;
+  const Peer& peer = entry->second;
+  return peer.has_refused || std::ranges::count(peer.ended_incarnations, member.incarnation) > 0;
+}
+
+Lsn PeerMonitor::get_needed_lsn() const {
+  Lsn needed_lsn{std::numeric_limits<std::uint64_t>::max()};
+  for (const auto& [node_name, peer] : peers_) {
+    needed_lsn = std::min(needed_lsn, peer.status ? peer.status->log.checkpoint_lsn : Lsn{});
+  }
+  return needed_lsn;
+}
+
+}  // namespace holdfast

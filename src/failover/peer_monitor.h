@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "failover/configuration_tracker.h"
+#include "failover/peer_status.h"
+#include "replication/peer_channel.h"
+
+namespace holdfast {
+
+// Exchanges statuses with the other nodes of the pair, and notices which incarnations have ended.
+class PeerMonitor {
+ public:
+  PeerMonitor(NodeContext& context, ConfigurationTracker& tracker,
+              std::function<PeerStatus()> make_status);
+
+  void accept_watcher(const WatchRequest& request, std::unique_ptr<PeerChannel> channel);
+  void broadcast_status();
+  void handle_tick();
+
+  // Returns the statuses of the peers that were heard within failure_timeout.
+  [[nodiscard]] std::vector<PeerStatus> get_live_statuses() const;
+  // Returns whether the node refused a connection or reported a later incarnation.
+  [[nodiscard]] bool is_known_dead(const Member& member) const;
+  // Returns the oldest checkpoint of any peer, after which it may need this node's WAL.
+  [[nodiscard]] Lsn get_needed_lsn() const;
+
+ private:
+  struct Peer {
+    std::optional<PeerStatus> status;
+    bool has_refused = false;  // Since its last status.
+    std::deque<Incarnation> ended_incarnations;
+    std::unique_ptr<PeerSubscription> subscription;
+    std::unique_ptr<PeerChannel> watcher;  // Its subscription to this node.
+  };
+
+  void handle_status(const std::string& node_name, Peer& peer, PeerStatus status);
+
+  NodeContext& context_;
+  ConfigurationTracker& tracker_;
+  std::function<PeerStatus()> make_status_;
+  std::map<std::string, Peer> peers_;
+  TimePoint broadcast_time_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,224 @@
+#include "failover/replica.h"
+
+#include "common/overloaded.h"
+#include "failover/role_controller.h"
+#include "storage/storage_error.h"
+
+namespace holdfast {
+
+class Replica::Implementation {
+ public:
+  Implementation(ReplicaEnvironment environment, ReplicaOptions options);
+
+  void handle_task_failure(const std::exception_ptr& failure);
+  [[nodiscard]] ReplicaStatus get_status() const;
+  bool start_switchover();
+  [[nodiscard]] ReplicatedState* get_state() const;
+
+ private:
+  [[nodiscard]] ClientServerHandlers make_client_handlers();
+  [[nodiscard]] PeerStatus make_peer_status() const;
+  void handle_peer_request(const PeerRequest& request, std::unique_ptr<PeerChannel> channel);
+  void handle_tick();
+  void start_controller();
+  void discard_corrupt_data(const std::string& cause);
+  void stop_node(const std::string& message);
+
+  ReplicaOptions options_;
+  std::function<void(const std::string&)> on_fatal_error_;
+  NodeContext context_;
+  bool hears_clients_ = false;
+  Timer tick_timer_;
+  ClientServer clients_;
+  ReplicaResources resources_;
+  ConfigurationTracker tracker_;
+  // These three are absent after a fatal error.
+  std::optional<PeerMonitor> peers_;
+  std::optional<PeerListener> listener_;
+  std::optional<RoleController> controller_;
+};
+
+Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaOptions options)
+    : options_(std::move(options)),
+      on_fatal_error_(std::move(environment.on_fatal_error)),
+      context_{.options = options_,
+               .logger = *options_.logger,
+               .scheduler = environment.scheduler,
+               .loop = environment.scheduler.get_loop(),
+               .network = environment.network,
+               .random = environment.random,
+               .disk{environment.disk, environment.scheduler.get_loop()},
+               .clock{environment.scheduler.get_loop(), get_tick_interval(options_)},
+               .self{options_.node_name, environment.random.generate_value<Incarnation>()},
+               .role_event = Signal(environment.scheduler)},
+      tick_timer_(context_.loop, [this] { handle_tick(); }),
+      clients_(context_.loop, context_.network, context_.random,
+               {.listen_address = options_.client_address,
+                .cluster_secret = options_.cluster_secret,
+                .pair_name = options_.pair_name},
+               make_client_handlers()),
+      resources_(context_, clients_, std::move(environment.create_state)),
+      tracker_(context_, environment.configuration_store) {
+  peers_.emplace(context_, tracker_, [this] { return make_peer_status(); });
+  listener_.emplace(context_,
+                    [this](const PeerRequest& request, std::unique_ptr<PeerChannel> channel) {
+                      handle_peer_request(request, std::move(channel));
+                    });
+  start_controller();
+  tick_timer_.start_after(get_tick_interval(options_));
+}
+
+ClientServerHandlers Replica::Implementation::make_client_handlers() {
+  const auto handle_message = [this](ClientId client_id, ClientMessage message) {
+    get_state()->handle_message(client_id, std::move(message));
+  };
+  const auto handle_connection_change = [this](ClientId client_id, bool is_connected) {
+    if (resources_.get_primary() != nullptr)
+      get_state()->set_client_connected(client_id, is_connected);
+  };
+  return {.on_message = handle_message, .on_connection_change = handle_connection_change};
+}
+
+PeerStatus Replica::Implementation::make_peer_status() const {
+  return {.member = context_.self,
+          .configuration = tracker_.get_latest(),
+          .is_primary = resources_.get_primary() != nullptr,
+          .hears_clients = hears_clients_,
+          .log = resources_.describe_log()};
+}
+
+void Replica::Implementation::handle_peer_request(const PeerRequest& request,
+                                                  std::unique_ptr<PeerChannel> channel) {
+  std::visit(Overloaded{[&](const WatchRequest& watch) {
+                          peers_->accept_watcher(watch, std::move(channel));
+                        },
+                        [&](const StreamRequest& stream) {
+                          resources_.handle_stream_request(stream, std::move(channel));
+                        },
+                        [&](const CopyRequest& copy) {
+                          resources_.handle_copy_request(copy, std::move(channel));
+                        }},
+             request);
+}
+
+void Replica::Implementation::handle_tick() {
+  tick_timer_.start_after(get_tick_interval(options_));
+  context_.clock.record_tick();
+  const std::optional<TimePoint> client_time = clients_.get_last_receive_time();
+  hears_clients_ =
+      client_time && context_.clock.get_time_since(*client_time) < options_.failure_timeout;
+  resources_.handle_tick(peers_->get_needed_lsn());
+  peers_->handle_tick();
+  listener_->handle_tick();
+  context_.role_event.notify_all();
+}
+
+void Replica::Implementation::start_controller() {
+  controller_.emplace(context_, resources_, tracker_, *peers_,
+                      [this] { return make_peer_status(); });
+}
+
+void Replica::Implementation::handle_task_failure(const std::exception_ptr& failure) {
+  if (!controller_) return;
+  std::string message;
+  bool is_corruption = false;
+  try {
+    std::rethrow_exception(failure);
+  } catch (const std::exception& error) {
+    message = error.what();
+    is_corruption = dynamic_cast<const CorruptionError*>(&error) != nullptr;
+  }
+  if (is_corruption) {
+    discard_corrupt_data(message);
+  } else {
+    stop_node(message);
+  }
+}
+
+// To the other nodes this is a restart with an unusable disk.
+void Replica::Implementation::discard_corrupt_data(const std::string& cause) {
+  context_.logger.error("role spare in epoch {}: the data is corrupt: {}",
+                        to_integer(tracker_.get_epoch()), cause);
+  controller_.reset();
+  resources_.end_incarnation();
+  resources_.close_data(DataCondition::kCorrupt);
+  peers_->broadcast_status();
+  start_controller();
+}
+
+// The data stays open, because closing it would wait for a disk that may never answer.
+void Replica::Implementation::stop_node(const std::string& message) {
+  tick_timer_.cancel();
+  resources_.end_incarnation();
+  listener_.reset();
+  controller_.reset();
+  peers_.reset();
+  on_fatal_error_(message);
+}
+
+ReplicaStatus Replica::Implementation::get_status() const {
+  if (!controller_) return {.activity = "stopped"};
+  ReplicaStatus status{.activity = controller_->get_activity(),
+                       .epoch = tracker_.get_epoch(),
+                       .is_in_sync = controller_->is_in_sync()};
+  std::optional<Member> standby;
+  if (const auto& latest = tracker_.get_latest()) {
+    standby = latest->configuration.standby;
+    status.primary_name = latest->configuration.primary.node_name;
+    if (standby) status.standby_name = standby->node_name;
+  }
+  if (standby == context_.self) status.role = Role::kStandby;
+  if (resources_.get_primary() != nullptr) {
+    status.role = Role::kPrimary;
+    for (const auto& [node_name, feed] : resources_.get_source()->get_feeds()) {
+      const Acknowledgement& progress = feed->get_progress();
+      status.followers.push_back(
+          {node_name, standby == feed->get_follower() ? Role::kStandby : Role::kSpare,
+           progress.received_lsn, progress.durable_lsn, progress.has_volatile_state});
+    }
+  }
+  if (const LocalData* data = resources_.get_data()) {
+    const LogDescription& log = data->get_log().get_description();
+    status.has_volatile_state = status.role == Role::kPrimary || data->has_volatile_state();
+    status.end_position = log.end_position;
+    status.applied_lsn = data->get_applied_lsn();
+    status.durable_lsn = log.durable_lsn;
+    status.checkpoint_lsn = log.checkpoint_lsn;
+    status.stream_byte_count = data->get_stream_byte_count();
+    status.page_store = data->get_store().get_statistics();
+  }
+  if (const ReplicatedState* state = get_state()) {
+    status.published_lsn = state->get_published_lsn();
+    status.engine = state->get_statistics();
+  }
+  return status;
+}
+
+bool Replica::Implementation::start_switchover() {
+  if (resources_.get_primary() == nullptr || !controller_->is_in_sync()) return false;
+  controller_->request_switchover("a switchover was requested");
+  return true;
+}
+
+ReplicatedState* Replica::Implementation::get_state() const {
+  const LocalData* data = resources_.get_data();
+  return data != nullptr ? data->get_state() : nullptr;
+}
+
+Replica::Replica(ReplicaEnvironment environment, ReplicaOptions options)
+    : implementation_(
+          std::make_unique<Implementation>(std::move(environment), std::move(options))) {}
+
+Replica::~Replica() = default;
+
+void Replica::handle_task_failure(const std::exception_ptr& failure) {
+  implementation_->handle_task_failure(failure);
+}
+
+ReplicaStatus Replica::get_status() const { return implementation_->get_status(); }
+
+bool Replica::start_switchover() { return implementation_->start_switchover(); }
+
+ReplicatedState* Replica::get_state() { return implementation_->get_state(); }
+
+}  // namespace holdfast

@@ -1,0 +1,93 @@
+#include "failover/replica_resources.h"
+
+#include "common/check.h"
+
+namespace holdfast {
+
+ReplicaResources::ReplicaResources(NodeContext& context, ClientServer& clients,
+                                   ReplicatedStateFactory create_state)
+    : context_(context), clients_(clients), create_state_(std::move(create_state)) {}
+
+void ReplicaResources::open_data() {
+  HOLDFAST_CHECK(!data_);
+  data_ = LocalData::open_directory(context_);
+  condition_ = data_ ? DataCondition::kIntact : DataCondition::kEmpty;
+  if (data_) source_ = std::make_unique<StreamSource>(context_, *data_);
+}
+
+void ReplicaResources::end_incarnation() {
+  if (primary_) primary_->stop_serving();
+  if (source_) source_->close_connections();
+  receiver_.reset();
+  has_ended_ = true;
+  condition_ = DataCondition::kClosed;
+  context_.self.incarnation = context_.random.generate_value<Incarnation>();
+}
+
+void ReplicaResources::close_data(DataCondition condition) {
+  if (primary_) primary_->stop_serving();
+  receiver_.reset();
+  source_.reset();
+  data_.reset();
+  primary_.reset();
+  has_ended_ = false;
+  condition_ = condition;
+}
+
+void ReplicaResources::truncate_log(Lsn lsn) {
+  HOLDFAST_CHECK(data_->get_state() == nullptr);
+  source_.reset();
+  condition_ = DataCondition::kClosed;
+  data_->get_log().truncate_after(lsn);
+  condition_ = DataCondition::kIntact;
+  source_ = std::make_unique<StreamSource>(context_, *data_);
+}
+
+void ReplicaResources::start_following(const Member& source) {
+  receiver_.reset();
+  data_->load_state(create_state_);
+  receiver_ = std::make_unique<StreamReceiver>(context_, *data_, source);
+}
+
+Position ReplicaResources::prepare_promotion() {
+  receiver_.reset();
+  data_->load_state(create_state_);
+  data_->wait_until_applied();
+  return data_->get_log().sync_entries();
+}
+
+void ReplicaResources::start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn) {
+  if (!primary_) primary_ = std::make_unique<PrimaryStream>(context_, *data_, *source_, clients_);
+  primary_->start_epoch(epoch, kind, published_lsn);
+}
+
+void ReplicaResources::handle_stream_request(const StreamRequest& request,
+                                             std::unique_ptr<PeerChannel> channel) {
+  if (can_serve(request.source_incarnation) && source_->accept_follower(request, channel)) return;
+  channel->send_message(encode_value(SourceMessage{StreamRejection{}}));
+}
+
+void ReplicaResources::handle_copy_request(const CopyRequest& request,
+                                           std::unique_ptr<PeerChannel> channel) {
+  if (can_serve(request.source_incarnation)) source_->accept_copy(request, std::move(channel));
+}
+
+void ReplicaResources::handle_tick(Lsn needed_lsn) {
+  if (condition_ != DataCondition::kIntact) return;
+  data_->handle_tick();
+  if (primary_) primary_->handle_tick();
+  if (receiver_) receiver_->handle_tick();
+  source_->handle_tick();
+  source_->trim_log(needed_lsn);
+}
+
+LogDescription ReplicaResources::describe_log() const {
+  if (condition_ != DataCondition::kIntact) return {.condition = condition_};
+  return data_->get_log().get_description();
+}
+
+bool ReplicaResources::can_serve(Incarnation incarnation) const {
+  return condition_ == DataCondition::kIntact && incarnation == context_.self.incarnation;
+}
+
+}  // namespace holdfast

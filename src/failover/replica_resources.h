@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+
+#include "replication/client_server.h"
+#include "replication/local_data.h"
+#include "replication/primary_stream.h"
+#include "replication/stream_receiver.h"
+#include "replication/stream_source.h"
+
+namespace holdfast {
+
+// The parts of a replica that belong to one incarnation: its open data, and the streams into and
+// out of it. The getters return null for a part that does not exist.
+class ReplicaResources {
+ public:
+  ReplicaResources(NodeContext& context, ClientServer& clients,
+                   ReplicatedStateFactory create_state);
+  ReplicaResources(const ReplicaResources&) = delete;
+  ReplicaResources& operator=(const ReplicaResources&) = delete;
+  ~ReplicaResources() { close_data(DataCondition::kClosed); }
+
+  // Precondition: the data is closed. Suspends.
+  void open_data();
+  // Stops serving and following, and renews the incarnation. Does not wait for the disk.
+  void end_incarnation();
+  // Destroys every part. `condition` is kClosed or kCorrupt.
+  void close_data(DataCondition condition);
+
+  // Precondition of the following: the data is intact.
+
+  // Precondition: the state is not loaded. Suspends.
+  void truncate_log(Lsn lsn);
+  // Suspends.
+  void start_following(const Member& source);
+  void stop_following() { receiver_.reset(); }
+  // Stops following, then applies and syncs the whole log. Returns the end of the WAL. Suspends.
+  Position prepare_promotion();
+  // Precondition: prepare_promotion() has returned, or the node is primary.
+  void start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn);
+
+  void handle_stream_request(const StreamRequest& request, std::unique_ptr<PeerChannel> channel);
+  void handle_copy_request(const CopyRequest& request, std::unique_ptr<PeerChannel> channel);
+  // `needed_lsn` is where the WAL that peers need begins.
+  void handle_tick(Lsn needed_lsn);
+
+  [[nodiscard]] LogDescription describe_log() const;
+  [[nodiscard]] LocalData* get_data() const { return data_.get(); }
+  [[nodiscard]] StreamSource* get_source() const { return source_.get(); }
+  [[nodiscard]] StreamReceiver* get_receiver() const { return receiver_.get(); }
+  [[nodiscard]] PrimaryStream* get_primary() const { return has_ended_ ? nullptr : primary_.get(); }
+
+ private:
+  [[nodiscard]] bool can_serve(Incarnation incarnation) const;
+
+  NodeContext& context_;
+  ClientServer& clients_;
+  ReplicatedStateFactory create_state_;
+  DataCondition condition_ = DataCondition::kClosed;
+  bool has_ended_ = false;  // The open data belongs to an earlier incarnation.
+  std::unique_ptr<PrimaryStream> primary_;
+  std::unique_ptr<LocalData> data_;
+  std::unique_ptr<StreamSource> source_;
+  std::unique_ptr<StreamReceiver> receiver_;
+};
+
+}  // namespace holdfast

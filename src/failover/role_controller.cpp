@@ -1,0 +1,324 @@
+#include "failover/role_controller.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "replication/data_copy.h"
+
+namespace holdfast {
+
+RoleController::RoleController(NodeContext& context, ReplicaResources& resources,
+                               ConfigurationTracker& tracker, PeerMonitor& peers,
+                               std::function<PeerStatus()> make_status)
+    : context_(context),
+      resources_(resources),
+      tracker_(tracker),
+      peers_(peers),
+      make_status_(std::move(make_status)),
+      creation_time_(context.loop.get_time()),
+      task_(context.scheduler.start_task([this] { run_transitions(); })) {}
+
+void RoleController::request_switchover(std::string cause) {
+  switchover_cause_ = std::move(cause);
+  context_.role_event.notify_all();
+}
+
+bool RoleController::is_in_sync() const {
+  const PrimaryStream* primary = resources_.get_primary();
+  if (primary != nullptr ? !primary->are_commits_enabled() : !is_standby_) return false;
+  const PartnerHealth health = observe_partner();
+  return !health.is_known_dead && health.silence < context_.options.failure_timeout;
+}
+
+void RoleController::run_transitions() {
+  while (true) {
+    if (resources_.describe_log().condition == DataCondition::kClosed) {
+      resources_.open_data();
+      peers_.broadcast_status();
+    }
+    if (const auto* receiver = resources_.get_receiver(); receiver && receiver->is_rejected()) {
+      resources_.stop_following();
+      if (!is_standby_) sleep_for_tick();
+    }
+    if (tracker_.get_latest()) configuration_ = tracker_.get_latest()->configuration;
+    transition_start_time_ = context_.loop.get_time();
+    log_standby_change();
+    const Observation observation = observe_node();
+    detect_unreachable_clients(observation);
+    const Transition transition = select_transition(observation, get_timeouts());
+    std::visit([this](const auto& step) { execute_transition(step); }, transition);
+    if (!std::holds_alternative<transition::Remain>(transition)) peers_.broadcast_status();
+  }
+}
+
+Observation RoleController::observe_node() const {
+  const LocalData* data = resources_.get_data();
+  const StreamReceiver* receiver = resources_.get_receiver();
+  const PrimaryStream* primary = resources_.get_primary();
+  const TimePoint now = context_.loop.get_time();
+  return {.self = make_status_(),
+          .has_store_answered = tracker_.has_answer(),
+          .live_peers = peers_.get_live_statuses(),
+          .configured_peer_count = context_.options.peers.size(),
+          .uptime = now - creation_time_,
+          .disk_wait_time = data != nullptr ? data->get_disk_wait_time() : Duration{},
+          .partner = observe_partner(),
+          .source = receiver != nullptr ? std::optional(receiver->get_source()) : std::nullopt,
+          .has_candidate = primary != nullptr && now >= next_admission_time_ &&
+                           primary->find_candidate() != nullptr,
+          .switchover_cause = switchover_cause_};
+}
+
+// A working stream outranks evidence of death, which may be about an earlier process.
+PartnerHealth RoleController::observe_partner() const {
+  if (const StreamReceiver* receiver = resources_.get_receiver()) {
+    return {.is_known_dead =
+                !receiver->is_established() && peers_.is_known_dead(receiver->get_source()),
+            .silence = receiver->get_silence()};
+  }
+  const StreamSource* source = resources_.get_source();
+  if (source == nullptr || !source->get_mirror()) return {.is_known_dead = true};
+  const Mirror& mirror = *source->get_mirror();
+  return {.is_known_dead = !source->is_mirror_connected() && peers_.is_known_dead(mirror.member),
+          .silence = source->get_mirror_silence(),
+          .disk_wait_time = mirror.progress.disk_wait_time};
+}
+
+Timeouts RoleController::get_timeouts() const {
+  return {context_.options.failure_timeout, context_.options.disk_timeout};
+}
+
+void RoleController::detect_unreachable_clients(const Observation& observation) {
+  const bool is_unreachable =
+      observation.self.is_primary && !observation.self.hears_clients &&
+      std::ranges::any_of(observation.live_peers, [&](const PeerStatus& peer) {
+        return peer.member == configuration_.standby && peer.hears_clients;
+      });
+  if (!is_unreachable) {
+    clients_unreachable_time_.reset();
+  } else if (!clients_unreachable_time_) {
+    clients_unreachable_time_ = context_.loop.get_time();
+  } else if (context_.clock.get_time_since(*clients_unreachable_time_) >
+             context_.options.failure_timeout) {
+    switchover_cause_ = "clients reach only the standby";
+  }
+}
+
+// These two changes are made by the primary, so this node only learns of them.
+void RoleController::log_standby_change() {
+  const bool is_standby = configuration_.standby == context_.self;
+  if (std::exchange(is_standby_, is_standby) == is_standby) return;
+  if (configuration_.primary == context_.self) return;
+  context_.logger.info("role {} in epoch {}: {} by node {}", is_standby ? "standby" : "spare",
+                       to_integer(configuration_.epoch), is_standby ? "admitted" : "evicted",
+                       configuration_.primary.node_name);
+}
+
+void RoleController::execute_transition(const transition::Remain& remain) {
+  // A spare that loses its primary may have been admitted without hearing of it.
+  const PartnerHealth health = observe_partner();
+  const bool has_lost_source =
+      resources_.get_receiver() != nullptr &&
+      (health.is_known_dead || health.silence > context_.options.failure_timeout / 2);
+  tracker_.set_polling(remain.needs_polling || has_lost_source);
+  set_activity(remain.activity, remain.needs_operator  ? spdlog::level::err
+                                : remain.needs_polling ? spdlog::level::info
+                                                       : spdlog::level::debug);
+  context_.role_event.wait_for_notification();
+}
+
+// The data is created only after the record has fixed its id, and recovery then starts it.
+void RoleController::execute_transition(const transition::Bootstrap&) {
+  const Configuration origin{.data_id = context_.random.generate_value<DataId>()};
+  tracker_.write_configuration(make_solo_configuration(origin, context_.self, {}, {}));
+}
+
+void RoleController::execute_transition(const transition::CreateData&) {
+  context_.logger.info("creating the data of a new pair");
+  LocalData::initialize_directory(context_, configuration_.data_id);
+  resources_.close_data(DataCondition::kClosed);
+}
+
+void RoleController::execute_transition(const transition::Recover& recover) {
+  set_activity("recovering");
+  const Position start_position = resources_.prepare_promotion();
+  if (!serve_alone(start_position, recover.published_lsn, EpochKind::kRecovery)) return;
+  context_.logger.info("role primary in epoch {}: recovered at {} in {:.1f} ms",
+                       to_integer(tracker_.get_epoch()), format_position(start_position),
+                       get_elapsed_milliseconds());
+}
+
+void RoleController::execute_transition(const transition::TakeOver& take_over) {
+  if (!confirm_transition<transition::TakeOver>()) return;
+  set_activity("taking over");
+  // This stops the acknowledgements before anything else, and so fences the primary.
+  const Position start_position = resources_.prepare_promotion();
+  const LocalData& data = *resources_.get_data();
+  const Lsn published_lsn =
+      std::max(data.get_state()->get_published_lsn(), data.get_log().get_flush_marker());
+  if (!serve_alone(start_position, published_lsn, EpochKind::kContinuation)) return;
+  context_.logger.info("role primary in epoch {}: took over at {} in {:.1f} ms, because {}",
+                       to_integer(tracker_.get_epoch()), format_position(start_position),
+                       get_elapsed_milliseconds(), take_over.cause);
+}
+
+void RoleController::execute_transition(const transition::Evict& evict) {
+  if (!confirm_transition<transition::Evict>()) return;
+  set_activity("evicting the standby");
+  switchover_cause_.reset();
+  const Lsn published_lsn = resources_.get_primary()->disable_commits();
+  const Position start_position = resources_.get_data()->get_log().sync_entries();
+  if (!serve_alone(start_position, published_lsn, EpochKind::kContinuation)) return;
+  context_.logger.info("role primary in epoch {}: evicted the standby in {:.1f} ms, because {}",
+                       to_integer(tracker_.get_epoch()), get_elapsed_milliseconds(), evict.cause);
+}
+
+void RoleController::execute_transition(const transition::Admit&) {
+  if (!confirm_transition<transition::Admit>()) return;
+  PrimaryStream& primary = *resources_.get_primary();
+  const FollowerFeed* candidate = primary.find_candidate();
+  if (candidate == nullptr) return;
+  const Member member = candidate->get_follower();
+  set_activity("admitting node " + member.node_name);
+  const Position barrier = primary.begin_admission(*candidate);
+  if (!wait_for_barrier(barrier)) {
+    primary.cancel_admission();
+    next_admission_time_ = context_.loop.get_time() + context_.options.failure_timeout;
+    context_.logger.warn("cancelled the admission of node {} after {:.1f} ms", member.node_name,
+                         get_elapsed_milliseconds());
+    return;
+  }
+  if (!tracker_.write_configuration(make_pair_configuration(configuration_, member, barrier)))
+    return;
+  primary.enable_commits();
+  context_.logger.info("role primary in epoch {}: admitted node {} at {} in {:.1f} ms",
+                       to_integer(tracker_.get_epoch()), member.node_name, format_position(barrier),
+                       get_elapsed_milliseconds());
+}
+
+void RoleController::execute_transition(const transition::HandOver& hand_over) {
+  const bool is_confirmed = confirm_transition<transition::HandOver>();
+  switchover_cause_.reset();
+  if (!is_confirmed) return;
+  context_.logger.info("role spare in epoch {}: handing over to node {}, because {}",
+                       to_integer(configuration_.epoch), configuration_.standby->node_name,
+                       hand_over.cause);
+  discard_state();
+}
+
+void RoleController::execute_transition(const transition::StepDown&) {
+  context_.logger.info("role spare in epoch {}: deposed by node {}",
+                       to_integer(configuration_.epoch), configuration_.primary.node_name);
+  switchover_cause_.reset();
+  discard_state();
+}
+
+void RoleController::execute_transition(const transition::Follow& follow) {
+  const LocalData& data = *resources_.get_data();
+  const Position end_position = data.get_log().get_end_position();
+  if (follow.common_lsn < end_position.lsn) {
+    if (data.get_state() != nullptr) {
+      context_.logger.info(
+          "rebuilding the state, because it is past LSN {}, where node {} diverges",
+          to_integer(follow.common_lsn), follow.source.node_name);
+      discard_state();
+      return;
+    }
+    context_.logger.info("truncating the log from {} to LSN {}, where node {} diverges",
+                         format_position(end_position), to_integer(follow.common_lsn),
+                         follow.source.node_name);
+    resources_.truncate_log(follow.common_lsn);
+  }
+  set_activity("replaying the WAL");
+  resources_.start_following(follow.source);
+  context_.logger.info("following node {} from {}", follow.source.node_name,
+                       format_position(data.get_log().get_end_position()));
+}
+
+void RoleController::execute_transition(const transition::CopyData& copy) {
+  set_activity(
+      fmt::format("copying the data from node {}, because {}", copy.source.node_name, copy.cause),
+      spdlog::level::info);
+  resources_.stop_following();
+  tracker_.set_polling(false);
+  const std::unique_ptr<CheckpointImporter> importer = fetch_data_copy(context_, copy.source, [&] {
+    return std::ranges::count(peers_.get_live_statuses(), copy.source, &PeerStatus::member) > 0;
+  });
+  if (!importer) {
+    context_.scheduler.sleep_for(context_.options.failure_timeout);
+    return;
+  }
+  discard_state();
+  LocalData::install_copy(context_, *importer);
+  context_.logger.info("installed the data copy in {:.1f} ms", get_elapsed_milliseconds());
+}
+
+void RoleController::execute_transition(const transition::Stop& stop) {
+  throw std::runtime_error(stop.cause);
+}
+
+// Returns whether the store answers and the same step is still due afterwards. A member that began
+// a change without the store would stop a pair that might have continued.
+template <typename Step>
+bool RoleController::confirm_transition() {
+  if (!tracker_.check_availability()) {
+    set_activity("waiting for the configuration store", spdlog::level::warn);
+    sleep_for_tick();
+    return false;
+  }
+  return tracker_.get_epoch() == configuration_.epoch &&
+         std::holds_alternative<Step>(select_transition(observe_node(), get_timeouts()));
+}
+
+// Returns false if another node changed the record first.
+bool RoleController::serve_alone(Position start_position, Lsn published_lsn, EpochKind kind) {
+  const Configuration next =
+      make_solo_configuration(configuration_, context_.self, start_position, published_lsn);
+  if (!tracker_.write_configuration(next)) {
+    context_.logger.info("another node wrote epoch {} first", to_integer(next.epoch));
+    return false;
+  }
+  resources_.start_epoch(next.epoch, kind, next.published_lsn);
+  return true;
+}
+
+// Returns false if the candidate fails or either disk stalls.
+bool RoleController::wait_for_barrier(Position barrier) {
+  const TimePoint start_time = context_.loop.get_time();
+  while (!resources_.get_primary()->has_reached_barrier(barrier)) {
+    const PartnerHealth health = observe_partner();
+    if (health.is_known_dead || health.silence > context_.options.failure_timeout ||
+        context_.clock.get_time_since(start_time) > context_.options.disk_timeout) {
+      return false;
+    }
+    context_.role_event.wait_for_notification();
+  }
+  return true;
+}
+
+// Freeing a large state blocks the loop, so the peers and the clients are told first.
+void RoleController::discard_state() {
+  resources_.end_incarnation();
+  peers_.broadcast_status();
+  context_.scheduler.sleep_for(std::chrono::milliseconds(1));
+  resources_.close_data(DataCondition::kClosed);
+}
+
+void RoleController::set_activity(std::string activity, spdlog::level::level_enum level) {
+  if (activity == activity_) return;
+  activity_ = std::move(activity);
+  context_.logger.log(level, "{}", activity_);
+}
+
+void RoleController::sleep_for_tick() {
+  context_.scheduler.sleep_for(get_tick_interval(context_.options));
+}
+
+double RoleController::get_elapsed_milliseconds() const {
+  return std::chrono::duration<double, std::milli>(context_.loop.get_time() -
+                                                   transition_start_time_)
+      .count();
+}
+
+}  // namespace holdfast

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "failover/configuration_tracker.h"
+#include "failover/peer_monitor.h"
+#include "failover/replica_resources.h"
+#include "failover/transitions.h"
+
+namespace holdfast {
+
+// Runs the epoch state machine of failover/transitions.h in a task: it observes, selects a
+// transition and executes it. The order of the steps within each transition is the fencing argument
+// of journal/fencing.md.
+class RoleController {
+ public:
+  RoleController(NodeContext& context, ReplicaResources& resources, ConfigurationTracker& tracker,
+                 PeerMonitor& peers, std::function<PeerStatus()> make_status);
+
+  void request_switchover(std::string cause);
+
+  [[nodiscard]] const std::string& get_activity() const { return activity_; }
+  // Returns whether this node is a member whose partner answers and, on a primary, can commit.
+  [[nodiscard]] bool is_in_sync() const;
+
+ private:
+  void run_transitions();
+  [[nodiscard]] Observation observe_node() const;
+  [[nodiscard]] Timeouts get_timeouts() const;
+  [[nodiscard]] PartnerHealth observe_partner() const;
+  void detect_unreachable_clients(const Observation& observation);
+  void log_standby_change();
+
+  void execute_transition(const transition::Remain& remain);
+  void execute_transition(const transition::Bootstrap&);
+  void execute_transition(const transition::CreateData&);
+  void execute_transition(const transition::Recover& recover);
+  void execute_transition(const transition::TakeOver& take_over);
+  void execute_transition(const transition::Evict& evict);
+  void execute_transition(const transition::Admit&);
+  void execute_transition(const transition::HandOver& hand_over);
+  void execute_transition(const transition::StepDown&);
+  void execute_transition(const transition::Follow& follow);
+  void execute_transition(const transition::CopyData& copy);
+  [[noreturn]] static void execute_transition(const transition::Stop& stop);
+
+  template <typename Step>
+  bool confirm_transition();
+  bool serve_alone(Position start_position, Lsn published_lsn, EpochKind kind);
+  bool wait_for_barrier(Position barrier);
+  void discard_state();
+  void set_activity(std::string activity, spdlog::level::level_enum level = spdlog::level::debug);
+  void sleep_for_tick();
+  [[nodiscard]] double get_elapsed_milliseconds() const;
+
+  NodeContext& context_;
+  ReplicaResources& resources_;
+  ConfigurationTracker& tracker_;
+  PeerMonitor& peers_;
+  std::function<PeerStatus()> make_status_;
+  TimePoint creation_time_;
+  std::string activity_ = "opening the data directory";
+
+  // The record that the transition in progress was selected for, and when.
+  Configuration configuration_;
+  TimePoint transition_start_time_;
+
+  bool is_standby_ = false;  // As last logged.
+  std::optional<std::string> switchover_cause_;
+  std::optional<TimePoint> clients_unreachable_time_;
+  TimePoint next_admission_time_;
+  Task task_;
+};
+
+}  // namespace holdfast

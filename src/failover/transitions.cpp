@@ -1,0 +1,229 @@
+#include "failover/transitions.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace holdfast {
+namespace {
+
+using namespace transition;
+
+std::int64_t to_milliseconds(Duration duration) {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
+}
+
+Remain wait_for(std::string activity) {
+  return {.activity = std::move(activity), .needs_polling = true};
+}
+
+Remain wait_for_operator(std::string activity) {
+  return {.activity = std::move(activity), .needs_polling = true, .needs_operator = true};
+}
+
+const PeerStatus* find_live_peer(const Observation& observation, const std::string& node_name) {
+  const auto peer = std::ranges::find_if(observation.live_peers, [&](const PeerStatus& status) {
+    return status.member.node_name == node_name;
+  });
+  return peer == observation.live_peers.end() ? nullptr : &*peer;
+}
+
+// Returns why `partner` counts as failed. A node that hears nobody else may itself be the isolated
+// one, so it gives its partner time to act first.
+std::optional<std::string> find_failure(const Observation& observation, const Member& partner,
+                                        const Timeouts& timeouts) {
+  if (observation.partner.is_known_dead) return fmt::format("node {} is dead", partner.node_name);
+  const bool hears_others =
+      observation.self.hears_clients ||
+      std::ranges::any_of(observation.live_peers, [&](const PeerStatus& peer) {
+        return peer.member.node_name != partner.node_name;
+      });
+  if (observation.partner.silence < timeouts.failure_timeout * (hears_others ? 1 : 2)) {
+    return std::nullopt;
+  }
+  return fmt::format("node {} has been silent for {} ms", partner.node_name,
+                     to_milliseconds(observation.partner.silence));
+}
+
+// A stalled disk counts only if the other member's works. If they share a disk, replacing one
+// member would gain nothing.
+bool is_only_stalled_disk(Duration wait_time, Duration other_wait_time, const Timeouts& timeouts) {
+  return wait_time > timeouts.disk_timeout && other_wait_time < timeouts.disk_timeout / 8;
+}
+
+Transition select_as_primary(const Observation& observation, const Configuration& configuration,
+                             const Timeouts& timeouts) {
+  if (configuration.primary != observation.self.member) return StepDown{};
+  if (!configuration.standby) {
+    if (observation.has_candidate) return Admit{};
+    return Remain{.activity = "serving without a standby"};
+  }
+  const Member& standby = *configuration.standby;
+  const PartnerHealth& health = observation.partner;
+  if (auto cause = find_failure(observation, standby, timeouts)) return Evict{std::move(*cause)};
+  if (is_only_stalled_disk(health.disk_wait_time, observation.disk_wait_time, timeouts)) {
+    return Evict{fmt::format("the disk of node {} has not answered for {} ms", standby.node_name,
+                             to_milliseconds(health.disk_wait_time))};
+  }
+  if (health.silence < timeouts.failure_timeout / 2) {
+    if (is_only_stalled_disk(observation.disk_wait_time, health.disk_wait_time, timeouts)) {
+      return Stop{fmt::format("the disk has not answered for {} ms, which exceeds disk_timeout",
+                              to_milliseconds(observation.disk_wait_time))};
+    }
+    if (observation.switchover_cause) return HandOver{*observation.switchover_cause};
+  }
+  return Remain{.activity = "serving"};
+}
+
+Transition select_as_standby(const Observation& observation, const Configuration& configuration,
+                             const Timeouts& timeouts) {
+  if (auto cause = find_failure(observation, configuration.primary, timeouts)) {
+    return TakeOver{std::move(*cause)};
+  }
+  return Remain{.activity = "mirroring node " + configuration.primary.node_name};
+}
+
+// Precondition: the log of `source` does not end in an older epoch than this node's.
+Transition select_catch_up(const Observation& observation, const PeerStatus& source) {
+  const LogDescription& log = observation.self.log;
+  if (observation.source == source.member) {
+    return Remain{.activity = "following node " + source.member.node_name,
+                  .needs_polling = !source.is_primary};
+  }
+  if (log.condition == DataCondition::kEmpty) return CopyData{source.member, "there is no data"};
+  if (log.condition == DataCondition::kCorrupt)
+    return CopyData{source.member, "the data is corrupt"};
+  const Lsn common_lsn = log.history.find_common_lsn(log.end_position.lsn, source.log.history);
+  if (common_lsn < log.checkpoint_lsn) {
+    return CopyData{source.member, "the checkpoint is not in that node's history"};
+  }
+  if (common_lsn < source.log.base_lsn) {
+    return CopyData{source.member, "that node no longer has the WAL"};
+  }
+  return Follow{source.member, common_lsn};
+}
+
+Transition select_as_spare(const Observation& observation, const Configuration& configuration) {
+  const PeerStatus* primary = find_live_peer(observation, configuration.primary.node_name);
+  if (primary == nullptr || primary->member != configuration.primary || !primary->is_primary ||
+      (observation.source != primary->member &&
+       primary->log.end_position.epoch < observation.self.log.end_position.epoch)) {
+    return wait_for("waiting for a primary");
+  }
+  return select_catch_up(observation, *primary);
+}
+
+bool reaches_start(const LogDescription& log, const Configuration& configuration) {
+  return log.condition == DataCondition::kIntact &&
+         log.contains_position(configuration.start_position);
+}
+
+Transition select_solo_recovery(const Observation& observation,
+                                const Configuration& configuration) {
+  const LogDescription& log = observation.self.log;
+  if (reaches_start(log, configuration)) return Recover{configuration.published_lsn};
+  if (log.condition == DataCondition::kCorrupt) {
+    return Stop{"the data is corrupt, and the pair has no other member to copy it from"};
+  }
+  // With this start position the pair has never had a standby, and so has committed nothing.
+  if (configuration.start_position == Position{}) return CreateData{};
+  return wait_for_operator(fmt::format(
+      "cannot recover: this node is the only member, and its log ends at {} without position {}",
+      format_position(log.end_position), format_position(configuration.start_position)));
+}
+
+// The shorter log copies the longer one. The former primary then recovers, whichever it had.
+Transition select_pair_recovery(const Observation& observation,
+                                const Configuration& configuration) {
+  const bool was_primary = configuration.primary.node_name == observation.self.member.node_name;
+  const Member& partner = was_primary ? *configuration.standby : configuration.primary;
+  const PeerStatus* peer = find_live_peer(observation, partner.node_name);
+  if (peer == nullptr || peer->member == partner || !peer->configuration ||
+      peer->configuration->configuration != configuration ||
+      peer->log.condition == DataCondition::kClosed) {
+    return wait_for(
+        fmt::format("waiting for node {} to continue alone or to restart", partner.node_name));
+  }
+  const LogDescription& log = observation.self.log;
+  const bool is_behind = log.end_position < peer->log.end_position;
+  const LogDescription& longer_log = is_behind ? peer->log : log;
+  if (!reaches_start(longer_log, configuration)) {
+    return wait_for_operator(fmt::format(
+        "cannot recover: the longer log of the two members ends at {} without position {}",
+        format_position(longer_log.end_position), format_position(configuration.start_position)));
+  }
+  if (is_behind) return select_catch_up(observation, *peer);
+  if (was_primary && peer->log.end_position == log.end_position &&
+      peer->log.durable_lsn >= log.end_position.lsn) {
+    return Recover{log.end_position.lsn};
+  }
+  return wait_for("recovering together with node " + partner.node_name);
+}
+
+Transition select_without_record(const Observation& observation, const Timeouts& timeouts) {
+  if (!observation.has_store_answered) return wait_for("waiting for the configuration store");
+  const auto is_new = [](const PeerStatus& node) {
+    return node.log.condition == DataCondition::kEmpty && !node.configuration;
+  };
+  if (!is_new(observation.self)) {
+    return wait_for_operator(
+        "this node has data, but the configuration store has no record of the pair");
+  }
+  if (!std::ranges::all_of(observation.live_peers, is_new)) {
+    return wait_for("waiting for the pair's record, because another node may have data");
+  }
+  const bool has_heard_enough =
+      observation.live_peers.size() == observation.configured_peer_count ||
+      (!observation.live_peers.empty() && observation.uptime > 4 * timeouts.failure_timeout);
+  if (!has_heard_enough) return wait_for("waiting for the other nodes of a new pair");
+  return Bootstrap{};
+}
+
+}  // namespace
+
+Transition select_transition(const Observation& observation, const Timeouts& timeouts) {
+  const PeerStatus& self = observation.self;
+  if (!self.configuration) return select_without_record(observation, timeouts);
+  const Configuration& configuration = self.configuration->configuration;
+  if (self.log.condition == DataCondition::kIntact && self.log.data_id != configuration.data_id) {
+    return Stop{fmt::format(
+        "the data directory belongs to another cluster: its data id is {}, but the pair's is {}",
+        to_integer(self.log.data_id), to_integer(configuration.data_id))};
+  }
+  if (self.is_primary) return select_as_primary(observation, configuration, timeouts);
+  if (configuration.standby == self.member) {
+    return select_as_standby(observation, configuration, timeouts);
+  }
+  // A record that names this node but gives it no role refers to an earlier incarnation.
+  const std::string& node_name = self.member.node_name;
+  if (configuration.primary.node_name == node_name && !configuration.standby) {
+    return select_solo_recovery(observation, configuration);
+  }
+  if (configuration.standby && (configuration.primary.node_name == node_name ||
+                                configuration.standby->node_name == node_name)) {
+    return select_pair_recovery(observation, configuration);
+  }
+  return select_as_spare(observation, configuration);
+}
+
+// Frames after the start position are volatile, and a recovery may reuse their LSNs. An unclamped
+// published_lsn would then cover commit records that did not exist when it was chosen.
+Configuration make_solo_configuration(const Configuration& current, const Member& primary,
+                                      Position start_position, Lsn published_lsn) {
+  return {.epoch = get_successor(current.epoch),
+          .data_id = current.data_id,
+          .primary = primary,
+          .start_position = start_position,
+          .published_lsn = std::min(published_lsn, start_position.lsn)};
+}
+
+Configuration make_pair_configuration(const Configuration& current, const Member& standby,
+                                      Position barrier) {
+  Configuration next = current;
+  next.epoch = get_successor(current.epoch);
+  next.standby = standby;
+  next.start_position = barrier;
+  return next;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,109 @@
+#pragma once
+
+// The epoch state machine without I/O: which step a node takes next, given what it observes.
+// RoleController executes the steps. With P the primary, S the standby and F a follower:
+//
+//   Bootstrap   no record   -> (P, none)   every node that answers is empty
+//   Admit       (P, none)   -> (P, F)      by P, once F has the volatile state and has caught up
+//   Evict       (P, S)      -> (P, none)   by P, once S has failed
+//   TakeOver    (P, S)      -> (S, none)   by S, once P has failed
+//   Recover     (P, none)   -> (P, none)   by P after a restart
+//   Recover     (P, S)      -> (P, none)   by P after both restarted and their logs are equal
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "failover/peer_status.h"
+
+namespace holdfast {
+
+// How a member sees the other member.
+struct PartnerHealth {
+  bool is_known_dead = false;
+  Duration silence{};
+  Duration disk_wait_time{};
+};
+
+struct Timeouts {
+  Duration failure_timeout{};
+  Duration disk_timeout{};
+};
+
+struct Observation {
+  PeerStatus self;
+  bool has_store_answered = false;
+  std::vector<PeerStatus> live_peers;
+  std::size_t configured_peer_count = 0;
+  Duration uptime{};
+  Duration disk_wait_time{};
+  PartnerHealth partner;         // Meaningful only on a primary with a standby, or on a standby.
+  std::optional<Member> source;  // The node that this one follows.
+  bool has_candidate = false;    // Primary: a follower is ready for admission.
+  std::optional<std::string> switchover_cause;  // Primary: why it should hand over.
+};
+
+namespace transition {
+
+// Nothing changes.
+struct Remain {
+  std::string activity;
+  // Progress may depend on a record that this node has not seen.
+  bool needs_polling = false;
+  bool needs_operator = false;
+};
+struct Bootstrap {};
+// Creates the data that a bootstrap has named.
+struct CreateData {};
+struct Recover {
+  Lsn published_lsn{};
+};
+struct TakeOver {
+  std::string cause;
+};
+struct Evict {
+  std::string cause;
+};
+struct Admit {};
+// Ends this incarnation, so that the standby takes over.
+struct HandOver {
+  std::string cause;
+};
+// Ends this incarnation, because another node is primary.
+struct StepDown {};
+// Truncates the log after `common_lsn`, and follows `source`.
+struct Follow {
+  Member source;
+  Lsn common_lsn{};
+};
+// Replaces the data with a copy from `source`.
+struct CopyData {
+  Member source;
+  std::string cause;
+};
+struct Stop {
+  std::string cause;
+};
+
+}  // namespace transition
+
+using Transition = std::variant<transition::Remain, transition::Bootstrap, transition::CreateData,
+                                transition::Recover, transition::TakeOver, transition::Evict,
+                                transition::Admit, transition::HandOver, transition::StepDown,
+                                transition::Follow, transition::CopyData, transition::Stop>;
+
+// Precondition: the node has examined its data.
+Transition select_transition(const Observation& observation, const Timeouts& timeouts);
+
+// Returns the record after `current` that names `primary` alone. `start_position` is the end of its
+// synced WAL.
+Configuration make_solo_configuration(const Configuration& current, const Member& primary,
+                                      Position start_position, Lsn published_lsn);
+// Returns the record after `current` that adds `standby`. Both have synced `barrier`.
+Configuration make_pair_configuration(const Configuration& current, const Member& standby,
+                                      Position barrier);
+
+}  // namespace holdfast

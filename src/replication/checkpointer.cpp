@@ -1,0 +1,79 @@
+#include "replication/checkpointer.h"
+
+#include <fmt/core.h>
+
+#include "storage/storage_error.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::uint32_t kMetadataFormatVersion = 1;
+
+}  // namespace
+
+std::string encode_checkpoint_metadata(const CheckpointMetadata& metadata) {
+  std::string bytes = encode_value(kMetadataFormatVersion);
+  append_encoded(bytes, metadata);
+  return bytes;
+}
+
+CheckpointMetadata decode_checkpoint_metadata(std::string_view bytes) {
+  Decoder decoder(bytes);
+  if (const auto version = decoder.read_value<std::uint32_t>(); version != kMetadataFormatVersion) {
+    throw FormatVersionError(fmt::format("checkpoint metadata has format version {}, expected {}",
+                                         version, kMetadataFormatVersion));
+  }
+  return decode_value<CheckpointMetadata>(decoder.get_remaining_bytes());
+}
+
+Checkpointer::Checkpointer(NodeContext& context, PageStore& store, DataId data_id,
+                           Lsn committed_lsn)
+    : context_(context),
+      store_(store),
+      data_id_(data_id),
+      committed_lsn_(committed_lsn),
+      captured_lsn_(committed_lsn),
+      capture_time_(context.loop.get_time()),
+      became_stable_(context.scheduler) {}
+
+void Checkpointer::start_checkpoint_if_due(ReplicatedState& state, Position position,
+                                           const EpochHistory& history) {
+  if (task_.is_active() || uncaptured_size_ == 0) return;
+  const TimePoint now = context_.loop.get_time();
+  if (uncaptured_size_ < context_.options.checkpoint_wal_size &&
+      now - capture_time_ < context_.options.checkpoint_interval) {
+    return;
+  }
+  uncaptured_size_ = 0;
+  capture_time_ = now;
+  captured_lsn_ = position.lsn;
+  CheckpointMetadata metadata{context_.options.pair_name, data_id_, position, history, {}};
+  metadata.history.truncate_after(position.lsn);
+  std::function<std::string()> serialize_state = state.capture_checkpoint();
+  store_.begin_checkpoint();
+  task_ = context_.scheduler.start_task(
+      [this, metadata = std::move(metadata), serialize = std::move(serialize_state)]() mutable {
+        run_checkpoint(std::move(metadata), std::exchange(serialize, nullptr));
+      });
+}
+
+void Checkpointer::set_stable_lsn(Lsn lsn) {
+  stable_lsn_ = lsn;
+  if (stable_lsn_ >= captured_lsn_) became_stable_.notify_all();
+}
+
+void Checkpointer::run_checkpoint(CheckpointMetadata metadata,
+                                  std::function<std::string()> serialize_state) {
+  {
+    const std::string state = std::exchange(serialize_state, nullptr)();
+    metadata.state = state;
+    store_.write_checkpoint(encode_checkpoint_metadata(metadata));
+  }
+  became_stable_.wait_until([&] { return stable_lsn_ >= captured_lsn_; });
+  store_.commit_checkpoint();
+  committed_lsn_ = captured_lsn_;
+  context_.logger.debug("checkpoint at {} took {} us", format_position(metadata.position),
+                        (context_.loop.get_time() - capture_time_).count());
+}
+
+}  // namespace holdfast

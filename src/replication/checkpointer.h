@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "engine/replicated_state.h"
+#include "replication/epoch_history.h"
+#include "replication/node_context.h"
+#include "storage/page_store.h"
+
+namespace holdfast {
+
+// Stored with each checkpoint of the page store.
+struct CheckpointMetadata {
+  std::string pair_name;
+  DataId data_id{};
+  // Always that of a WAL entry. A later frame with only volatile records may be lost in a crash and
+  // its LSN reused, which would put the checkpoint beyond the point of divergence.
+  Position position;
+  EpochHistory history;
+  std::string_view state;  // From ReplicatedState::capture_checkpoint().
+};
+
+std::string encode_checkpoint_metadata(const CheckpointMetadata& metadata);
+// Throws FormatVersionError or DecodeError. The result points into `bytes`.
+CheckpointMetadata decode_checkpoint_metadata(std::string_view bytes);
+
+// Takes checkpoints by WAL volume and time. It writes one at once, but commits it only when its
+// position is stable: durable here, and beyond the reach of any later epoch's truncation.
+class Checkpointer {
+ public:
+  Checkpointer(NodeContext& context, PageStore& store, DataId data_id, Lsn committed_lsn);
+
+  // Counts the size of a WAL entry that the state has applied.
+  void count_entry(std::size_t size) { uncaptured_size_ += size; }
+  // Precondition: `state` stands at `position`, that of a WAL entry, and can be captured.
+  void start_checkpoint_if_due(ReplicatedState& state, Position position,
+                               const EpochHistory& history);
+  void set_stable_lsn(Lsn lsn);
+
+  [[nodiscard]] Lsn get_committed_lsn() const { return committed_lsn_; }
+
+ private:
+  void run_checkpoint(CheckpointMetadata metadata, std::function<std::string()> serialize_state);
+
+  NodeContext& context_;
+  PageStore& store_;
+  DataId data_id_;
+  Lsn committed_lsn_;
+  Lsn captured_lsn_;
+  Lsn stable_lsn_{};
+  std::uint64_t uncaptured_size_ = 0;
+  TimePoint capture_time_;
+  Signal became_stable_;
+  Task task_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "replication/peer_channel.h"
+#include "storage/checkpoint_copy.h"
+
+namespace holdfast {
+
+// Sends the last checkpoint of a running store to one node.
+class CopySender {
+ public:
+  // `is_repairable` tells whether another node could replace corrupt data here. If not, corruption
+  // ends the copy instead of stopping this node.
+  CopySender(NodeContext& context, PageStore& store, std::unique_ptr<PeerChannel> channel,
+             std::function<bool()> is_repairable);
+
+  void close_connection() { channel_->close_connection(); }
+  // Returns false once the receiver has closed the connection or has timed out.
+  [[nodiscard]] bool is_active() const;
+
+ private:
+  void send_chunks(PageStore& store);
+
+  NodeContext& context_;
+  std::unique_ptr<PeerChannel> channel_;
+  std::function<bool()> is_repairable_;
+  int unconfirmed_chunk_count_ = 0;
+  Signal chunk_confirmed_;
+  Task task_;
+};
+
+// Fetches the checkpoint of `source` into a file beside the current data file. Returns null if the
+// transfer fails, or once `is_source_alive` returns false. Suspends.
+std::unique_ptr<CheckpointImporter> fetch_data_copy(NodeContext& context, const Member& source,
+                                                    const std::function<bool()>& is_source_alive);
+
+}  // namespace holdfast

@@ -1,0 +1,47 @@
+#include "replication/epoch_history.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace holdfast {
+namespace {
+
+// A node that has missed more epochs than this copies the data file.
+constexpr std::size_t kMaxEpochCount = 256;
+
+}  // namespace
+
+void EpochHistory::record_frame(Position position) {
+  if (!epoch_starts.empty() && epoch_starts.back().epoch == position.epoch) return;
+  if (epoch_starts.size() == kMaxEpochCount) epoch_starts.erase(epoch_starts.begin());
+  epoch_starts.push_back(position);
+}
+
+void EpochHistory::truncate_after(Lsn lsn) {
+  std::erase_if(epoch_starts, [&](Position start) { return start.lsn > lsn; });
+}
+
+Position EpochHistory::get_position(Lsn lsn) const {
+  const auto next = std::ranges::upper_bound(epoch_starts, lsn, {}, &Position::lsn);
+  return {next == epoch_starts.begin() ? Epoch{} : std::prev(next)->epoch, lsn};
+}
+
+Lsn EpochHistory::find_common_lsn(Lsn end_lsn, const EpochHistory& other) const {
+  for (auto start = epoch_starts.rbegin(); start != epoch_starts.rend(); ++start) {
+    const auto match = std::ranges::find(other.epoch_starts, *start);
+    if (match != other.epoch_starts.end()) {
+      const auto next = std::next(match);
+      if (next == other.epoch_starts.end()) return end_lsn;
+      return std::min(end_lsn, get_predecessor(next->lsn));
+    }
+    end_lsn = get_predecessor(start->lsn);
+  }
+  return Lsn{};
+}
+
+std::string format_position(Position position) {
+  return fmt::format("{}/{}", to_integer(position.epoch), to_integer(position.lsn));
+}
+
+}  // namespace holdfast

@@ -1,0 +1,168 @@
+#include "replication/follower_feed.h"
+
+#include <fmt/core.h>
+
+#include "storage/storage_error.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kBatchSize = std::size_t{256} << 10;
+// Bytes sent and not yet acknowledged.
+constexpr std::uint64_t kWindowSize = std::uint64_t{4} << 20;
+// Exceeds the encoded size of a batch without frames.
+constexpr std::size_t kMaxBatchHeaderSize = 64;
+constexpr std::size_t kMaxSizePrefixSize = 5;
+
+std::string encode_durable_only_frame(Position position, std::string_view records,
+                                      bool is_wal_entry) {
+  std::string bytes;
+  append_frame(
+      bytes,
+      {{.position = position, .requires_sync = is_wal_entry, .is_durable_only = true}, records});
+  return bytes;
+}
+
+}  // namespace
+
+FollowerFeed::FollowerFeed(NodeContext& context, LocalData& data,
+                           const std::optional<Mirror>& mirror, const StreamRequest& request,
+                           std::unique_ptr<PeerChannel> channel,
+                           std::function<void(FollowerFeed&)> on_acknowledgement)
+    : context_(context),
+      data_(data),
+      mirror_(mirror),
+      follower_(request.follower),
+      on_acknowledgement_(std::move(on_acknowledgement)),
+      sent_lsn_(request.end_position.lsn),
+      channel_(std::move(channel)),
+      window_opened_(context.scheduler) {
+  channel_->set_handlers(
+      {.on_message = [this](std::string_view message) { handle_acknowledgement(message); },
+       .on_closed = [this](CloseReason) { context_.role_event.notify_all(); }});
+  // A short first message establishes the connection, however long the first frame takes.
+  send_batch({});
+  send_frames();
+}
+
+void FollowerFeed::send_frames() {
+  if (!is_open() || wal_task_.is_active()) return;
+  const FrameBuffer& buffer = data_.get_log().get_frames();
+  if (sent_lsn_ < buffer.get_base_lsn()) {
+    wal_task_ = context_.scheduler.start_task([this] { send_wal_entries(); });
+    return;
+  }
+  const Lsn limit_lsn =
+      mirror_ && !is_mirror() ? mirror_->progress.received_lsn : data_.get_log().get_end_lsn();
+  while (sent_lsn_ < limit_lsn && has_window()) {
+    std::vector<std::string_view> frames;
+    for (std::size_t size = 0; sent_lsn_ < limit_lsn && size < kBatchSize;) {
+      sent_lsn_ = get_successor(sent_lsn_);
+      size += frames.emplace_back(buffer.get_frame(sent_lsn_).get_bytes()).size();
+    }
+    send_batch(std::move(frames));
+  }
+}
+
+void FollowerFeed::handle_tick() {
+  if (!is_open()) return;
+  if (channel_->get_silence() > 4 * context_.options.failure_timeout) {
+    close_connection();
+    return;
+  }
+  send_frames();
+  if (!has_sent_since_tick_) send_batch({});
+  has_sent_since_tick_ = false;
+}
+
+bool FollowerFeed::take_image_request() {
+  if (!is_live() || progress_.has_volatile_state) return false;
+  return !std::exchange(has_requested_images_, true);
+}
+
+bool FollowerFeed::is_live() const {
+  return is_open() && !wal_task_.is_active() && progress_.received_lsn >= last_durable_only_lsn_;
+}
+
+void FollowerFeed::handle_acknowledgement(std::string_view message) {
+  const auto progress = decode_value<Acknowledgement>(message);
+  if (progress.received_lsn > sent_lsn_ || progress.received_byte_count > sent_byte_count_) {
+    throw DecodeError(fmt::format("node {} acknowledged LSN {}, but was sent only LSN {}",
+                                  follower_.node_name, to_integer(progress.received_lsn),
+                                  to_integer(sent_lsn_)));
+  }
+  const bool was_blocked = !has_window();
+  progress_ = progress;
+  if (progress_.has_volatile_state) has_requested_images_ = false;
+  if (was_blocked) {
+    window_opened_.notify_all();
+    send_frames();
+  }
+  on_acknowledgement_(*this);
+}
+
+void FollowerFeed::send_wal_entries() {
+  context_.logger.info("node {} catches up from the WAL after LSN {}", follower_.node_name,
+                       to_integer(sent_lsn_));
+  try {
+    read_wal_entries();
+  } catch (const CorruptionError& error) {
+    context_.logger.error("cannot send the WAL to node {}: {}", follower_.node_name, error.what());
+    data_.get_log().withdraw_old_entries();
+    close_connection();
+  }
+}
+
+// Ends with the follower at the base of the frame buffer.
+void FollowerFeed::read_wal_entries() {
+  LocalLog& log = data_.get_log();
+  WalReader reader(log.get_wal(), sent_lsn_);
+  std::vector<std::string> frames;
+  for (bool is_at_buffer = false; !is_at_buffer && is_open();) {
+    window_opened_.wait_until([&] { return has_window(); });
+    context_.scheduler.yield_now();
+    frames.clear();
+    for (std::size_t size = 0; size < kBatchSize && !is_at_buffer;) {
+      const std::optional<WalEntry> entry = reader.read_entry();
+      if (!entry && reader.is_overtaken()) {
+        close_connection();
+        return;
+      }
+      const Lsn base_lsn = log.get_frames().get_base_lsn();
+      is_at_buffer = !entry || entry->position.lsn > base_lsn;
+      if (!is_at_buffer) {
+        sent_lsn_ = entry->position.lsn;
+        frames.push_back(encode_durable_only_frame(entry->position, entry->payload, true));
+        size += frames.back().size();
+      } else if (sent_lsn_ < base_lsn) {
+        // This frame stands for the skipped ones, which had only volatile records.
+        sent_lsn_ = base_lsn;
+        const Position position = log.get_description().history.get_position(base_lsn);
+        frames.push_back(encode_durable_only_frame(position, {}, false));
+      }
+    }
+    last_durable_only_lsn_ = sent_lsn_;
+    has_requested_images_ = false;
+    send_batch({frames.begin(), frames.end()});
+  }
+}
+
+void FollowerFeed::send_batch(std::vector<std::string_view> frames) {
+  std::size_t size = 0;
+  for (const std::string_view frame : frames) size += frame.size();
+  std::string message;
+  message.reserve(size + frames.size() * kMaxSizePrefixSize + kMaxBatchHeaderSize);
+  append_encoded(message, SourceMessage{FrameBatch{context_.loop.get_time(), data_.get_stable_lsn(),
+                                                   is_mirror(), std::move(frames)}});
+  channel_->send_message(message);
+  sent_byte_count_ += size;
+  has_sent_since_tick_ = true;
+}
+
+// A congested mirror slows the engine instead: frames that exist must reach it, or replies stall.
+bool FollowerFeed::has_window() const {
+  return sent_byte_count_ - progress_.received_byte_count < kWindowSize &&
+         (is_mirror() || !progress_.is_congested);
+}
+
+}  // namespace holdfast

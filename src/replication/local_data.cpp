@@ -1,0 +1,161 @@
+#include "replication/local_data.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "replication/residency_records.h"
+
+namespace holdfast {
+namespace {
+
+// The standby's backlog is takeover time.
+constexpr Duration kMaxApplyDelay = std::chrono::milliseconds(50);
+constexpr std::size_t kMaxApplyQueueSize = std::size_t{16} << 20;
+
+std::unique_ptr<PageStore> open_store(NodeContext& context) {
+  return std::make_unique<PageStore>(
+      context.scheduler, context.disk,
+      PageStoreOptions{.buffer_pool_size = context.options.buffer_pool_size});
+}
+
+}  // namespace
+
+std::unique_ptr<LocalData> LocalData::open_directory(NodeContext& context) {
+  std::unique_ptr<PageStore> store = open_store(context);
+  std::string metadata = store->take_opened_metadata();
+  if (metadata.empty()) return nullptr;
+  return std::make_unique<LocalData>(context, std::move(store), std::move(metadata));
+}
+
+void LocalData::initialize_directory(NodeContext& context, DataId data_id) {
+  WriteAheadLog::reset_log(context.disk, Position{});
+  const std::unique_ptr<PageStore> store = open_store(context);
+  store->begin_checkpoint();
+  store->write_checkpoint(
+      encode_checkpoint_metadata({.pair_name = context.options.pair_name, .data_id = data_id}));
+  store->commit_checkpoint();
+}
+
+// After a crash between the two steps, LocalLog finds that the old WAL either continues the new
+// checkpoint or must be replaced.
+void LocalData::install_copy(NodeContext& context, CheckpointImporter& importer) {
+  importer.install_file();
+  const std::string metadata = open_store(context)->take_opened_metadata();
+  WriteAheadLog::reset_log(context.disk, decode_checkpoint_metadata(metadata).position);
+}
+
+LocalData::LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std::string metadata)
+    : context_(context),
+      opened_metadata_(std::move(metadata)),
+      apply_queue_changed_(context.scheduler),
+      store_(std::move(store)) {
+  const CheckpointMetadata checkpoint = decode_checkpoint_metadata(opened_metadata_);
+  if (checkpoint.pair_name != context.options.pair_name) {
+    throw std::runtime_error(
+        fmt::format("the data directory belongs to pair \"{}\", but this node is in pair \"{}\"",
+                    checkpoint.pair_name, context.options.pair_name));
+  }
+  applied_position_ = checkpoint.position;
+  log_ = std::make_unique<LocalLog>(context, checkpoint);
+  checkpointer_ =
+      std::make_unique<Checkpointer>(context, *store_, checkpoint.data_id, checkpoint.position.lsn);
+}
+
+void LocalData::load_state(const ReplicatedStateFactory& create_state) {
+  if (state_) return;
+  const TimePoint start_time = context_.loop.get_time();
+  const Position checkpoint_position = applied_position_;
+  const std::string metadata = std::exchange(opened_metadata_, {});
+  state_ = create_state(*store_, decode_checkpoint_metadata(metadata).state);
+  WalReader reader(log_->get_wal(), checkpoint_position.lsn);
+  while (const std::optional<WalEntry> entry = reader.read_entry()) {
+    state_->apply_frame({{.position = entry->position, .is_durable_only = true}, entry->payload});
+    applied_position_ = entry->position;
+    checkpointer_->count_entry(entry->payload.size());
+    context_.scheduler.yield_if_due();
+  }
+  apply_task_ = context_.scheduler.start_task([this] { apply_queued_frames(); });
+  context_.logger.info("replayed the WAL from {} to {} in {} ms",
+                       format_position(checkpoint_position), format_position(applied_position_),
+                       (context_.loop.get_time() - start_time).count() / 1000);
+}
+
+void LocalData::append_sealed_frame(FramePointer frame) {
+  const Position position = frame->get_frame().header.position;
+  stream_byte_count_ += frame->get_bytes().size();
+  finish_frame(position, log_->append_frame(std::move(frame)));
+}
+
+FrameHeader LocalData::receive_frame(std::string_view bytes) {
+  auto frame = std::make_shared<const StoredFrame>(bytes);
+  const FrameHeader header = frame->get_frame().header;
+  const Position end = log_->get_end_position();
+  if (header.position.epoch < end.epoch || header.position.lsn <= end.lsn ||
+      (!header.is_durable_only && header.position.lsn != get_successor(end.lsn))) {
+    throw DecodeError(fmt::format("frame {} does not follow frame {}",
+                                  format_position(header.position), format_position(end)));
+  }
+  if (header.is_durable_only) {
+    last_durable_only_lsn_ = header.position.lsn;
+  } else {
+    // On receipt, so that the pages load while earlier frames are applied.
+    apply_residency_records(*store_, frame->get_frame().records);
+  }
+  const std::optional<std::size_t> entry_size = log_->append_frame(frame);
+  stream_byte_count_ += bytes.size();
+  apply_queue_size_ += bytes.size();
+  apply_queue_.push_back({std::move(frame), entry_size, context_.loop.get_time()});
+  apply_queue_changed_.notify_all();
+  return header;
+}
+
+void LocalData::apply_queued_frames() {
+  while (true) {
+    apply_queue_changed_.wait_until([&] { return !apply_queue_.empty(); });
+    const QueuedFrame& queued = apply_queue_.front();
+    state_->apply_frame(queued.frame->get_frame());
+    finish_frame(queued.frame->get_frame().header.position, queued.entry_size);
+    apply_queue_size_ -= queued.frame->get_bytes().size();
+    apply_queue_.pop_front();
+    if (apply_queue_.empty()) apply_queue_changed_.notify_all();
+    if (observer_) observer_();
+    context_.scheduler.yield_if_due();
+  }
+}
+
+void LocalData::finish_frame(Position position, std::optional<std::size_t> entry_size) {
+  applied_position_ = position;
+  if (!entry_size) return;
+  checkpointer_->count_entry(*entry_size);
+  checkpointer_->start_checkpoint_if_due(*state_, position, log_->get_description().history);
+}
+
+void LocalData::wait_until_applied() {
+  apply_queue_changed_.wait_until([&] { return apply_queue_.empty(); });
+}
+
+void LocalData::advance_stable_lsn(Lsn lsn) {
+  stable_lsn_ = std::max(stable_lsn_, std::min(lsn, log_->get_end_lsn()));
+  checkpointer_->set_stable_lsn(std::min(stable_lsn_, log_->get_durable_lsn()));
+}
+
+void LocalData::handle_tick() { log_->set_checkpoint_lsn(checkpointer_->get_committed_lsn()); }
+
+bool LocalData::has_volatile_state() const {
+  return state_ && applied_position_.lsn >= last_durable_only_lsn_ && state_->has_volatile_state();
+}
+
+bool LocalData::is_congested() const {
+  if (log_->is_congested() || apply_queue_size_ > kMaxApplyQueueSize) return true;
+  return !apply_queue_.empty() &&
+         context_.loop.get_time() - apply_queue_.front().receive_time > kMaxApplyDelay;
+}
+
+Duration LocalData::get_disk_wait_time() const {
+  const TimePoint now = context_.loop.get_time();
+  return context_.clock.get_time_since(std::min(log_->get_wal().get_io_start_time().value_or(now),
+                                                context_.disk.get_io_start_time().value_or(now)));
+}
+
+}  // namespace holdfast

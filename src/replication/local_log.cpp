@@ -1,0 +1,141 @@
+#include "replication/local_log.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "storage/storage_error.h"
+#include "stream/record_writer.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxUnwrittenSize = std::size_t{16} << 20;
+
+}  // namespace
+
+LocalLog::LocalLog(NodeContext& context, const CheckpointMetadata& checkpoint)
+    : context_(context),
+      description_{.condition = DataCondition::kIntact,
+                   .data_id = checkpoint.data_id,
+                   .history = checkpoint.history,
+                   .checkpoint_lsn = checkpoint.position.lsn},
+      frames_(context.options.frame_buffer_size) {
+  open_wal();
+  if (!scan_entries(checkpoint.position)) {
+    context_.logger.warn("the WAL ends at {} and lacks the checkpoint position {}; replacing it",
+                         format_position(wal_->get_end_position()),
+                         format_position(checkpoint.position));
+    wal_.reset();
+    WriteAheadLog::reset_log(context_.disk, checkpoint.position);
+    open_wal();
+  }
+  description_.base_lsn = wal_->get_base_position().lsn;
+  adopt_wal_end();
+}
+
+void LocalLog::open_wal() {
+  wal_ = std::make_unique<WriteAheadLog>(
+      context_.scheduler, context_.disk,
+      WalOptions{.segment_size = context_.options.wal_segment_size});
+  wal_->set_durability_observer([this] {
+    update_durable_lsn();
+    if (observer_) observer_();
+  });
+}
+
+// Extends the history to the end of the WAL. Returns false if the WAL lacks the checkpoint.
+bool LocalLog::scan_entries(Position checkpoint_position) {
+  const Position base_position = wal_->get_base_position();
+  if (base_position.lsn > checkpoint_position.lsn) {
+    throw CorruptionError(fmt::format("the WAL starts after {}, but the checkpoint is at {}",
+                                      format_position(base_position),
+                                      format_position(checkpoint_position)));
+  }
+  const bool is_at_base = base_position.lsn == checkpoint_position.lsn;
+  WalReader reader(*wal_,
+                   is_at_base ? base_position.lsn : get_predecessor(checkpoint_position.lsn));
+  const std::optional<WalEntry> first =
+      is_at_base ? WalEntry{base_position, {}} : reader.read_entry();
+  if (!first || first->position != checkpoint_position) return false;
+  while (const std::optional<WalEntry> entry = reader.read_entry()) {
+    description_.history.record_frame(entry->position);
+    context_.scheduler.yield_if_due();
+  }
+  return true;
+}
+
+void LocalLog::adopt_wal_end() {
+  description_.end_position = wal_->get_end_position();
+  description_.durable_lsn = wal_->get_durable_position().lsn;
+  description_.history.truncate_after(get_end_lsn());
+  frames_.reset_frames(get_end_lsn());
+}
+
+std::optional<std::size_t> LocalLog::append_frame(FramePointer frame) {
+  const FrameHeader header = frame->get_frame().header;
+  std::string_view payload = frame->get_frame().records;
+  std::string durable_records;
+  if (!header.is_durable_only) payload = durable_records = extract_durable_records(payload);
+
+  std::optional<std::size_t> entry_size;
+  if (!payload.empty() || header.requires_sync) {
+    wal_->append_entry({header.position, payload});
+    entry_size = payload.size();
+  }
+  if (header.is_durable_only) {
+    frames_.reset_frames(header.position.lsn);
+  } else {
+    frames_.append_frame(std::move(frame));
+    frames_.trim_frames(pinned_lsn_.value_or(header.position.lsn));
+  }
+  description_.history.record_frame(header.position);
+  description_.end_position = header.position;
+  flush_marker_ = header.flushed_lsn;
+  update_durable_lsn();
+  return entry_size;
+}
+
+void LocalLog::truncate_after(Lsn lsn) {
+  wal_->truncate_after(lsn);
+  adopt_wal_end();
+}
+
+void LocalLog::request_sync() {
+  if (wal_->get_durable_position() != wal_->get_end_position()) wal_->request_sync();
+}
+
+Position LocalLog::sync_entries() {
+  const Position position = wal_->get_end_position();
+  if (wal_->get_durable_position() != position) wal_->sync_entries();
+  update_durable_lsn();
+  return position;
+}
+
+void LocalLog::update_durable_lsn() {
+  const Position durable_position = wal_->get_durable_position();
+  const bool is_synced = durable_position == wal_->get_end_position();
+  description_.durable_lsn =
+      std::max(description_.durable_lsn, is_synced ? get_end_lsn() : durable_position.lsn);
+}
+
+void LocalLog::trim_entries(Lsn needed_lsn, std::uint64_t max_size) {
+  std::uint64_t high = to_integer(description_.checkpoint_lsn);
+  std::uint64_t low = std::min(to_integer(needed_lsn), high);
+  while (low < high) {
+    const std::uint64_t middle = low + (high - low) / 2;
+    if (wal_->get_size_after(Lsn{middle}) > max_size) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  wal_->trim_through(Lsn{low});
+  description_.base_lsn = std::max(description_.base_lsn, wal_->get_base_position().lsn);
+}
+
+void LocalLog::withdraw_old_entries() { description_.base_lsn = description_.checkpoint_lsn; }
+
+bool LocalLog::is_congested() const { return wal_->get_unwritten_size() > kMaxUnwrittenSize; }
+
+}  // namespace holdfast

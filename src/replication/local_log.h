@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+
+#include "replication/checkpointer.h"
+#include "replication/frame_buffer.h"
+#include "replication/log_description.h"
+#include "replication/node_context.h"
+#include "storage/write_ahead_log.h"
+
+namespace holdfast {
+
+// A node's copy of the stream: durable records in the WAL, and recent whole frames in memory.
+class LocalLog {
+ public:
+  // Opens the WAL that continues `checkpoint`. A WAL that does not contain the checkpoint's
+  // position was left by an interrupted data copy, and is replaced by an empty one. Suspends.
+  // Throws CorruptionError.
+  LocalLog(NodeContext& context, const CheckpointMetadata& checkpoint);
+
+  // Returns the size of the frame's WAL entry, or nothing if it needs none. Precondition: the frame
+  // follows the end of the log, directly unless it is durable-only.
+  std::optional<std::size_t> append_frame(FramePointer frame);
+  // Suspends.
+  void truncate_after(Lsn lsn);
+
+  void request_sync();
+  // Syncs the WAL, and returns the position of its last entry as of the call. Suspends.
+  Position sync_entries();
+  // `observer` is called after a sync has advanced the durable LSN.
+  void set_durability_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+
+  // Keeps the frames after `lsn` in memory, however large they are.
+  void pin_frames_after(std::optional<Lsn> lsn) { pinned_lsn_ = lsn; }
+  // Recycles the WAL up to `needed_lsn`, and further while more than `max_size` bytes remain, but
+  // never past the checkpoint.
+  void trim_entries(Lsn needed_lsn, std::uint64_t max_size);
+  // Stops offering the WAL up to the checkpoint to followers, because part of it is unreadable.
+  void withdraw_old_entries();
+  void set_checkpoint_lsn(Lsn lsn) { description_.checkpoint_lsn = lsn; }
+
+  [[nodiscard]] const LogDescription& get_description() const { return description_; }
+  [[nodiscard]] Position get_end_position() const { return description_.end_position; }
+  [[nodiscard]] Lsn get_end_lsn() const { return description_.end_position.lsn; }
+  [[nodiscard]] Lsn get_durable_lsn() const { return description_.durable_lsn; }
+  // Returns the flush marker of the last frame.
+  [[nodiscard]] Lsn get_flush_marker() const { return flush_marker_; }
+  [[nodiscard]] const FrameBuffer& get_frames() const { return frames_; }
+  [[nodiscard]] WriteAheadLog& get_wal() const { return *wal_; }
+  // Returns whether the WAL has buffered so much that the stream must slow down.
+  [[nodiscard]] bool is_congested() const;
+
+ private:
+  bool scan_entries(Position checkpoint_position);
+  void open_wal();
+  void adopt_wal_end();
+  void update_durable_lsn();
+
+  NodeContext& context_;
+  LogDescription description_;
+  FrameBuffer frames_;
+  std::optional<Lsn> pinned_lsn_;
+  Lsn flush_marker_{};
+  std::function<void()> observer_;
+  std::unique_ptr<WriteAheadLog> wal_;
+};
+
+}  // namespace holdfast

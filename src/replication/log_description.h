@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+
+#include "replication/epoch_history.h"
+#include "replication/member.h"
+
+namespace holdfast {
+
+enum class DataCondition : std::uint8_t {
+  kClosed,   // Not yet examined.
+  kEmpty,    // The directory has never held a checkpoint.
+  kCorrupt,  // Kept until a peer's copy replaces it.
+  kIntact,
+};
+
+// What a node holds. The fields after `condition` are zero unless the data is intact.
+struct LogDescription {
+  // Returns whether the log holds the frame at `position`, and so the whole stream up to it.
+  [[nodiscard]] bool contains_position(Position position) const {
+    return position.lsn <= end_position.lsn && history.get_position(position.lsn) == position;
+  }
+
+  DataCondition condition = DataCondition::kClosed;
+  DataId data_id{};
+  EpochHistory history;
+  Lsn base_lsn{};  // The node can send every durable record after this LSN.
+  Lsn checkpoint_lsn{};
+  Lsn durable_lsn{};  // Every durable record up to this LSN is synced.
+  Position end_position;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include "common/network.h"
+#include "common/random.h"
+#include "common/scheduler.h"
+#include "replication/member.h"
+#include "replication/monitored_disk.h"
+#include "replication/replica_options.h"
+#include "replication/running_clock.h"
+
+namespace holdfast {
+
+// The period of heartbeats and of timeout checks. Components get it as a call to handle_tick().
+inline Duration get_tick_interval(const ReplicaOptions& options) {
+  return options.failure_timeout / 10;
+}
+
+// What all components of one replica share.
+struct NodeContext {
+  const ReplicaOptions& options;
+  spdlog::logger& logger;
+  Scheduler& scheduler;
+  EventLoop& loop;
+  Network& network;
+  Random& random;
+  MonitoredDisk disk;
+  RunningClock clock;
+  Member self;
+  // Notified of events that may enable a role change, so that it need not wait for the next tick.
+  Signal role_event;
+};
+
+}  // namespace holdfast

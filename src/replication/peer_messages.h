@@ -1,0 +1,65 @@
+#pragma once
+
+// Messages between the nodes of a pair. The first message of a connection is a PeerRequest, which
+// determines the types of the others.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "common/ids.h"
+#include "replication/member.h"
+
+namespace holdfast {
+
+// Subscribes to a node's status (failover/peer_monitor.h).
+struct WatchRequest {
+  std::string node_name;
+};
+
+// Subscribes to the frames after `end_position`. The source then sends SourceMessage, and the
+// follower Acknowledgement.
+struct StreamRequest {
+  Member follower;
+  Incarnation source_incarnation{};
+  Position end_position;
+};
+
+// Asks for the source's last checkpoint. The source then sends chunks, the last of which is empty,
+// and the follower confirms each with an empty message.
+struct CopyRequest {
+  std::string node_name;
+  Incarnation source_incarnation{};
+};
+
+using PeerRequest = std::variant<WatchRequest, StreamRequest, CopyRequest>;
+
+// A heartbeat if it has no frames.
+struct FrameBatch {
+  TimePoint send_time;  // On the source's clock.
+  Lsn stable_lsn{};     // No epoch can truncate the log up to here, so a checkpoint may cover it.
+  // Replies and commits wait for this follower, so it syncs without delay.
+  bool is_mirror = false;
+  std::vector<std::string_view> frames;
+};
+
+// The source is another incarnation, or cannot continue from the requested position.
+struct StreamRejection {};
+
+using SourceMessage = std::variant<FrameBatch, StreamRejection>;
+
+struct Acknowledgement {
+  Lsn received_lsn{};
+  Lsn applied_lsn{};
+  Lsn durable_lsn{};
+  TimePoint echoed_send_time;             // Of the last batch.
+  std::uint64_t received_byte_count = 0;  // Frame bytes on this connection.
+  Duration disk_wait_time{};              // Age of the oldest disk operation in progress.
+  bool has_volatile_state = false;
+  bool is_congested = false;  // The follower's apply queue or WAL is too far behind.
+};
+
+}  // namespace holdfast

@@ -1,0 +1,265 @@
+#include "replication/primary_stream.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "replication/residency_records.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxFrameSize = std::size_t{1} << 20;
+constexpr std::uint64_t kMaxUnreceivedSize = std::uint64_t{8} << 20;
+constexpr std::uint64_t kMaxCandidateLagSize = std::uint64_t{4} << 20;
+// The WAL does not announce that it has written its buffer.
+constexpr Duration kThrottlePollInterval = std::chrono::milliseconds(1);
+// A checkpoint starts at a WAL entry and commits once both members have synced it. So the stream
+// requires a sync soon after any durable record, and now and then when it has none.
+constexpr Duration kSyncInterval = std::chrono::milliseconds(100);
+constexpr Duration kIdleSyncInterval = std::chrono::seconds(5);
+
+}  // namespace
+
+PrimaryStream::PrimaryStream(NodeContext& context, LocalData& data, StreamSource& source,
+                             ClientServer& clients)
+    : context_(context),
+      data_(data),
+      log_(data.get_log()),
+      state_(*data.get_state()),
+      source_(source),
+      mirror_(source.get_mirror()),
+      clients_(clients),
+      writer_([this] {
+        if (!is_stopped_) seal_timer_.start_soon();
+      }),
+      capacity_available_(context.scheduler),
+      seal_timer_(context.loop, [this] { seal_frame(); }),
+      throttle_timer_(context.loop, [this] { resume_throttled_tasks(); }) {
+  HOLDFAST_CHECK(data.get_applied_lsn() == log_.get_end_lsn());
+  writer_.start_frame(get_successor(log_.get_end_lsn()));
+  log_.set_durability_observer([this] { handle_durability(); });
+  source_.set_observer([this](FollowerFeed& feed) { handle_acknowledgement(feed); });
+  data_.get_store().set_residency_observer([this](const ResidencyHint& hint) {
+    if (!is_stopped_) append_residency_record(writer_, hint);
+  });
+}
+
+void PrimaryStream::start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn) {
+  const bool is_first_epoch = epoch_start_ == Position{};
+  seal_frame();
+  epoch_start_ = {epoch, writer_.get_lsn()};
+  are_commits_enabled_ = false;
+  clients_.set_status({ServingState::kServing, epoch});
+  remove_mirror();
+  state_.start_epoch(*this, kind, published_lsn);
+  seal_sync_frame();
+  if (!is_first_epoch) return;
+  for (const ClientId client_id : clients_.get_connected_clients()) {
+    state_.set_client_connected(client_id, true);
+  }
+}
+
+const FollowerFeed* PrimaryStream::find_candidate() const {
+  const FrameBuffer& frames = log_.get_frames();
+  const TimePoint now = context_.loop.get_time();
+  const Duration max_delay = context_.options.failure_timeout / 2;
+  for (const auto& [node_name, feed] : source_.get_feeds()) {
+    const Acknowledgement& progress = feed->get_progress();
+    // The epoch start may discard the volatile state, so the report must be from after it.
+    const bool has_state = progress.has_volatile_state && progress.applied_lsn >= epoch_start_.lsn;
+    const bool is_responsive = now - progress.echoed_send_time < max_delay &&
+                               progress.disk_wait_time < context_.options.disk_timeout / 2;
+    if (feed->is_live() && has_state && is_responsive && !progress.is_congested &&
+        progress.received_lsn >= frames.get_base_lsn() &&
+        frames.get_size_after(progress.received_lsn) <= kMaxCandidateLagSize) {
+      return feed.get();
+    }
+  }
+  return nullptr;
+}
+
+Position PrimaryStream::begin_admission(const FollowerFeed& candidate) {
+  source_.set_mirror(&candidate);
+  seal_sync_frame();
+  return log_.get_end_position();
+}
+
+bool PrimaryStream::has_reached_barrier(Position barrier) const {
+  return std::min(log_.get_durable_lsn(), mirror_->progress.durable_lsn) >= barrier.lsn;
+}
+
+void PrimaryStream::cancel_admission() {
+  remove_mirror();
+  source_.send_frames();
+}
+
+void PrimaryStream::enable_commits() {
+  HOLDFAST_CHECK(mirror_);
+  are_commits_enabled_ = true;
+  state_.set_commits_enabled(true);
+}
+
+Lsn PrimaryStream::disable_commits() {
+  are_commits_enabled_ = false;
+  state_.set_commits_enabled(false);
+  seal_frame();
+  return state_.get_published_lsn();
+}
+
+void PrimaryStream::remove_mirror() {
+  source_.set_mirror(nullptr);
+  unreceived_markers_.clear();
+  received_marker_ = {};
+  release_messages();
+  resume_throttled_tasks();
+}
+
+void PrimaryStream::handle_tick() {
+  if (is_stopped_) return;
+  const bool has_unsynced_entries = log_.get_wal().get_end_position().lsn > sync_frame_lsn_;
+  if (context_.loop.get_time() - sync_frame_time_ >
+      (has_unsynced_entries ? kSyncInterval : kIdleSyncInterval)) {
+    seal_sync_frame();
+  }
+  const bool is_stalled =
+      mirror_ && source_.get_mirror_silence() > 4 * context_.options.failure_timeout;
+  clients_.set_status(
+      {is_stalled ? ServingState::kStalled : ServingState::kServing, epoch_start_.epoch});
+}
+
+void PrimaryStream::stop_serving() {
+  if (std::exchange(is_stopped_, true)) return;
+  clients_.set_status({ServingState::kNotPrimary, epoch_start_.epoch});
+  log_.set_durability_observer(nullptr);
+  source_.set_observer(nullptr);
+  seal_timer_.cancel();
+  throttle_timer_.cancel();
+  residency_task_ = {};
+}
+
+void PrimaryStream::send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) {
+  if (is_stopped_) return;
+  if (is_mirrored(required_lsn) && is_mirror_current()) {
+    clients_.send_message(client_id, message);
+    return;
+  }
+  if (required_lsn == writer_.get_lsn()) writer_.mark_pending();
+  held_messages_.push_back({required_lsn, client_id, std::move(message)});
+}
+
+void PrimaryStream::wait_for_stream_capacity() {
+  while (is_stopped_ || is_throttled()) {
+    if (!is_stopped_ && !throttle_timer_.is_pending()) {
+      throttle_timer_.start_after(kThrottlePollInterval);
+    }
+    capacity_available_.wait_for_notification();
+  }
+}
+
+void PrimaryStream::seal_frame() {
+  if (!writer_.is_pending()) return;
+  state_.finish_frame();
+  seal_timer_.cancel();
+  const FrameHeader header{.position = {epoch_start_.epoch, writer_.get_lsn()},
+                           .flushed_lsn = log_.get_durable_lsn(),
+                           .requires_sync = writer_.is_sync_required()};
+  auto frame = std::make_shared<const StoredFrame>(Frame{header, writer_.get_records()});
+  writer_.start_frame(get_successor(header.position.lsn));
+  if (mirror_ && header.flushed_lsn > log_.get_flush_marker()) {
+    unreceived_markers_.push_back({header.position.lsn, header.flushed_lsn});
+  }
+  data_.append_sealed_frame(std::move(frame));
+  source_.send_frames();
+  if (header.requires_sync) {
+    log_.request_sync();
+    sync_frame_lsn_ = header.position.lsn;
+    sync_frame_time_ = context_.loop.get_time();
+  }
+  resume_throttled_tasks();
+}
+
+void PrimaryStream::seal_sync_frame() {
+  writer_.require_sync();
+  writer_.mark_pending();
+  seal_frame();
+}
+
+void PrimaryStream::handle_durability() {
+  // The next frame carries the flush marker.
+  if (are_commits_enabled_ && state_.get_oldest_pending_commit()) writer_.mark_pending();
+  if (!are_commits_enabled_) context_.role_event.notify_all();
+  update_stable_lsn();
+}
+
+void PrimaryStream::handle_acknowledgement(FollowerFeed& feed) {
+  if (feed.take_image_request()) start_image_round();
+  if (!are_commits_enabled_) context_.role_event.notify_all();
+  if (!feed.is_mirror()) return;
+  release_messages();
+  publish_commits();
+  update_stable_lsn();
+  resume_throttled_tasks();
+}
+
+void PrimaryStream::start_image_round() {
+  state_.start_image_round();
+  residency_task_ =
+      context_.scheduler.start_task([this] { data_.get_store().report_resident_leaves(); });
+}
+
+// A commit is published once the standby has synced it and knows that this node has synced it too.
+// Whichever node serves next then publishes it as well, so its reply needs no further round trip.
+void PrimaryStream::publish_commits() {
+  const Acknowledgement& progress = mirror_->progress;
+  while (!unreceived_markers_.empty() &&
+         unreceived_markers_.front().frame_lsn <= progress.received_lsn) {
+    received_marker_ = unreceived_markers_.front().flushed_lsn;
+    unreceived_markers_.pop_front();
+  }
+  if (!are_commits_enabled_) return;
+  const Lsn publishable_lsn = std::min(received_marker_, progress.durable_lsn);
+  const std::optional<Lsn> oldest_lsn = state_.get_oldest_pending_commit();
+  if (oldest_lsn && *oldest_lsn <= publishable_lsn) state_.publish_commits(publishable_lsn);
+}
+
+void PrimaryStream::update_stable_lsn() {
+  const Lsn durable_lsn = log_.get_durable_lsn();
+  data_.advance_stable_lsn(mirror_ ? std::min(durable_lsn, mirror_->progress.durable_lsn)
+                                   : durable_lsn);
+}
+
+void PrimaryStream::release_messages() {
+  if (held_messages_.empty() || !is_mirror_current()) return;
+  while (!held_messages_.empty() && is_mirrored(held_messages_.front().required_lsn)) {
+    clients_.send_message(held_messages_.front().client_id, held_messages_.front().message);
+    held_messages_.pop_front();
+  }
+}
+
+bool PrimaryStream::is_mirrored(Lsn lsn) const {
+  return !mirror_ || lsn <= mirror_->progress.received_lsn;
+}
+
+// After a pause, an acknowledgement that was waiting in a socket may predate a takeover.
+bool PrimaryStream::is_mirror_current() const {
+  return !mirror_ || context_.loop.get_time() - mirror_->progress.echoed_send_time <
+                         context_.options.failure_timeout;
+}
+
+void PrimaryStream::resume_throttled_tasks() {
+  if (!is_throttled()) {
+    throttle_timer_.cancel();
+    capacity_available_.notify_all();
+  } else if (!throttle_timer_.is_pending()) {
+    throttle_timer_.start_after(kThrottlePollInterval);
+  }
+}
+
+bool PrimaryStream::is_throttled() const {
+  if (writer_.get_records().size() > kMaxFrameSize || log_.is_congested()) return true;
+  return mirror_ &&
+         (mirror_->progress.is_congested ||
+          log_.get_frames().get_size_after(mirror_->progress.received_lsn) > kMaxUnreceivedSize);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "engine/replicated_state.h"
+#include "replication/client_server.h"
+#include "replication/stream_source.h"
+
+namespace holdfast {
+
+// The primary's side of the mirror stream. It seals frames, enforces the reply rule, publishes
+// commits and applies backpressure; journal/commit-protocol.md gives the reasoning.
+//
+// The state keeps a reference to this object, so the order of shutdown is: stop_serving(), destroy
+// the StreamSource and the LocalData, destroy this object.
+class PrimaryStream final : public PrimaryHost {
+ public:
+  // Precondition: the state has applied the whole log. start_epoch() must follow at once.
+  PrimaryStream(NodeContext& context, LocalData& data, StreamSource& source, ClientServer& clients);
+
+  // Starts serving without a standby: held replies leave, and commits wait. Precondition: the
+  // configuration record of `epoch` names this node alone.
+  void start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn);
+
+  // Returns a follower that has the volatile state and is nearly caught up.
+  [[nodiscard]] const FollowerFeed* find_candidate() const;
+  // Holds all further replies for `candidate`. Returns the barrier, which is the end of the stream.
+  Position begin_admission(const FollowerFeed& candidate);
+  // Returns whether both nodes have synced their logs up to `barrier`.
+  [[nodiscard]] bool has_reached_barrier(Position barrier) const;
+  // Precondition: no attempt was made to write a configuration that names the candidate.
+  void cancel_admission();
+  // Precondition: the configuration record names the candidate as standby.
+  void enable_commits();
+  // Stops appending and publishing commits until the next epoch. Returns the published LSN.
+  Lsn disable_commits();
+
+  void handle_tick();
+  // Sends, seals and publishes nothing from now on. Idempotent.
+  void stop_serving();
+
+  [[nodiscard]] bool are_commits_enabled() const { return are_commits_enabled_; }
+
+  RecordWriter& get_record_writer() override { return writer_; }
+  void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) override;
+  void wait_for_stream_capacity() override;
+
+ private:
+  struct HeldMessage {
+    Lsn required_lsn;
+    ClientId client_id;
+    EngineMessage message;
+  };
+  struct FlushMarker {
+    Lsn frame_lsn;
+    Lsn flushed_lsn;
+  };
+
+  void seal_frame();
+  void seal_sync_frame();
+  void handle_durability();
+  void handle_acknowledgement(FollowerFeed& feed);
+  void start_image_round();
+  void publish_commits();
+  void update_stable_lsn();
+  void release_messages();
+  void resume_throttled_tasks();
+  void remove_mirror();
+  [[nodiscard]] bool is_mirrored(Lsn lsn) const;
+  [[nodiscard]] bool is_mirror_current() const;
+  [[nodiscard]] bool is_throttled() const;
+
+  NodeContext& context_;
+  LocalData& data_;
+  LocalLog& log_;
+  ReplicatedState& state_;
+  StreamSource& source_;
+  const std::optional<Mirror>& mirror_;
+  ClientServer& clients_;
+
+  bool is_stopped_ = false;
+  bool are_commits_enabled_ = false;
+  Position epoch_start_;
+  RecordWriter writer_;
+  std::deque<HeldMessage> held_messages_;
+  std::deque<FlushMarker> unreceived_markers_;
+  Lsn received_marker_{};  // The last flush marker that the standby has received.
+  Lsn sync_frame_lsn_{};   // The last frame that required a sync.
+  TimePoint sync_frame_time_;
+  Signal capacity_available_;
+  Timer seal_timer_;
+  Timer throttle_timer_;
+  Task residency_task_;
+};
+
+}  // namespace holdfast

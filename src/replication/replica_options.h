@@ -1,0 +1,49 @@
+#pragma once
+
+#include <spdlog/fwd.h>
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/event_loop.h"
+
+namespace holdfast {
+
+struct PeerAddress {
+  std::string node_name;
+  std::string address;  // That node's peer_address.
+};
+
+struct ReplicaOptions {
+  std::string pair_name;
+  std::string node_name;
+  std::string client_address;      // Listen address for gateways and other clients.
+  std::string peer_address;        // Listen address for the other nodes of the pair.
+  std::vector<PeerAddress> peers;  // Every other node of the pair.
+  std::string cluster_secret;
+
+  // A member that is silent for this long is replaced.
+  Duration failure_timeout = std::chrono::milliseconds(250);
+  // A node stops if a WAL write or sync takes this long while a standby could replace it.
+  Duration disk_timeout = std::chrono::seconds(2);
+  // Limit for one request to the configuration store.
+  Duration store_timeout = std::chrono::milliseconds(250);
+
+  std::size_t buffer_pool_size = std::size_t{1} << 30;
+  std::size_t wal_segment_size = std::size_t{16} << 20;
+  // A checkpoint starts after this many bytes of WAL, or after checkpoint_interval with any WAL.
+  std::uint64_t checkpoint_wal_size = std::uint64_t{32} << 20;
+  Duration checkpoint_interval = std::chrono::seconds(30);
+  // WAL kept for absent followers. One that is further behind copies the data file.
+  std::uint64_t wal_retention_size = std::uint64_t{512} << 20;
+  // Memory for recent frames, from which a follower resumes without an image round.
+  std::size_t frame_buffer_size = std::size_t{32} << 20;
+
+  std::shared_ptr<spdlog::logger> logger;  // Required.
+};
+
+}  // namespace holdfast

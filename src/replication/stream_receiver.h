@@ -1,0 +1,48 @@
+#pragma once
+
+#include "replication/local_data.h"
+#include "replication/peer_channel.h"
+
+namespace holdfast {
+
+// A follower's end of the stream from one incarnation of one node. It reconnects by itself.
+//
+// Its acknowledgements are what allows the primary to reply, so destroying it fences that primary.
+class StreamReceiver {
+ public:
+  // Precondition: the state is loaded, and the log is a prefix of the source's.
+  StreamReceiver(NodeContext& context, LocalData& data, Member source);
+  StreamReceiver(const StreamReceiver&) = delete;
+  StreamReceiver& operator=(const StreamReceiver&) = delete;
+  ~StreamReceiver();
+
+  void handle_tick();
+
+  [[nodiscard]] const Member& get_source() const { return source_; }
+  [[nodiscard]] bool is_established() const { return subscription_.is_established(); }
+  // Returns whether the source has refused to continue this log.
+  [[nodiscard]] bool is_rejected() const { return is_rejected_; }
+  [[nodiscard]] Duration get_silence() const { return subscription_.get_silence(); }
+
+ private:
+  PeerRequest make_request();
+  void handle_message(std::string_view message);
+  void receive_batch(const FrameBatch& batch);
+  void report_readiness_change();
+  void send_acknowledgement();
+
+  NodeContext& context_;
+  LocalData& data_;
+  Member source_;
+  bool is_rejected_ = false;
+  bool is_mirror_ = false;
+  Acknowledgement acknowledgement_;  // The last one sent.
+  Epoch acknowledged_epoch_{};
+  bool has_sent_since_tick_ = false;
+  TimePoint lazy_sync_time_;
+  std::string encode_buffer_;
+  Timer congestion_timer_;
+  PeerSubscription subscription_;
+};
+
+}  // namespace holdfast

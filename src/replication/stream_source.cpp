@@ -1,0 +1,116 @@
+#include "replication/stream_source.h"
+
+#include <algorithm>
+
+namespace holdfast {
+namespace {
+
+// Nothing waits for a spare, so its frames share messages, system calls and wake-ups.
+constexpr Duration kSpareBatchInterval = std::chrono::milliseconds(5);
+// A node that is copying or catching up gets more WAL than an absent one; otherwise a copy that
+// takes longer than the retention lasts would restart forever. The time covers its restart.
+constexpr std::uint64_t kTransferRetentionFactor = 8;
+constexpr Duration kTransferRetentionTime = std::chrono::seconds(10);
+
+}  // namespace
+
+StreamSource::StreamSource(NodeContext& context, LocalData& data)
+    : context_(context),
+      data_(data),
+      spare_timer_(context.loop, [this] { send_to_all_followers(); }) {}
+
+bool StreamSource::accept_follower(const StreamRequest& request,
+                                   std::unique_ptr<PeerChannel>& channel) {
+  const LocalLog& log = data_.get_log();
+  const Lsn base_lsn = std::min(log.get_description().base_lsn, log.get_frames().get_base_lsn());
+  if (request.end_position.lsn < base_lsn ||
+      !log.get_description().contains_position(request.end_position)) {
+    return false;
+  }
+  feeds_[request.follower.node_name] =
+      std::make_unique<FollowerFeed>(context_, data_, mirror_, request, std::move(channel),
+                                     [this](FollowerFeed& feed) { handle_acknowledgement(feed); });
+  return true;
+}
+
+void StreamSource::accept_copy(const CopyRequest& request, std::unique_ptr<PeerChannel> channel) {
+  context_.logger.info("sending the data file to node {}", request.node_name);
+  copies_[request.node_name] = std::make_unique<CopySender>(
+      context_, data_.get_store(), std::move(channel), [this] { return mirror_.has_value(); });
+}
+
+void StreamSource::send_frames() {
+  if (!mirror_) {
+    send_to_all_followers();
+  } else if (FollowerFeed* feed = find_mirror_feed()) {
+    feed->send_frames();
+  }
+}
+
+void StreamSource::send_to_all_followers() {
+  for (const auto& [node_name, feed] : feeds_) feed->send_frames();
+}
+
+void StreamSource::set_mirror(const FollowerFeed* feed) {
+  if (feed == nullptr) {
+    mirror_.reset();
+    data_.get_log().pin_frames_after(std::nullopt);
+    return;
+  }
+  mirror_ = {feed->get_follower(), feed->get_progress()};
+  mirror_receive_time_ = feed->get_last_receive_time();
+  data_.get_log().pin_frames_after(mirror_->progress.received_lsn);
+}
+
+void StreamSource::handle_acknowledgement(FollowerFeed& feed) {
+  if (feed.is_mirror()) {
+    Acknowledgement& progress = mirror_->progress;
+    const Acknowledgement previous = std::exchange(progress, feed.get_progress());
+    progress.received_lsn = std::max(progress.received_lsn, previous.received_lsn);
+    progress.durable_lsn = std::max(progress.durable_lsn, previous.durable_lsn);
+    progress.echoed_send_time = std::max(progress.echoed_send_time, previous.echoed_send_time);
+    mirror_receive_time_ = feed.get_last_receive_time();
+    data_.get_log().pin_frames_after(progress.received_lsn);
+    if (progress.received_lsn > previous.received_lsn && feeds_.size() > 1 &&
+        !spare_timer_.is_pending()) {
+      spare_timer_.start_after(kSpareBatchInterval);
+    }
+  }
+  if (observer_) observer_(feed);
+}
+
+void StreamSource::trim_log(Lsn needed_lsn) {
+  const bool is_transferring =
+      last_transfer_time_ &&
+      context_.loop.get_time() - *last_transfer_time_ < kTransferRetentionTime;
+  data_.get_log().trim_entries(needed_lsn, context_.options.wal_retention_size *
+                                               (is_transferring ? kTransferRetentionFactor : 1));
+}
+
+void StreamSource::handle_tick() {
+  for (const auto& [node_name, feed] : feeds_) feed->handle_tick();
+  std::erase_if(feeds_, [](const auto& entry) { return !entry.second->is_open(); });
+  std::erase_if(copies_, [](const auto& entry) { return !entry.second->is_active(); });
+  if (!copies_.empty() ||
+      std::ranges::any_of(feeds_, [](const auto& entry) { return !entry.second->is_live(); })) {
+    last_transfer_time_ = context_.loop.get_time();
+  }
+}
+
+void StreamSource::close_connections() {
+  for (const auto& [node_name, feed] : feeds_) feed->close_connection();
+  for (const auto& [node_name, copy] : copies_) copy->close_connection();
+}
+
+Duration StreamSource::get_mirror_silence() const {
+  return context_.clock.get_time_since(mirror_receive_time_);
+}
+
+FollowerFeed* StreamSource::find_mirror_feed() const {
+  const auto entry = feeds_.find(mirror_->member.node_name);
+  const bool is_found =
+      entry != feeds_.end() && entry->second->is_mirror() && entry->second->is_open();
+  return is_found ? entry->second.get() : nullptr;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "replication/data_copy.h"
+#include "replication/follower_feed.h"
+
+namespace holdfast {
+
+// Serves a node's log and data file to other nodes: as primary, or in the recovery of a pair. It
+// must be destroyed before the log is truncated.
+class StreamSource {
+ public:
+  using Feeds = std::map<std::string, std::unique_ptr<FollowerFeed>>;
+
+  StreamSource(NodeContext& context, LocalData& data);
+
+  // Returns false, without taking `channel`, if this log cannot continue the follower's.
+  bool accept_follower(const StreamRequest& request, std::unique_ptr<PeerChannel>& channel);
+  void accept_copy(const CopyRequest& request, std::unique_ptr<PeerChannel> channel);
+
+  // Sends new frames: to the mirror at once, and to the spares in batches if there is a mirror.
+  void send_frames();
+  // Makes the follower of `feed` the mirror, or leaves none if `feed` is null.
+  void set_mirror(const FollowerFeed* feed);
+  // `observer` is called after each acknowledgement, when the mirror's progress is up to date.
+  void set_observer(std::function<void(FollowerFeed&)> observer) {
+    observer_ = std::move(observer);
+  }
+  // Recycles the WAL that neither this node nor, within the retention limit, a peer needs.
+  void trim_log(Lsn needed_lsn);
+  void handle_tick();
+  // Unlike destruction, this does not wait for disk operations.
+  void close_connections();
+
+  [[nodiscard]] const Feeds& get_feeds() const { return feeds_; }
+  [[nodiscard]] const std::optional<Mirror>& get_mirror() const { return mirror_; }
+  // Precondition of these two: there is a mirror.
+  [[nodiscard]] bool is_mirror_connected() const { return find_mirror_feed() != nullptr; }
+  [[nodiscard]] Duration get_mirror_silence() const;
+
+ private:
+  void handle_acknowledgement(FollowerFeed& feed);
+  void send_to_all_followers();
+  [[nodiscard]] FollowerFeed* find_mirror_feed() const;
+
+  NodeContext& context_;
+  LocalData& data_;
+  std::optional<Mirror> mirror_;
+  TimePoint mirror_receive_time_;
+  std::optional<TimePoint> last_transfer_time_;
+  std::function<void(FollowerFeed&)> observer_;
+  Timer spare_timer_;
+  Feeds feeds_;
+  std::map<std::string, std::unique_ptr<CopySender>> copies_;
+};
+
+}  // namespace holdfast
