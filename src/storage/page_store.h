@@ -13,10 +13,15 @@
 
 namespace holdfast {
 
+namespace storage {
+struct StoreComponents;
+}
+
 inline constexpr std::size_t kMaxKeySize = 2700;
 inline constexpr std::size_t kMaxValueSize = std::size_t{65} << 20;
 
 struct PageStoreOptions {
+  // The queue of pages that are being written may use another eighth of this size.
   std::size_t buffer_pool_size = std::size_t{1} << 30;
 };
 
@@ -41,8 +46,11 @@ struct ResidencyHint {
 //
 // Keys compare as unsigned bytes. A tree exists implicitly and is empty until first written.
 // Functions marked "Suspends" must be called from a task; they suspend only for disk I/O or for
-// free frames, unless stated, and throw DiskError or CorruptionError. Other functions never
-// suspend.
+// space in the write queue, unless stated. Other functions never suspend. A task may be cancelled
+// at any suspension, and must be cancelled before the store is destroyed.
+//
+// DiskError and CorruptionError are thrown to the caller or, from the store's own tasks that read
+// and write pages, to the scheduler's failure handler. Tasks that need such a page stay suspended.
 class PageStore {
  public:
   // Opens the data file, or creates an empty store. Suspends.
@@ -61,7 +69,8 @@ class PageStore {
   // Returns the metadata of the checkpoint that was opened, or an empty string for a new store.
   [[nodiscard]] std::string take_opened_metadata();
   // Fixes the content of the next checkpoint as the trees stand now, in bounded time.
-  // Precondition: no checkpoint is in progress.
+  // Abandons an earlier checkpoint that was not committed. Precondition: no call of the next two
+  // functions is in progress.
   void begin_checkpoint();
   // Writes and syncs the changed pages and `metadata`, beside traffic. Suspends and yields.
   void write_checkpoint(std::string_view metadata);
@@ -76,6 +85,13 @@ class PageStore {
   void report_resident_leaves();
 
   [[nodiscard]] PageStoreStatistics get_statistics() const;
+
+ private:
+  friend class CheckpointExporter;
+  friend class TreeCursor;
+  friend class TreeSlot;
+
+  std::unique_ptr<storage::StoreComponents> components_;
 };
 
 }  // namespace holdfast

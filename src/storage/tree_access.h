@@ -1,9 +1,13 @@
 #pragma once
 
+#include <array>
+#include <cstring>
 #include <optional>
 #include <string_view>
 
 #include "storage/page_store.h"
+#include "storage/tree_node.h"
+#include "storage/tree_position.h"
 
 namespace holdfast {
 
@@ -16,10 +20,23 @@ class TreeSlot {
   // `key` must outlive the slot.
   TreeSlot(PageStore& store, TreeId tree_id, std::string_view key, std::size_t max_value_size);
 
-  [[nodiscard]] std::optional<std::string_view> get_value() const;
+  [[nodiscard]] std::optional<std::string_view> get_value() const {
+    if (!entry_.position.has_entry) return std::nullopt;
+    return entry_.value;
+  }
   // At most one of these may be called, once.
   void put_value(std::string_view value);
   void erase_entry();
+
+ private:
+  void consume_position();
+
+  storage::StoreComponents& store_;
+  TreeId tree_id_;
+  std::string_view key_;
+  storage::FoundEntry entry_;
+  std::uint64_t layout_version_;
+  std::uint64_t leaf_version_;
 };
 
 // Reads a tree in key order. Movement suspends on a page miss and returns whether the cursor is on
@@ -35,11 +52,55 @@ class TreeCursor {
   bool seek_before(std::optional<std::string_view> key);
   // Moves to the entry with exactly `key`, without reading a neighbouring leaf.
   bool seek_exact(std::string_view key);
-  bool move_next();
-  bool move_previous();
+  // These two return false if the cursor has never been on an entry.
+  bool move_next() {
+    return try_move_in_leaf(entry_.position.index + 1) || move_by_key(storage::SeekMode::kAfter);
+  }
+  bool move_previous() {
+    return try_move_in_leaf(entry_.position.index - 1) || move_by_key(storage::SeekMode::kBefore);
+  }
 
-  [[nodiscard]] std::string_view get_key() const;
-  [[nodiscard]] std::string_view get_value() const;
+  // The key is the cursor's own copy, so it also stays valid until the cursor moves.
+  [[nodiscard]] std::string_view get_key() const { return {key_.data(), key_size_}; }
+  [[nodiscard]] std::string_view get_value() const { return entry_.value; }
+
+ private:
+  static constexpr std::size_t kShortKeySize = 32;
+
+  bool try_move_in_leaf(std::uint32_t index) {
+    if (index >= leaf_entry_count_ || *leaf_version_ + *drop_count_ != expected_version_) {
+      return false;
+    }
+    const storage::NodeEntry entry = leaf_->get_entry(index);
+    if (entry.is_overflow) [[unlikely]] return false;
+    entry_.position.index = index;
+    entry_.value = entry.value;
+    copy_key(entry.key);
+    return true;
+  }
+  void copy_key(std::string_view key) {
+    key_size_ = key.size();
+    if (key.size() <= kShortKeySize) [[likely]] {
+      std::memcpy(key_.data(), key.data(), kShortKeySize);
+    } else {
+      std::memcpy(key_.data(), key.data(), key.size());
+    }
+  }
+  bool move_by_key(storage::SeekMode mode);
+  bool seek_entry(const storage::SeekRequest& request);
+
+  storage::StoreComponents* store_;
+  TreeId tree_id_;
+  // The position in `leaf_` is valid while the sum of these two counters is `expected_version_`.
+  const std::uint64_t* leaf_version_ = nullptr;
+  const std::uint64_t* drop_count_ = nullptr;
+  std::uint64_t expected_version_ = 0;
+  const storage::TreeNode* leaf_ = nullptr;
+  std::uint32_t leaf_entry_count_ = 0;  // Zero if the next move must search by key.
+  std::uint32_t crossed_leaf_count_ = 0;
+  storage::FoundEntry entry_;
+  std::size_t key_size_ = 0;
+  std::array<char, kMaxKeySize> key_;
 };
 
 }  // namespace holdfast

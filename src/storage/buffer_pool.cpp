@@ -1,0 +1,224 @@
+#include "storage/buffer_pool.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace holdfast::storage {
+namespace {
+
+constexpr std::size_t kMaxLoadCount = 64;
+// Bounds the time of one eviction when most frames were recently used.
+constexpr std::size_t kMaxSweepLength = 128;
+
+}  // namespace
+
+void BufferPool::PinSet::pin_frame(FrameIndex index) {
+  indexes_.push_back(index);
+  ++pool_.frames_[index].pin_count;
+}
+
+void BufferPool::PinSet::unpin_frames() {
+  for (const FrameIndex index : indexes_) pool_.unpin_frame(index);
+  indexes_.clear();
+}
+
+BufferPool::BufferPool(Scheduler& scheduler, PageFile& file, PageMap& map, std::size_t capacity,
+                       NodeObserver observer)
+    : scheduler_(scheduler),
+      file_(file),
+      map_(map),
+      observer_(std::move(observer)),
+      capacity_(capacity),
+      max_load_count_(std::clamp<std::size_t>(capacity / 8, 1, kMaxLoadCount)),
+      max_frame_count_(capacity + (max_load_count_ + 1) * (kMaxOperationPageCount + 2)),
+      // Frame 0 is unused, and a cursor's fixed-size key copy may read past the last page.
+      page_memory_((max_frame_count_ + 2) * kPageSize),
+      frame_memory_((max_frame_count_ + 1) * sizeof(FrameState)),
+      frames_(reinterpret_cast<FrameState*>(frame_memory_.get_data())),
+      miss_permits_(scheduler, max_load_count_),
+      load_slot_freed_(scheduler),
+      loaders_(scheduler, max_load_count_, [this] { run_loads(); }) {
+  while (load_signals_.size() < max_load_count_) load_signals_.emplace_back(scheduler);
+}
+
+void BufferPool::begin_modification(FrameIndex index) {
+  // The checkpoint in progress needs the content from before the change.
+  if (frames_[index].dirty_generation != 0) stage_frame(index);
+  frames_[index].dirty_generation = map_.get_generation();
+  ++dirty_count_;
+}
+
+void BufferPool::stage_frame(FrameIndex index) {
+  FrameState& frame = frames_[index];
+  // The pages of an abandoned checkpoint belong to the one that replaced it.
+  const Generation generation = std::max(frame.dirty_generation, map_.get_generation() - 1);
+  map_.set_location(frame.page_id, file_.stage_page(get_page(index)), generation);
+  frame.dirty_generation = 0;
+  --dirty_count_;
+}
+
+FrameIndex BufferPool::allocate_page(PageKind kind) {
+  const FrameIndex index = assign_frame(map_.allocate_page_id(), kind);
+  begin_modification(index);
+  ++layout_version_;
+  return index;
+}
+
+void BufferPool::free_page(PageId page_id) {
+  if (const FrameIndex index = map_.get_frame_index(page_id); index != kNoFrame) {
+    mark_dirty(index);
+    frames_[index].dirty_generation = 0;
+    --dirty_count_;
+    detach_frame(index);
+    if (frames_[index].pin_count == 0) free_frames_.push_back(index);
+  }
+  map_.free_page_id(page_id);
+}
+
+FrameIndex BufferPool::assign_frame(PageId page_id, PageKind kind) {
+  const FrameIndex index = acquire_frame();
+  FrameState& frame = frames_[index];
+  frame.page_id = page_id;
+  frame.kind = kind;
+  frame.usage_count = 1;
+  map_.set_frame_index(page_id, index);
+  return index;
+}
+
+FrameIndex BufferPool::acquire_frame() {
+  if (!free_frames_.empty()) {
+    const FrameIndex index = free_frames_.back();
+    free_frames_.pop_back();
+    return index;
+  }
+  const FrameIndex victim = frame_count_ < capacity_ ? kNoFrame : choose_victim();
+  if (victim == kNoFrame) {
+    HOLDFAST_CHECK(frame_count_ < max_frame_count_);
+    return ++frame_count_;
+  }
+  if (frames_[victim].dirty_generation != 0) stage_frame(victim);
+  if (frames_[victim].kind == PageKind::kTreeNode) observer_(ResidencyHint::Kind::kEvicted, victim);
+  detach_frame(victim);
+  return victim;
+}
+
+void BufferPool::demote_frame(FrameIndex index) {
+  frames_[index].usage_count = 0;
+  if (demoted_frames_.size() == capacity_) demoted_frames_.pop_front();
+  demoted_frames_.push_back(index);
+}
+
+FrameIndex BufferPool::choose_victim() {
+  for (std::size_t step = 0; step < kMaxSweepLength && !demoted_frames_.empty(); ++step) {
+    const FrameIndex index = demoted_frames_.front();
+    demoted_frames_.pop_front();
+    if (frames_[index].usage_count == 0 && frames_[index].pin_count == 0) return index;
+  }
+  FrameIndex victim = kNoFrame;
+  for (std::size_t step = 0; step < frame_count_; ++step) {
+    if (step >= kMaxSweepLength && victim != kNoFrame) break;
+    clock_index_ = clock_index_ == frame_count_ ? 1 : clock_index_ + 1;
+    FrameState& frame = frames_[clock_index_];
+    if (frame.pin_count > 0) continue;
+    if (frame.usage_count == 0) return clock_index_;
+    --frame.usage_count;
+    if (victim == kNoFrame || frame.usage_count < frames_[victim].usage_count) {
+      victim = clock_index_;
+    }
+  }
+  return victim;
+}
+
+void BufferPool::detach_frame(FrameIndex index) {
+  FrameState& frame = frames_[index];
+  map_.set_frame_index(frame.page_id, kNoFrame);
+  frame.page_id = kNoPage;
+  ++frame.version;
+  ++layout_version_;
+}
+
+void BufferPool::unpin_frame(FrameIndex index) {
+  FrameState& frame = frames_[index];
+  if (--frame.pin_count == 0 && frame.page_id == kNoPage) free_frames_.push_back(index);
+}
+
+void BufferPool::load_missing_pages(const std::function<MissingPage()>& attempt) {
+  Semaphore::Permit permit(miss_permits_);
+  permit.wait_for_grant();
+  file_.wait_for_capacity();
+  // Every loaded page stays pinned until the attempt completes, which guarantees progress however
+  // small the pool is.
+  PinSet pins(*this);
+  for (MissingPage missing = attempt(); missing.page_id != kNoPage; missing = attempt()) {
+    if (pins.get_count() == kMaxOperationPageCount) pins.unpin_frames();
+    FrameIndex index = map_.get_frame_index(missing.page_id);
+    if (index == kNoFrame) {
+      // The loads of cancelled operations hold frames too.
+      if (load_count_ >= 2 * max_load_count_) {
+        load_slot_freed_.wait_for_notification();
+        continue;
+      }
+      index = start_load(missing.page_id, missing.kind);
+    }
+    pins.pin_frame(index);
+    get_load_signal(index).wait_until([&] { return !frames_[index].is_loading; });
+  }
+}
+
+void BufferPool::prefetch_page(PageId page_id, PageKind kind) {
+  if (load_count_ < max_load_count_ && map_.get_frame_index(page_id) == kNoFrame) {
+    start_load(page_id, kind);
+  }
+}
+
+FrameIndex BufferPool::start_load(PageId page_id, PageKind kind) {
+  const FrameIndex index = assign_frame(page_id, kind);
+  frames_[index].is_loading = true;
+  ++frames_[index].pin_count;
+  ++load_count_;
+  queued_loads_.push_back(index);
+  loaders_.start_worker();
+  return index;
+}
+
+void BufferPool::run_loads() {
+  while (!queued_loads_.empty()) {
+    const FrameIndex index = queued_loads_.front();
+    queued_loads_.pop_front();
+    FrameState& frame = frames_[index];
+    // The page may be freed, and its block reused, before or during the read.
+    if (frame.page_id != kNoPage) {
+      file_.read_block(map_.get_location(frame.page_id).block, get_page(index));
+    }
+    if (frame.page_id != kNoPage) {
+      verify_page(map_.get_location(frame.page_id), get_page(index));
+      if (frame.kind == PageKind::kTreeNode) observer_(ResidencyHint::Kind::kLoaded, index);
+    }
+    frame.is_loading = false;
+    --load_count_;
+    unpin_frame(index);
+    get_load_signal(index).notify_all();
+    load_slot_freed_.notify_all();
+  }
+}
+
+void BufferPool::stage_checkpoint_pages() {
+  const auto needs_staging = [this](const FrameState& frame) {
+    return frame.dirty_generation != 0 && frame.dirty_generation < map_.get_generation();
+  };
+  // Staging in page id order keeps the leaves of a bulk load adjacent in the file.
+  const std::size_t page_id_limit = map_.get_map_page_count() * kPagesPerMapPage;
+  for (std::size_t id = 1; id < page_id_limit; ++id) {
+    const FrameIndex index = map_.get_frame_index(static_cast<PageId>(id));
+    if (needs_staging(frames_[index])) {
+      stage_frame(index);
+      file_.wait_for_background_capacity();
+      scheduler_.yield_if_due();
+    } else if (id % 256 == 0) {
+      scheduler_.yield_if_due();
+    }
+  }
+}
+
+}  // namespace holdfast::storage

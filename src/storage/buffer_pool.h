@@ -1,0 +1,167 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "common/scheduler.h"
+#include "storage/aligned_memory.h"
+#include "storage/page.h"
+#include "storage/page_file.h"
+#include "storage/page_map.h"
+#include "storage/page_store.h"
+#include "storage/semaphore.h"
+#include "storage/worker_group.h"
+
+namespace holdfast::storage {
+
+// Bounds the pages that one operation needs at the same time: two root-to-leaf paths.
+inline constexpr std::size_t kMaxOperationPageCount = 80;
+
+enum class PageKind : std::uint8_t { kTreeNode, kOverflow };
+
+// The page that an operation needs in order to proceed, or kNoPage if the operation is complete.
+struct MissingPage {
+  PageId page_id = kNoPage;
+  PageKind kind = PageKind::kTreeNode;
+};
+
+// All zero bytes describe a free frame.
+struct FrameState {
+  // Incremented when the frame's page is removed or the indexes of its entries change.
+  std::uint64_t version;
+  PageId page_id;
+  Generation dirty_generation;  // Zero if the page is clean.
+  std::uint16_t pin_count;
+  std::uint8_t usage_count;
+  bool is_loading;
+  PageKind kind;
+};
+
+// Caches pages in a fixed number of frames, with generalized clock replacement.
+//
+// Allocating a frame never suspends: a dirty victim is staged in the PageFile, whose backlog
+// provides the backpressure. Only allocate_page, prefetch_page and retry_until_resident evict.
+class BufferPool {
+ public:
+  using NodeObserver = std::function<void(ResidencyHint::Kind, FrameIndex)>;
+
+  // Keeps frames from being evicted.
+  class PinSet {
+   public:
+    explicit PinSet(BufferPool& pool) : pool_(pool) {}
+    PinSet(const PinSet&) = delete;
+    PinSet& operator=(const PinSet&) = delete;
+    ~PinSet() { unpin_frames(); }
+
+    void pin_frame(FrameIndex index);
+    void unpin_frames();
+    [[nodiscard]] std::size_t get_count() const { return indexes_.size(); }
+
+   private:
+    BufferPool& pool_;
+    absl::InlinedVector<FrameIndex, 8> indexes_;
+  };
+
+  // `observer` is called after a tree node is loaded and before one is evicted.
+  BufferPool(Scheduler& scheduler, PageFile& file, PageMap& map, std::size_t capacity,
+             NodeObserver observer);
+
+  // Returns kNoFrame unless the page is resident.
+  [[nodiscard]] FrameIndex find_frame(PageId page_id) const {
+    const FrameIndex index = map_.get_frame_index(page_id);
+    if (frames_[index].is_loading) [[unlikely]] return kNoFrame;
+    return index;
+  }
+  [[nodiscard]] FrameState& get_frame(FrameIndex index) const { return frames_[index]; }
+  [[nodiscard]] char* get_page(FrameIndex index) const {
+    return page_memory_.get_data() + index * kPageSize;
+  }
+  [[nodiscard]] bool contains_address(const char* address) const {
+    return page_memory_.contains_address(address);
+  }
+  void record_access(FrameIndex index) const {
+    if (frames_[index].usage_count < kMaxUsageCount) ++frames_[index].usage_count;
+  }
+  // Makes the frame the next victim, unless it is accessed first.
+  void demote_frame(FrameIndex index);
+  // Must precede every change of a page.
+  void mark_dirty(FrameIndex index) {
+    if (frames_[index].dirty_generation != map_.get_generation()) begin_modification(index);
+  }
+  // Changes whenever a page is allocated, freed or evicted.
+  [[nodiscard]] std::uint64_t get_layout_version() const { return layout_version_; }
+
+  // Returns the dirty frame of a new page with unspecified content.
+  FrameIndex allocate_page(PageKind kind);
+  // The page may be resident, loading, pinned or absent.
+  void free_page(PageId page_id);
+
+  // Calls `attempt`, which returns a MissingPage and does not suspend, until it completes, and
+  // loads the missing pages in between. Returns whether the first call completed. Suspends
+  // otherwise, but not after the last call.
+  template <typename Attempt>
+  bool retry_until_resident(Attempt attempt) {
+    if (attempt().page_id == kNoPage) [[likely]] return true;
+    load_missing_pages(std::ref(attempt));
+    return false;
+  }
+  // Starts loading the page, unless it is present or too many loads are in progress. Must be called
+  // only by an attempt that goes on to return a missing page.
+  void prefetch_page(PageId page_id, PageKind kind);
+
+  // Stages the pages that are dirty from before the current generation. Suspends and yields.
+  void stage_checkpoint_pages();
+
+  // Frame indexes run from 1 to this value.
+  [[nodiscard]] FrameIndex get_frame_count() const { return frame_count_; }
+  [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
+  [[nodiscard]] std::size_t get_resident_count() const {
+    return frame_count_ - free_frames_.size();
+  }
+  [[nodiscard]] std::size_t get_dirty_count() const { return dirty_count_; }
+
+ private:
+  static constexpr std::uint8_t kMaxUsageCount = 3;
+
+  void begin_modification(FrameIndex index);
+  void stage_frame(FrameIndex index);
+  FrameIndex assign_frame(PageId page_id, PageKind kind);
+  FrameIndex acquire_frame();
+  FrameIndex choose_victim();
+  void detach_frame(FrameIndex index);
+  void unpin_frame(FrameIndex index);
+  void load_missing_pages(const std::function<MissingPage()>& attempt);
+  FrameIndex start_load(PageId page_id, PageKind kind);
+  void run_loads();
+  Signal& get_load_signal(FrameIndex index) { return load_signals_[index % load_signals_.size()]; }
+
+  Scheduler& scheduler_;
+  PageFile& file_;
+  PageMap& map_;
+  NodeObserver observer_;
+  std::size_t capacity_;
+  std::size_t max_load_count_;
+  // Exceeds the capacity by a reserve that is used only if every other frame is pinned.
+  std::size_t max_frame_count_;
+  MappedMemory page_memory_;
+  MappedMemory frame_memory_;
+  FrameState* frames_;
+  FrameIndex frame_count_ = 0;
+  FrameIndex clock_index_ = 0;
+  std::vector<FrameIndex> free_frames_;
+  std::deque<FrameIndex> demoted_frames_;
+  std::size_t dirty_count_ = 0;
+  std::uint64_t layout_version_ = 1;
+  // Limits the operations that hold pins across a suspension.
+  Semaphore miss_permits_;
+  std::deque<FrameIndex> queued_loads_;
+  std::size_t load_count_ = 0;
+  std::deque<Signal> load_signals_;
+  Signal load_slot_freed_;
+  WorkerGroup loaders_;
+};
+
+}  // namespace holdfast::storage

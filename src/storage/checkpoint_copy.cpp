@@ -1,0 +1,149 @@
+#include "storage/checkpoint_copy.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/encoding.h"
+#include "storage/checksum.h"
+#include "storage/store_components.h"
+
+namespace holdfast {
+namespace {
+
+using storage::kPageSize;
+using storage::PageLocation;
+
+constexpr std::size_t kChunkBlockCount = 128;
+
+// A chunk is a checksum of this header, the header, and the pages that it lists. Pages keep their
+// block numbers, so the copy needs no translation of locations.
+struct ChunkHeader {
+  std::uint32_t format_version;
+  std::uint64_t chunk_index;
+  storage::Superblock superblock;
+  bool is_last;
+  std::vector<PageLocation> locations;
+};
+
+// Writes the pages in one operation, with zeros in the unused blocks between them.
+void write_pages(File& file, const std::vector<PageLocation>& locations, std::string_view pages) {
+  const std::size_t first_block = locations.front().block;
+  const storage::AlignedBuffer buffer(kChunkBlockCount * kPageSize);
+  std::size_t end_block = first_block;
+  for (const PageLocation& location : locations) {
+    if (location.block == 0 || location.block < end_block ||
+        location.block >= first_block + kChunkBlockCount ||
+        !is_page_intact(location, pages.data())) {
+      throw DecodeError(fmt::format("checkpoint chunk has an invalid block {}", location.block));
+    }
+    std::memset(buffer.get_data() + (end_block - first_block) * kPageSize, 0,
+                (location.block - end_block) * kPageSize);
+    pages.copy(buffer.get_data() + (location.block - first_block) * kPageSize, kPageSize);
+    pages.remove_prefix(kPageSize);
+    end_block = std::size_t{location.block} + 1;
+  }
+  file.write_at(first_block * kPageSize,
+                buffer.get_bytes(0, (end_block - first_block) * kPageSize));
+}
+
+}  // namespace
+
+CheckpointExporter::CheckpointExporter(PageStore& store)
+    : store_(*store.components_),
+      generation_(store_.checkpointer.get_committed_generation()),
+      superblock_(store_.checkpointer.get_committed_superblock()) {
+  store_.file.pin_checkpoint(generation_);
+}
+
+CheckpointExporter::~CheckpointExporter() { store_.file.unpin_checkpoint(generation_); }
+
+void CheckpointExporter::list_blocks() {
+  std::vector<PageLocation> locations(1);
+  const auto add_location = [&](const PageLocation& location) {
+    if (location.block >= locations.size()) locations.resize(location.block + 1);
+    locations[location.block] = location;
+  };
+  const storage::StoredManifest stored = read_manifest(store_.file, superblock_.manifest_location);
+  std::ranges::for_each(stored.chain_locations, add_location);
+  const storage::AlignedBuffer map_page(kPageSize);
+  for (const PageLocation& map_page_location : stored.manifest.map_page_locations) {
+    if (map_page_location.block == 0) continue;
+    add_location(map_page_location);
+    store_.file.read_page(map_page_location, map_page.get_data());
+    for (std::size_t offset = 0; offset < kPageSize; offset += sizeof(PageLocation)) {
+      add_location(storage::load_unaligned<PageLocation>(map_page.get_data() + offset));
+    }
+  }
+  locations_ = std::move(locations);
+}
+
+std::string CheckpointExporter::read_chunk() {
+  if (is_finished_) return {};
+  if (locations_.empty()) list_blocks();
+  while (next_block_ < locations_.size() && locations_[next_block_].block == 0) ++next_block_;
+  const std::size_t end_block = std::min(next_block_ + kChunkBlockCount, locations_.size());
+  ChunkHeader header{storage::kDataFileFormat.version, chunk_count_, superblock_,
+                     end_block == locations_.size()};
+  for (std::size_t block = next_block_; block < end_block; ++block) {
+    if (locations_[block].block != 0) header.locations.push_back(locations_[block]);
+  }
+
+  const std::string encoded_header = encode_value(header);
+  std::string chunk = encode_value(std::pair(storage::compute_checksum(encoded_header, 0),
+                                             std::string_view(encoded_header)));
+  chunk.reserve(chunk.size() + header.locations.size() * kPageSize);
+  const storage::AlignedBuffer buffer((end_block - next_block_) * kPageSize);
+  if (!header.locations.empty()) {
+    store_.file.get_file().read_at(next_block_ * kPageSize, buffer.get_bytes());
+  }
+  for (const PageLocation& location : header.locations) {
+    const char* page = buffer.get_data() + (location.block - next_block_) * kPageSize;
+    verify_page(location, page);
+    chunk.append(page, kPageSize);
+    store_.scheduler.yield_if_due();
+  }
+  next_block_ = end_block;
+  ++chunk_count_;
+  is_finished_ = header.is_last;
+  return chunk;
+}
+
+CheckpointImporter::CheckpointImporter(Disk& disk)
+    : disk_(disk), file_(storage::create_temporary_data_file(disk)) {}
+
+void CheckpointImporter::write_chunk(std::string_view chunk) {
+  Decoder decoder(chunk);
+  const auto [checksum, encoded_header] =
+      decoder.read_value<std::pair<std::uint64_t, std::string_view>>();
+  if (checksum != storage::compute_checksum(encoded_header, 0)) {
+    throw DecodeError("checkpoint chunk has a damaged header");
+  }
+  const auto header = decode_value<ChunkHeader>(encoded_header);
+  if (header.format_version != storage::kDataFileFormat.version) {
+    throw DecodeError(fmt::format("checkpoint chunk has format version {}, expected {}",
+                                  header.format_version, storage::kDataFileFormat.version));
+  }
+  if (is_complete_ || header.chunk_index != chunk_count_ ||
+      (superblock_ && encode_value(*superblock_) != encode_value(header.superblock))) {
+    throw DecodeError(fmt::format("checkpoint chunk {} does not continue the {} chunks received",
+                                  header.chunk_index, chunk_count_));
+  }
+  const std::string_view pages = decoder.get_remaining_bytes();
+  if (pages.size() != header.locations.size() * kPageSize) {
+    throw DecodeError("checkpoint chunk has a size that does not match its page count");
+  }
+
+  if (!header.locations.empty()) write_pages(*file_, header.locations, pages);
+  superblock_ = header.superblock;
+  ++chunk_count_;
+  is_complete_ = header.is_last;
+}
+
+void CheckpointImporter::install_file() {
+  if (!is_complete_) throw DecodeError("checkpoint copy ended before its last chunk");
+  install_data_file(disk_, *file_, *superblock_);
+}
+
+}  // namespace holdfast

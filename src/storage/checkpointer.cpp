@@ -1,0 +1,58 @@
+#include "storage/checkpointer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/check.h"
+
+namespace holdfast::storage {
+
+std::string Checkpointer::open_checkpoint() {
+  committed_superblock_ = recover_superblock(file_.get_file());
+  last_sequence_number_ = committed_superblock_.sequence_number;
+  StoredManifest stored = read_manifest(file_, committed_superblock_.manifest_location);
+  for (const PageLocation& location : stored.chain_locations) {
+    file_.mark_used(location.block);
+    file_.retire_block(location.block, map_.get_generation());
+  }
+  map_.load_map_pages(stored.manifest.map_page_locations);
+  for (const TreeDescriptor& tree : stored.manifest.trees) trees_.add_tree(tree);
+  for (const GarbageRoot& root : stored.manifest.garbage_roots) reclaimer_.add_root(root);
+  return std::move(stored.metadata);
+}
+
+void Checkpointer::begin_checkpoint() {
+  begun_manifest_ = {.trees = trees_.list_trees(), .garbage_roots = reclaimer_.get_roots()};
+  written_manifest_location_.reset();
+  map_.begin_generation();
+}
+
+void Checkpointer::write_checkpoint(std::string_view metadata) {
+  HOLDFAST_CHECK(begun_manifest_);
+  Manifest& manifest = *begun_manifest_;
+  std::ranges::sort(manifest.trees, {}, &TreeDescriptor::tree_id);
+  pool_.stage_checkpoint_pages();
+  manifest.map_page_locations.resize(map_.get_map_page_count());
+  for (std::size_t index = 0; index < manifest.map_page_locations.size(); ++index) {
+    manifest.map_page_locations[index] = map_.capture_map_page(index);
+    file_.wait_for_background_capacity();
+    scheduler_.yield_if_due();
+  }
+  const PageLocation location =
+      write_manifest(scheduler_, file_, map_.get_generation() - 1, manifest, metadata);
+  file_.sync_pages();
+  written_manifest_location_ = location;
+  begun_manifest_.reset();
+}
+
+void Checkpointer::commit_checkpoint() {
+  HOLDFAST_CHECK(written_manifest_location_);
+  const Superblock superblock{++last_sequence_number_, *written_manifest_location_};
+  write_superblock(file_.get_file(), superblock);
+  written_manifest_location_.reset();
+  committed_superblock_ = superblock;
+  committed_generation_ = map_.get_generation() - 1;
+  file_.release_retired_blocks(committed_generation_);
+}
+
+}  // namespace holdfast::storage

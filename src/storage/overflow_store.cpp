@@ -1,0 +1,92 @@
+#include "storage/overflow_store.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace holdfast::storage {
+namespace {
+
+constexpr std::size_t kIdsPerPage = kPageSize / sizeof(PageId);
+constexpr std::size_t kReadAheadPageCount = 32;
+
+std::size_t get_page_count(std::size_t value_size) {
+  constexpr std::size_t kNetPageSize = kPageSize - sizeof(PageId);
+  return (value_size + kNetPageSize - 1) / kNetPageSize;
+}
+
+}  // namespace
+
+OverflowStore::Reader::Reader(OverflowStore& store, OverflowReference reference)
+    : store_(store), reference_(reference) {
+  store_.open_values_.insert(reference_.first_page_id);
+}
+
+OverflowStore::Reader::~Reader() {
+  store_.open_values_.erase(store_.open_values_.find(reference_.first_page_id));
+  store_.reader_closed_.notify_all();
+}
+
+std::unique_ptr<char[]> OverflowStore::Reader::read_value() {
+  BufferPool& pool = store_.pool_;
+  std::vector<PageId> page_ids;
+  pool.retry_until_resident([&] { return store_.try_list_pages(reference_, page_ids); });
+
+  auto value = std::make_unique_for_overwrite<char[]>(reference_.value_size);
+  const std::size_t value_offset = page_ids.size() * sizeof(PageId);
+  for (std::size_t copied_size = 0; copied_size < reference_.value_size;) {
+    const std::size_t page_index = (value_offset + copied_size) / kPageSize;
+    const std::size_t offset = (value_offset + copied_size) % kPageSize;
+    FrameIndex frame = kNoFrame;
+    pool.retry_until_resident([&]() -> MissingPage {
+      frame = pool.find_frame(page_ids[page_index]);
+      if (frame != kNoFrame) return {};
+      const std::size_t end = std::min(page_index + kReadAheadPageCount, page_ids.size());
+      for (std::size_t index = page_index; index < end; ++index) {
+        pool.prefetch_page(page_ids[index], PageKind::kOverflow);
+      }
+      return {page_ids[page_index], PageKind::kOverflow};
+    });
+    pool.record_access(frame);
+    const std::size_t size = std::min(kPageSize - offset, reference_.value_size - copied_size);
+    std::memcpy(&value[copied_size], pool.get_page(frame) + offset, size);
+    copied_size += size;
+  }
+  return value;
+}
+
+OverflowReference OverflowStore::write_value(std::string_view value) {
+  std::vector<PageId> page_ids(get_page_count(value.size()));
+  const std::size_t value_offset = page_ids.size() * sizeof(PageId);
+  // The pages with ids stay pinned until all ids are known; the others may be evicted at once.
+  BufferPool::PinSet id_pages(pool_);
+  for (std::size_t index = 0; index < page_ids.size(); ++index) {
+    const FrameIndex frame = pool_.allocate_page(PageKind::kOverflow);
+    page_ids[index] = pool_.get_frame(frame).page_id;
+    const std::size_t page_offset = index * kPageSize;
+    if (page_offset < value_offset) id_pages.pin_frame(frame);
+    if (page_offset + kPageSize <= value_offset) continue;
+    const std::size_t start = std::max(page_offset, value_offset);
+    value.copy(pool_.get_page(frame) + (start - page_offset), page_offset + kPageSize - start,
+               start - value_offset);
+  }
+  for (std::size_t index = 0; index < page_ids.size(); ++index) {
+    char* page = pool_.get_page(pool_.find_frame(page_ids[index / kIdsPerPage]));
+    store_unaligned(page + index % kIdsPerPage * sizeof(PageId), page_ids[index]);
+  }
+  return {page_ids.front(), static_cast<std::uint32_t>(value.size())};
+}
+
+MissingPage OverflowStore::try_list_pages(OverflowReference reference,
+                                          std::vector<PageId>& page_ids) const {
+  page_ids.assign(get_page_count(reference.value_size), reference.first_page_id);
+  for (std::size_t start = 0; start < page_ids.size(); start += kIdsPerPage) {
+    const PageId page_id = page_ids[start / kIdsPerPage];
+    const FrameIndex frame = pool_.find_frame(page_id);
+    if (frame == kNoFrame) return {page_id, PageKind::kOverflow};
+    std::memcpy(&page_ids[start], pool_.get_page(frame),
+                std::min(kIdsPerPage, page_ids.size() - start) * sizeof(PageId));
+  }
+  return {};
+}
+
+}  // namespace holdfast::storage

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "storage/buffer_pool.h"
+
+namespace holdfast::storage {
+
+// Stands in a leaf for a value that does not fit there.
+struct OverflowReference {
+  PageId first_page_id;
+  std::uint32_t value_size;
+};
+
+// Stores large values in immutable pages. The concatenated pages of a value hold the ids of all
+// its pages, in order, and then its bytes.
+class OverflowStore {
+ public:
+  // Keeps a value's pages allocated, even if its entry is replaced or erased.
+  class Reader {
+   public:
+    Reader(OverflowStore& store, OverflowReference reference);
+    Reader(const Reader&) = delete;
+    Reader& operator=(const Reader&) = delete;
+    ~Reader();
+
+    // Suspends. The value may be larger than the pool.
+    std::unique_ptr<char[]> read_value();
+
+   private:
+    OverflowStore& store_;
+    OverflowReference reference_;
+  };
+
+  OverflowStore(Scheduler& scheduler, BufferPool& pool) : pool_(pool), reader_closed_(scheduler) {}
+
+  OverflowReference write_value(std::string_view value);
+  // Fills `page_ids` with the pages of the value. An attempt for retry_until_resident.
+  MissingPage try_list_pages(OverflowReference reference, std::vector<PageId>& page_ids) const;
+
+  [[nodiscard]] bool has_reader(PageId first_page_id) const {
+    return open_values_.contains(first_page_id);
+  }
+  // Suspends until some reader has been destroyed.
+  void wait_for_closed_reader() { reader_closed_.wait_for_notification(); }
+
+ private:
+  BufferPool& pool_;
+  std::multiset<PageId> open_values_;
+  Signal reader_closed_;
+};
+
+}  // namespace holdfast::storage

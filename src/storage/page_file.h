@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "common/disk.h"
+#include "common/scheduler.h"
+#include "storage/aligned_memory.h"
+#include "storage/block_allocator.h"
+#include "storage/page.h"
+#include "storage/worker_group.h"
+
+namespace holdfast::storage {
+
+inline constexpr const char* kDataFileName = "data";
+
+// Returns whether `page` is the version that `location` refers to.
+bool is_page_intact(PageLocation location, const char* page);
+// Throws CorruptionError unless is_page_intact.
+void verify_page(PageLocation location, const char* page);
+
+// Stores page versions in the blocks of the data file. A version is never overwritten: staging
+// copies it to the write queue and assigns a free block, without suspending. The queue is written
+// in the background, adjacent blocks in one operation.
+class PageFile {
+ public:
+  // `max_backlog` is the number of staged pages at which wait_for_capacity suspends.
+  PageFile(Scheduler& scheduler, std::unique_ptr<File> file, std::size_t max_backlog);
+
+  [[nodiscard]] File& get_file() const { return *file_; }
+
+  PageLocation stage_page(const char* page);
+  // Reads a staged or written block into the aligned buffer `page`, unverified. Suspends.
+  void read_block(BlockNumber block, char* page);
+  // Combines read_block and verify_page.
+  void read_page(PageLocation location, char* page);
+
+  void wait_for_capacity() {
+    if (staged_pages_.size() >= max_backlog_) wait_for_backlog_below(max_backlog_);
+  }
+  // Like wait_for_capacity with a low limit, so that background work does not fill the queue.
+  void wait_for_background_capacity();
+  // Makes all pages that are staged now durable. Suspends.
+  void sync_pages();
+
+  // Records a block of the opened checkpoint.
+  void mark_used(BlockNumber block) { allocator_.mark_used(block); }
+  // Frees a block that no checkpoint refers to.
+  void release_block(BlockNumber block);
+  // Frees a block once no checkpoint before `generation` is needed.
+  void retire_block(BlockNumber block, Generation generation);
+  // Frees the retired blocks of checkpoints before `committed_generation`. Yields.
+  void release_retired_blocks(Generation committed_generation);
+  // Keeps the blocks of a committed checkpoint allocated until unpin_checkpoint.
+  void pin_checkpoint(Generation generation) { pinned_generations_.insert(generation); }
+  void unpin_checkpoint(Generation generation) {
+    pinned_generations_.erase(pinned_generations_.find(generation));
+  }
+
+ private:
+  struct Batch {
+    std::uint64_t sequence_number;
+    AlignedBuffer buffer;
+    std::vector<BlockNumber> blocks;
+  };
+  struct StagedPage {
+    const char* data;
+    bool is_released = false;
+  };
+
+  void add_batch();
+  void write_batches();
+  void write_batch(const Batch& batch);
+  void wait_for_backlog_below(std::size_t page_count);
+
+  Scheduler& scheduler_;
+  std::unique_ptr<File> file_;
+  std::size_t max_backlog_;
+  std::size_t batch_page_count_;
+  BlockAllocator allocator_;
+  std::map<Generation, std::vector<BlockNumber>> retired_blocks_;
+  std::multiset<Generation> pinned_generations_;
+  std::list<Batch> queued_batches_;
+  // A batch whose write failed stays here, so that it is readable and sync_pages never returns.
+  std::list<Batch> started_batches_;
+  std::uint64_t batch_count_ = 0;
+  std::vector<AlignedBuffer> idle_buffers_;
+  absl::btree_map<BlockNumber, StagedPage> staged_pages_;
+  Signal batch_written_;
+  WorkerGroup writers_;
+};
+
+}  // namespace holdfast::storage

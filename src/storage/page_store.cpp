@@ -1,0 +1,75 @@
+#include "storage/page_store.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/store_components.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMinPoolCapacity = 16;
+constexpr std::size_t kMinWriteBacklog = 16;
+
+}  // namespace
+
+storage::StoreComponents::StoreComponents(Scheduler& task_scheduler, Disk& disk,
+                                          std::size_t pool_capacity)
+    : scheduler(task_scheduler),
+      file(scheduler, open_data_file(disk), std::max(pool_capacity / 8, kMinWriteBacklog)),
+      map(file),
+      pool(scheduler, file, map, pool_capacity,
+           [this](ResidencyHint::Kind kind, FrameIndex frame) {
+             residency_mirror.report_node(kind, frame);
+           }),
+      overflow_store(scheduler, pool),
+      reclaimer(scheduler, file, pool, overflow_store),
+      trees(pool, overflow_store, reclaimer),
+      checkpointer(scheduler, file, map, pool, trees, reclaimer),
+      residency_mirror(scheduler, pool, trees),
+      opened_metadata(checkpointer.open_checkpoint()) {}
+
+PageStore::PageStore(Scheduler& scheduler, Disk& disk, const PageStoreOptions& options)
+    : components_(std::make_unique<storage::StoreComponents>(
+          scheduler, disk,
+          std::max(options.buffer_pool_size / storage::kPageSize, kMinPoolCapacity))) {}
+
+PageStore::~PageStore() = default;
+
+void PageStore::drop_tree(TreeId tree_id) { components_->trees.drop_tree(tree_id); }
+
+std::uint64_t PageStore::get_entry_count(TreeId tree_id) const {
+  return components_->trees.get_entry_count(tree_id);
+}
+
+std::string PageStore::take_opened_metadata() {
+  return std::exchange(components_->opened_metadata, {});
+}
+
+void PageStore::begin_checkpoint() { components_->checkpointer.begin_checkpoint(); }
+
+void PageStore::write_checkpoint(std::string_view metadata) {
+  components_->checkpointer.write_checkpoint(metadata);
+}
+
+void PageStore::commit_checkpoint() { components_->checkpointer.commit_checkpoint(); }
+
+void PageStore::set_residency_observer(std::function<void(const ResidencyHint&)> observer) {
+  components_->residency_mirror.set_observer(std::move(observer));
+}
+
+void PageStore::apply_residency_hint(const ResidencyHint& hint) {
+  components_->residency_mirror.apply_hint(hint);
+}
+
+void PageStore::report_resident_leaves() { components_->residency_mirror.report_resident_leaves(); }
+
+PageStoreStatistics PageStore::get_statistics() const {
+  return {.hit_count = components_->trees.get_hit_count(),
+          .miss_count = components_->trees.get_miss_count(),
+          .resident_page_count = components_->pool.get_resident_count(),
+          .dirty_page_count = components_->pool.get_dirty_count(),
+          .capacity_page_count = components_->pool.get_capacity()};
+}
+
+}  // namespace holdfast

@@ -1,0 +1,61 @@
+#include "storage/residency_mirror.h"
+
+namespace holdfast::storage {
+namespace {
+
+// Leaves most of the pool's concurrent loads to the replay of changes.
+constexpr std::size_t kMaxLoaderCount = 16;
+// The queue holds a hint for every frame if keys are short, in about 1% of the pool's memory.
+constexpr std::size_t kQueueSizePerFrame = 96;
+constexpr std::size_t kQueuedLeafOverhead = 40;
+
+}  // namespace
+
+ResidencyMirror::ResidencyMirror(Scheduler& scheduler, BufferPool& pool, TreeSet& trees)
+    : scheduler_(scheduler),
+      pool_(pool),
+      trees_(trees),
+      loaders_(scheduler, kMaxLoaderCount, [this] { load_queued_leaves(); }) {}
+
+void ResidencyMirror::report_node(ResidencyHint::Kind kind, FrameIndex frame) const {
+  if (!observer_) return;
+  const TreeNode& node = trees_.get_node(frame);
+  if (!node.is_leaf()) return;
+  // If the other node splits its leaves differently, the middle key finds the largest overlap.
+  observer_({kind, node.get_tree_id(), node.get_key(node.get_entry_count() / 2)});
+}
+
+void ResidencyMirror::report_resident_leaves() {
+  for (FrameIndex index = 1; index <= pool_.get_frame_count(); ++index) {
+    const FrameState& frame = pool_.get_frame(index);
+    if (frame.page_id != kNoPage && !frame.is_loading && frame.kind == PageKind::kTreeNode) {
+      report_node(ResidencyHint::Kind::kLoaded, index);
+    }
+    scheduler_.yield_if_due();
+  }
+}
+
+void ResidencyMirror::apply_hint(const ResidencyHint& hint) {
+  const FrameIndex frame = trees_.find_resident_leaf(hint.tree_id, hint.key);
+  if (hint.kind == ResidencyHint::Kind::kEvicted) {
+    if (frame != kNoFrame) pool_.demote_frame(frame);
+  } else if (frame != kNoFrame) {
+    pool_.record_access(frame);
+  } else if (queued_size_ < pool_.get_capacity() * kQueueSizePerFrame) {
+    queued_leaves_.emplace_back(hint.tree_id, hint.key);
+    queued_size_ += kQueuedLeafOverhead + hint.key.size();
+    loaders_.start_worker();
+  }
+}
+
+void ResidencyMirror::load_queued_leaves() {
+  while (!queued_leaves_.empty()) {
+    const auto [tree_id, key] = std::move(queued_leaves_.front());
+    queued_leaves_.pop_front();
+    queued_size_ -= kQueuedLeafOverhead + key.size();
+    trees_.load_leaf(tree_id, key);
+    scheduler_.yield_if_due();
+  }
+}
+
+}  // namespace holdfast::storage

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+
+#include "storage/buffer_pool.h"
+#include "storage/checkpointer.h"
+#include "storage/overflow_store.h"
+#include "storage/page_file.h"
+#include "storage/page_map.h"
+#include "storage/page_reclaimer.h"
+#include "storage/residency_mirror.h"
+#include "storage/tree_set.h"
+
+namespace holdfast::storage {
+
+// The layers of a PageStore. Each uses only those that are declared before it.
+struct StoreComponents {
+  StoreComponents(Scheduler& task_scheduler, Disk& disk, std::size_t pool_capacity);
+
+  Scheduler& scheduler;
+  PageFile file;
+  PageMap map;
+  BufferPool pool;
+  OverflowStore overflow_store;
+  PageReclaimer reclaimer;
+  TreeSet trees;
+  Checkpointer checkpointer;
+  ResidencyMirror residency_mirror;
+  std::string opened_metadata;
+};
+
+}  // namespace holdfast::storage

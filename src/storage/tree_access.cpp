@@ -1,0 +1,85 @@
+#include "storage/tree_access.h"
+
+#include "common/check.h"
+#include "storage/store_components.h"
+
+namespace holdfast {
+namespace {
+
+using storage::SeekMode;
+
+// A range that ends within this many further leaves is treated like point accesses.
+constexpr std::uint32_t kShortScanLeafCount = 3;
+
+}  // namespace
+
+// A put of any size needs no reservation: it may exceed the limit of the write queue.
+TreeSlot::TreeSlot(PageStore& store, TreeId tree_id, std::string_view key,
+                   std::size_t /*max_value_size*/)
+    : store_(*store.components_), tree_id_(tree_id), key_(key) {
+  store_.file.wait_for_capacity();
+  store_.trees.find_entry(tree_id, {key, SeekMode::kExact}, entry_);
+  layout_version_ = store_.pool.get_layout_version() + store_.trees.get_drop_count();
+  leaf_version_ = store_.pool.get_frame(entry_.position.frame).version;
+}
+
+void TreeSlot::put_value(std::string_view value) {
+  consume_position();
+  store_.trees.put_entry(tree_id_, key_, entry_.position, value);
+}
+
+void TreeSlot::erase_entry() {
+  consume_position();
+  store_.trees.erase_entry(tree_id_, key_, entry_.position);
+}
+
+// Aborts if the slot is stale or was used before, instead of damaging the tree.
+void TreeSlot::consume_position() {
+  HOLDFAST_CHECK(layout_version_ ==
+                 store_.pool.get_layout_version() + store_.trees.get_drop_count());
+  HOLDFAST_CHECK(leaf_version_ == store_.pool.get_frame(entry_.position.frame).version);
+  layout_version_ = 0;
+}
+
+TreeCursor::TreeCursor(PageStore& store, TreeId tree_id)
+    : store_(store.components_.get()), tree_id_(tree_id) {}
+
+bool TreeCursor::seek_at_or_after(std::string_view key) {
+  crossed_leaf_count_ = 0;
+  return seek_entry({key, SeekMode::kAtOrAfter});
+}
+
+bool TreeCursor::seek_before(std::optional<std::string_view> key) {
+  crossed_leaf_count_ = 0;
+  return seek_entry({key.value_or(""), key ? SeekMode::kBefore : SeekMode::kLast});
+}
+
+bool TreeCursor::seek_exact(std::string_view key) {
+  crossed_leaf_count_ = 0;
+  return seek_entry({key, SeekMode::kExact});
+}
+
+bool TreeCursor::move_by_key(SeekMode mode) {
+  const storage::TreeNode* const previous_leaf = leaf_;
+  if (previous_leaf == nullptr) return false;
+  const bool has_entry = seek_entry({get_key(), mode, crossed_leaf_count_ >= kShortScanLeafCount});
+  // A frame may be reused for another leaf, which only delays the start of read-ahead.
+  if (leaf_ != previous_leaf) ++crossed_leaf_count_;
+  return has_entry;
+}
+
+bool TreeCursor::seek_entry(const storage::SeekRequest& request) {
+  leaf_entry_count_ = 0;
+  store_->trees.find_entry(tree_id_, request, entry_);
+  const storage::LeafPosition& position = entry_.position;
+  if (!position.has_entry) return false;
+  leaf_ = &store_->trees.get_node(position.frame);
+  leaf_entry_count_ = leaf_->get_entry_count();
+  leaf_version_ = &store_->pool.get_frame(position.frame).version;
+  drop_count_ = &store_->trees.get_drop_count();
+  expected_version_ = *leaf_version_ + *drop_count_;
+  copy_key(leaf_->get_key(position.index));
+  return true;
+}
+
+}  // namespace holdfast

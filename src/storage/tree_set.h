@@ -1,0 +1,107 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <string_view>
+#include <vector>
+
+#include "storage/buffer_pool.h"
+#include "storage/overflow_store.h"
+#include "storage/page_reclaimer.h"
+#include "storage/tree_node.h"
+#include "storage/tree_position.h"
+
+namespace holdfast::storage {
+
+// Describes a tree that has entries. Part of the checkpoint format.
+struct TreeDescriptor {
+  TreeId tree_id{};
+  PageId root_page_id = kNoPage;
+  std::uint64_t entry_count = 0;
+  bool may_have_overflow = false;
+};
+
+// The B+trees of a store. tree_search.cpp reads them and tree_update.cpp changes them.
+//
+// Invariant: no leaf is empty. Nodes have no sibling or parent links, so a split or a merge dirties
+// only the nodes that it changes.
+class TreeSet {
+ public:
+  TreeSet(BufferPool& pool, OverflowStore& overflow_store, PageReclaimer& reclaimer)
+      : pool_(pool), overflow_store_(overflow_store), reclaimer_(reclaimer) {}
+
+  // The result is correct as of the moment of return. After a kExact seek, the path from the root
+  // to the leaf is resident too. Suspends.
+  void find_entry(TreeId tree_id, const SeekRequest& request, FoundEntry& result);
+  // Makes the leaf that covers `key` resident, without counting an access. Suspends.
+  void load_leaf(TreeId tree_id, std::string_view key);
+  // Returns the frame of the leaf that covers `key`, or kNoFrame if its path is not resident.
+  FrameIndex find_resident_leaf(TreeId tree_id, std::string_view key);
+
+  // `position` is the result of a kExact seek for `key`, with no change or eviction since.
+  void put_entry(TreeId tree_id, std::string_view key, LeafPosition position,
+                 std::string_view value);
+  void erase_entry(TreeId tree_id, std::string_view key, LeafPosition position);
+  void drop_tree(TreeId tree_id);
+
+  void add_tree(const TreeDescriptor& descriptor) { trees_[descriptor.tree_id] = {descriptor}; }
+  // The order is unspecified.
+  [[nodiscard]] std::vector<TreeDescriptor> list_trees() const;
+  [[nodiscard]] std::uint64_t get_entry_count(TreeId tree_id) const;
+  [[nodiscard]] std::uint64_t get_hit_count() const { return hit_count_; }
+  [[nodiscard]] std::uint64_t get_miss_count() const { return miss_count_; }
+  // Dropping a tree invalidates its cursors' positions without changing a frame's version.
+  [[nodiscard]] const std::uint64_t& get_drop_count() const { return drop_count_; }
+  [[nodiscard]] TreeNode& get_node(FrameIndex frame) const {
+    return *reinterpret_cast<TreeNode*>(pool_.get_page(frame));
+  }
+
+ private:
+  static constexpr std::size_t kMaxHeight = kMaxOperationPageCount / 2;
+
+  struct Tree {
+    TreeDescriptor descriptor;
+    // The leaf of the last descent. Its path is resident while the pool's layout version is equal.
+    FrameIndex cached_leaf = kNoFrame;
+    bool is_cached_leaf_last = false;
+    std::uint64_t cached_layout_version = 0;
+  };
+  // The nodes from the root down. In an inner node, `index` is the index of the child.
+  struct Path {
+    struct Step {
+      FrameIndex frame;
+      std::uint32_t index;
+    };
+    std::array<Step, kMaxHeight> steps;
+    std::size_t length = 0;
+  };
+
+  LeafPosition find_position(TreeId tree_id, const SeekRequest& request);
+  MissingPage try_find_position(TreeId tree_id, const SeekRequest& request, LeafPosition& position);
+  bool try_cached_leaf(const Tree& tree, const SeekRequest& request, LeafPosition& position) const;
+  [[nodiscard]] LeafPosition search_leaf(FrameIndex frame, const SeekRequest& request) const;
+  PageId extend_path(Path& path, PageId page_id, const SeekRequest& request) const;
+  PageId step_to_adjacent_subtree(Path& path, bool is_forward) const;
+  void read_ahead(const Path& path, bool is_forward);
+  void read_overflow_entry(TreeId tree_id, const SeekRequest& request, FoundEntry& result);
+
+  Path get_resident_path(const Tree& tree, std::string_view key) const;
+  void pin_path(const Path& path, BufferPool::PinSet& pins) const;
+  TreeNode& modify_node(FrameIndex frame);
+  FrameIndex create_root(Tree& tree, std::size_t level);
+  void store_entry(Tree& tree, LeafPosition position, const NodeEntry& entry);
+  void split_path(Tree& tree, std::size_t index, NodeEntry entry);
+  void rebalance_path(Tree& tree, const Path& path);
+  bool try_merge_children(FrameIndex parent_frame, std::size_t left_index);
+
+  BufferPool& pool_;
+  OverflowStore& overflow_store_;
+  PageReclaimer& reclaimer_;
+  absl::flat_hash_map<TreeId, Tree> trees_;
+  std::uint64_t drop_count_ = 0;
+  std::uint64_t hit_count_ = 0;
+  std::uint64_t miss_count_ = 0;
+};
+
+}  // namespace holdfast::storage
