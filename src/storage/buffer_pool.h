@@ -72,7 +72,8 @@ class BufferPool {
   // Returns kNoFrame unless the page is resident.
   [[nodiscard]] FrameIndex find_frame(PageId page_id) const {
     const FrameIndex index = map_.get_frame_index(page_id);
-    if (frames_[index].is_loading) [[unlikely]] return kNoFrame;
+    if (frames_[index].is_loading) [[unlikely]]
+      return kNoFrame;
     return index;
   }
   [[nodiscard]] FrameState& get_frame(FrameIndex index) const { return frames_[index]; }
@@ -104,7 +105,8 @@ class BufferPool {
   // otherwise, but not after the last call.
   template <typename Attempt>
   bool retry_until_resident(Attempt attempt) {
-    if (attempt().page_id == kNoPage) [[likely]] return true;
+    if (attempt().page_id == kNoPage) [[likely]]
+      return true;
     load_missing_pages(std::ref(attempt));
     return false;
   }

@@ -91,8 +91,8 @@ std::string CheckpointExporter::read_chunk() {
   }
 
   const std::string encoded_header = encode_value(header);
-  std::string chunk = encode_value(std::pair(storage::compute_checksum(encoded_header, 0),
-                                             std::string_view(encoded_header)));
+  std::string chunk = encode_value(
+      std::pair(storage::compute_checksum(encoded_header, 0), std::string_view(encoded_header)));
   chunk.reserve(chunk.size() + header.locations.size() * kPageSize);
   const storage::AlignedBuffer buffer((end_block - next_block_) * kPageSize);
   if (!header.locations.empty()) {

@@ -34,14 +34,14 @@ Superblock recover_superblock(File& file) {
     bodies[index] = read_file_header(file, kDataFileName, kCopyOffsets[index], kDataFileFormat);
   }
   if (!bodies[0] && !bodies[1]) {
-    throw CorruptionError(fmt::format("both superblocks in file \"{}\" at offset 0 are damaged",
-                                      kDataFileName));
+    throw CorruptionError(
+        fmt::format("both superblocks in file \"{}\" at offset 0 are damaged", kDataFileName));
   }
   const auto get_sequence_number = [](const std::string& body) {
     return decode_value<Superblock>(body).sequence_number;
   };
-  const bool is_first_newest =
-      bodies[0] && (!bodies[1] || get_sequence_number(*bodies[0]) > get_sequence_number(*bodies[1]));
+  const bool is_first_newest = bodies[0] && (!bodies[1] || get_sequence_number(*bodies[0]) >
+                                                               get_sequence_number(*bodies[1]));
   const auto superblock = decode_value<Superblock>(*bodies[is_first_newest ? 0 : 1]);
   if (bodies[0] != bodies[1]) write_copy(file, kCopyOffsets[is_first_newest ? 1 : 0], superblock);
   return superblock;

@@ -72,7 +72,8 @@ class TreeCursor {
       return false;
     }
     const storage::NodeEntry entry = leaf_->get_entry(index);
-    if (entry.is_overflow) [[unlikely]] return false;
+    if (entry.is_overflow) [[unlikely]]
+      return false;
     entry_.position.index = index;
     entry_.value = entry.value;
     copy_key(entry.key);

@@ -35,7 +35,8 @@ void TreeSet::find_entry(TreeId tree_id, const SeekRequest& request, FoundEntry&
   if (!result.position.has_entry) return;
   const NodeEntry entry = get_node(result.position.frame).get_entry(result.position.index);
   result.value = entry.value;
-  if (entry.is_overflow) [[unlikely]] read_overflow_entry(tree_id, request, result);
+  if (entry.is_overflow) [[unlikely]]
+    read_overflow_entry(tree_id, request, result);
 }
 
 // Reading the value may suspend, so the seek is repeated until it finds the value that was read.
@@ -105,9 +106,9 @@ MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& reques
 
     tree.cached_leaf = position.frame;
     tree.cached_layout_version = pool_.get_layout_version();
-    tree.is_cached_leaf_last =
-        std::all_of(path.steps.begin(), path.steps.begin() + path.length - 1,
-                    [&](Path::Step step) { return step.index == get_node(step.frame).get_entry_count(); });
+    tree.is_cached_leaf_last = std::all_of(
+        path.steps.begin(), path.steps.begin() + path.length - 1,
+        [&](Path::Step step) { return step.index == get_node(step.frame).get_entry_count(); });
     break;
   }
   return {};

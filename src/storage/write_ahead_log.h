@@ -2,12 +2,17 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "common/disk.h"
 #include "common/ids.h"
 #include "common/scheduler.h"
+#include "storage/aligned_memory.h"
+#include "storage/wal_directory.h"
+#include "storage/wal_segment.h"
 
 namespace holdfast {
 
@@ -26,7 +31,8 @@ struct WalEntry {
 class WriteAheadLog {
  public:
   // Finds the end of the log, discards a torn tail and syncs the rest. Throws CorruptionError if
-  // data that had been synced is damaged or missing. Suspends.
+  // data that had been synced is damaged or missing. It verifies the entries of the last segment
+  // only; a WalReader verifies those that it reads. Suspends.
   WriteAheadLog(Scheduler& scheduler, Disk& disk, const WalOptions& options);
   ~WriteAheadLog();
 
@@ -57,9 +63,50 @@ class WriteAheadLog {
   [[nodiscard]] std::optional<TimePoint> get_io_start_time() const;
 
   // Durably removes the entries with an LSN above `lsn`. Suspends.
+  // Precondition: `lsn` is not below the base, and nothing is appended until the call ends.
   void truncate_after(Lsn lsn);
   // Recycles, in the background, the segments that hold only entries with an LSN <= `lsn`.
   void trim_through(Lsn lsn);
+
+ private:
+  friend class WalReader;
+
+  // Returns the segment that holds the first entry above `lsn`, or else the last one.
+  [[nodiscard]] storage::SegmentList::const_iterator find_segment_after(Lsn lsn) const;
+  [[nodiscard]] storage::SegmentList::const_iterator find_successor(
+      const storage::WalSegment& segment) const;
+  void append_record(const WalEntry& entry, bool is_marker);
+  void add_segment(storage::SegmentNumber number);
+  void run_writer();
+  void begin_io();
+  void write_appended_records();
+  void sync_write_segment();
+  void switch_segment();
+  void sync_appended_entries();
+
+  Scheduler& scheduler_;
+  std::size_t segment_size_;
+  storage::AlignedBuffer write_buffer_;
+  storage::WalDirectory directory_;
+  storage::SegmentList segments_;
+  // The segments before this one are synced, and those after it have no file yet.
+  std::shared_ptr<storage::WalSegment> write_segment_;
+  // Segments that are discarded once the truncation that cut them off is durable.
+  std::vector<storage::SegmentNumber> truncated_numbers_;
+  std::uint64_t truncation_count_ = 0;
+  Lsn trim_lsn_{};
+  Position end_position_;
+  Position durable_position_;
+  std::size_t unwritten_size_ = 0;
+  bool has_unsynced_changes_ = false;  // Since the start of the last sync.
+  bool is_sync_requested_ = false;
+  std::uint64_t started_sync_count_ = 0;
+  std::uint64_t completed_sync_count_ = 0;
+  std::optional<TimePoint> io_start_time_;
+  std::function<void()> durability_observer_;
+  Signal work_added_;
+  Signal work_completed_;
+  Task writer_task_;
 };
 
 // Reads a log in order, also while it grows, including entries that are not yet durable.
@@ -73,6 +120,16 @@ class WalReader {
   std::optional<WalEntry> read_entry();
   // Returns whether the log has trimmed entries that this reader has not read.
   [[nodiscard]] bool is_overtaken() const;
+
+ private:
+  [[nodiscard]] bool is_scanner_current() const;
+  void open_segment(std::shared_ptr<const storage::WalSegment> segment);
+
+  WriteAheadLog* log_;
+  Lsn last_lsn_;
+  std::optional<storage::RecordScanner> scanner_;
+  std::uint64_t offset_ = 0;
+  std::uint64_t truncation_count_ = 0;
 };
 
 }  // namespace holdfast

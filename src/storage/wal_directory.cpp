@@ -1,0 +1,236 @@
+#include "storage/wal_directory.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+#include <set>
+
+#include "common/encoding.h"
+#include "storage/file_header.h"
+#include "storage/storage_error.h"
+
+namespace holdfast::storage {
+namespace {
+
+constexpr FileFormat kSegmentFormat{"HOLDFWAL", 1};
+constexpr std::string_view kNamePrefix = "wal-";
+constexpr std::size_t kMaxSpareCount = 8;
+constexpr std::size_t kZeroFillSize = std::size_t{256} << 10;
+
+struct SegmentHeader {
+  SegmentNumber number;
+  bool is_active;
+  Position base_position;
+  SegmentNumber previous_number;  // Zero if the log starts here.
+  std::uint64_t previous_size;
+};
+
+std::string format_spare_name(SegmentNumber number) {
+  return format_segment_name(number) + ".spare";
+}
+
+std::set<SegmentNumber> list_segments(Disk& disk) {
+  std::set<SegmentNumber> numbers;
+  for (const std::string& name : disk.list_files()) {
+    SegmentNumber number = 0;
+    if (name.starts_with(kNamePrefix) &&
+        absl::SimpleAtoi(name.substr(kNamePrefix.size()), &number) &&
+        name == format_segment_name(number)) {
+      numbers.insert(number);
+    }
+  }
+  return numbers;
+}
+
+void remove_other_files(Disk& disk, const std::set<std::string>& kept_names) {
+  for (const std::string& name : disk.list_files()) {
+    if (name.starts_with(kNamePrefix) && !kept_names.contains(name)) disk.remove_file(name);
+  }
+  disk.sync_directory();
+}
+
+// A file gets a segment's name only with a durable header, so a bad header is always damage.
+void publish_file(Disk& disk, File& file, const std::string& name, const SegmentHeader& header) {
+  write_file_header(file, 0, kSegmentFormat, encode_value(header));
+  file.sync_data();
+  disk.rename_file(name, format_segment_name(header.number));
+  disk.sync_directory();
+}
+
+SegmentHeader read_segment_header(File& file, SegmentNumber number) {
+  const std::string name = format_segment_name(number);
+  const std::optional<std::string> body = read_file_header(file, name, 0, kSegmentFormat);
+  if (!body || decode_value<SegmentHeader>(*body).number != number) {
+    throw CorruptionError(fmt::format("header of file \"{}\" at offset 0 is damaged", name));
+  }
+  return decode_value<SegmentHeader>(*body);
+}
+
+void set_stored_size(WalSegment& segment, std::uint64_t size) {
+  segment.size = segment.written_size = segment.synced_size = size;
+  segment.release_buffers();
+}
+
+// The last segment has the size of its file.
+SegmentList open_segment_chain(Disk& disk, const std::set<SegmentNumber>& numbers) {
+  SegmentList segments;
+  SegmentHeader successor{};
+  for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
+    // Skip the segments that a truncation left behind, and all before the start of the log.
+    if (!segments.empty() && *number > successor.previous_number) continue;
+    if (!segments.empty() && *number < successor.previous_number) {
+      throw CorruptionError(fmt::format("log file \"{}\" is missing",
+                                        format_segment_name(successor.previous_number)));
+    }
+    std::unique_ptr<File> file = disk.open_file(format_segment_name(*number));
+    const SegmentHeader header = read_segment_header(*file, *number);
+    if (!header.is_active) {
+      if (segments.empty()) continue;
+      throw_damaged_record(*number, 0);
+    }
+    auto segment = std::make_shared<WalSegment>(*number, header.base_position);
+    set_stored_size(*segment, segments.empty() ? file->get_size() : successor.previous_size);
+    segment->file = std::move(file);
+    segments.push_front(std::move(segment));
+    successor = header;
+  }
+  if (segments.empty() && !numbers.empty()) {
+    throw CorruptionError(fmt::format("the log files before \"{}\" are missing",
+                                      format_segment_name(*numbers.begin())));
+  }
+  return segments;
+}
+
+// Cuts the segment before its first invalid record and returns the position of its last entry.
+Position discard_torn_tail(Scheduler& scheduler, const std::shared_ptr<WalSegment>& segment) {
+  RecordScanner scanner(segment);
+  Position position = segment->base_position;
+  std::uint64_t end = kFirstRecordOffset;
+  while (const std::optional<RecordScanner::Record> record = scanner.read_record(end)) {
+    if (!record->header.is_marker) position = record->header.position;
+    end += get_record_size(record->payload.size());
+    scheduler.yield_if_due();
+  }
+  // The invalid record is damage, not a torn write, if a later record says that it was synced.
+  for (std::uint64_t offset = end; offset < segment->size; offset += kRecordAlignment) {
+    const std::optional<RecordHeader> header = scanner.read_header(offset);
+    if (header && header->synced_size > end) throw_damaged_record(segment->number, end);
+    if (offset % kDiskBlockSize == 0) scheduler.yield_if_due();
+  }
+  set_stored_size(*segment, end);
+  segment->file->sync_data();
+  return position;
+}
+
+}  // namespace
+
+void activate_segment(const WalSegment& segment, const WalSegment* previous) {
+  const SegmentHeader header{segment.number, true, segment.base_position,
+                             previous ? previous->number : 0, previous ? previous->size : 0};
+  write_file_header(*segment.file, 0, kSegmentFormat, encode_value(header));
+}
+
+void WalDirectory::reset_log(Disk& disk, Position position) {
+  disk.sync_directory();
+  const std::set<SegmentNumber> numbers = list_segments(disk);
+  const SegmentNumber number = numbers.empty() ? 1 : *numbers.rbegin() + 1;
+  const std::unique_ptr<File> file = disk.open_file(format_spare_name(number));
+  file->set_size(0);
+  publish_file(disk, *file, format_spare_name(number), {number, true, position, 0, 0});
+  remove_other_files(disk, {format_segment_name(number)});
+}
+
+WalDirectory::RecoveredLog WalDirectory::recover_log() {
+  disk_.sync_directory();
+  std::set<SegmentNumber> numbers = list_segments(disk_);
+  if (numbers.empty()) {
+    reset_log(disk_, {});
+    numbers = list_segments(disk_);
+  }
+  RecoveredLog log{open_segment_chain(disk_, numbers)};
+  log.end_position = discard_torn_tail(scheduler_, log.segments.back());
+
+  // Appending resumes in a segment with a new number, because the old tail, and any inactive
+  // segment, may hold intact records that were never synced.
+  last_number_ = *numbers.rbegin();
+  prepare_next_file();
+  auto segment = std::make_shared<WalSegment>(last_number_, log.end_position);
+  segment->file = std::move(next_file_);
+  activate_segment(*segment, log.segments.back().get());
+  segment->file->sync_data();
+  segment->synced_size = segment->size;
+  log.segments.push_back(std::move(segment));
+
+  std::set<std::string> kept_names;
+  for (const auto& kept : log.segments) kept_names.insert(format_segment_name(kept->number));
+  remove_other_files(disk_, kept_names);
+  maintenance_task_ = scheduler_.start_task([this] { maintain_files(); });
+  return log;
+}
+
+std::unique_ptr<File> WalDirectory::take_next_file() {
+  is_next_file_awaited_ = true;
+  changed_.wait_until([this] { return next_file_ != nullptr; });
+  is_next_file_awaited_ = false;
+  changed_.notify_all();
+  return std::move(next_file_);
+}
+
+void WalDirectory::discard_segment(SegmentNumber number) {
+  discarded_numbers_.push_back(number);
+  changed_.notify_all();
+}
+
+void WalDirectory::maintain_files() {
+  while (true) {
+    changed_.wait_until([this] { return !next_file_ || !discarded_numbers_.empty(); });
+    if (!discarded_numbers_.empty()) {
+      recycle_file(discarded_numbers_.front());
+      discarded_numbers_.pop_front();
+    }
+    if (!next_file_) prepare_next_file();
+  }
+}
+
+void WalDirectory::recycle_file(SegmentNumber number) {
+  if (spare_names_.size() < kMaxSpareCount) {
+    disk_.rename_file(format_segment_name(number), format_spare_name(number));
+    spare_names_.push_back(format_spare_name(number));
+  } else {
+    disk_.remove_file(format_segment_name(number));
+  }
+  // Recovery takes a gap in the chain for damage, so removals must become durable in order.
+  disk_.sync_directory();
+}
+
+void WalDirectory::prepare_next_file() {
+  const SegmentNumber number = last_number_ + 1;
+  std::string name = format_spare_name(number);
+  if (!spare_names_.empty()) {
+    name = std::move(spare_names_.back());
+    spare_names_.pop_back();
+  }
+  std::unique_ptr<File> file = disk_.open_file(name);
+  fill_with_zeros(*file);
+  publish_file(disk_, *file, name, {.number = number, .is_active = false});
+  last_number_ = number;
+  next_file_ = std::move(file);
+  changed_.notify_all();
+}
+
+// Writing to allocated blocks lets a commit's sync skip the file system's journal. A bulk load that
+// is waiting for the file gains nothing from that, so it ends the fill.
+void WalDirectory::fill_with_zeros(File& file) {
+  std::uint64_t size = file.get_size();
+  if (size > 2 * segment_size_) file.set_size(segment_size_);
+  if (size >= segment_size_) return;
+  const AlignedBuffer zeros(std::min(kZeroFillSize, segment_size_));
+  std::memset(zeros.get_data(), 0, zeros.get_size());
+  for (; size < segment_size_ && !is_next_file_awaited_; size += zeros.get_size()) {
+    file.write_at(size, zeros.get_bytes(0, std::min(zeros.get_size(), segment_size_ - size)));
+  }
+}
+
+}  // namespace holdfast::storage
