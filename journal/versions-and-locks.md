@@ -27,6 +27,14 @@ wrote the same key: forgetting the earlier set first makes its version look comm
 quadratic for COPY, whose pieces each span a whole secondary index. A rollback is therefore cleaned
 as one batch, with one scan per tree.
 
+## A repeated statement keeps its implicit locks
+
+At first a new primary simply rolled back an unfinished statement. That also dropped the implicit
+locks of its inserts: a waiter for one of those keys could run first and take it, and a reader that
+held a range over it would deadlock with the repeated insert. Converting them to explicit locks
+would put conflicting locks into the table. Instead the write sets become *reserved* until the
+statement ends: undone for every reader, yet still blocking other transactions.
+
 ## The primary decides when to purge
 
 A statement's own snapshot is not mirrored, but becomes part of a cursor if the result pauses. A

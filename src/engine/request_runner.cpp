@@ -38,8 +38,7 @@ void RequestRunner::start_request(Request request) {
 }
 
 void RequestRunner::inherit_request() {
-  environment_.transactions.versions.roll_back_writes(session_.id,
-                                                      session_.progress->first_write_id);
+  environment_.transactions.versions.reserve_writes(session_.id, session_.progress->first_write_id);
   session_.discard_unfinished_chunks();
   session_.has_unsettled_advisory_locks = true;
   environment_.mark_changed(session_);
@@ -94,7 +93,10 @@ void RequestRunner::finish_step() {
   session_.settle_advisory_locks(locks);
   RequestProgress& progress = session_.progress.edit();
   progress.message_offset += std::exchange(message_size_, 0);
-  progress.first_write_id = environment_.transactions.versions.get_next_write_id();
+  VersionStore& versions = environment_.transactions.versions;
+  progress.first_write_id = versions.get_next_write_id();
+  // Ends the reservations of a repeated step.
+  versions.roll_back_writes(session_.id, progress.first_write_id);
   message_type_.reset();
   message_text_ = {};
   session_.reply.accept_output();

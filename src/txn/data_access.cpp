@@ -59,7 +59,7 @@ DataAccess::Resolution DataAccess::resolve_version(TreeId tree_id, std::string_v
       entry.is_newer_than_snapshot = is_visible && is_newer;
     } else if (write_set->session_id == session_id_) {
       const bool is_current = write_set->id >= write_id_limit_;
-      is_visible = !is_current || mode == ReadMode::kCurrent;
+      is_visible = !write_set->is_undone() && (!is_current || mode == ReadMode::kCurrent);
       entry.is_from_current_command = is_visible && is_current;
     } else if (mode == ReadMode::kLocking || mode == ReadMode::kCurrent) {
       return {Resolution::Kind::kBlocked, write_set->transaction_id};
@@ -137,7 +137,9 @@ bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view ke
       const WriteSet* last_writer =
           stored_entry.empty() ? nullptr
                                : table.find_write_set(decode_version(stored_entry).write_id);
-      const bool is_own_entry = last_writer != nullptr && last_writer->state == WriteState::kOpen;
+      const bool is_own_entry =
+          last_writer != nullptr &&
+          (last_writer->state == WriteState::kOpen || last_writer->state == WriteState::kReserved);
       if (!is_own_entry) {
         is_locked = acquire_lock(request, WaitPolicy::kWait);
         continue;

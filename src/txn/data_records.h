@@ -41,8 +41,14 @@ struct CounterRecord {
   std::optional<std::int64_t> value;
 };
 
-// Rolls back the transaction's write sets from `first_write_id` on.
+// Rolls back the session's reserved write sets, and its open ones from `first_write_id` on.
 struct RollbackRecord {
+  SessionId session_id;
+  WriteId first_write_id;
+};
+
+// Moves the session's open write sets from `first_write_id` on to WriteState::kReserved.
+struct ReserveRecord {
   SessionId session_id;
   WriteId first_write_id;
 };
@@ -75,6 +81,6 @@ struct ExpireRecord {
 
 using DataRecord = std::variant<WriteSetRecord, WriteRecord, AllocateIdRecord, DropIdRecord,
                                 CounterRecord, RollbackRecord, CommitRecord, PublishRecord,
-                                PurgeRecord, EpochStartRecord, ExpireRecord>;
+                                PurgeRecord, EpochStartRecord, ExpireRecord, ReserveRecord>;
 
 }  // namespace holdfast

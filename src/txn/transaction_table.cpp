@@ -18,7 +18,7 @@ std::string_view TransactionTable::skip_rolled_back_versions(TreeId tree_id, std
     const Version version = decode_version(entry);
     const WriteSet* write_set = find_write_set(version.write_id);
     if (write_set == nullptr) return version.is_tombstone ? std::string_view() : entry;
-    if (write_set->state != WriteState::kRolledBack) break;
+    if (!write_set->is_undone()) break;
     entry = write_set->find_previous_entry(tree_id, key);
   }
   return entry;
@@ -38,6 +38,10 @@ void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_
   oldest_write_id_ = std::min(oldest_write_id_, write_set->id);
   if (write_set->has_written_system_tree(kCatalogTree)) ++catalog_writer_count_;
   if (write_set->state == WriteState::kRolledBack) return;
+  if (write_set->state == WriteState::kReserved) {
+    reserved_write_sets_[write_set->session_id].push_back(write_set);
+    return;
+  }
   if (write_set->state == WriteState::kPublished) {
     published_write_sets_.push_back(write_set);
     return;
@@ -52,22 +56,40 @@ void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_
   transaction.write_sets.push_back(write_set);
 }
 
-WriteSetList TransactionTable::roll_back_write_sets(SessionId session_id, WriteId first_write_id) {
-  Transaction& transaction = transactions_.at(session_id);
-  HOLDFAST_CHECK(!transaction.is_committing());
-  WriteSetList rolled_back_sets;
-  WriteSetList& write_sets = transaction.write_sets;
-  while (!write_sets.empty() && write_sets.back()->id >= first_write_id) {
-    write_sets.back()->state = WriteState::kRolledBack;
-    rolled_back_sets.push_back(std::move(write_sets.back()));
+void TransactionTable::reserve_write_sets(SessionId session_id, WriteId first_write_id) {
+  while (has_open_writes(session_id, first_write_id)) {
+    Transaction& transaction = transactions_.at(session_id);
+    HOLDFAST_CHECK(!transaction.is_committing());
+    WriteSetList& write_sets = transaction.write_sets;
+    write_sets.back()->state = WriteState::kReserved;
+    reserved_write_sets_[session_id].push_back(std::move(write_sets.back()));
     write_sets.pop_back();
-    if (!write_sets.empty()) {
+    if (write_sets.empty()) {
+      transactions_.erase(session_id);
+    } else {
       transaction.earlier_memory_size -=
           std::min(transaction.earlier_memory_size, write_sets.back()->get_memory_size());
     }
   }
-  if (write_sets.empty()) transactions_.erase(session_id);
-  return rolled_back_sets;
+}
+
+WriteSetList TransactionTable::roll_back_write_sets(SessionId session_id, WriteId first_write_id) {
+  reserve_write_sets(session_id, first_write_id);
+  WriteSetList write_sets = std::move(reserved_write_sets_.at(session_id));
+  reserved_write_sets_.erase(session_id);
+  for (const auto& write_set : write_sets) write_set->state = WriteState::kRolledBack;
+  return write_sets;
+}
+
+bool TransactionTable::has_open_writes(SessionId session_id, WriteId first_write_id) const {
+  const Transaction* transaction = find_transaction(session_id);
+  return transaction != nullptr && transaction->write_sets.back()->id >= first_write_id;
+}
+
+std::optional<SessionId> TransactionTable::find_writing_session() const {
+  if (!transactions_.empty()) return transactions_.begin()->first;
+  if (!reserved_write_sets_.empty()) return reserved_write_sets_.begin()->first;
+  return std::nullopt;
 }
 
 void TransactionTable::set_state(Transaction& transaction, WriteState state, Lsn commit_lsn) {

@@ -29,7 +29,7 @@ struct Transaction {
 // The write sets that readers must still consult, and their progress from open to forgotten:
 //
 //   kOpen <-> kCommitting -> kPublished -> (purged) -> forgotten
-//     '-----> kRolledBack ---------------------------> forgotten
+//     '---> (kReserved) ---> kRolledBack ------------> forgotten
 //
 // Rolled-back and purged write sets are handed to the caller, who forgets them after cleanup.
 class TransactionTable {
@@ -50,6 +50,7 @@ class TransactionTable {
   // Restores a write set from a checkpoint. Published ones must arrive in commit order, and others
   // in id order.
   void restore_write_set(const std::shared_ptr<WriteSet>& write_set);
+  void reserve_write_sets(SessionId session_id, WriteId first_write_id);
   [[nodiscard]] WriteSetList roll_back_write_sets(SessionId session_id, WriteId first_write_id);
   void start_commit(SessionId session_id, Lsn commit_lsn);
   // Publishes the oldest pending commit if its LSN is at most `lsn`, and returns its session.
@@ -65,9 +66,12 @@ class TransactionTable {
 
   [[nodiscard]] std::optional<Lsn> get_oldest_pending_commit() const;
   [[nodiscard]] std::optional<Lsn> get_oldest_published_commit() const;
-  [[nodiscard]] const absl::btree_map<SessionId, Transaction>& get_transactions() const {
-    return transactions_;
+  [[nodiscard]] bool has_open_writes(SessionId session_id, WriteId first_write_id) const;
+  [[nodiscard]] bool has_reserved_writes(SessionId session_id) const {
+    return reserved_write_sets_.contains(session_id);
   }
+  // Returns any session that has a transaction or reserved write sets.
+  [[nodiscard]] std::optional<SessionId> find_writing_session() const;
   [[nodiscard]] const absl::btree_map<WriteId, std::shared_ptr<WriteSet>>& get_write_sets() const {
     return write_sets_;
   }
@@ -80,6 +84,7 @@ class TransactionTable {
   absl::btree_map<WriteId, std::shared_ptr<WriteSet>> write_sets_;
   WriteId oldest_write_id_ = kNoWriteId;
   absl::btree_map<SessionId, Transaction> transactions_;
+  absl::btree_map<SessionId, WriteSetList> reserved_write_sets_;
   std::deque<std::pair<Lsn, SessionId>> pending_commits_;       // In log order.
   std::deque<std::shared_ptr<WriteSet>> published_write_sets_;  // In commit order.
   std::size_t catalog_writer_count_ = 0;

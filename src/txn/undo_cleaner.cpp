@@ -87,6 +87,8 @@ void UndoCleaner::clean_entry(TreeId tree_id, std::string_view key, std::size_t 
     TreeSlot slot(store_, tree_id, key, max_entry_size);
     const std::optional<std::string_view> entry = slot.get_value();
     if (!entry) return;
+    const WriteSet* writer = table_.find_write_set(decode_version(*entry).write_id);
+    if (writer != nullptr && writer->state == WriteState::kReserved) return;
     const std::string_view clean_entry = table_.skip_rolled_back_versions(tree_id, key, *entry);
     if (clean_entry.empty() || is_purged_tombstone(decode_version(clean_entry))) {
       slot.erase_entry();

@@ -31,6 +31,9 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
                  },
                  [&](const CounterRecord& counter) { apply_counter(counter); },
                  [&](const RollbackRecord& rollback) { apply_rollback(rollback); },
+                 [&](const ReserveRecord& reservation) {
+                   table_.reserve_write_sets(reservation.session_id, reservation.first_write_id);
+                 },
                  [&](const CommitRecord& commit) { table_.start_commit(commit.session_id, lsn); },
                  [&](const PublishRecord& publication) { apply_publication(publication.lsn); },
                  [&](const PurgeRecord& purge) { apply_purge(purge.lsn); },
@@ -96,8 +99,9 @@ void VersionStore::apply_epoch_start(const EpochStartRecord& record, Lsn lsn) {
   // not cover commits that are yet to come.
   apply_publication(std::min(record.published_lsn, Lsn{to_integer(lsn) - 1}));
   table_.void_pending_commits();
-  while (record.is_recovery && !table_.get_transactions().empty()) {
-    apply_rollback({table_.get_transactions().begin()->first, WriteId{}});
+  if (!record.is_recovery) return;
+  while (const std::optional<SessionId> session_id = table_.find_writing_session()) {
+    apply_rollback({*session_id, WriteId{}});
   }
 }
 
@@ -147,10 +151,18 @@ std::optional<std::int64_t> VersionStore::get_counter(TreeId id) const {
   return counter == state_.counters.end() ? std::nullopt : std::optional(counter->second);
 }
 
+void VersionStore::reserve_writes(SessionId session_id, WriteId first_write_id) {
+  if (table_.has_open_writes(session_id, first_write_id)) {
+    emit_record(ReserveRecord{session_id, first_write_id});
+  }
+}
+
 void VersionStore::roll_back_writes(SessionId session_id, WriteId first_write_id) {
-  const Transaction* transaction = table_.find_transaction(session_id);
-  if (transaction == nullptr || transaction->write_sets.back()->id < first_write_id) return;
-  emit_record(RollbackRecord{session_id, first_write_id});
+  if (table_.has_reserved_writes(session_id) ||
+      (first_write_id < state_.next_write_id &&
+       table_.has_open_writes(session_id, first_write_id))) {
+    emit_record(RollbackRecord{session_id, first_write_id});
+  }
 }
 
 void VersionStore::append_commit(SessionId session_id) {

@@ -40,7 +40,8 @@ class VersionStore {
   void drop_id(WriteId write_id, TreeId id);
   // The record is deferred to finish_frame(), so a bulk insert logs each counter once per frame.
   void set_counter(TreeId id, std::optional<std::int64_t> value);
-  // Has no effect if the session has no write set from `first_write_id` on.
+  // These two have no effect if there is nothing to undo. See their records.
+  void reserve_writes(SessionId session_id, WriteId first_write_id);
   void roll_back_writes(SessionId session_id, WriteId first_write_id);
   void append_commit(SessionId session_id);
   void publish_commits(Lsn lsn);

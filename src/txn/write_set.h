@@ -53,7 +53,14 @@ struct InsertedRange {
 // Widens the range of `tree_id` in `ranges` to contain `key`.
 void include_key(std::vector<InsertedRange>& ranges, TreeId tree_id, std::string_view key);
 
-enum class WriteState : std::uint8_t { kOpen, kCommitting, kPublished, kRolledBack };
+enum class WriteState : std::uint8_t {
+  kOpen,
+  kCommitting,
+  kPublished,
+  kRolledBack,
+  // Undone, but still locks its keys for the statement that is running again after a takeover.
+  kReserved,
+};
 
 // Everything about a write set except its undo records. Part of the checkpoint format.
 struct WriteSetHeader {
@@ -81,6 +88,7 @@ class WriteSet : public WriteSetHeader {
   // Returns the entry that this write set replaced, or an empty view if the key was absent.
   [[nodiscard]] std::string_view find_previous_entry(TreeId tree_id, std::string_view key) const;
 
+  [[nodiscard]] bool is_undone() const { return state >= WriteState::kRolledBack; }
   [[nodiscard]] bool has_written_system_tree(TreeId tree_id) const {
     return ((system_tree_mask >> to_integer(tree_id)) & 1) != 0;
   }

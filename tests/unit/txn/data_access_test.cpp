@@ -1,0 +1,240 @@
+#include "txn/data_access.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include "support/simulated_disk.h"
+#include "support/virtual_event_loop.h"
+
+namespace holdfast {
+namespace {
+
+using namespace std::chrono_literals;
+using Rows = std::map<std::string, std::string>;
+
+constexpr TreeId kTree = kFirstUserTree;
+constexpr SessionId kFirst{1};
+constexpr SessionId kSecond{2};
+
+struct Node {
+  explicit Node(Scheduler& scheduler) : disk(scheduler, content) { open_store(scheduler); }
+
+  void open_store(Scheduler& scheduler) {
+    manager.reset();
+    pages.reset();
+    pages.emplace(scheduler, disk, PageStoreOptions{.buffer_pool_size = std::size_t{1} << 20});
+    manager.emplace(scheduler, *pages, pages->take_opened_metadata());
+  }
+  std::uint64_t compute_digest() {
+    Digest digest;
+    manager->versions.add_to_digest(digest);
+    return digest.get_hash();
+  }
+
+  testing::DiskContent content;
+  testing::SimulatedDisk disk;
+  std::optional<PageStore> pages;
+  std::optional<TransactionManager> manager;
+};
+
+// A primary, and a follower that gets the data records of each frame.
+class DataAccessTest : public ::testing::Test, public testing::TaskRunner {
+ protected:
+  DataAccessTest() {
+    run_task([&] {
+      primary.emplace(scheduler);
+      follower.emplace(scheduler);
+      primary->manager->set_record_writer(writer);
+      start_statement(kFirst).allocate_id();
+      commit_transaction(kFirst);
+    });
+  }
+
+  DataAccess start_statement(SessionId session_id, const AccessOptions& options = {}) {
+    return {*primary->manager, session_id, interrupts, options};
+  }
+  VersionStore& get_versions() { return primary->manager->versions; }
+
+  void seal_frame() {
+    get_versions().finish_frame();
+    const std::string records = extract_durable_records(writer.get_records());
+    const Lsn lsn = writer.get_lsn();
+    writer.start_frame(get_successor(lsn));
+    for (Decoder decoder(records); !decoder.is_at_end();) {
+      follower->manager->versions.apply_record(
+          decode_value<DataRecord>(decoder.read_value<Record>().body), lsn);
+    }
+  }
+  void commit_transaction(SessionId session_id) {
+    if (get_versions().get_table().find_transaction(session_id) != nullptr) {
+      const Lsn lsn = writer.get_lsn();
+      get_versions().append_commit(session_id);
+      seal_frame();
+      get_versions().publish_commits(lsn);
+    }
+    primary->manager->locks.release_transaction_locks(session_id);
+    seal_frame();
+  }
+  void restart_follower_from_checkpoint() {
+    seal_frame();
+    follower->pages->begin_checkpoint();
+    follower->pages->write_checkpoint(follower->manager->versions.capture_checkpoint()());
+    follower->pages->commit_checkpoint();
+    follower->open_store(scheduler);
+  }
+
+  static Rows scan_rows(DataAccess&& access, ReadMode mode = ReadMode::kSnapshot) {
+    Rows rows;
+    Scanner scanner(access, kTree, {}, ScanDirection::kForward, mode);
+    while (const Entry* entry = scanner.read_next()) rows.emplace(entry->key, entry->value);
+    return rows;
+  }
+
+  RecordWriter writer{[] {}};
+  Interrupts interrupts{scheduler};
+  std::optional<Node> primary;
+  std::optional<Node> follower;
+};
+
+TEST_F(DataAccessTest, HidesACommitUntilItIsPublishedAndAfterItIsVoided) {
+  run_task([&] {
+    start_statement(kFirst).put_entry(kTree, "a", "1");
+    const Lsn published_lsn = get_versions().get_published_lsn();
+    get_versions().append_commit(kFirst);
+    seal_frame();
+    EXPECT_EQ(scan_rows(start_statement(kSecond), ReadMode::kLatest), Rows{});
+
+    get_versions().start_epoch({published_lsn, false});
+    get_versions().publish_commits(Lsn{to_integer(writer.get_lsn()) - 1});
+    EXPECT_EQ(scan_rows(start_statement(kSecond)), Rows{});
+    EXPECT_EQ(scan_rows(start_statement(kFirst)), (Rows{{"a", "1"}}));
+    commit_transaction(kFirst);
+    EXPECT_EQ(scan_rows(start_statement(kSecond)), (Rows{{"a", "1"}}));
+  });
+}
+
+TEST_F(DataAccessTest, MakesALockingReadWaitForAnUncommittedInsert) {
+  run_task([&] { EXPECT_TRUE(start_statement(kFirst).insert_entry(kTree, "a", "1")); });
+  std::optional<Rows> rows;
+  const Task reader =
+      scheduler.start_task([&] { rows = scan_rows(start_statement(kSecond), ReadMode::kLocking); });
+  loop.run_for(1s);
+  EXPECT_FALSE(rows);
+  run_task([&] { commit_transaction(kFirst); });
+  loop.run_for(1s);
+  EXPECT_EQ(rows, (Rows{{"a", "1"}}));
+}
+
+TEST_F(DataAccessTest, BlocksAnInsertIntoALockedRange) {
+  run_task([&] {
+    start_statement(kFirst).lock_range(kTree, {"b", "d"}, LockMode::kForShare);
+    DataAccess access = start_statement(kSecond, {.lock_timeout = 1s});
+    EXPECT_TRUE(access.insert_entry(kTree, "d", "outside"));
+    EXPECT_THROW(std::ignore = access.insert_entry(kTree, "c", "phantom"), SqlException);
+  });
+}
+
+TEST_F(DataAccessTest, RollsBackABulkInsertThatHasNoUndoRecords) {
+  run_task([&] {
+    start_statement(kSecond).put_entry(kTree, "15000 other", "kept");
+    {
+      DataAccess access = start_statement(kFirst);
+      for (int index = 0; index < 20'000; ++index) {
+        ASSERT_TRUE(access.insert_entry(kTree, fmt::format("{:05}", index), "value"));
+      }
+    }
+    EXPECT_LT(get_versions().get_table().find_transaction(kFirst)->get_memory_size(), 200'000U);
+    restart_follower_from_checkpoint();
+    primary->manager->roll_back_transaction(kFirst);
+    commit_transaction(kSecond);
+    EXPECT_EQ(scan_rows(start_statement(kFirst)), (Rows{{"15000 other", "kept"}}));
+    EXPECT_EQ(primary->compute_digest(), follower->compute_digest());
+    EXPECT_EQ(follower->pages->get_entry_count(kTree), 1U);
+  });
+}
+
+// Writers with savepoints, old snapshots and a restarting follower, against maps of the rows.
+TEST_F(DataAccessTest, MatchesAModelUnderRandomOperations) {
+  constexpr std::uint32_t kWriterCount = 3;
+  struct Writer {
+    Rows rows;
+    std::vector<std::pair<WriteId, Rows>> savepoints;
+  };
+  testing::SeededRandom random(11);
+  std::array<Rows, kWriterCount> committed_rows;
+  std::array<Writer, kWriterCount> writers;
+  const auto merge_rows = [&](std::optional<std::size_t> writer_index) {
+    Rows rows;
+    for (std::size_t index = 0; index < kWriterCount; ++index) {
+      rows.merge(Rows(index == writer_index ? writers[index].rows : committed_rows[index]));
+    }
+    return rows;
+  };
+
+  run_task([&] {
+    std::deque<std::pair<Snapshot, Rows>> snapshots;
+    for (int step = 0; step < 6000; ++step) {
+      const auto index = static_cast<std::uint32_t>(random.generate_below(kWriterCount));
+      const SessionId session_id{index + 1};
+      Writer& model = writers[index];
+      const std::uint64_t choice = random.generate_below(100);
+      if (choice < 50) {
+        DataAccess access = start_statement(session_id);
+        for (auto count = random.generate_between(1, choice == 0 ? 60 : 4); count > 0; --count) {
+          const std::string key = fmt::format("{}/{}", random.generate_below(25), index);
+          if (random.generate_bool(0.35)) {
+            access.erase_entry(kTree, key);
+            model.rows.erase(key);
+          } else {
+            model.rows[key] = std::string(random.generate_below(400), 'v') + std::to_string(step);
+            access.put_entry(kTree, key, model.rows[key]);
+          }
+        }
+      } else if (choice < 60) {
+        model.savepoints.emplace_back(get_versions().get_next_write_id(), model.rows);
+      } else if (choice < 70 && !model.savepoints.empty()) {
+        if (random.generate_bool(0.5)) {
+          get_versions().reserve_writes(session_id, model.savepoints.back().first);
+        } else {
+          get_versions().roll_back_writes(session_id, model.savepoints.back().first);
+        }
+        model.rows = model.savepoints.back().second;
+        model.savepoints.pop_back();
+      } else if (choice < 76) {
+        primary->manager->roll_back_transaction(session_id);
+        model = {committed_rows[index]};
+      } else if (choice < 88) {
+        get_versions().roll_back_writes(session_id, get_versions().get_next_write_id());
+        commit_transaction(session_id);
+        committed_rows[index] = model.rows;
+        model.savepoints.clear();
+      } else if (choice < 92) {
+        snapshots.emplace_back(get_versions().take_snapshot(), merge_rows(std::nullopt));
+      } else if (choice < 97) {
+        if (!snapshots.empty()) snapshots.pop_front();
+      } else if (choice < 99) {
+        restart_follower_from_checkpoint();
+      } else {
+        seal_frame();
+        ASSERT_EQ(primary->compute_digest(), follower->compute_digest()) << "step " << step;
+      }
+      if (random.generate_bool(0.7)) continue;
+      ASSERT_EQ(scan_rows(start_statement(session_id)), merge_rows(index)) << "step " << step;
+      for (const auto& [snapshot, rows] : snapshots) {
+        ASSERT_EQ(scan_rows(start_statement(SessionId{9}, {snapshot.get_lsn()})), rows);
+      }
+    }
+
+    snapshots.clear();
+    for (std::uint32_t id = 1; id <= kWriterCount; ++id) {
+      primary->manager->roll_back_transaction(SessionId{id});
+    }
+    seal_frame();
+    EXPECT_EQ(primary->compute_digest(), follower->compute_digest());
+    EXPECT_TRUE(get_versions().get_table().get_write_sets().empty());
+    EXPECT_EQ(follower->pages->get_entry_count(kTree), merge_rows(std::nullopt).size());
+  });
+}
+
+}  // namespace
+}  // namespace holdfast
