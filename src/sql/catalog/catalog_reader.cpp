@@ -126,6 +126,26 @@ void throw_wrong_kind(std::string_view name, RelationKind expected_kind) {
                   get_kind_name(expected_kind)));
 }
 
+void throw_concurrent_change(std::string_view description) {
+  throw SqlException({.sqlstate = sqlstate::kSerializationFailure,
+                      .message = fmt::format(
+                          "could not serialize access due to concurrent update of {}", description),
+                      .hint = "Retry the transaction."});
+}
+
+void read_catalog_under_locks(ExecutionContext& context,
+                              const std::function<void(CatalogReader&)>& read_and_lock) {
+  while (true) {
+    CatalogReader catalog(context);
+    read_and_lock(catalog);
+    context.access.refresh_snapshot();
+    if (catalog.get_read_set().is_current(context.access, ReadMode::kLatest)) return;
+    if (context.concurrency_mode == ConcurrencyMode::kTransactionSnapshot) {
+      throw_concurrent_change("a table definition");
+    }
+  }
+}
+
 bool lock_table(DataAccess& access, ObjectId table_id, LockMode mode, WaitPolicy policy) {
   return access.lock_key(kTableLockSpace, encode_value(table_id), mode, policy);
 }

@@ -7,6 +7,7 @@
 // checks its read set against ReadMode::kLatest. If that differs, it refreshes its snapshot and
 // plans again, or fails with 40001 under a transaction snapshot.
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -82,6 +83,9 @@ class CatalogReader {
 // Throws 42P01 for `name`.
 [[noreturn]] void throw_undefined_relation(const ast::RelationName& name);
 
+// Throws 40001 for a relation that another transaction changed.
+[[noreturn]] void throw_concurrent_change(std::string_view description);
+
 // Throws 3F000.
 [[noreturn]] void throw_undefined_schema(std::string_view name);
 
@@ -91,5 +95,10 @@ class CatalogReader {
 // Locks a table, view or sequence until the transaction ends. Returns false only with kNoWait.
 bool lock_table(DataAccess& access, ObjectId table_id, LockMode mode,
                 WaitPolicy policy = WaitPolicy::kWait);
+
+// Calls `read_and_lock`, which looks up tables and locks them, until what it read is the latest
+// catalog. Under a transaction snapshot it throws 40001 instead of repeating.
+void read_catalog_under_locks(ExecutionContext& context,
+                              const std::function<void(CatalogReader&)>& read_and_lock);
 
 }  // namespace holdfast::sql

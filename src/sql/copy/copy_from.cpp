@@ -1,0 +1,242 @@
+#include "sql/copy/copy_from.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/encoding.h"
+#include "sql/catalog/standard_functions.h"
+#include "sql/copy/copy_reader.h"
+#include "sql/executor/foreign_key_enforcer.h"
+#include "sql/executor/table_writer.h"
+#include "sql/types/type_modifier.h"
+#include "sql/types/utf8.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+using Header = ast::CopyOptions::Header;
+
+struct CopyState {
+  CopyReaderState reader;
+  std::uint64_t row_count = 0;
+  bool has_header_line = false;
+};
+
+// The column that one field of the input is loaded into.
+struct FieldTarget {
+  const ColumnDefinition* column;
+  bool is_force_not_null = false;
+  bool is_force_null = false;
+};
+
+bool is_binary_format(const ast::CopyOptions& options) {
+  return options.format == ast::CopyOptions::Format::kBinary;
+}
+
+TablePtr resolve_table(const ast::CopyFrom& statement, CatalogReader& catalog,
+                       const ExecutionContext& context) {
+  if (context.is_read_only) {
+    throw_sql_error(sqlstate::kReadOnlySqlTransaction,
+                    "cannot execute COPY FROM in a read-only transaction");
+  }
+  TablePtr table = catalog.get_table({statement.table.schema, statement.table.name});
+  if (table->kind != RelationKind::kTable) {
+    throw_sql_error(
+        sqlstate::kWrongObjectType,
+        fmt::format("cannot copy to {} \"{}\"",
+                    table->kind == RelationKind::kView ? "view" : "system catalog", table->name));
+  }
+  return table;
+}
+
+std::vector<FieldTarget> resolve_targets(const ast::CopyFrom& statement,
+                                         const TableDefinition& table) {
+  std::vector<FieldTarget> targets;
+  const auto find_target = [&](const std::string& name) {
+    return std::ranges::find(targets, &table.get_column(name), &FieldTarget::column);
+  };
+  for (const ast::ColumnName& column : statement.columns) {
+    if (find_target(column.name) != targets.end()) {
+      throw_sql_error(sqlstate::kDuplicateColumn,
+                      fmt::format("column \"{}\" specified more than once", column.name));
+    }
+    targets.push_back({&table.get_column(column.name)});
+  }
+  for (const ColumnDefinition& column : table.columns) {
+    if (statement.columns.empty() && !column.is_dropped) targets.push_back({&column});
+  }
+  const auto set_flags = [&](const std::vector<std::string>& names, bool FieldTarget::* flag,
+                             std::string_view option_name) {
+    for (const std::string& name : names) {
+      const auto target = find_target(name);
+      if (target == targets.end()) {
+        throw_sql_error(sqlstate::kInvalidColumnReference,
+                        fmt::format("{} column \"{}\" not referenced by COPY", option_name, name));
+      }
+      (*target).*flag = true;
+    }
+  };
+  set_flags(statement.options.force_not_null_columns, &FieldTarget::is_force_not_null,
+            "FORCE_NOT_NULL");
+  set_flags(statement.options.force_null_columns, &FieldTarget::is_force_null, "FORCE_NULL");
+  return targets;
+}
+
+std::string quote_input(std::string_view text) {
+  constexpr std::size_t kMaxSize = 100;
+  return fmt::format(": \"{}{}\"", truncate_utf8(text, kMaxSize),
+                     text.size() > kMaxSize ? "..." : "");
+}
+
+// Converts the rows of one piece of input and inserts them.
+class PieceLoader {
+ public:
+  PieceLoader(const ast::CopyFrom& statement, CopyState& state, CopyReader& reader,
+              TableWriter& writer, const ExecutionContext& context)
+      : options_(statement.options),
+        state_(state),
+        reader_(reader),
+        writer_(writer),
+        context_(context),
+        targets_(resolve_targets(statement, writer.get_table())),
+        row_(writer.get_table().columns.size()) {
+    for (const ColumnDefinition& column : writer.get_table().columns) {
+      if (!column.default_expression.empty() &&
+          std::ranges::count(targets_, &column, &FieldTarget::column) == 0) {
+        defaulted_columns_.push_back(column.number);
+      }
+    }
+  }
+
+  void load_rows() {
+    try {
+      while (reader_.read_row()) load_row();
+    } catch (SqlException& exception) {
+      exception.get_error().context = describe_position();
+      throw;
+    }
+  }
+
+ private:
+  void load_row() {
+    const std::span<const CopyField> fields = reader_.get_fields();
+    if (options_.header != Header::kAbsent && !std::exchange(state_.has_header_line, true)) {
+      if (options_.header == Header::kMatch) check_header(fields);
+      return;
+    }
+    if (fields.size() != targets_.size()) check_field_count(fields);
+    for (std::size_t index = 0; index < targets_.size(); ++index) {
+      converted_field_index_ = index;
+      row_[get_column_index(targets_[index].column->number)] =
+          convert_field(fields[index], targets_[index]);
+    }
+    converted_field_index_.reset();
+    for (const ColumnNumber number : defaulted_columns_) {
+      row_[get_column_index(number)] = writer_.evaluate_default(number);
+    }
+    writer_.insert_row(row_);
+    ++state_.row_count;
+  }
+
+  [[nodiscard]] Value convert_field(const CopyField& field, const FieldTarget& target) const {
+    if (field.is_null ? !target.is_force_not_null
+                      : target.is_force_null && field.bytes == options_.null_text) {
+      return {};
+    }
+    const ColumnDefinition& column = *target.column;
+    Value value = is_binary_format(options_)
+                      ? parse_binary_value(column.type_id, field.bytes)
+                      : parse_text_value(column.type_id, field.bytes, context_.format_settings);
+    if (column.type_modifier == kNoTypeModifier) return value;
+    return apply_type_modifier(column.type_id, column.type_modifier, value);
+  }
+
+  void check_field_count(std::span<const CopyField> fields) const {
+    constexpr SqlState kState = sqlstate::kBadCopyFileFormat;
+    if (is_binary_format(options_)) {
+      throw_sql_error(kState, fmt::format("row field count is {}, expected {}", fields.size(),
+                                          targets_.size()));
+    }
+    if (fields.size() < targets_.size()) {
+      throw_sql_error(kState, fmt::format("missing data for column \"{}\"",
+                                          targets_[fields.size()].column->name));
+    }
+    // A row of a table without columns is an empty line.
+    if (!reader_.get_line().empty())
+      throw_sql_error(kState, "extra data after last expected column");
+  }
+
+  void check_header(std::span<const CopyField> fields) const {
+    if (fields.size() != targets_.size()) {
+      throw_sql_error(sqlstate::kBadCopyFileFormat,
+                      fmt::format("wrong number of fields in header line: got {}, expected {}",
+                                  fields.size(), targets_.size()));
+    }
+    for (std::size_t index = 0; index < fields.size(); ++index) {
+      const std::string& name = targets_[index].column->name;
+      if (fields[index].bytes == name) continue;
+      throw_sql_error(
+          sqlstate::kBadCopyFileFormat,
+          fmt::format("column name mismatch in header line field {}: got \"{}\", expected \"{}\"",
+                      index + 1, fields[index].bytes, name));
+    }
+  }
+
+  [[nodiscard]] std::string describe_position() const {
+    std::string text =
+        fmt::format("COPY {}, line {}", writer_.get_table().name, state_.reader.line_number);
+    std::string_view input = reader_.get_line();
+    if (converted_field_index_) {
+      text += ", column " + targets_[*converted_field_index_].column->name;
+      input = reader_.get_fields()[*converted_field_index_].bytes;
+    }
+    const bool has_input = converted_field_index_ || !input.empty();
+    return has_input && !is_binary_format(options_) ? text + quote_input(input) : text;
+  }
+
+  const ast::CopyOptions& options_;
+  CopyState& state_;
+  CopyReader& reader_;
+  TableWriter& writer_;
+  const ExecutionContext& context_;
+  std::vector<FieldTarget> targets_;
+  std::vector<ColumnNumber> defaulted_columns_;
+  Row row_;
+  std::optional<std::size_t> converted_field_index_;
+};
+
+WritePlanPtr open_table(const ast::CopyFrom& statement, ExecutionContext& context) {
+  WritePlanPtr plan;
+  read_catalog_under_locks(context, [&](CatalogReader& catalog) {
+    const TablePtr table = resolve_table(statement, catalog, context);
+    plan = bind_write_plan(table, {get_function_registry(), catalog, context});
+    lock_table(context.access, table->id, LockMode::kRowExclusive);
+  });
+  return plan;
+}
+
+}  // namespace
+
+CopyFormat describe_copy_from(const ast::CopyFrom& statement, ExecutionContext& context) {
+  CatalogReader catalog(context);
+  const TablePtr table = resolve_table(statement, catalog, context);
+  return {is_binary_format(statement.options),
+          static_cast<std::uint16_t>(resolve_targets(statement, *table).size())};
+}
+
+std::uint64_t load_copy_piece(const ast::CopyFrom& statement, std::string& state,
+                              std::string_view data, bool is_last, ExecutionContext& context) {
+  CopyState copy_state = state.empty() ? CopyState{} : decode_value<CopyState>(state);
+  StatementRuntime runtime(context);
+  ForeignKeyEnforcer foreign_keys(runtime);
+  TableWriter writer(open_table(statement, context), runtime, &foreign_keys);
+  CopyReader reader(statement.options, copy_state.reader, data, is_last);
+  PieceLoader(statement, copy_state, reader, writer, context).load_rows();
+  foreign_keys.finish_statement();
+  state = encode_value(copy_state);
+  return copy_state.row_count;
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,166 @@
+#include "sql/ddl/catalog_editor.h"
+
+#include <fmt/format.h>
+
+namespace holdfast::sql {
+
+CatalogReader& CatalogEditor::open_reader() {
+  flush_changes();
+  return reader_.emplace(get_access(), ReadMode::kLatest);
+}
+
+void CatalogEditor::bind_under_locks(
+    const std::function<void(const BindingContext&)>& bind_and_lock) {
+  flush_changes();
+  read_catalog_under_locks(context_, [&](CatalogReader& catalog) {
+    bind_and_lock({get_function_registry(), catalog, context_});
+  });
+}
+
+std::optional<RelationEntry> CatalogEditor::lock_relation(const ast::RelationName& name,
+                                                          LockMode mode, WaitPolicy policy) {
+  // The name may refer to another relation after the wait, so it is resolved again.
+  for (ObjectId locked_id = kNoObject;;) {
+    std::optional<RelationEntry> entry = open_reader().find_relation(name.schema, name.name);
+    if (!entry || entry->table_id == locked_id) return entry;
+    if (entry->kind == RelationKind::kVirtualTable) {
+      throw_sql_error(sqlstate::kInsufficientPrivilege,
+                      fmt::format("permission denied: \"{}\" is a system catalog", name.name));
+    }
+    if (!lock_table(get_access(), entry->table_id, mode, policy)) {
+      throw_sql_error(sqlstate::kLockNotAvailable,
+                      fmt::format("could not obtain lock on relation \"{}\"", name.name));
+    }
+    get_access().refresh_snapshot();
+    locked_id = entry->table_id;
+  }
+}
+
+std::optional<RelationEntry> CatalogEditor::lock_existing_relation(const ast::RelationName& name,
+                                                                   LockMode mode, bool if_exists) {
+  std::optional<RelationEntry> entry = lock_relation(name, mode);
+  if (entry) return entry;
+  if (!if_exists) throw_undefined_relation({name.schema, name.name});
+  send_notice(fmt::format("relation \"{}\" does not exist, skipping", name.name));
+  return std::nullopt;
+}
+
+StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
+  DataAccess& access = get_access();
+  const std::string key = make_definition_key(id);
+  lock_table(access, id, mode);
+  access.lock_key(kCatalogTree, key, LockMode::kForUpdate);
+  access.refresh_snapshot();
+  if (const auto edited = definitions_by_id_.find(id); edited != definitions_by_id_.end()) {
+    return edited->second.definition;
+  }
+  const std::optional<Entry> entry = access.read_entry(kCatalogTree, key, ReadMode::kLocking);
+  if (!entry || (entry->is_newer_than_snapshot &&
+                 context_.concurrency_mode == ConcurrencyMode::kTransactionSnapshot)) {
+    throw_concurrent_change(fmt::format("the relation with OID {}", to_integer(id)));
+  }
+  EditedDefinition& edited = definitions_by_id_[id];
+  edited = {decode_value<StoredDefinition>(entry->value), std::string(entry->value)};
+  return edited.definition;
+}
+
+TableDefinition& CatalogEditor::edit_table(ObjectId id, LockMode mode) {
+  return std::get<TableDefinition>(edit_definition(id, mode));
+}
+
+SequenceDefinition& CatalogEditor::edit_sequence(ObjectId id, LockMode mode) {
+  return std::get<SequenceDefinition>(edit_definition(id, mode));
+}
+
+TableDefinition& CatalogEditor::edit_table(const ast::RelationName& name, LockMode mode) {
+  const std::optional<RelationEntry> entry = lock_existing_relation(name, mode);
+  if (entry->kind != RelationKind::kTable) throw_wrong_kind(name.name, RelationKind::kTable);
+  return edit_table(entry->id, mode);
+}
+
+bool CatalogEditor::is_creation_skipped(const ast::RelationName& name, bool if_not_exists) {
+  if (name.schema == kCatalogSchema) {
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    fmt::format("permission denied to create \"pg_catalog.{}\"", name.name));
+  }
+  if (!name.schema.empty() && name.schema != kPublicSchema) throw_undefined_schema(name.schema);
+  if (!if_not_exists) return false;
+  const std::string key = make_name_key(name.name);
+  flush_changes();
+  if (!get_access().read_entry(kCatalogTree, key, ReadMode::kLatest)) {
+    // Concurrent statements with IF NOT EXISTS wait here, so that only the first one creates.
+    get_access().lock_key(kCatalogTree, key, LockMode::kForUpdate);
+    if (!get_access().read_entry(kCatalogTree, key, ReadMode::kLocking)) return false;
+  }
+  send_notice(fmt::format("relation \"{}\" already exists, skipping", name.name),
+              sqlstate::kDuplicateTable);
+  return true;
+}
+
+ObjectId CatalogEditor::register_relation(const std::string& name, RelationKind kind) {
+  const ObjectId id = get_access().allocate_id();
+  add_name({kind, id, id, name});
+  return id;
+}
+
+TableDefinition& CatalogEditor::create_table(const std::string& name, RelationKind kind) {
+  const ObjectId id = register_relation(name, kind);
+  const TreeId tree_id = kind == RelationKind::kTable ? get_access().allocate_id() : kNoObject;
+  return definitions_by_id_[id].definition.emplace<TableDefinition>(
+      TableDefinition{.id = id, .name = name, .kind = kind, .tree_id = tree_id});
+}
+
+SequenceDefinition& CatalogEditor::create_sequence(const std::string& name) {
+  const ObjectId id = register_relation(name, RelationKind::kSequence);
+  return definitions_by_id_[id].definition.emplace<SequenceDefinition>(
+      SequenceDefinition{.id = id, .name = name});
+}
+
+void CatalogEditor::add_name(const RelationEntry& entry) {
+  const std::string value = encode_value(entry);
+  if (!get_access().insert_entry(kCatalogTree, make_name_key(entry.name), value)) {
+    throw_sql_error(sqlstate::kDuplicateTable,
+                    fmt::format("relation \"{}\" already exists", entry.name));
+  }
+  get_access().put_entry(kCatalogTree, make_id_key(entry.id), value);
+}
+
+void CatalogEditor::rename_relation(RelationEntry entry, const std::string& new_name) {
+  const std::string old_name = std::exchange(entry.name, new_name);
+  add_name(entry);
+  get_access().erase_entry(kCatalogTree, make_name_key(old_name));
+}
+
+void CatalogEditor::remove_name(ObjectId id, std::string_view name) {
+  get_access().erase_entry(kCatalogTree, make_name_key(name));
+  get_access().erase_entry(kCatalogTree, make_id_key(id));
+}
+
+void CatalogEditor::remove_definition(ObjectId id) {
+  EditedDefinition& edited = definitions_by_id_.at(id);
+  edited.is_removed = true;
+  std::visit([&](const auto& definition) { remove_name(id, definition.name); }, edited.definition);
+  get_access().erase_entry(kCatalogTree, make_definition_key(id));
+}
+
+bool CatalogEditor::is_removed(ObjectId id) const {
+  const auto edited = definitions_by_id_.find(id);
+  return edited != definitions_by_id_.end() && edited->second.is_removed;
+}
+
+void CatalogEditor::flush_changes() {
+  for (auto& [id, edited] : definitions_by_id_) {
+    if (edited.is_removed) continue;
+    std::string value = encode_value(edited.definition);
+    if (value == edited.stored_value) continue;
+    get_access().put_entry(kCatalogTree, make_definition_key(id), value);
+    edited.stored_value = std::move(value);
+  }
+  get_access().advance_command();
+}
+
+void CatalogEditor::send_notice(std::string message, SqlState sqlstate) const {
+  context_.session.send_notice("NOTICE", {.sqlstate = sqlstate, .message = std::move(message)});
+}
+
+}  // namespace holdfast::sql

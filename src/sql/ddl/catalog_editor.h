@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "sql/binder/table_expressions.h"
+#include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/catalog_reader.h"
+#include "sql/catalog/standard_functions.h"
+
+namespace holdfast::sql {
+
+// One DDL statement's access to the latest catalog. Definitions are edited in memory, through
+// references that stay valid as long as the editor, and flush_changes() stores them.
+//
+// Editing a definition locks its catalog entry, so two transactions never edit the same one, even
+// under table locks that do not conflict. Under a transaction snapshot, editing a definition that
+// changed after the snapshot throws 40001.
+class CatalogEditor {
+ public:
+  explicit CatalogEditor(ExecutionContext& context) : context_(context) {}
+
+  [[nodiscard]] ExecutionContext& get_context() const { return context_; }
+  [[nodiscard]] DataAccess& get_access() const { return context_.access; }
+  // Both flush the changes so far. The result is valid until the next call of either.
+  CatalogReader& open_reader();
+  BindingContext open_binding_context() {
+    return {get_function_registry(), open_reader(), context_};
+  }
+  // Flushes the changes, then calls read_catalog_under_locks().
+  void bind_under_locks(const std::function<void(const BindingContext&)>& bind_and_lock);
+
+  // Locks the relation that `name` refers to once the lock is granted; for an index, its table.
+  // Returns nothing if there is none. Throws 42501 for a virtual table and 55P03 with kNoWait.
+  std::optional<RelationEntry> lock_relation(const ast::RelationName& name, LockMode mode,
+                                             WaitPolicy policy = WaitPolicy::kWait);
+  // Like lock_relation, but a missing relation is 42P01, or a notice with `if_exists`.
+  std::optional<RelationEntry> lock_existing_relation(const ast::RelationName& name, LockMode mode,
+                                                      bool if_exists = false);
+
+  // These lock the object in `mode`. They throw 40001 if it was dropped during the wait.
+  TableDefinition& edit_table(ObjectId id, LockMode mode = LockMode::kAccessExclusive);
+  SequenceDefinition& edit_sequence(ObjectId id, LockMode mode = LockMode::kAccessExclusive);
+  // Throws 42P01 or 42809 unless `name` is a stored table.
+  TableDefinition& edit_table(const ast::RelationName& name, LockMode mode);
+
+  // Returns true, after a notice, if CREATE with `if_not_exists` has nothing to do. Throws unless
+  // the schema of `name` is public.
+  bool is_creation_skipped(const ast::RelationName& name, bool if_not_exists);
+  // These allocate the id and register the name. They throw 42P07 if it is taken.
+  TableDefinition& create_table(const std::string& name, RelationKind kind);
+  SequenceDefinition& create_sequence(const std::string& name);
+  void add_name(const RelationEntry& entry);
+  // The caller changes the name in the definition.
+  void rename_relation(RelationEntry entry, const std::string& new_name);
+
+  void remove_name(ObjectId id, std::string_view name);
+  // Precondition: the object has been edited.
+  void remove_definition(ObjectId id);
+  [[nodiscard]] bool is_removed(ObjectId id) const;
+
+  // Stores the edited definitions, and makes all writes so far visible to the statement.
+  void flush_changes();
+
+  void send_notice(std::string message, SqlState sqlstate = sqlstate::kSuccessfulCompletion) const;
+
+ private:
+  struct EditedDefinition {
+    StoredDefinition definition;
+    std::string stored_value;
+    bool is_removed = false;
+  };
+
+  StoredDefinition& edit_definition(ObjectId id, LockMode mode);
+  ObjectId register_relation(const std::string& name, RelationKind kind);
+
+  ExecutionContext& context_;
+  std::optional<CatalogReader> reader_;
+  std::map<ObjectId, EditedDefinition> definitions_by_id_;
+};
+
+}  // namespace holdfast::sql

@@ -1,0 +1,114 @@
+#include "sql/ddl/columns.h"
+
+#include <fmt/format.h>
+
+#include "sql/catalog/definition_text.h"
+#include "sql/ddl/sequence_ddl.h"
+#include "sql/types/type_info.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr std::size_t kMaxColumnCount = 1600;
+
+std::optional<TypeId> find_serial_type(const ast::TypeName& type) {
+  if (type.is_array || !type.modifiers.empty()) return std::nullopt;
+  if (type.name == "smallserial" || type.name == "serial2") return TypeId::kInt2;
+  if (type.name == "serial" || type.name == "serial4") return TypeId::kInt4;
+  if (type.name == "bigserial" || type.name == "serial8") return TypeId::kInt8;
+  return std::nullopt;
+}
+
+}  // namespace
+
+ColumnDefinition& append_column(TableDefinition& table, const std::string& name,
+                                ResolvedType type) {
+  if (table.find_column(name) != nullptr) {
+    throw_sql_error(sqlstate::kDuplicateColumn,
+                    fmt::format("column \"{}\" specified more than once", name));
+  }
+  if (table.columns.size() == kMaxColumnCount) {
+    throw_sql_error(sqlstate::kTooManyColumns,
+                    fmt::format("tables can have at most {} columns", kMaxColumnCount));
+  }
+  check_column_type(name, type.type_id);
+  const auto number = static_cast<ColumnNumber>(table.columns.size() + 1);
+  return table.columns.emplace_back(
+      ColumnDefinition{name, number, type.type_id, type.type_modifier});
+}
+
+ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
+                            const ast::ColumnDeclaration& declaration) {
+  const std::optional<TypeId> serial_type = find_serial_type(declaration.type);
+  if (serial_type && (declaration.default_value || declaration.identity)) {
+    throw_sql_error(
+        sqlstate::kSyntaxError,
+        fmt::format("multiple default values specified for column \"{}\" of table \"{}\"",
+                    declaration.name, table.name));
+  }
+  ColumnDefinition& column =
+      append_column(table, declaration.name,
+                    serial_type ? ResolvedType{*serial_type} : resolve_type_name(declaration.type));
+  column.is_not_null = declaration.is_not_null || serial_type;
+  if (serial_type) {
+    create_column_sequence(editor, table, column.number, {}, IdentityKind::kNone);
+  } else if (const auto& identity = declaration.identity) {
+    create_column_sequence(editor, table, column.number, identity->options, identity->kind);
+  } else {
+    set_column_default(editor, column, declaration.default_value);
+  }
+  return column.number;
+}
+
+StandaloneExpression bind_default(CatalogEditor& editor, const ColumnDefinition& column,
+                                  const ast::Expression& expression) {
+  return bind_standalone_expression(expression,
+                                    {.construct = "DEFAULT expressions",
+                                     .target_type = column.type_id,
+                                     .target_modifier = column.type_modifier,
+                                     .target_column_name = column.name},
+                                    editor.open_binding_context());
+}
+
+void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
+                        const ast::ExpressionPtr& expression) {
+  column.default_expression.clear();
+  if (!expression) return;
+  const auto* literal = std::get_if<ast::Literal>(&expression->node);
+  if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) return;
+  bind_default(editor, column, *expression);
+  // As in PostgreSQL, an untyped string is read now, with this session's time zone, and keeps its
+  // type if that of the column changes.
+  if (literal != nullptr && literal->kind == ast::Literal::Kind::kString) {
+    const FormatSettings& settings = editor.get_context().format_settings;
+    const std::string text =
+        is_text_format_session_dependent(column.type_id)
+            ? format_text_value(column.type_id,
+                                parse_text_value(column.type_id, literal->text, settings), settings)
+            : literal->text;
+    const bool is_array = is_array_type(column.type_id);
+    const TypeId type = is_array ? get_element_type(column.type_id) : column.type_id;
+    const ast::Cast cast{ast::make_expression(ast::Literal{literal->kind, text}),
+                         {.name = std::string(get_type_info(type).name), .is_array = is_array}};
+    column.default_expression = make_stored_expression({cast}, editor.open_reader());
+  } else {
+    column.default_expression = make_stored_expression(*expression, editor.open_reader());
+  }
+}
+
+void check_column_name_unused(const TableDefinition& table, std::string_view name) {
+  if (table.find_column(name) == nullptr) return;
+  throw_sql_error(sqlstate::kDuplicateColumn,
+                  fmt::format("column \"{}\" of relation \"{}\" already exists", name, table.name));
+}
+
+void check_column_type(std::string_view column_name, TypeId type) {
+  const TypeCategory category = get_type_info(type).category;
+  if (category != TypeCategory::kPseudo && category != TypeCategory::kUnknown) return;
+  throw_sql_error(
+      sqlstate::kInvalidTableDefinition,
+      fmt::format("column \"{}\" has pseudo-type {}", column_name, format_type_name(type)));
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "sql/ddl/catalog_editor.h"
+
+namespace holdfast::sql {
+
+// Appends a nullable column without a default. Throws 42701, 42P16 or 54011.
+ColumnDefinition& append_column(TableDefinition& table, const std::string& name, ResolvedType type);
+
+// Appends a column with its default and, for serial or identity, its sequence. Changes no row.
+ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
+                            const ast::ColumnDeclaration& declaration);
+
+// Binds `expression` as the default of `column`.
+StandaloneExpression bind_default(CatalogEditor& editor, const ColumnDefinition& column,
+                                  const ast::Expression& expression);
+// A null `expression` removes the default.
+void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
+                        const ast::ExpressionPtr& expression);
+
+// Throws 42701 if `table` has a column of that name.
+void check_column_name_unused(const TableDefinition& table, std::string_view name);
+// Throws 42P16 for a pseudo-type.
+void check_column_type(std::string_view column_name, TypeId type);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <span>
+
+#include "sql/ddl/catalog_editor.h"
+
+namespace holdfast::sql {
+
+// Adds and validates `constraints`: the primary key first, because it decides how rows are stored,
+// and the foreign keys last, because they may reference the other keys.
+void add_constraints(CatalogEditor& editor, TableDefinition& table,
+                     std::span<const ast::Constraint> constraints);
+
+void validate_constraint(CatalogEditor& editor, TableDefinition& table, const std::string& name);
+void rename_constraint(CatalogEditor& editor, TableDefinition& table, const std::string& old_name,
+                       const std::string& new_name);
+
+// Checks the CHECK and foreign key constraints that involve a column whose type has changed.
+void revalidate_column_constraints(CatalogEditor& editor, const TableDefinition& table,
+                                   ColumnNumber number);
+
+// Throws 42704.
+[[noreturn]] void throw_undefined_constraint(const TableDefinition& table, std::string_view name);
+
+}  // namespace holdfast::sql

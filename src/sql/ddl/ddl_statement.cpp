@@ -1,0 +1,102 @@
+#include "sql/ddl/ddl_statement.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <set>
+
+#include "common/overloaded.h"
+#include "sql/ddl/alter_table.h"
+#include "sql/ddl/create_table.h"
+#include "sql/ddl/drop.h"
+#include "sql/ddl/indexes.h"
+#include "sql/ddl/sequence_ddl.h"
+
+namespace holdfast::sql {
+namespace {
+
+std::string_view get_command_tag(const ast::DdlStatement& statement) {
+  // Indexed by RelationKind.
+  static constexpr std::array kDropTags = {"DROP TABLE", "DROP INDEX", "DROP SEQUENCE",
+                                           "DROP VIEW"};
+  static constexpr std::array kAlterTags = {"ALTER TABLE", "ALTER INDEX", "ALTER SEQUENCE",
+                                            "ALTER VIEW"};
+  return std::visit(
+      Overloaded{
+          [](const ast::CreateTable&) { return "CREATE TABLE"; },
+          [](const ast::CreateTableAs&) { return "CREATE TABLE AS"; },
+          [](const ast::CreateIndex&) { return "CREATE INDEX"; },
+          [](const ast::CreateView&) { return "CREATE VIEW"; },
+          [](const ast::CreateSequence&) { return "CREATE SEQUENCE"; },
+          [](const ast::AlterSequence&) { return "ALTER SEQUENCE"; },
+          [](const ast::Drop& drop) { return kDropTags[to_integer(drop.kind)]; },
+          [](const ast::Truncate&) { return "TRUNCATE TABLE"; },
+          [](const ast::AlterTable& alter) { return kAlterTags[to_integer(alter.kind)]; },
+          [](const ast::Rename& rename) { return kAlterTags[to_integer(rename.kind)]; },
+          [](const ast::Comment&) { return "COMMENT"; },
+          [](const ast::LockTable&) { return "LOCK TABLE"; },
+          [](const ast::Vacuum& vacuum) { return vacuum.is_analyze_only ? "ANALYZE" : "VACUUM"; }},
+      statement);
+}
+
+// Locking a view also locks what it reads.
+void lock_tables(CatalogEditor& editor, const ast::LockTable& statement) {
+  std::vector<ast::RelationName> pending_names(statement.tables.rbegin(), statement.tables.rend());
+  std::set<ObjectId> locked_ids;
+  while (!pending_names.empty()) {
+    const ast::RelationName name{pending_names.back().schema, pending_names.back().name};
+    pending_names.pop_back();
+    editor.lock_relation(name, statement.mode, statement.wait_policy);
+    CatalogReader& catalog = editor.open_reader();
+    const TablePtr table = catalog.get_table(name);
+    if (!locked_ids.insert(table->id).second) continue;
+    for (const ViewDependency& dependency : table->view_dependencies) {
+      if (const auto relation = catalog.find_relation(dependency.table_id)) {
+        pending_names.push_back({std::string(kPublicSchema), relation->name});
+      }
+    }
+  }
+}
+
+// Old versions are purged continuously, and the planner reads live entry counts. So VACUUM and
+// ANALYZE only check their arguments.
+void check_vacuum_tables(CatalogEditor& editor, const ast::Vacuum& statement) {
+  for (const ast::RelationName& name : statement.tables) {
+    editor.open_reader().get_table({name.schema, name.name});
+  }
+}
+
+}  // namespace
+
+ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
+                                      ExecutionContext& context) {
+  ExecutionResult result{.command_tag = get_command_tag(statement)};
+  if (context.is_read_only && !std::holds_alternative<ast::LockTable>(statement) &&
+      !std::holds_alternative<ast::Vacuum>(statement)) {
+    throw_sql_error(
+        sqlstate::kReadOnlySqlTransaction,
+        fmt::format("cannot execute {} in a read-only transaction", result.command_tag));
+  }
+  CatalogEditor editor(context);
+  std::visit(Overloaded{[&](const ast::CreateTable& node) { create_table(editor, node); },
+                        [&](const ast::CreateTableAs& node) {
+                          result.row_count = create_table_as(editor, node);
+                          if (result.row_count) result.command_tag = "SELECT";
+                        },
+                        [&](const ast::CreateIndex& node) { create_index(editor, node); },
+                        [&](const ast::CreateView& node) { create_view(editor, node); },
+                        [&](const ast::CreateSequence& node) { create_sequence(editor, node); },
+                        [&](const ast::AlterSequence& node) { alter_sequence(editor, node); },
+                        [&](const ast::Drop& node) { drop_relations(editor, node); },
+                        [&](const ast::Truncate& node) { truncate_tables(editor, node); },
+                        [&](const ast::AlterTable& node) { alter_table(editor, node); },
+                        [&](const ast::Rename& node) { rename_object(editor, node); },
+                        [&](const ast::Comment& node) { set_comment(editor, node); },
+                        [&](const ast::LockTable& node) { lock_tables(editor, node); },
+                        [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }},
+             statement);
+  editor.flush_changes();
+  return result;
+}
+
+}  // namespace holdfast::sql

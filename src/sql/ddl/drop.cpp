@@ -1,0 +1,331 @@
+#include "sql/ddl/drop.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "common/fiber.h"
+#include "sql/catalog/definition_text.h"
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/create_table.h"
+#include "sql/ddl/object_names.h"
+#include "sql/ddl/sequence_ddl.h"
+#include "sql/ddl/table_data.h"
+#include "sql/parser/sql_text.h"
+
+namespace holdfast::sql {
+namespace {
+
+std::string describe_relation(RelationKind kind, std::string_view name) {
+  return fmt::format("{} {}", get_kind_name(kind), format_identifier(name));
+}
+
+std::string describe_constraint(const TableDefinition& table, std::string_view name) {
+  return fmt::format("constraint {} on {}", name, describe_relation(table.kind, table.name));
+}
+
+std::string describe_column(const TableDefinition& table, std::string_view name) {
+  return fmt::format("column {} of {}", name, describe_relation(table.kind, table.name));
+}
+
+template <typename Predicate>
+std::vector<ObjectId> select_ids(const auto& objects, Predicate is_selected) {
+  std::vector<ObjectId> ids;
+  for (const auto& object : objects) {
+    if (is_selected(object)) ids.push_back(object.id);
+  }
+  return ids;
+}
+
+// Drops the objects that one statement names, and follows their dependents.
+class ObjectDropper {
+ public:
+  // `target` describes the named objects. `named_ids` are the relations among them.
+  ObjectDropper(CatalogEditor& editor, bool is_cascade, std::string target,
+                std::set<ObjectId> named_ids = {})
+      : editor_(editor),
+        is_cascade_(is_cascade),
+        target_(std::move(target)),
+        named_ids_(std::move(named_ids)) {}
+
+  // Also drops views.
+  void drop_table(ObjectId id) {
+    check_stack_depth();
+    if (editor_.is_removed(id)) return;
+    TableDefinition& table = editor_.edit_table(id);
+    const std::string description = describe_relation(table.kind, table.name);
+    editor_.remove_definition(id);
+    clear_view_dependencies(editor_, table);
+    for (const ObjectId view_id : std::vector(table.dependent_view_ids)) {
+      drop_dependent_view(view_id, description);
+    }
+    while (!table.foreign_keys.empty()) drop_foreign_key(table, table.foreign_keys.back().id);
+    for (const IndexDefinition& index : table.indexes) {
+      drop_referencing_keys(table, index.id, description);
+      editor_.remove_name(index.id, index.name);
+      if (!index.is_primary) editor_.get_access().drop_id(index.tree_id);
+    }
+    for (const ObjectId sequence_id : std::vector(table.owned_sequence_ids)) {
+      drop_sequence(sequence_id);
+    }
+    if (table.kind == RelationKind::kTable) editor_.get_access().drop_id(table.tree_id);
+  }
+
+  void drop_sequence(ObjectId id) {
+    if (editor_.is_removed(id)) return;
+    SequenceDefinition& sequence = editor_.edit_sequence(id);
+    for (const TablePtr& table : editor_.open_reader().list_tables()) {
+      if (named_ids_.contains(table->id)) continue;
+      for (const ColumnDefinition& column : table->columns) {
+        if (!has_relation_reference(column.default_expression, id)) continue;
+        require_cascade("default value for " + describe_column(*table, column.name),
+                        describe_relation(RelationKind::kSequence, sequence.name));
+        editor_.edit_table(table->id).get_column(column.number).default_expression.clear();
+      }
+    }
+    clear_sequence_owner(editor_, sequence);
+    editor_.remove_definition(id);
+    editor_.get_access().drop_id(sequence.counter_id);
+    editor_.get_access().drop_id(sequence.pending_counter_id);
+  }
+
+  void drop_index(TableDefinition& table, ObjectId index_id) {
+    const IndexDefinition index = *table.find_index(index_id);
+    drop_referencing_keys(table, index_id, describe_relation(RelationKind::kIndex, index.name));
+    const TableDefinition old_table = table;
+    std::erase_if(table.indexes,
+                  [&](const IndexDefinition& other) { return other.id == index_id; });
+    editor_.remove_name(index_id, index.name);
+    if (index.is_primary) {
+      rewrite_table(editor_, old_table, table);
+    } else {
+      editor_.get_access().drop_id(index.tree_id);
+    }
+  }
+
+  void drop_foreign_key(TableDefinition& table, ObjectId key_id) {
+    TableDefinition& referenced_table =
+        editor_.edit_table(table.find_foreign_key(key_id)->referenced_table_id);
+    std::erase_if(referenced_table.referencing_foreign_keys,
+                  [&](const ForeignKeyReference& other) { return other.constraint_id == key_id; });
+    std::erase_if(table.foreign_keys,
+                  [&](const ForeignKeyDefinition& other) { return other.id == key_id; });
+  }
+
+  void drop_column(TableDefinition& table, ColumnNumber number) {
+    const auto has_column = [&](const std::vector<ColumnNumber>& numbers) {
+      return std::ranges::count(numbers, number) != 0;
+    };
+    for (const TablePtr& view : find_column_views(editor_, table, number)) {
+      drop_dependent_view(view->id, target_);
+    }
+    std::erase_if(table.checks, [&](const CheckDefinition& check) {
+      return has_column(check.referenced_columns);
+    });
+    for (const ObjectId key_id :
+         select_ids(table.foreign_keys, [&](const auto& key) { return has_column(key.columns); })) {
+      drop_foreign_key(table, key_id);
+    }
+    // The primary key goes last, so that its rewrite rebuilds no index that is to be dropped.
+    std::vector<ObjectId> index_ids = select_ids(table.indexes, [&](const auto& index) {
+      return has_column(index.referenced_columns) || has_column(index.included_columns);
+    });
+    std::ranges::reverse(index_ids);
+    for (const ObjectId index_id : index_ids) drop_index(table, index_id);
+
+    ColumnDefinition& column = table.get_column(number);
+    column = {.number = number, .type_id = column.type_id, .is_dropped = true};
+    for (const ObjectId sequence_id : std::vector(table.owned_sequence_ids)) {
+      if (editor_.edit_sequence(sequence_id).owner_column_number == number) {
+        drop_sequence(sequence_id);
+      }
+    }
+  }
+
+ private:
+  void require_cascade(const std::string& dependent, const std::string& dependency) const {
+    if (is_cascade_) {
+      editor_.send_notice("drop cascades to " + dependent);
+      return;
+    }
+    throw SqlException(
+        {.sqlstate = sqlstate::kDependentObjectsStillExist,
+         .message = named_ids_.size() > 1
+                        ? "cannot drop desired object(s) because other objects depend on them"
+                        : fmt::format("cannot drop {} because other objects depend on it", target_),
+         .detail = fmt::format("{} depends on {}", dependent, dependency),
+         .hint = "Use DROP ... CASCADE to drop the dependent objects too."});
+  }
+
+  void drop_dependent_view(ObjectId view_id, const std::string& dependency) {
+    if (editor_.is_removed(view_id)) return;
+    if (!named_ids_.contains(view_id)) {
+      require_cascade(describe_relation(RelationKind::kView, editor_.edit_table(view_id).name),
+                      dependency);
+    }
+    drop_table(view_id);
+  }
+
+  void drop_referencing_keys(TableDefinition& table, ObjectId index_id,
+                             const std::string& dependency) {
+    for (const ForeignKeyReference& reference : std::vector(table.referencing_foreign_keys)) {
+      TableDefinition& owner = editor_.edit_table(reference.table_id);
+      const ForeignKeyDefinition& key = *owner.find_foreign_key(reference.constraint_id);
+      if (key.referenced_index_id != index_id) continue;
+      if (!named_ids_.contains(owner.id)) {
+        require_cascade(describe_constraint(owner, key.name), dependency);
+      }
+      drop_foreign_key(owner, key.id);
+    }
+  }
+
+  CatalogEditor& editor_;
+  bool is_cascade_;
+  std::string target_;
+  std::set<ObjectId> named_ids_;
+};
+
+[[noreturn]] void throw_required_object(const RelationEntry& entry, const std::string& owner) {
+  throw SqlException({.sqlstate = sqlstate::kDependentObjectsStillExist,
+                      .message = fmt::format("cannot drop {} because {} requires it",
+                                             describe_relation(entry.kind, entry.name), owner),
+                      .hint = fmt::format("You can drop {} instead.", owner)});
+}
+
+void drop_named_relation(CatalogEditor& editor, ObjectDropper& dropper,
+                         const RelationEntry& entry) {
+  if (entry.kind == RelationKind::kIndex) {
+    TableDefinition& table = editor.edit_table(entry.table_id);
+    if (table.find_index(entry.id)->constraint_id != kNoObject) {
+      throw_required_object(entry, describe_constraint(table, entry.name));
+    }
+    dropper.drop_index(table, entry.id);
+  } else if (entry.kind == RelationKind::kSequence) {
+    const SequenceDefinition& sequence = editor.edit_sequence(entry.id);
+    if (sequence.is_identity) {
+      const TableDefinition& table = editor.edit_table(sequence.owner_table_id);
+      throw_required_object(
+          entry, describe_column(table, table.get_column(sequence.owner_column_number).name));
+    }
+    dropper.drop_sequence(entry.id);
+  } else {
+    dropper.drop_table(entry.id);
+  }
+}
+
+}  // namespace
+
+void drop_relations(CatalogEditor& editor, const ast::Drop& statement) {
+  std::vector<RelationEntry> entries;
+  std::set<ObjectId> ids;
+  for (const ast::RelationName& name : statement.names) {
+    const auto entry = editor.lock_relation(name, LockMode::kAccessExclusive);
+    if (entry) {
+      if (entry->kind != statement.kind) throw_wrong_kind(name.name, statement.kind);
+      if (ids.insert(entry->id).second) entries.push_back(*entry);
+      continue;
+    }
+    const std::string message =
+        fmt::format("{} \"{}\" does not exist", get_kind_name(statement.kind), name.name);
+    if (!statement.if_exists) {
+      throw_sql_error(statement.kind == RelationKind::kIndex ? sqlstate::kUndefinedObject
+                                                             : sqlstate::kUndefinedTable,
+                      message);
+    }
+    editor.send_notice(message + ", skipping");
+  }
+  for (const RelationEntry& entry : entries) {
+    ObjectDropper dropper(editor, statement.is_cascade, describe_relation(entry.kind, entry.name),
+                          ids);
+    drop_named_relation(editor, dropper, entry);
+  }
+}
+
+void drop_column(CatalogEditor& editor, TableDefinition& table, const ast::DropColumn& action) {
+  if (action.if_exists && table.find_column(action.column_name) == nullptr) {
+    editor.send_notice(fmt::format("column \"{}\" of relation \"{}\" does not exist, skipping",
+                                   action.column_name, table.name));
+    return;
+  }
+  ObjectDropper(editor, action.is_cascade, describe_column(table, action.column_name))
+      .drop_column(table, table.get_column(action.column_name).number);
+}
+
+void drop_constraint(CatalogEditor& editor, TableDefinition& table,
+                     const ast::DropConstraint& action) {
+  const std::string& name = action.constraint_name;
+  if (!has_constraint(table, name)) {
+    if (!action.if_exists) throw_undefined_constraint(table, name);
+    editor.send_notice(fmt::format("constraint \"{}\" of relation \"{}\" does not exist, skipping",
+                                   name, table.name));
+    return;
+  }
+  const auto has_name = [&](const auto& object) { return object.name == name; };
+  if (std::erase_if(table.checks, has_name) != 0) return;
+  ObjectDropper dropper(editor, action.is_cascade, describe_constraint(table, name));
+  if (const auto key_ids = select_ids(table.foreign_keys, has_name); !key_ids.empty()) {
+    dropper.drop_foreign_key(table, key_ids.front());
+  } else {
+    dropper.drop_index(table, select_ids(table.indexes, has_name).front());
+  }
+}
+
+void drop_sequence(CatalogEditor& editor, ObjectId sequence_id) {
+  const std::string target =
+      describe_relation(RelationKind::kSequence, editor.edit_sequence(sequence_id).name);
+  ObjectDropper(editor, /*is_cascade=*/false, target).drop_sequence(sequence_id);
+}
+
+void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
+  std::vector<TableDefinition*> tables;
+  const auto is_listed = [&](TableDefinition& table) {
+    return std::ranges::count(tables, &table) != 0;
+  };
+  for (const ast::RelationName& name : statement.tables) {
+    TableDefinition& table = editor.edit_table(name, LockMode::kAccessExclusive);
+    if (!is_listed(table)) tables.push_back(&table);
+  }
+  // CASCADE appends to the list during the iteration.
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    TableDefinition& table = *tables[index];
+    for (const ForeignKeyReference& reference : table.referencing_foreign_keys) {
+      TableDefinition& owner = editor.edit_table(reference.table_id);
+      if (is_listed(owner)) continue;
+      if (!statement.is_cascade) {
+        throw SqlException(
+            {.sqlstate = sqlstate::kFeatureNotSupported,
+             .message = "cannot truncate a table referenced in a foreign key constraint",
+             .detail = fmt::format("Table \"{}\" references \"{}\".", owner.name, table.name),
+             .hint =
+                 fmt::format("Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
+                             owner.name)});
+      }
+      editor.send_notice(fmt::format("truncate cascades to table \"{}\"", owner.name));
+      tables.push_back(&owner);
+    }
+    replace_trees(editor.get_access(), table);
+    if (!statement.is_restart_identity) continue;
+    for (const ObjectId sequence_id : table.owned_sequence_ids) {
+      SequenceDefinition& sequence = editor.edit_sequence(sequence_id);
+      restart_sequence(editor.get_access(), sequence, sequence.start);
+    }
+  }
+}
+
+std::vector<TablePtr> find_column_views(CatalogEditor& editor, const TableDefinition& table,
+                                        ColumnNumber number) {
+  std::vector<TablePtr> views;
+  CatalogReader& catalog = editor.open_reader();
+  for (const ObjectId view_id : table.dependent_view_ids) {
+    TablePtr view = catalog.find_table(view_id);
+    const auto reads_column = [&](const ViewDependency& dependency) {
+      return dependency.table_id == table.id &&
+             std::ranges::count(dependency.referenced_columns, number) != 0;
+    };
+    if (view && std::ranges::any_of(view->view_dependencies, reads_column)) views.push_back(view);
+  }
+  return views;
+}
+
+}  // namespace holdfast::sql

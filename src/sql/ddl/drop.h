@@ -1,0 +1,22 @@
+#pragma once
+
+// Drops objects. What depends on them is dropped too with CASCADE, and is otherwise error 2BP01.
+
+#include "sql/ddl/catalog_editor.h"
+
+namespace holdfast::sql {
+
+void drop_relations(CatalogEditor& editor, const ast::Drop& statement);
+void drop_column(CatalogEditor& editor, TableDefinition& table, const ast::DropColumn& action);
+void drop_constraint(CatalogEditor& editor, TableDefinition& table,
+                     const ast::DropConstraint& action);
+// Precondition: no default calls the sequence on behalf of its own column.
+void drop_sequence(CatalogEditor& editor, ObjectId sequence_id);
+
+void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement);
+
+// Returns the views that read a column of `table`.
+std::vector<TablePtr> find_column_views(CatalogEditor& editor, const TableDefinition& table,
+                                        ColumnNumber number);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,164 @@
+#include "sql/ddl/indexes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "sql/catalog/definition_text.h"
+#include "sql/ddl/object_names.h"
+#include "sql/ddl/table_data.h"
+#include "sql/parser/parser.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr std::size_t kMaxIndexKeyCount = 32;
+
+StandaloneExpression bind_index_expression(CatalogEditor& editor, const TableDefinition& table,
+                                           const ast::Expression& expression, bool is_predicate) {
+  StandaloneExpression bound = bind_standalone_expression(
+      expression,
+      {.construct = is_predicate ? "index predicates" : "index expressions",
+       .table = &table,
+       .target_type = is_predicate ? TypeId::kBool : TypeId::kUnspecified},
+      editor.open_binding_context());
+  if (bound.volatility != Volatility::kImmutable) {
+    throw_sql_error(sqlstate::kInvalidObjectDefinition,
+                    fmt::format("functions in index {} must be marked IMMUTABLE",
+                                is_predicate ? "predicate" : "expression"));
+  }
+  return bound;
+}
+
+ColumnNumber resolve_key_column(const TableDefinition& table, const std::string& name) {
+  if (const ColumnDefinition* column = table.find_column(name)) return column->number;
+  throw_sql_error(sqlstate::kUndefinedColumn,
+                  fmt::format("column \"{}\" named in key does not exist", name));
+}
+
+IndexKey make_index_key(CatalogEditor& editor, const TableDefinition& table,
+                        const ast::SortItem& item) {
+  const StandaloneExpression bound =
+      bind_index_expression(editor, table, *item.expression, /*is_predicate=*/false);
+  IndexKey key{.is_descending = item.is_descending, .is_nulls_first = item.is_nulls_first};
+  if (std::holds_alternative<ast::ColumnReference>(item.expression->node) &&
+      bound.referenced_columns.size() == 1) {
+    key.column_number = bound.referenced_columns.front();
+  } else {
+    key.expression = make_stored_expression(*item.expression, editor.open_reader());
+  }
+  return key;
+}
+
+std::string choose_index_name(CatalogEditor& editor, const TableDefinition& table,
+                              const IndexDefinition& index) {
+  if (index.is_primary) return choose_object_name(editor, table, {}, "pkey");
+  std::vector<std::string> column_names;
+  for (const IndexKey& key : index.keys) {
+    if (key.column_number != 0) {
+      column_names.push_back(table.get_column(key.column_number).name);
+    } else {
+      const ast::ExpressionPtr expression = parse_expression(key.expression);
+      const auto* call = std::get_if<ast::FunctionCall>(&expression->node);
+      column_names.push_back(call != nullptr ? call->name : "expr");
+    }
+  }
+  for (const ColumnNumber number : index.included_columns) {
+    column_names.push_back(table.get_column(number).name);
+  }
+  return choose_object_name(editor, table, column_names,
+                            index.constraint_id != kNoObject ? "key" : "idx");
+}
+
+// Completes `index`, adds it to `table` and builds it.
+void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition index,
+               const std::vector<std::string>& included_column_names) {
+  if (index.keys.size() + included_column_names.size() > kMaxIndexKeyCount) {
+    throw_sql_error(sqlstate::kTooManyColumns,
+                    fmt::format("cannot use more than {} columns in an index", kMaxIndexKeyCount));
+  }
+  for (const std::string& name : included_column_names) {
+    index.included_columns.push_back(resolve_key_column(table, name));
+  }
+  resolve_index_types(editor, table, index);
+  if (index.name.empty()) index.name = choose_index_name(editor, table, index);
+  index.id = editor.get_access().allocate_id();
+  editor.add_name({RelationKind::kIndex, index.id, table.id, index.name});
+
+  if (index.is_primary) {
+    const TableDefinition old_table = table;
+    for (const IndexKey& key : index.keys) table.get_column(key.column_number).is_not_null = true;
+    table.indexes.insert(table.indexes.begin(), std::move(index));
+    rewrite_table(editor, old_table, table);
+  } else {
+    index.tree_id = editor.get_access().allocate_id();
+    build_index(editor, table, table.indexes.emplace_back(std::move(index)).id);
+  }
+}
+
+}  // namespace
+
+void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
+  TableDefinition& table = editor.edit_table(statement.table, LockMode::kShare);
+  if (editor.is_creation_skipped({.name = statement.name}, statement.if_not_exists)) return;
+  IndexDefinition index{.name = statement.name, .is_unique = statement.is_unique};
+  for (const ast::SortItem& item : statement.keys) {
+    index.keys.push_back(make_index_key(editor, table, item));
+  }
+  if (statement.predicate) {
+    bind_index_expression(editor, table, *statement.predicate, /*is_predicate=*/true);
+    index.predicate = make_stored_expression(*statement.predicate, editor.open_reader());
+  }
+  add_index(editor, table, std::move(index), statement.included_column_names);
+}
+
+void add_key_constraint(CatalogEditor& editor, TableDefinition& table, const std::string& name,
+                        const ast::KeyConstraint& constraint) {
+  if (constraint.is_primary && table.find_primary_key() != nullptr) {
+    throw_sql_error(
+        sqlstate::kInvalidTableDefinition,
+        fmt::format("multiple primary keys for table \"{}\" are not allowed", table.name));
+  }
+  IndexDefinition index{.name = name,
+                        .is_primary = constraint.is_primary,
+                        .is_unique = true,
+                        .constraint_id = editor.get_access().allocate_id()};
+  for (const std::string& column_name : constraint.column_names) {
+    const ColumnNumber number = resolve_key_column(table, column_name);
+    if (std::ranges::count(index.keys, number, &IndexKey::column_number) != 0) {
+      throw_sql_error(sqlstate::kDuplicateColumn,
+                      fmt::format("column \"{}\" appears twice in {} constraint", column_name,
+                                  constraint.is_primary ? "primary key" : "unique"));
+    }
+    index.keys.push_back({.column_number = number});
+  }
+  add_index(editor, table, std::move(index), constraint.included_column_names);
+}
+
+void resolve_index_types(CatalogEditor& editor, const TableDefinition& table,
+                         IndexDefinition& index) {
+  std::set<ColumnNumber> referenced_columns;
+  const auto bind_text = [&](const std::string& text, bool is_predicate) {
+    const auto bound = bind_index_expression(editor, table, *parse_expression(text), is_predicate);
+    referenced_columns.insert(bound.referenced_columns.begin(), bound.referenced_columns.end());
+    return bound.expression->type_id;
+  };
+  for (IndexKey& key : index.keys) {
+    if (key.column_number != 0) referenced_columns.insert(key.column_number);
+    key.type_id = key.column_number != 0 ? table.get_column(key.column_number).type_id
+                                         : bind_text(key.expression, /*is_predicate=*/false);
+    if (!is_comparable_type(key.type_id) ||
+        get_type_info(key.type_id).category == TypeCategory::kPseudo) {
+      throw_sql_error(
+          sqlstate::kUndefinedObject,
+          fmt::format("data type {} has no default operator class for access method \"btree\"",
+                      format_type_name(key.type_id)));
+    }
+  }
+  if (!index.predicate.empty()) bind_text(index.predicate, /*is_predicate=*/true);
+  index.referenced_columns.assign(referenced_columns.begin(), referenced_columns.end());
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,42 @@
+#pragma once
+
+// The parts of DDL that read or write rows. The caller holds a table lock that excludes writers.
+//
+// They work on the latest rows. Under a transaction snapshot they throw 40001 if those differ from
+// the snapshot's, because the transaction's later queries would mix both.
+
+#include <optional>
+
+#include "sql/ddl/catalog_editor.h"
+
+namespace holdfast::sql {
+
+// Fills the empty tree of a secondary index of `table`. Throws 23505 for a duplicate key.
+void build_index(CatalogEditor& editor, const TableDefinition& table, ObjectId index_id);
+
+// The new value of one column, computed from the old row.
+struct ColumnConversion {
+  ColumnNumber number;
+  StandaloneExpression value;
+};
+
+// Copies the rows that `old_table` describes to a new tree in the format of `table`, and rebuilds
+// the indexes. Checks NOT NULL and uniqueness.
+void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, TableDefinition& table,
+                   const std::optional<ColumnConversion>& conversion = std::nullopt);
+
+// Gives the table and its indexes empty trees, and drops the old ones at commit.
+void replace_trees(DataAccess& access, TableDefinition& table);
+
+// These throw 23502, 23514 or 23503 if a row violates the constraint.
+void validate_not_null(CatalogEditor& editor, const TableDefinition& table, ColumnNumber number);
+void validate_check(CatalogEditor& editor, const TableDefinition& table,
+                    const CheckDefinition& check);
+void validate_foreign_key(CatalogEditor& editor, const TableDefinition& table,
+                          const ForeignKeyDefinition& key);
+
+// Runs INSERT INTO `table` `query`, and returns the row count.
+std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& table,
+                                const ast::QueryPtr& query);
+
+}  // namespace holdfast::sql
