@@ -106,4 +106,12 @@ void HttpClient::send_request(HttpRequest request, std::function<void(HttpResult
   implementation_->start_request(std::move(request), std::move(on_result));
 }
 
+std::future<HttpResult> HttpClient::send_request(HttpRequest request) {
+  const auto promise = std::make_shared<std::promise<HttpResult>>();
+  std::future<HttpResult> future = promise->get_future();
+  send_request(std::move(request),
+               [promise](HttpResult result) { promise->set_value(std::move(result)); });
+  return future;
+}
+
 }  // namespace holdfast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <map>
 #include <memory>
 #include <string>
@@ -32,6 +33,7 @@ class HttpClient {
   // Calls `on_result` on the client's thread, within the request's timeout. The request must be
   // idempotent: it is repeated if a kept-alive connection turns out to be closed.
   void send_request(HttpRequest request, std::function<void(HttpResult)> on_result);
+  std::future<HttpResult> send_request(HttpRequest request);
 
  private:
   class Implementation;

@@ -12,7 +12,8 @@ namespace holdfast {
 inline constexpr const char* kStatusPath = "/status";
 
 // Answers `GET /status` with a JSON object. HTTP runs on a separate thread, but `get_status` runs
-// on `loop`, so an answer also proves that the loop makes progress. The server adds the field "pid".
+// on `loop`, so an answer also proves that the loop makes progress. The server adds the field
+// "pid".
 class StatusServer {
  public:
   // Throws an exception that names `address` if it cannot be bound.

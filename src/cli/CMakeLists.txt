@@ -1,0 +1,11 @@
+find_package(CLI11 REQUIRED)
+find_package(tomlplusplus REQUIRED)
+
+holdfast_add_library(cli holdfast_node holdfast_gateway absl::time CLI11::CLI11
+                     tomlplusplus::tomlplusplus)
+target_compile_definitions(holdfast_cli PRIVATE HOLDFAST_VERSION="${PROJECT_VERSION}")
+
+add_executable(holdfast ${PROJECT_SOURCE_DIR}/src/main.cpp)
+target_link_libraries(holdfast PRIVATE holdfast_cli)
+set_target_properties(holdfast PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+install(TARGETS holdfast)

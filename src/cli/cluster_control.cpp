@@ -1,0 +1,250 @@
+#include "cli/cluster_control.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <deque>
+#include <fstream>
+#include <ranges>
+#include <thread>
+
+#include "cli/cluster_status.h"
+#include "cli/process.h"
+#include "io/directory.h"
+#include "io/tcp_acceptor.h"
+
+namespace holdfast::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+using std::chrono::milliseconds;
+
+constexpr milliseconds kPollInterval{20};
+constexpr std::chrono::seconds kLockTimeout{30};
+constexpr std::chrono::seconds kProgressInterval{10};
+// Recovery and copies of large data take minutes.
+constexpr std::chrono::minutes kStartTimeout{10};
+constexpr std::chrono::seconds kTerminationTimeout{5};
+constexpr std::chrono::seconds kKillTimeout{60};
+
+struct ClusterProcess {
+  const ProcessLayout* layout;
+  Process process;
+};
+
+// Serializes the start and stop commands of one cluster.
+FileDescriptor lock_cluster(const std::filesystem::path& directory) {
+  const auto deadline = Clock::now() + kLockTimeout;
+  for (;;) {
+    if (FileDescriptor lock = try_lock_directory(directory); lock.is_valid()) return lock;
+    if (Clock::now() > deadline) {
+      throw std::runtime_error(
+          fmt::format("{} is locked by another holdfast process; retry when that has finished",
+                      directory.string()));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options,
+                             const ClusterStartFlags& flags) {
+  ClusterOptions options = stored_options.value_or(ClusterOptions{});
+  const auto apply_fixed_flag = [&](std::string_view flag, std::optional<std::uint64_t> value,
+                                    std::uint64_t& target) {
+    if (stored_options && value && *value != target) {
+      throw std::runtime_error(
+          fmt::format("the cluster was created with {0} {1}, which cannot change to {2}; omit {0} "
+                      "or choose another --data-dir",
+                      flag, target, *value));
+    }
+    target = value.value_or(target);
+  };
+  apply_fixed_flag("--port", flags.port, options.port);
+  apply_fixed_flag("--pairs", flags.pair_count, options.pair_count);
+  apply_fixed_flag("--spares", flags.spare_count, options.spare_count);
+  apply_fixed_flag("--gateways", flags.gateway_count, options.gateway_count);
+  options.buffer_pool_size = flags.buffer_pool_size.value_or(options.buffer_pool_size);
+  return options;
+}
+
+// Waits for killed processes to release their ports and locks.
+std::vector<const ProcessLayout*> list_down_processes(const ClusterLayout& layout) {
+  std::vector<const ProcessLayout*> processes = layout.list_processes();
+  std::erase_if(processes, [](const ProcessLayout* candidate) {
+    const std::optional<Process> process = Process::find_by_pid_file(candidate->pid_path);
+    return process && !(process->is_exiting() && process->wait_for_exit(kKillTimeout));
+  });
+  return processes;
+}
+
+// The check binds exclusively, so a gateway never shares its port with another cluster's.
+void check_ports_are_free(const ClusterLayout& layout,
+                          const std::vector<const ProcessLayout*>& down_processes) {
+  const bool is_any_gateway_running =
+      std::ranges::count(down_processes, ProcessKind::kGateway, &ProcessLayout::kind) <
+      std::ssize(layout.get_gateways());
+  for (const ProcessLayout* process : down_processes | std::views::reverse) {
+    if (process->kind == ProcessKind::kGateway && is_any_gateway_running) continue;
+    for (const std::string& address : process->listen_addresses) {
+      try {
+        open_listening_socket(address, PortSharing::kExclusive);
+      } catch (const std::system_error& error) {
+        throw std::runtime_error(fmt::format(
+            "{}; {} needs that port, so free it or create a cluster with another --port",
+            error.what(), process->name));
+      }
+    }
+  }
+}
+
+Process start_process(const ClusterLayout& cluster, const ProcessLayout& layout) {
+  std::filesystem::remove(layout.ready_path);
+  try {
+    return Process::start_detached(cluster.build_command_line(layout), layout.log_path,
+                                   layout.pid_path);
+  } catch (const std::system_error& error) {
+    if (layout.kind != ProcessKind::kEtcd || error.code().value() != ENOENT) throw;
+    throw std::runtime_error(
+        fmt::format("{}; install etcd (Debian package etcd-server) in PATH", error.what()));
+  }
+}
+
+// Stops the gateways first, so that they close their sessions, and then etcd, so that the nodes
+// exit without a change of roles.
+void stop_processes(const std::vector<ClusterProcess>& processes) {
+  for (const ProcessKind kind : {ProcessKind::kGateway, ProcessKind::kEtcd, ProcessKind::kNode}) {
+    auto group = processes | std::views::filter([kind](const ClusterProcess& entry) {
+                   return entry.layout->kind == kind;
+                 });
+    for (const ClusterProcess& entry : group) {
+      entry.process.send_signal(SIGTERM);
+      entry.process.send_signal(SIGCONT);
+    }
+    const auto deadline = Clock::now() + kTerminationTimeout;
+    for (const auto& [layout, process] : group) {
+      const auto timeout = std::chrono::ceil<milliseconds>(deadline - Clock::now());
+      if (process.wait_for_exit(std::max(timeout, milliseconds::zero()))) continue;
+      process.send_signal(SIGKILL);
+      if (!process.wait_for_exit(kKillTimeout)) {
+        fmt::print(stderr, "holdfast: {} (pid {}) has not exited after SIGKILL\n", layout->name,
+                   process.get_pid());
+      }
+    }
+  }
+}
+
+std::string read_log_tail(const std::filesystem::path& path) {
+  constexpr std::size_t kLineCount = 5;
+  std::deque<std::string> lines;
+  std::ifstream log(path);
+  for (std::string line; std::getline(log, line);) {
+    lines.push_back(std::move(line));
+    if (lines.size() > kLineCount) lines.pop_front();
+  }
+  return fmt::format("  {}", fmt::join(lines, "\n  "));
+}
+
+// A process that was running before is waited for only as far as its pair needs it to be in sync.
+bool is_cluster_ready(const std::vector<PairStatus>& pairs,
+                      const std::vector<ClusterProcess>& started_processes) {
+  const auto has_caught_up = [&](pid_t pid) {
+    return std::ranges::any_of(pairs, [&](const PairStatus& pair) {
+      const auto node = std::ranges::find(pair.nodes, pid, &NodeStatus::pid);
+      return node != pair.nodes.end() && node->report &&
+             (node->role != "spare" || node->report->has_volatile_state);
+    });
+  };
+  return std::ranges::all_of(pairs, &PairStatus::is_in_sync) &&
+         std::ranges::all_of(started_processes, [&](const ClusterProcess& entry) {
+           if (entry.layout->kind == ProcessKind::kNode)
+             return has_caught_up(entry.process.get_pid());
+           return entry.layout->kind == ProcessKind::kEtcd ||
+                  std::filesystem::exists(entry.layout->ready_path);
+         });
+}
+
+bool is_etcd_healthy(const ProcessLayout& etcd, HttpClient& client) {
+  const HttpRequest request{
+      .address = etcd.get_client_address(), .path = "/health", .timeout = milliseconds(500)};
+  return client.send_request(request).get().error.empty();
+}
+
+void wait_until_ready(const ClusterLayout& layout,
+                      const std::vector<ClusterProcess>& started_processes) {
+  HttpClient client;
+  const bool has_started_etcd = std::ranges::any_of(
+      started_processes, [&](const auto& entry) { return entry.layout == &layout.get_etcd(); });
+  const auto deadline = Clock::now() + kStartTimeout;
+  auto progress_time = Clock::now() + kProgressInterval;
+  for (;;) {
+    for (const auto& [process_layout, process] : started_processes) {
+      if (process.wait_for_exit({})) {
+        throw std::runtime_error(fmt::format(
+            "{} exited during startup; {} ends with:\n{}", process_layout->name,
+            process_layout->log_path.string(), read_log_tail(process_layout->log_path)));
+      }
+    }
+    const std::vector<PairStatus> pairs = fetch_cluster_status(layout, client);
+    if (is_cluster_ready(pairs, started_processes) &&
+        (!has_started_etcd || is_etcd_healthy(layout.get_etcd(), client))) {
+      return;
+    }
+    if (Clock::now() > deadline) {
+      throw std::runtime_error(fmt::format("the cluster is not ready after {} minutes:\n{}",
+                                           kStartTimeout.count(),
+                                           format_status_table(layout, pairs)));
+    }
+    if (Clock::now() > progress_time) {
+      fmt::print(stderr, "waiting for the cluster:\n{}", format_status_table(layout, pairs));
+      progress_time = Clock::now() + kProgressInterval;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace
+
+ClusterLayout start_cluster(const std::filesystem::path& directory,
+                            const ClusterStartFlags& flags) {
+  create_private_directory(directory);
+  const FileDescriptor lock = lock_cluster(directory);
+  const std::optional<ClusterOptions> stored_options = ClusterLayout::read_options(directory);
+  ClusterLayout layout(directory, merge_options(stored_options, flags));
+  const std::vector<const ProcessLayout*> down_processes = list_down_processes(layout);
+  check_ports_are_free(layout, down_processes);
+  if (!stored_options) {
+    layout.create_files();
+  } else if (flags.buffer_pool_size) {
+    layout.store_options();
+  }
+
+  std::vector<ClusterProcess> started_processes;
+  auto stop_on_failure = absl::MakeCleanup([&] { stop_processes(started_processes); });
+  started_processes.reserve(down_processes.size());
+  for (const ProcessLayout* process : down_processes) {
+    started_processes.push_back({process, start_process(layout, *process)});
+  }
+  wait_until_ready(layout, started_processes);
+  std::move(stop_on_failure).Cancel();
+  return layout;
+}
+
+void stop_cluster(const std::filesystem::path& directory) {
+  const ClusterLayout layout = ClusterLayout::open_existing(directory);
+  const FileDescriptor lock = lock_cluster(directory);
+  std::vector<ClusterProcess> processes;
+  for (const ProcessLayout* process_layout : layout.list_processes()) {
+    if (auto process = Process::find_by_pid_file(process_layout->pid_path)) {
+      processes.push_back({process_layout, std::move(*process)});
+    }
+  }
+  stop_processes(processes);
+  if (!std::ranges::all_of(processes,
+                           [](const auto& entry) { return entry.process.wait_for_exit({}); })) {
+    throw std::runtime_error("some processes of the cluster are still running");
+  }
+}
+
+}  // namespace holdfast::cli

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "cli/cluster_layout.h"
+
+namespace holdfast::cli {
+
+// The flags of `holdfast cluster start`. An absent one has its stored or default value.
+struct ClusterStartFlags {
+  std::optional<std::uint64_t> port;
+  std::optional<std::uint64_t> pair_count;
+  std::optional<std::uint64_t> spare_count;
+  std::optional<std::uint64_t> gateway_count;
+  std::optional<std::uint64_t> buffer_pool_size;
+};
+
+// Creates the cluster if needed, starts the processes that are down, and returns when every pair is
+// in sync and the nodes that it started have caught up. On failure, it stops the processes that it
+// started and throws std::runtime_error.
+ClusterLayout start_cluster(const std::filesystem::path& directory, const ClusterStartFlags& flags);
+
+// Returns when every process of the cluster has exited.
+void stop_cluster(const std::filesystem::path& directory);
+
+}  // namespace holdfast::cli

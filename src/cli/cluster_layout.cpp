@@ -1,0 +1,219 @@
+#include "cli/cluster_layout.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <array>
+#include <limits>
+#include <nlohmann/json.hpp>
+
+#include "cli/option_values.h"
+#include "cli/text_file.h"
+#include "io/directory.h"
+#include "io/system_random.h"
+
+namespace holdfast::cli {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOptions, port, pair_count, spare_count, gateway_count,
+                                   buffer_pool_size)
+
+namespace {
+
+constexpr const char* kOptionsFileName = "cluster.json";
+constexpr const char* kClusterSecretPath = "secrets/cluster_secret";
+constexpr const char* kPasswordPath = "secrets/password";
+constexpr const char* kUser = "holdfast";
+constexpr int kFormatVersion = 1;
+
+// Returns 128 random bits in hexadecimal, which needs no escaping in a URI.
+std::string generate_secret() {
+  const auto bytes = SystemRandom().generate_value<std::array<char, 16>>();
+  return absl::BytesToHexString({bytes.data(), bytes.size()});
+}
+
+}  // namespace
+
+ClusterLayout::ClusterLayout(const std::filesystem::path& directory, const ClusterOptions& options)
+    : directory_(std::filesystem::weakly_canonical(std::filesystem::absolute(directory))),
+      options_(options) {
+  std::uint64_t next_port = options.port;
+  const auto allocate_addresses = [&](int count) {
+    std::vector<std::string> addresses(count);
+    for (std::string& address : addresses) address = fmt::format("127.0.0.1:{}", next_port++);
+    return addresses;
+  };
+
+  const std::vector<std::string> gateway_addresses = allocate_addresses(1);
+  for (std::uint64_t number = 1; number <= options.gateway_count; ++number) {
+    gateways_.push_back(
+        make_process(ProcessKind::kGateway, fmt::format("gateway{}", number), gateway_addresses));
+  }
+  etcd_ = make_process(ProcessKind::kEtcd, "etcd", allocate_addresses(2));
+  for (std::uint64_t pair_number = 1; pair_number <= options.pair_count; ++pair_number) {
+    PairLayout& pair = pairs_.emplace_back(fmt::format("pair{}", pair_number));
+    for (std::uint64_t number = 1; number <= 2 + options.spare_count; ++number) {
+      pair.nodes.push_back(make_process(
+          ProcessKind::kNode, fmt::format("{}-node{}", pair.name, number), allocate_addresses(3)));
+    }
+  }
+  if (next_port - 1 > std::numeric_limits<std::uint16_t>::max()) {
+    throw std::runtime_error(fmt::format("the cluster needs ports {} to {}; choose a lower --port",
+                                         options.port, next_port - 1));
+  }
+}
+
+std::optional<ClusterOptions> ClusterLayout::read_options(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kOptionsFileName;
+  if (!std::filesystem::exists(path)) return std::nullopt;
+  try {
+    const auto document = nlohmann::json::parse(read_text_file(path));
+    if (const int version = document.at("format_version"); version != kFormatVersion) {
+      throw std::runtime_error(
+          fmt::format("{} has format version {}; this release reads version {}", path.string(),
+                      version, kFormatVersion));
+    }
+    return document.get<ClusterOptions>();
+  } catch (const nlohmann::json::exception& error) {
+    throw std::runtime_error(fmt::format("{} is invalid: {}", path.string(), error.what()));
+  }
+}
+
+ClusterLayout ClusterLayout::open_existing(const std::filesystem::path& directory) {
+  const std::optional<ClusterOptions> options = read_options(directory);
+  if (!options) {
+    throw std::runtime_error(
+        fmt::format("{0} holds no cluster; create one with: holdfast cluster start --data-dir {0}",
+                    directory.string()));
+  }
+  return {directory, *options};
+}
+
+void ClusterLayout::create_files() const {
+  for (const ProcessLayout* process : list_processes()) {
+    if (std::filesystem::exists(process->data_directory)) {
+      throw std::runtime_error(
+          fmt::format("{} exists, but {} does not; restore that file or choose another --data-dir",
+                      process->data_directory.string(), (directory_ / kOptionsFileName).string()));
+    }
+  }
+  for (const char* name : {"config", "data", "logs", "run", "secrets"}) {
+    create_private_directory(directory_ / name);
+  }
+  write_private_file(directory_ / kClusterSecretPath, generate_secret() + '\n');
+  write_private_file(directory_ / kPasswordPath, generate_secret() + '\n');
+  for (const PairLayout& pair : pairs_) {
+    for (const ProcessLayout& node : pair.nodes) write_node_config(pair, node);
+  }
+  for (const ProcessLayout& gateway : gateways_) write_gateway_config(gateway);
+  store_options();
+}
+
+void ClusterLayout::store_options() const {
+  nlohmann::json document = options_;
+  document["format_version"] = kFormatVersion;
+  write_private_file(directory_ / kOptionsFileName, document.dump(2) + '\n');
+}
+
+std::vector<const ProcessLayout*> ClusterLayout::list_processes() const {
+  std::vector<const ProcessLayout*> processes{&etcd_};
+  for (const PairLayout& pair : pairs_) {
+    for (const ProcessLayout& node : pair.nodes) processes.push_back(&node);
+  }
+  for (const ProcessLayout& gateway : gateways_) processes.push_back(&gateway);
+  return processes;
+}
+
+std::vector<std::string> ClusterLayout::build_command_line(const ProcessLayout& process) const {
+  if (process.kind == ProcessKind::kEtcd) {
+    const std::string client_url = "http://" + process.get_client_address();
+    const std::string peer_url = "http://" + process.get_peer_address();
+    // A single member has no rival, so a short election timeout only makes it start sooner.
+    return {"etcd",
+            "--name=holdfast",
+            "--data-dir=" + process.data_directory.string(),
+            "--listen-client-urls=" + client_url,
+            "--advertise-client-urls=" + client_url,
+            "--listen-peer-urls=" + peer_url,
+            "--initial-advertise-peer-urls=" + peer_url,
+            "--initial-cluster=holdfast=" + peer_url,
+            "--heartbeat-interval=20",
+            "--election-timeout=200",
+            "--logger=zap"};
+  }
+  const std::string program = std::filesystem::read_symlink("/proc/self/exe");
+  if (process.kind == ProcessKind::kGateway) {
+    return {program,        "gateway",         "--config", process.config_path,
+            "--ready-file", process.ready_path};
+  }
+  return {program,         "node",
+          "--config",      process.config_path,
+          "--buffer-pool", format_size(options_.buffer_pool_size)};
+}
+
+std::string ClusterLayout::build_uri(const PairLayout& pair) const {
+  std::string escaped_password;
+  for (const char character : read_secret_file(directory_ / kPasswordPath, 1)) {
+    escaped_password += absl::ascii_isalnum(character)
+                            ? std::string(1, character)
+                            : fmt::format("%{:02X}", static_cast<std::uint8_t>(character));
+  }
+  return fmt::format("postgresql://{}:{}@{}/{}", kUser, escaped_password,
+                     gateways_.at(0).get_client_address(), pair.name);
+}
+
+ProcessLayout ClusterLayout::make_process(ProcessKind kind, const std::string& name,
+                                          std::vector<std::string> listen_addresses) const {
+  return {.kind = kind,
+          .name = name,
+          .listen_addresses = std::move(listen_addresses),
+          .log_path = directory_ / "logs" / (name + ".log"),
+          .pid_path = directory_ / "run" / (name + ".pid"),
+          .config_path = directory_ / "config" / (name + ".toml"),
+          .data_directory = directory_ / "data" / name,
+          .ready_path = directory_ / "run" / (name + ".ready")};
+}
+
+void ClusterLayout::write_node_config(const PairLayout& pair, const ProcessLayout& node) const {
+  std::vector<std::string> peers;
+  for (const ProcessLayout& peer : pair.nodes) {
+    if (peer.name != node.name) peers.push_back(peer.name + '=' + peer.get_peer_address());
+  }
+  write_private_file(
+      node.config_path,
+      fmt::format(R"(pair = "{0}"
+name = "{1}"
+data_dir = "../data/{1}"
+client_address = "{2}"
+peer_address = "{3}"
+status_address = "{4}"
+peers = {5}
+etcd_endpoints = ["{6}"]
+cluster_secret_file = "../{7}"
+user = "{8}"
+password_file = "../{9}"
+)",
+                  pair.name, node.name, node.get_client_address(), node.get_peer_address(),
+                  node.get_status_address(), peers, etcd_.get_client_address(), kClusterSecretPath,
+                  kUser, kPasswordPath));
+}
+
+void ClusterLayout::write_gateway_config(const ProcessLayout& gateway) const {
+  std::string pair_lines;
+  for (const PairLayout& pair : pairs_) {
+    std::vector<std::string> addresses;
+    addresses.reserve(pair.nodes.size());
+    for (const ProcessLayout& node : pair.nodes) addresses.push_back(node.get_client_address());
+    pair_lines += fmt::format("  \"{}={}\",\n", pair.name, fmt::join(addresses, ","));
+  }
+  write_private_file(gateway.config_path,
+                     fmt::format(R"(listen_address = "{}"
+cluster_secret_file = "../{}"
+pairs = [
+{}]
+)",
+                                 gateway.get_client_address(), kClusterSecretPath, pair_lines));
+}
+
+}  // namespace holdfast::cli

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace holdfast::cli {
+
+struct ClusterOptions {
+  std::uint64_t port = 7432;
+  std::uint64_t pair_count = 1;
+  std::uint64_t spare_count = 1;  // Per pair.
+  std::uint64_t gateway_count = 1;
+  std::uint64_t buffer_pool_size = std::uint64_t{1} << 30;
+};
+
+enum class ProcessKind { kEtcd, kNode, kGateway };
+
+struct ProcessLayout {
+  ProcessKind kind;
+  std::string name;
+  std::vector<std::string> listen_addresses;
+  std::filesystem::path log_path;
+  std::filesystem::path pid_path;
+  std::filesystem::path config_path;     // Node and gateway.
+  std::filesystem::path data_directory;  // Node and etcd.
+  std::filesystem::path ready_path;      // Gateway.
+
+  // etcd has the first two addresses, and a gateway the first.
+  [[nodiscard]] const std::string& get_client_address() const { return listen_addresses.at(0); }
+  [[nodiscard]] const std::string& get_peer_address() const { return listen_addresses.at(1); }
+  [[nodiscard]] const std::string& get_status_address() const { return listen_addresses.at(2); }
+};
+
+struct PairLayout {
+  std::string name;
+  std::vector<ProcessLayout> nodes;
+};
+
+// The names, addresses and files of a cluster on 127.0.0.1. docs/configuration.md describes them.
+class ClusterLayout {
+ public:
+  // Throws std::runtime_error if the ports do not fit below 65536.
+  ClusterLayout(const std::filesystem::path& directory, const ClusterOptions& options);
+
+  // Returns nothing if `directory` holds no cluster.
+  static std::optional<ClusterOptions> read_options(const std::filesystem::path& directory);
+  // Throws std::runtime_error if `directory` holds no cluster.
+  static ClusterLayout open_existing(const std::filesystem::path& directory);
+
+  // Generates the secrets and configuration files, and then stores the options.
+  void create_files() const;
+  void store_options() const;
+
+  [[nodiscard]] const ProcessLayout& get_etcd() const { return etcd_; }
+  [[nodiscard]] const std::vector<PairLayout>& get_pairs() const { return pairs_; }
+  [[nodiscard]] const std::vector<ProcessLayout>& get_gateways() const { return gateways_; }
+  // Returns etcd, the nodes and the gateways, in that order.
+  [[nodiscard]] std::vector<const ProcessLayout*> list_processes() const;
+  [[nodiscard]] std::vector<std::string> build_command_line(const ProcessLayout& process) const;
+  // The result contains the password.
+  [[nodiscard]] std::string build_uri(const PairLayout& pair) const;
+
+ private:
+  [[nodiscard]] ProcessLayout make_process(ProcessKind kind, const std::string& name,
+                                           std::vector<std::string> listen_addresses) const;
+  void write_node_config(const PairLayout& pair, const ProcessLayout& node) const;
+  void write_gateway_config(const ProcessLayout& gateway) const;
+
+  std::filesystem::path directory_;
+  ClusterOptions options_;
+  ProcessLayout etcd_;
+  std::vector<PairLayout> pairs_;
+  std::vector<ProcessLayout> gateways_;
+};
+
+}  // namespace holdfast::cli

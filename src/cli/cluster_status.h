@@ -1,0 +1,47 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/cluster_layout.h"
+#include "node/http_client.h"
+
+namespace holdfast::cli {
+
+// What a node says about itself at its status endpoint.
+struct NodeReport {
+  std::string role;
+  std::string activity;
+  std::uint64_t epoch = 0;
+  bool is_in_sync = false;
+  bool has_volatile_state = false;
+};
+
+struct NodeStatus {
+  std::optional<pid_t> pid;          // Absent if the process is down.
+  std::optional<NodeReport> report;  // Absent if it did not answer.
+  std::string role;                  // primary, standby, spare, unreachable or down.
+};
+
+struct PairStatus {
+  std::uint64_t epoch = 0;  // The highest that a node reports.
+  bool is_in_sync = false;
+  std::vector<NodeStatus> nodes;  // In the order of PairLayout::nodes.
+};
+
+// Derives the pair's state, and each `role`, from the `pid` and `report` of its nodes. Only a
+// claim in the highest epoch counts, and both members must confirm that they are in sync.
+PairStatus summarize_pair(std::vector<NodeStatus> nodes);
+
+// Asks all nodes concurrently, for at most half a second. The result is in the order of
+// get_pairs().
+std::vector<PairStatus> fetch_cluster_status(const ClusterLayout& layout, HttpClient& client);
+
+std::string format_status_json(const ClusterLayout& layout, const std::vector<PairStatus>& pairs);
+std::string format_status_table(const ClusterLayout& layout, const std::vector<PairStatus>& pairs);
+
+}  // namespace holdfast::cli

@@ -1,0 +1,189 @@
+#include "cli/command_line.h"
+
+#include <fmt/format.h>
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <cstdlib>
+#include <limits>
+
+#include "cli/cluster_control.h"
+#include "cli/cluster_status.h"
+#include "cli/option_values.h"
+#include "cli/process.h"
+#include "cli/server_options.h"
+#include "cli/text_file.h"
+#include "io/termination_signals.h"
+
+namespace holdfast::cli {
+namespace {
+
+constexpr int kUsageExitStatus = 2;
+
+// Adds a command whose options are `definitions`. They are applied before `run_command` is called.
+CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                      std::vector<OptionDefinition> definitions,
+                      std::function<void()> run_command) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  for (const OptionDefinition& definition : definitions) {
+    CLI::Option& option = *command.add_option(definition.get_flag());
+    option.description(definition.description);
+    option.type_name(definition.value_name + (definition.is_required ? " (required)" : ""));
+    if (definition.kind == OptionKind::kList) option.take_all()->allow_extra_args();
+  }
+  command.callback(
+      [&command, definitions = std::move(definitions), run_command = std::move(run_command)] {
+        FlagValues flag_values;
+        for (const OptionDefinition& definition : definitions) {
+          const CLI::Option& option = *command.get_option(definition.get_flag());
+          if (!option.empty()) flag_values[definition.key] = option.results();
+        }
+        std::optional<std::filesystem::path> config_path;
+        if (const CLI::Option* option = command.get_option_no_throw("--config");
+            option != nullptr && !option->empty()) {
+          config_path = option->results().front();
+        }
+        apply_options(definitions, flag_values, config_path);
+        run_command();
+      });
+  return command;
+}
+
+// Log lines are written by another thread, so that a slow disk or pipe never stalls an event loop.
+void start_logging(const std::string& process_name, spdlog::level::level_enum level) {
+  block_termination_signals();
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(process_name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(level);
+}
+
+void run_command(const NodeCommand& command) {
+  start_logging(command.options.replica.node_name, command.log_level);
+  run_node(command.options);
+}
+
+void run_command(const GatewayCommand& command) {
+  start_logging("gateway", command.log_level);
+  run_gateway(command.options, [&] {
+    if (!command.ready_file.empty()) write_private_file(command.ready_file, "");
+  });
+}
+
+template <typename Command>
+void add_server_command(CLI::App& parent, const std::string& name, const std::string& description) {
+  const auto command = std::make_shared<Command>();
+  add_command(parent, name, description, define_options(*command),
+              [command] { run_command(*command); })
+      .add_option("--config")
+      ->description("TOML file of options; --data-dir is the key data_dir. Flags override it")
+      ->type_name("PATH");
+}
+
+std::vector<OptionDefinition> define_start_options(ClusterStartFlags& flags) {
+  constexpr std::uint64_t kMaxPairCount = 1024;
+  constexpr std::uint64_t kMaxGatewayCount = 256;
+  const ClusterOptions defaults;
+  const auto define_integer = [](std::string key, std::string value_name, std::string description,
+                                 std::optional<std::uint64_t>& target, std::uint64_t minimum,
+                                 std::uint64_t maximum) {
+    return OptionDefinition{.key = std::move(key),
+                            .value_name = std::move(value_name),
+                            .description = std::move(description),
+                            .apply_value = [&target, minimum, maximum](const std::string& text) {
+                              target = parse_integer(text, minimum, maximum);
+                            }};
+  };
+  return {
+      define_integer(
+          "port", "PORT",
+          fmt::format("PostgreSQL port; other ports follow it (default: {})", defaults.port),
+          flags.port, 1, std::numeric_limits<std::uint16_t>::max()),
+      define_integer("pairs", "COUNT",
+                     fmt::format("Number of pairs (default: {})", defaults.pair_count),
+                     flags.pair_count, 1, kMaxPairCount),
+      define_integer("spares", "0|1",
+                     fmt::format("Spares per pair (default: {})", defaults.spare_count),
+                     flags.spare_count, 0, 1),
+      define_integer(
+          "gateways", "COUNT",
+          fmt::format("Gateway processes on the port (default: {})", defaults.gateway_count),
+          flags.gateway_count, 1, kMaxGatewayCount),
+      {.key = "buffer_pool",
+       .value_name = "SIZE",
+       .description = fmt::format("Memory for cached pages on each node (default: {})",
+                                  format_size(defaults.buffer_pool_size)),
+       .apply_value =
+           [&flags](const std::string& text) {
+             flags.buffer_pool_size = parse_buffer_pool_size(text);
+           }},
+  };
+}
+
+struct ClusterCommand {
+  std::filesystem::path directory;
+  ClusterStartFlags start_flags;
+  bool is_json = false;
+};
+
+void print_uris(const ClusterLayout& layout) {
+  for (const PairLayout& pair : layout.get_pairs()) fmt::print("{}\n", layout.build_uri(pair));
+}
+
+void print_cluster_status(const ClusterCommand& command) {
+  const ClusterLayout layout = ClusterLayout::open_existing(command.directory);
+  HttpClient client;
+  const std::vector<PairStatus> pairs = fetch_cluster_status(layout, client);
+  fmt::print("{}", command.is_json ? format_status_json(layout, pairs)
+                                   : format_status_table(layout, pairs));
+}
+
+void add_cluster_commands(CLI::App& parent) {
+  const auto command = std::make_shared<ClusterCommand>();
+  const OptionDefinition directory_option{
+      .key = "data_dir",
+      .value_name = "PATH",
+      .description = "Directory of the cluster",
+      .is_required = true,
+      .apply_value = [command](const std::string& text) { command->directory = text; }};
+  std::vector<OptionDefinition> start_options = define_start_options(command->start_flags);
+  start_options.insert(start_options.begin(), directory_option);
+
+  CLI::App& cluster = *parent.add_subcommand("cluster", "Manage a whole cluster on this machine");
+  cluster.require_subcommand(1);
+  add_command(cluster, "start",
+              "Create a cluster, or start its processes that are down; print its URIs",
+              std::move(start_options),
+              [command] { print_uris(start_cluster(command->directory, command->start_flags)); });
+  add_command(cluster, "status", "Show the role of each node", {directory_option}, [command] {
+    print_cluster_status(*command);
+  }).add_flag("--json", command->is_json, "Print JSON, which includes the URIs");
+  add_command(cluster, "stop", "Stop every process of the cluster", {directory_option},
+              [command] { stop_cluster(command->directory); });
+}
+
+}  // namespace
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App program("A SQL database whose open transactions survive the loss of the primary",
+                   "holdfast");
+  program.set_version_flag("--version", "holdfast " HOLDFAST_VERSION);
+  program.require_subcommand(1);
+  add_cluster_commands(program);
+  add_server_command<NodeCommand>(program, "node", "Run one node of a pair");
+  add_server_command<GatewayCommand>(program, "gateway", "Serve PostgreSQL connections");
+  try {
+    raise_descriptor_limit();
+    program.parse(argument_count, arguments);
+    return EXIT_SUCCESS;
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus;
+  } catch (const std::exception& error) {
+    spdlog::shutdown();
+    fmt::print(stderr, "holdfast: {}\n", error.what());
+    return EXIT_FAILURE;
+  }
+}
+
+}  // namespace holdfast::cli

@@ -1,0 +1,110 @@
+#include "cli/option_set.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "cli/text_file.h"
+
+namespace holdfast::cli {
+namespace {
+
+struct OptionValue {
+  std::string text;
+  std::string origin;  // The prefix of an error message.
+};
+
+using ValuesByKey = std::map<std::string, std::vector<OptionValue>>;
+
+toml::table parse_toml_file(const std::filesystem::path& path) {
+  try {
+    return toml::parse(read_text_file(path));
+  } catch (const toml::parse_error& error) {
+    throw std::runtime_error(
+        fmt::format("{}:{}: invalid TOML: {}; expected UTF-8 lines of the form key = \"value\"",
+                    path.string(), error.source().begin.line, error.description()));
+  }
+}
+
+OptionValue read_value(const OptionDefinition& definition, const toml::node& node,
+                       const std::filesystem::path& path) {
+  OptionValue value{
+      .origin = fmt::format("{}:{}: {}", path.string(), node.source().begin.line, definition.key)};
+  if (const auto* integer = node.as_integer()) {
+    value.text = std::to_string(integer->get());
+  } else if (const auto* string = node.as_string()) {
+    value.text = string->get();
+  } else {
+    throw std::runtime_error(fmt::format("{}: wrong type of value; expected {} = \"{}\"",
+                                         value.origin, definition.key, definition.value_name));
+  }
+  if (definition.kind == OptionKind::kPath && !value.text.empty()) {
+    value.text = path.parent_path() / value.text;
+  }
+  return value;
+}
+
+ValuesByKey read_config_file(const std::vector<OptionDefinition>& definitions,
+                             const std::filesystem::path& path) {
+  ValuesByKey values;
+  const toml::table table = parse_toml_file(path);
+  for (const auto& [key, node] : table) {
+    const auto definition = std::ranges::find(definitions, key.str(), &OptionDefinition::key);
+    if (definition == definitions.end()) {
+      throw std::runtime_error(fmt::format(
+          "{}:{}: unknown key \"{}\"; expected one of: {}", path.string(), key.source().begin.line,
+          key.str(), fmt::join(definitions | std::views::transform(&OptionDefinition::key), ", ")));
+    }
+    std::vector<OptionValue>& key_values = values[definition->key];
+    if (definition->kind == OptionKind::kList && node.is_array()) {
+      for (const toml::node& element : *node.as_array()) {
+        key_values.push_back(read_value(*definition, element, path));
+      }
+    } else {
+      key_values.push_back(read_value(*definition, node, path));
+    }
+  }
+  return values;
+}
+
+}  // namespace
+
+std::string OptionDefinition::get_flag() const {
+  return "--" + absl::StrReplaceAll(key, {{"_", "-"}});
+}
+
+void apply_options(const std::vector<OptionDefinition>& definitions, const FlagValues& flag_values,
+                   const std::optional<std::filesystem::path>& config_path) {
+  ValuesByKey values_by_key;
+  if (config_path) values_by_key = read_config_file(definitions, *config_path);
+
+  std::vector<std::string> missing_options;
+  for (const OptionDefinition& definition : definitions) {
+    std::vector<OptionValue>& values = values_by_key[definition.key];
+    if (const auto flag = flag_values.find(definition.key); flag != flag_values.end()) {
+      values.clear();
+      for (const std::string& text : flag->second) values.push_back({text, definition.get_flag()});
+    }
+    if (values.empty() && definition.is_required) {
+      missing_options.push_back(config_path ? definition.key : definition.get_flag());
+    }
+    for (const OptionValue& value : values) {
+      try {
+        if (value.text.empty()) throw std::invalid_argument("the value is empty");
+        definition.apply_value(value.text);
+      } catch (const std::exception& error) {
+        throw std::runtime_error(fmt::format("{}: {}", value.origin, error.what()));
+      }
+    }
+  }
+  if (!missing_options.empty()) {
+    throw std::runtime_error(fmt::format("{}missing required option(s): {}; see --help",
+                                         config_path ? config_path->string() + ": " : "",
+                                         fmt::join(missing_options, ", ")));
+  }
+}
+
+}  // namespace holdfast::cli

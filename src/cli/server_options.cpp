@@ -1,0 +1,194 @@
+#include "cli/server_options.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/option_values.h"
+
+namespace holdfast::cli {
+namespace {
+
+constexpr std::size_t kMinClusterSecretSize = 16;
+constexpr std::uint64_t kMinWalSize = std::uint64_t{1} << 20;
+constexpr std::uint64_t kMaxThreadCount = 1024;
+
+template <typename Target, typename Parser>
+OptionDefinition define_scalar(const std::string& key, const std::string& value_name,
+                               const std::string& description, Target& target, Parser parse_value) {
+  return {.key = key,
+          .value_name = value_name,
+          .description = description,
+          .apply_value = [&target, parse_value](const std::string& text) {
+            target = parse_value(text);
+          }};
+}
+
+OptionDefinition mark_required(OptionDefinition definition) {
+  definition.is_required = true;
+  return definition;
+}
+
+template <typename Value>
+std::string append_default(const std::string& description, const Value& value) {
+  return fmt::format("{} (default: {})", description, value);
+}
+
+OptionDefinition define_name(const std::string& key, const std::string& description,
+                             std::string& target) {
+  return define_scalar(key, "NAME", description, target, parse_name);
+}
+
+OptionDefinition define_address(const std::string& key, const std::string& description,
+                                std::string& target) {
+  return define_scalar(key, "IP:PORT", description, target, parse_loopback_address);
+}
+
+OptionDefinition define_duration(const std::string& key, const std::string& description,
+                                 Duration& target) {
+  return define_scalar(key, "DURATION", append_default(description, format_duration(target)),
+                       target, parse_duration);
+}
+
+OptionDefinition define_wal_size(const std::string& key, const std::string& description,
+                                 std::uint64_t& target) {
+  return define_scalar(key, "SIZE", append_default(description, format_size(target)), target,
+                       [](const std::string& text) { return parse_size(text, kMinWalSize); });
+}
+
+template <typename Target, typename Parser = std::identity>
+OptionDefinition define_path(const std::string& key, const std::string& description, Target& target,
+                             Parser parse_value = {}) {
+  OptionDefinition definition = define_scalar(key, "PATH", description, target, parse_value);
+  definition.kind = OptionKind::kPath;
+  return definition;
+}
+
+OptionDefinition define_secret(const std::string& key, const std::string& content,
+                               std::string& target, std::size_t minimum_size) {
+  return mark_required(define_path(
+      key, "File of mode 0600 with " + content, target,
+      [minimum_size](const std::string& path) { return read_secret_file(path, minimum_size); }));
+}
+
+OptionDefinition define_cluster_secret(std::string& target) {
+  return define_secret("cluster_secret_file", "the secret that all nodes and gateways share",
+                       target, kMinClusterSecretSize);
+}
+
+OptionDefinition define_list(const std::string& key, const std::string& value_name,
+                             const std::string& description,
+                             std::function<void(const std::string&)> add_value) {
+  return {.key = key,
+          .value_name = value_name,
+          .description = description,
+          .kind = OptionKind::kList,
+          .is_required = true,
+          .apply_value = std::move(add_value)};
+}
+
+spdlog::level::level_enum parse_log_level(const std::string& text) {
+  if (text != "debug" && text != "info" && text != "warning" && text != "error") {
+    throw std::invalid_argument(
+        fmt::format("\"{}\" is not a log level; expected debug, info, warning or error", text));
+  }
+  return spdlog::level::from_str(text);
+}
+
+OptionDefinition define_log_level(spdlog::level::level_enum& target) {
+  return define_scalar(
+      "log_level", "LEVEL",
+      append_default("debug, info, warning or error", spdlog::level::to_string_view(target)),
+      target, parse_log_level);
+}
+
+void add_peer(ReplicaOptions& options, const std::string& text) {
+  const auto [name, address] = parse_named_value(text, "NAME=IP:PORT");
+  if (name == options.node_name ||
+      std::ranges::count(options.peers, name, &PeerAddress::node_name) > 0) {
+    throw std::invalid_argument(
+        fmt::format("node name \"{}\" is used twice; list each other node once", name));
+  }
+  options.peers.push_back({name, parse_loopback_address(address)});
+}
+
+void add_pair(GatewayOptions& options, const std::string& text) {
+  const auto [name, address_list] = parse_named_value(text, "NAME=IP:PORT,IP:PORT");
+  if (options.pairs.contains(name)) {
+    throw std::invalid_argument(
+        fmt::format("pair \"{}\" is listed twice; separate its addresses with commas", name));
+  }
+  for (const auto address : absl::StrSplit(address_list, ',')) {
+    options.pairs[name].push_back(
+        parse_loopback_address(std::string(absl::StripAsciiWhitespace(address))));
+  }
+}
+
+}  // namespace
+
+std::vector<OptionDefinition> define_options(NodeCommand& command) {
+  NodeOptions& node = command.options;
+  ReplicaOptions& replica = node.replica;
+  return {
+      mark_required(define_name("pair", "Name of the pair and of its database", replica.pair_name)),
+      mark_required(
+          define_name("name", "Name of this node, unique in the pair", replica.node_name)),
+      mark_required(
+          define_path("data_dir", "Data directory; created if missing", node.data_directory)),
+      mark_required(
+          define_address("client_address", "Listen address for gateways", replica.client_address)),
+      mark_required(define_address("peer_address", "Listen address for the other nodes",
+                                   replica.peer_address)),
+      define_address("status_address", "Listen address for GET /status", node.status_address),
+      define_list("peers", "NAME=IP:PORT", "Name and peer address of each other node of the pair",
+                  [&replica](const std::string& text) { add_peer(replica, text); }),
+      define_list("etcd_endpoints", "IP:PORT", "Client address of each etcd member",
+                  [&node](const std::string& text) {
+                    node.etcd_endpoints.push_back(
+                        parse_loopback_address(std::string(absl::StripPrefix(text, "http://"))));
+                  }),
+      define_cluster_secret(replica.cluster_secret),
+      define_name("user", append_default("Database user", node.user), node.user),
+      define_secret("password_file", "the user's password", node.password, 1),
+      define_scalar(
+          "buffer_pool", "SIZE",
+          append_default("Memory for cached pages", format_size(replica.buffer_pool_size)),
+          replica.buffer_pool_size, parse_buffer_pool_size),
+      define_duration("failure_timeout", "Silence after which a member is replaced",
+                      replica.failure_timeout),
+      define_duration("disk_timeout", "Limit for one WAL write or sync", replica.disk_timeout),
+      define_duration("etcd_timeout", "Limit for one request to etcd", replica.store_timeout),
+      define_duration("checkpoint_interval", "Longest time between checkpoints",
+                      replica.checkpoint_interval),
+      define_wal_size("checkpoint_wal_size", "WAL size that starts a checkpoint",
+                      replica.checkpoint_wal_size),
+      define_wal_size("wal_retention_size", "WAL kept for absent followers",
+                      replica.wal_retention_size),
+      define_log_level(command.log_level),
+  };
+}
+
+std::vector<OptionDefinition> define_options(GatewayCommand& command) {
+  GatewayOptions& gateway = command.options;
+  return {
+      define_address("listen_address",
+                     append_default("Listen address for applications", gateway.listen_address),
+                     gateway.listen_address),
+      define_list("pairs", "NAME=IP:PORT,...", "Name of each pair and its nodes' client addresses",
+                  [&gateway](const std::string& text) { add_pair(gateway, text); }),
+      define_cluster_secret(gateway.cluster_secret),
+      define_scalar(
+          "threads", "COUNT", append_default("Number of threads", gateway.thread_count),
+          gateway.thread_count,
+          [](const std::string& text) { return parse_integer(text, 1, kMaxThreadCount); }),
+      define_duration("startup_timeout", "Limit for an application to log in",
+                      gateway.startup_timeout),
+      define_path("ready_file", "File to create once connections are accepted", command.ready_file),
+      define_log_level(command.log_level),
+  };
+}
+
+}  // namespace holdfast::cli

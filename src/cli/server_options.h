@@ -1,0 +1,31 @@
+#pragma once
+
+// The options of `holdfast node` and `holdfast gateway`. The definitions write to the command that
+// they were made for, and their descriptions show its initial values as the defaults.
+
+#include <spdlog/common.h>
+
+#include <filesystem>
+#include <vector>
+
+#include "cli/option_set.h"
+#include "gateway/gateway.h"
+#include "node/node.h"
+
+namespace holdfast::cli {
+
+struct NodeCommand {
+  NodeOptions options;
+  spdlog::level::level_enum log_level = spdlog::level::info;
+};
+
+struct GatewayCommand {
+  GatewayOptions options;
+  std::filesystem::path ready_file;  // Empty: none.
+  spdlog::level::level_enum log_level = spdlog::level::info;
+};
+
+std::vector<OptionDefinition> define_options(NodeCommand& command);
+std::vector<OptionDefinition> define_options(GatewayCommand& command);
+
+}  // namespace holdfast::cli

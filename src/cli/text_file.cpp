@@ -1,0 +1,44 @@
+#include "cli/text_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "io/directory.h"
+#include "io/file_descriptor.h"
+
+namespace holdfast::cli {
+
+std::string read_text_file(const std::filesystem::path& path) {
+  constexpr std::size_t kMaxFileSize = std::size_t{1} << 20;
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!descriptor.is_valid()) throw_system_error("cannot open " + path.string());
+  std::string content;
+  std::array<char, 4096> buffer{};
+  while (const ssize_t size = read(descriptor.get_value(), buffer.data(), buffer.size())) {
+    if (size < 0) throw_system_error("cannot read " + path.string());
+    content.append(buffer.data(), size);
+    if (content.size() > kMaxFileSize) {
+      throw std::runtime_error(path.string() + " exceeds the limit of 1 MiB");
+    }
+  }
+  return content;
+}
+
+void write_private_file(const std::filesystem::path& path, std::string_view content) {
+  const std::string temporary_path = path.string() + ".new";
+  const FileDescriptor descriptor(
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!descriptor.is_valid()) throw_system_error("cannot create " + temporary_path);
+  while (!content.empty()) {
+    const ssize_t size = write(descriptor.get_value(), content.data(), content.size());
+    if (size < 0) throw_system_error("cannot write " + temporary_path);
+    content.remove_prefix(size);
+  }
+  sync_path(temporary_path);
+  std::filesystem::rename(temporary_path, path);
+  sync_path(std::filesystem::absolute(path).parent_path());
+}
+
+}  // namespace holdfast::cli

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace holdfast::cli {
+
+// Returns the content of a file of at most 1 MiB. Throws std::runtime_error, naming `path`.
+std::string read_text_file(const std::filesystem::path& path);
+
+// Atomically and durably replaces `path` with a file of mode 0600.
+void write_private_file(const std::filesystem::path& path, std::string_view content);
+
+}  // namespace holdfast::cli

@@ -1,0 +1,5 @@
+#include "cli/command_line.h"
+
+int main(int argument_count, char** arguments) {
+  return holdfast::cli::run_command_line(argument_count, arguments);
+}

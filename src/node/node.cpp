@@ -1,0 +1,82 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <nlohmann/json.hpp>
+
+#include "engine/engine.h"
+#include "failover/replica.h"
+#include "io/system_disk.h"
+#include "io/system_event_loop.h"
+#include "io/system_random.h"
+#include "io/tcp_network.h"
+#include "io/termination_signals.h"
+#include "node/etcd_configuration_store.h"
+#include "node/status_format.h"
+#include "node/status_server.h"
+#include "protocol/scram.h"
+
+namespace holdfast {
+namespace {
+
+EngineOptions make_engine_options(const NodeOptions& options) {
+  // A login may get its salt from one primary and send its proof to the next, so every node derives
+  // the same salt: the one that the user would get if it were unknown.
+  const scram::Verifier mock =
+      scram::make_mock_verifier(options.replica.cluster_secret, options.user);
+  EngineOptions engine_options;
+  engine_options.database_name = options.replica.pair_name;
+  engine_options.users[options.user] =
+      scram::make_verifier(options.password, mock.salt, mock.iteration_count);
+  return engine_options;
+}
+
+// Skips destructors, which would wait for a stalled disk.
+[[noreturn]] void exit_with_error(const std::string& message) {
+  spdlog::critical("{}", message);
+  spdlog::shutdown();
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace
+
+void run_node(NodeOptions options) {
+  options.replica.logger = spdlog::default_logger();
+
+  SystemEventLoop loop;
+  const TerminationSignals signals(loop, [&] { loop.request_stop(); });
+  Replica* replica_pointer = nullptr;
+  Scheduler scheduler(loop, [&](const std::exception_ptr& failure) {
+    replica_pointer->handle_task_failure(failure);
+  });
+  SystemDisk disk(loop, scheduler, options.data_directory);
+  TcpNetwork network(loop);
+  SystemRandom random;
+  EtcdConfigurationStore configuration_store(loop, scheduler, options.etcd_endpoints,
+                                             "/holdfast/pairs/" + options.replica.pair_name);
+  Replica replica(
+      {.scheduler = scheduler,
+       .network = network,
+       .disk = disk,
+       .random = random,
+       .configuration_store = configuration_store,
+       .create_state = make_engine_factory(scheduler, random, make_engine_options(options)),
+       .on_fatal_error = exit_with_error},
+      options.replica);
+  replica_pointer = &replica;
+
+  std::optional<StatusServer> status_server;
+  if (!options.status_address.empty()) {
+    status_server.emplace(loop, options.status_address,
+                          [&] { return format_status(options.replica, replica.get_status()); });
+  }
+
+  spdlog::info("node of pair {} started: clients on {}, peers on {}, data in {}",
+               options.replica.pair_name, options.replica.client_address,
+               options.replica.peer_address, options.data_directory.string());
+  loop.run_until_stopped();
+  spdlog::info("stopping on a signal");
+}
+
+}  // namespace holdfast

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "failover/replica_options.h"
+
+namespace holdfast {
+
+struct NodeOptions {
+  ReplicaOptions replica;  // run_node sets the logger.
+  std::filesystem::path data_directory;
+  std::vector<std::string> etcd_endpoints;
+  std::string status_address;  // Empty: no status endpoint.
+  std::string user = "holdfast";
+  std::string password;
+};
+
+// Runs one node of a pair until SIGTERM or SIGINT. Throws std::runtime_error if it cannot start.
+// A later fatal error is logged and ends the process with status 1.
+void run_node(NodeOptions options);
+
+}  // namespace holdfast

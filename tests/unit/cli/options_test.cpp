@@ -1,0 +1,107 @@
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "cli/option_values.h"
+#include "cli/server_options.h"
+#include "cli/text_file.h"
+#include "support/system_loop_test.h"
+
+namespace holdfast::cli {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr const char* kSecret = "0123456789abcdef";
+constexpr const char* kNodeConfig = R"(pair = "sales"
+name = "a"
+data_dir = "data"
+client_address = "127.0.0.1:7001"
+peer_address = "[::1]:7002"
+peers = ["b=127.0.0.1:7003", "c = 127.0.0.1:7004"]
+etcd_endpoints = "http://127.0.0.1:7005"
+cluster_secret_file = "secret"
+password_file = "secret"
+failure_timeout = "1.5s"
+)";
+
+class OptionsTest : public SystemLoopTest {
+ protected:
+  OptionsTest() { write_private_file(directory / "secret", std::string(kSecret) + "\r\n"); }
+
+  NodeOptions read_node_options(const std::string& config, const FlagValues& flag_values = {}) {
+    write_private_file(directory / "node.toml", config);
+    NodeCommand command;
+    apply_options(define_options(command), flag_values, directory / "node.toml");
+    return command.options;
+  }
+};
+
+TEST_F(OptionsTest, ReadsAFileAndLetsFlagsOverrideIt) {
+  const NodeOptions options =
+      read_node_options(kNodeConfig, {{"name", {"z"}}, {"buffer_pool", {"2GB"}}});
+  EXPECT_EQ(options.replica.node_name, "z");
+  EXPECT_EQ(options.data_directory, directory / "data");
+  EXPECT_EQ(options.replica.peers.at(1).node_name, "c");
+  EXPECT_EQ(options.replica.peers.at(1).address, "127.0.0.1:7004");
+  EXPECT_THAT(options.etcd_endpoints, ElementsAre("127.0.0.1:7005"));
+  EXPECT_EQ(options.replica.cluster_secret, kSecret);
+  EXPECT_EQ(options.replica.failure_timeout, std::chrono::milliseconds(1500));
+  EXPECT_EQ(options.replica.buffer_pool_size, std::size_t{2} << 30);
+}
+
+TEST_F(OptionsTest, ReadsAFileWithAByteOrderMarkAndCrlf) {
+  const std::string config = "\xEF\xBB\xBF" + absl::StrReplaceAll(kNodeConfig, {{"\n", "\r\n"}});
+  EXPECT_EQ(read_node_options(config).replica.pair_name, "sales");
+}
+
+TEST_F(OptionsTest, NamesTheLineAndTheFixOfAnError) {
+  struct TestCase {
+    std::string old_text;
+    std::string new_text;
+    std::string expected_message;
+  };
+  const TestCase test_cases[] = {
+      {"data_dir", "data-dir",
+       "node.toml:3: unknown key \"data-dir\"; expected one of: pair, name, data_dir"},
+      {"\"1.5s\"", "250", "node.toml:10: failure_timeout: \"250\" is not a duration"},
+      {"\"1.5s\"", "true", "node.toml:10: failure_timeout: wrong type of value"},
+      {"\"1.5s\"", "1.5s", "node.toml:10: invalid TOML"},
+      {"127.0.0.1:7001", "0.0.0.0:7001",
+       "node.toml:4: client_address: 0.0.0.0:7001 is not a loopback"},
+      {"127.0.0.1:7001", "127.0.0.1:70001",
+       "node.toml:4: client_address: \"127.0.0.1:70001\" is not an address"},
+      {"b=", "a=", "node.toml:6: peers: node name \"a\" is used twice"},
+      {"b=", "", "node.toml:6: peers: \"127.0.0.1:7003\" does not have the form NAME=IP:PORT"},
+      {"\"data\"", "\"\"", "node.toml:3: data_dir: the value is empty"},
+      {"name =", "# name =", "node.toml: missing required option(s): name"},
+      {"\"secret\"", "\"absent\"", "node.toml:8: cluster_secret_file: cannot open"},
+  };
+  for (const TestCase& test_case : test_cases) {
+    const std::string config =
+        absl::StrReplaceAll(kNodeConfig, {{test_case.old_text, test_case.new_text}});
+    EXPECT_THAT([&] { read_node_options(config); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(test_case.expected_message)));
+  }
+}
+
+TEST_F(OptionsTest, RefusesASecretThatOtherUsersCanRead) {
+  std::filesystem::permissions(directory / "secret", std::filesystem::perms::group_read,
+                               std::filesystem::perm_options::add);
+  EXPECT_THAT([&] { read_node_options(kNodeConfig); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("run: chmod 600")));
+}
+
+TEST(OptionValuesTest, ParsesSizes) {
+  for (const char* text : {"256MB", "256MiB", "256 mb", "256M", "262144kB", "268435456"}) {
+    EXPECT_EQ(parse_size(text, 0), std::uint64_t{256} << 20) << text;
+  }
+  for (const char* text : {"", "MB", "-1MB", "1.5GB", "1,024MB", "1 2MB", "1PB", "99999999999TB"}) {
+    EXPECT_THROW(parse_size(text, 0), std::invalid_argument) << text;
+  }
+  EXPECT_THROW(parse_buffer_pool_size("256"), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace holdfast::cli

@@ -1,0 +1,1 @@
+holdfast_add_test(node holdfast_node holdfast_cli)

@@ -1,0 +1,94 @@
+#include "node/etcd_configuration_store.h"
+
+#include <csignal>
+
+#include "cli/process.h"
+#include "support/reserved_port.h"
+#include "support/system_loop_test.h"
+
+namespace holdfast {
+namespace {
+
+using namespace std::string_literals;
+
+constexpr std::chrono::seconds kTimeout{30};
+
+// Runs a real etcd.
+class EtcdConfigurationStoreTest : public SystemLoopTest {
+ protected:
+  void SetUp() override { start_etcd(); }
+  void TearDown() override { kill_etcd(); }
+
+  void start_etcd() {
+    const std::string client_url = "http://" + client_port.get_address();
+    const std::string peer_url = "http://" + peer_port.get_address();
+    etcd = cli::Process::start_detached(
+        {"etcd", "--data-dir=" + (directory / "data").string(),
+         "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
+         "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
+         "--initial-cluster=default=" + peer_url},
+        directory / "log", directory / "pid");
+    EtcdConfigurationStore probe(loop, scheduler, {client_port.get_address()}, "probe");
+    run_task([&] {
+      while (!probe.read_value(kTimeout)) scheduler.sleep_for(std::chrono::milliseconds(10));
+    });
+  }
+
+  void kill_etcd() {
+    if (!etcd) return;
+    etcd->send_signal(SIGKILL);
+    EXPECT_TRUE(etcd->wait_for_exit(kTimeout));
+  }
+
+  static void expect_value(const std::optional<StoredValue>& actual, const StoredValue& expected) {
+    ASSERT_TRUE(actual.has_value());
+    EXPECT_EQ(actual->value, expected.value);
+    EXPECT_EQ(actual->revision, expected.revision);
+  }
+
+  ReservedPort unused_port;
+  ReservedPort client_port;
+  ReservedPort peer_port;
+  std::optional<cli::Process> etcd;
+  EtcdConfigurationStore store{
+      loop, scheduler, {unused_port.get_address(), client_port.get_address()}, "/holdfast/test"};
+};
+
+TEST_F(EtcdConfigurationStoreTest, WritesOnlyAtTheExpectedRevision) {
+  run_task([&] {
+    expect_value(store.read_value(kTimeout), {});
+    expect_value(store.compare_and_swap(7, "rejected", kTimeout), {});
+
+    const StoredValue first = store.compare_and_swap(0, "\0binary\xFF"s, kTimeout).value();
+    EXPECT_EQ(first.value, "\0binary\xFF"s);
+    EXPECT_GT(first.revision, 0);
+    expect_value(store.compare_and_swap(0, "rejected", kTimeout), first);
+    expect_value(store.read_value(kTimeout), first);
+
+    const StoredValue second = store.compare_and_swap(first.revision, "", kTimeout).value();
+    EXPECT_GT(second.revision, first.revision);
+    expect_value(store.compare_and_swap(first.revision, "rejected", kTimeout), second);
+  });
+}
+
+TEST_F(EtcdConfigurationStoreTest, ReturnsNothingWhileEtcdIsPaused) {
+  run_task([&] {
+    expect_value(store.read_value(kTimeout), {});
+    etcd->send_signal(SIGSTOP);
+    scheduler.sleep_for(std::chrono::milliseconds(200));
+    EXPECT_FALSE(store.compare_and_swap(0, "late", std::chrono::milliseconds(50)).has_value());
+    etcd->send_signal(SIGCONT);
+    EXPECT_EQ(store.compare_and_swap(0, "late", kTimeout).value().value, "late");
+  });
+}
+
+TEST_F(EtcdConfigurationStoreTest, ReplacesAConnectionThatARestartClosed) {
+  StoredValue stored;
+  run_task([&] { stored = store.compare_and_swap(0, "kept", kTimeout).value(); });
+  kill_etcd();
+  start_etcd();
+  run_task([&] { expect_value(store.read_value(kTimeout), stored); });
+}
+
+}  // namespace
+}  // namespace holdfast
