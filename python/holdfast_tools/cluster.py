@@ -130,7 +130,7 @@ class Cluster:
 
     def wait_for_lock_waiters(self, waiter_count: int) -> None:
         primary = self.find_node("primary")
-        wait_until(lambda: primary.fetch_status()["engine"]["waiter_count"] == waiter_count)
+        wait_until(lambda: int(primary.fetch_status()["engine"]["waiter_count"]) == waiter_count)
 
     def open_connection(self, pair_index: int = 0, **parameters: Any) -> Connection:
         """Connect in autocommit mode, in which a transaction needs an explicit BEGIN."""

@@ -1,0 +1,182 @@
+"""A blocking session protocol client, written from docs/session-protocol.md.
+
+The caller chooses the node and the sequence numbers, so a test can repeat any request anywhere.
+"""
+
+import hashlib
+import hmac
+import io
+import itertools
+import secrets
+import socket
+import struct
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from enum import IntEnum
+
+from psycopg.conninfo import conninfo_to_dict
+
+PROTOCOL_VERSION = 1
+TIMEOUT_S = 20
+TOKEN_SIZE = 16
+SERVING_STATE = 1
+CLIENT_HELLO, CLIENT_HEARTBEAT, NODE_STATUS = b"\1", b"\2", b"\1"
+REQUEST, SALT_REQUEST, OPEN_REQUEST = b"\0\0", b"\0\1", b"\0\2"
+REPLY, SALT_REPLY, OPEN_REPLY = b"\0", b"\1", b"\2"
+
+
+class ReplyStatus(IntEnum):
+    COMPLETE = 0
+    PARTIAL = 1
+    SESSION_ENDED = 2
+    REJECTED = 3
+
+
+def encode_uint(value):
+    return (
+        bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + encode_uint(value >> 7)
+    )
+
+
+def encode_bytes(value):
+    return encode_uint(len(value)) + value
+
+
+def read_uint(stream):
+    [byte] = stream.read(1)
+    return byte if byte < 0x80 else byte & 0x7F | read_uint(stream) << 7
+
+
+def read_bytes(stream):
+    return stream.read(read_uint(stream))
+
+
+def compute_hmac(key, message):
+    return hmac.digest(key, message, "sha256")
+
+
+@dataclass(frozen=True)
+class Reply:
+    token: bytes
+    sequence_number: int
+    status: ReplyStatus
+    payload: bytes
+
+    def list_first_column(self):
+        """Return the first value of each DataRow message, as text."""
+        values = []
+        stream = io.BytesIO(self.payload)
+        while header := stream.read(5):
+            message_type, size = struct.unpack(">cI", header)
+            body = stream.read(size - 4)
+            if message_type == b"D":
+                _, value_size = struct.unpack_from(">HI", body)
+                values.append(body[6 : 6 + value_size].decode())
+        return values
+
+
+class SessionClient:
+    """One client identity, which is connected to at most one node."""
+
+    def __init__(self, cluster):
+        self.login = conninfo_to_dict(cluster.uri)
+        self.secret = (cluster.directory / "secrets/cluster_secret").read_bytes().strip()
+        self.client_id = secrets.randbits(64)
+        self.connection_numbers = itertools.count(1)
+        self.call_ids = itertools.count(1)
+        self.stream = None
+
+    def connect_to_node(self, node):
+        self.close_connection()
+        host, port = node.client_address.split(":")
+        with socket.create_connection((host, int(port)), TIMEOUT_S) as node_socket:
+            self.stream = node_socket.makefile("rwb")
+        greeting = b"HOLDFAST" + encode_uint(PROTOCOL_VERSION) + b"\0"
+        greeting += encode_bytes(self.login["dbname"].encode()) + secrets.token_bytes(32)
+        self.send_message(greeting)
+        greetings = greeting + self.read_message().read()
+        self.send_message(compute_hmac(self.secret, b"\0" + greetings))
+        if self.read_message().read() != compute_hmac(self.secret, b"\1" + greetings):
+            raise PermissionError("the handshake failed")
+        connection_number = next(self.connection_numbers)
+        self.send_message(CLIENT_HELLO, encode_uint(self.client_id), encode_uint(connection_number))
+
+    def close_connection(self):
+        if self.stream:
+            # Closing repeats a write that has failed.
+            with suppress(ConnectionError):
+                self.stream.close()
+
+    def send_message(self, *fields):
+        message = b"".join(fields)
+        self.stream.write(struct.pack(">I", len(message)) + message)
+        self.stream.flush()
+
+    def read_message(self):
+        prefix = self.stream.read(4)
+        if not prefix:
+            raise ConnectionResetError("the node closed the connection")
+        return io.BytesIO(self.stream.read(*struct.unpack(">I", prefix)))
+
+    def wait_until_serving(self):
+        while True:
+            message = self.read_message()
+            if message.read(1) == NODE_STATUS and read_uint(message) == SERVING_STATE:
+                return
+            self.send_message(CLIENT_HEARTBEAT)
+
+    def read_answer(self, expected_tag, timeout_s=TIMEOUT_S):
+        deadline = time.monotonic() + timeout_s
+        while (message := self.read_message()).read(1) == NODE_STATUS:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"no answer within {timeout_s} s")
+            self.send_message(CLIENT_HEARTBEAT)
+        read_uint(message)  # The epoch.
+        assert message.read(1) == expected_tag
+        return message
+
+    def call_node(self, request_tag, fields, reply_tag):
+        call_id = next(self.call_ids)
+        self.send_message(request_tag, encode_uint(call_id), *fields)
+        answer = self.read_answer(reply_tag)
+        assert read_uint(answer) == call_id
+        return answer
+
+    def open_session(self):
+        """Return the token of a new session."""
+        user = encode_bytes(self.login["user"].encode())
+        answer = self.call_node(SALT_REQUEST, [user], SALT_REPLY)
+        salt, iteration_count = read_bytes(answer), read_uint(answer)
+        password = self.login["password"].encode()
+        salted_password = hashlib.pbkdf2_hmac("sha256", password, salt, iteration_count)
+        client_key = compute_hmac(salted_password, b"Client Key")
+        auth_message = secrets.token_bytes(16)
+        signature = compute_hmac(hashlib.sha256(client_key).digest(), auth_message)
+        proof = bytes(left ^ right for left, right in zip(client_key, signature))
+
+        fields = [user, encode_bytes(auth_message), encode_bytes(proof), encode_uint(0)]
+        answer = self.call_node(OPEN_REQUEST, fields, OPEN_REPLY)
+        assert answer.read(1) == b"\1", answer.read()
+        token = answer.read(TOKEN_SIZE)
+        server_key = compute_hmac(salted_password, b"Server Key")
+        assert read_bytes(answer) == compute_hmac(server_key, auth_message)
+        return token
+
+    def send_query(self, token, sequence_number, statement):
+        body = statement.encode() + b"\0"
+        payload = b"Q" + struct.pack(">I", 4 + len(body)) + body
+        acknowledged_number, age = sequence_number - 1, 0
+        numbers = map(encode_uint, [sequence_number, acknowledged_number, age])
+        self.send_message(REQUEST, token, *numbers, encode_bytes(payload))
+
+    def read_reply(self, timeout_s=TIMEOUT_S):
+        answer = self.read_answer(REPLY, timeout_s)
+        token, sequence_number = answer.read(TOKEN_SIZE), read_uint(answer)
+        return Reply(token, sequence_number, ReplyStatus(read_uint(answer)), read_bytes(answer))
+
+    def run_query(self, token, sequence_number, statement):
+        self.send_query(token, sequence_number, statement)
+        reply = self.read_reply()
+        assert (reply.token, reply.sequence_number) == (token, sequence_number)
+        return reply
