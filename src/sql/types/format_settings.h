@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -24,5 +25,13 @@ struct NamedTimeZone {
 // "5.5"), "INTERVAL '+05:30'", or a fixed POSIX offset, which counts west ("UTC+3", "+05:30",
 // "<-07>+07").
 std::optional<NamedTimeZone> find_time_zone(std::string_view name);
+
+// Accepts what AT TIME ZONE and timestamp input do: a common abbreviation such as "PST", an IANA
+// name or a fixed POSIX offset.
+std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view name);
+// Like find_time_zone_or_abbreviation, but throws 22023.
+absl::TimeZone get_time_zone_or_abbreviation(std::string_view name);
+// Throws 22023 for an offset of a day or more.
+absl::TimeZone make_fixed_time_zone(std::int64_t seconds_east);
 
 }  // namespace holdfast::sql

@@ -17,6 +17,9 @@ namespace holdfast::sql {
 // The maximum size of one value in bytes. Constructing a larger one throws 54000.
 inline constexpr std::size_t kMaxValueSize = std::size_t{64} << 20;
 
+// The maximum size of a value of type name in bytes.
+inline constexpr std::size_t kMaxNameSize = 63;
+
 // Throws 54000 if `size` exceeds kMaxValueSize.
 void check_value_size(std::size_t size);
 
@@ -140,6 +143,9 @@ class Value {
     std::size_t reference_count;
     std::size_t size;  // String: the bytes that follow. List: the memory of all elements.
   };
+  struct HeapPointer {
+    HeapHeader* header;
+  };
   struct HeapList;
   struct alignas(8) Data {
     std::array<char, kInlineCapacity> bytes{};
@@ -160,7 +166,7 @@ class Value {
     std::memcpy(bytes.data(), data_.bytes.data(), bytes.size());
     return std::bit_cast<Payload>(bytes);
   }
-  [[nodiscard]] HeapHeader* get_header() const { return load_payload<HeapHeader*>(); }
+  [[nodiscard]] HeapHeader* get_header() const { return load_payload<HeapPointer>().header; }
   [[nodiscard]] bool is_on_heap() const { return data_.kind >= Kind::kHeapString; }
   void set_inline_string(std::string_view bytes) {
     bytes.copy(data_.bytes.data(), bytes.size());

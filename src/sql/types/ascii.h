@@ -1,0 +1,114 @@
+#pragma once
+
+#include <algorithm>
+#include <charconv>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+// Locale-independent character classes, and scanning of a string_view from its front.
+namespace holdfast::sql::ascii {
+
+inline bool is_digit(char character) { return character >= '0' && character <= '9'; }
+inline bool is_space(char character) {
+  return character == ' ' || (character >= '\t' && character <= '\r');
+}
+inline char to_lower(char character) {
+  return character >= 'A' && character <= 'Z' ? static_cast<char>(character + 32) : character;
+}
+inline char to_upper(char character) {
+  return character >= 'a' && character <= 'z' ? static_cast<char>(character - 32) : character;
+}
+inline bool is_letter(char character) { return to_lower(character) != to_upper(character); }
+
+// Returns -1 if `character` is not a hexadecimal digit.
+inline int get_hex_value(char character) {
+  if (is_digit(character)) return character - '0';
+  const char lower = to_lower(character);
+  return lower >= 'a' && lower <= 'f' ? lower - 'a' + 10 : -1;
+}
+
+inline void append_hex(std::string& output, std::string_view bytes) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  for (const char byte : bytes) {
+    output.push_back(kDigits[static_cast<std::uint8_t>(byte) >> 4]);
+    output.push_back(kDigits[byte & 15]);
+  }
+}
+
+inline std::string convert_to_lower(std::string_view text) {
+  std::string result(text);
+  std::ranges::transform(result, result.begin(), to_lower);
+  return result;
+}
+
+inline std::string convert_to_upper(std::string_view text) {
+  std::string result(text);
+  std::ranges::transform(result, result.begin(), to_upper);
+  return result;
+}
+
+inline bool equals_ignoring_case(std::string_view left, std::string_view right) {
+  return std::ranges::equal(left, right, {}, to_lower, to_lower);
+}
+
+// Removes and returns the longest prefix of characters that satisfy `predicate`.
+template <typename Predicate>
+std::string_view consume_while(std::string_view& text, Predicate predicate) {
+  const auto prefix = text.substr(0, std::ranges::find_if_not(text, predicate) - text.begin());
+  text.remove_prefix(prefix.size());
+  return prefix;
+}
+
+inline std::string_view consume_digits(std::string_view& text) {
+  return consume_while(text, is_digit);
+}
+inline void skip_spaces(std::string_view& text) { consume_while(text, is_space); }
+
+inline bool consume_character(std::string_view& text, char character) {
+  if (!text.starts_with(character)) return false;
+  text.remove_prefix(1);
+  return true;
+}
+
+inline bool consume_prefix(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
+// Removes an optional '+' or '-' and returns whether it was '-'.
+inline bool consume_sign(std::string_view& text) {
+  return !consume_character(text, '+') && consume_character(text, '-');
+}
+
+inline std::string_view trim_spaces(std::string_view text) {
+  skip_spaces(text);
+  while (!text.empty() && is_space(text.back())) text.remove_suffix(1);
+  return text;
+}
+
+// Removes the padding of a char(n) value.
+inline std::string_view trim_padding(std::string_view text) {
+  return text.substr(0, text.find_last_not_of(' ') + 1);
+}
+
+// Returns nothing unless all of `text` is a number in the range of T.
+template <typename T>
+std::optional<T> parse_number(std::string_view text) {
+  T number{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return number;
+}
+
+// Appends `number` in decimal, with leading zeros up to `min_width` characters.
+inline void append_integer(std::string& output, std::int64_t number, int min_width = 0) {
+  char buffer[20];
+  const auto size = std::to_chars(buffer, buffer + sizeof(buffer), number).ptr - buffer;
+  if (size < min_width) output.append(min_width - size, '0');
+  output.append(buffer, size);
+}
+
+}  // namespace holdfast::sql::ascii

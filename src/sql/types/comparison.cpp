@@ -1,0 +1,84 @@
+#include "sql/types/comparison.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <cmath>
+#include <string>
+
+#include "sql/types/ascii.h"
+#include "sql/types/interval.h"
+#include "sql/types/key_encoding.h"
+#include "sql/types/numeric.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast::sql {
+namespace {
+
+template <typename T>
+int compare_numbers(T left, T right) {
+  return static_cast<int>(left > right) - static_cast<int>(left < right);
+}
+
+int compare_arrays(TypeId element_type, std::span<const Value> left, std::span<const Value> right) {
+  for (std::size_t index = 0; index < std::min(left.size(), right.size()); ++index) {
+    const int order = compare_values(element_type, left[index], right[index]);
+    if (order != 0) return order;
+  }
+  return compare_numbers(left.size(), right.size());
+}
+
+std::string encode_key(TypeId type, const Value& value) {
+  std::string key;
+  append_key_value(key, type, value);
+  return key;
+}
+
+std::uint64_t hash_bytes(std::string_view bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+}  // namespace
+
+int compare_values_by_family(TypeId type, const Value& left, const Value& right) {
+  if (left.is_null() || right.is_null()) return compare_numbers(left.is_null(), right.is_null());
+  const TypeInfo& info = get_type_info(type);
+  switch (info.family) {
+    case TypeFamily::kInteger:
+      return compare_numbers(left.get_integer(), right.get_integer());
+    case TypeFamily::kFloat:
+      // NaN equals NaN and follows every other number.
+      if (std::isunordered(left.get_float(), right.get_float())) {
+        return compare_numbers(std::isnan(left.get_float()), std::isnan(right.get_float()));
+      }
+      return compare_numbers(left.get_float(), right.get_float());
+    case TypeFamily::kNumeric:
+      return compare_numerics(left, right);
+    case TypeFamily::kString:
+      return left.get_string().compare(right.get_string());
+    case TypeFamily::kPaddedString:
+      return ascii::trim_padding(left.get_string()).compare(ascii::trim_padding(right.get_string()));
+    case TypeFamily::kInterval:
+      return compare_numbers(get_interval_span(left.get_interval()),
+                             get_interval_span(right.get_interval()));
+    case TypeFamily::kArray:
+      return compare_arrays(info.element_type, left.get_elements(), right.get_elements());
+    case TypeFamily::kJsonb:
+    case TypeFamily::kRecord:
+      break;
+  }
+  return encode_key(type, left).compare(encode_key(type, right));
+}
+
+std::uint64_t hash_value(TypeId type, const Value& value, std::uint64_t seed) {
+  if (value.get_kind() == Value::Kind::kInteger) {
+    const std::int64_t number = value.get_integer();
+    return XXH3_64bits_withSeed(&number, sizeof(number), seed);
+  }
+  if (!value.is_null() && get_type_info(type).family == TypeFamily::kString) {
+    return hash_bytes(value.get_string(), seed);
+  }
+  return hash_bytes(encode_key(type, value), seed);
+}
+
+}  // namespace holdfast::sql

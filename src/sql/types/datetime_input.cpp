@@ -1,0 +1,248 @@
+// Text input of dates, times and timestamps.
+#include <cmath>
+#include <vector>
+
+#include "sql/types/ascii.h"
+#include "sql/types/datetime.h"
+#include "sql/types/format_settings.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr int kMaxOffsetHours = 15;
+
+// Returns the index of the name that equals `word` or starts with the three letters of `word`.
+std::optional<int> find_name_index(std::span<const std::string_view> names, std::string_view word) {
+  for (int index = 0; index < std::ssize(names); ++index) {
+    if (ascii::equals_ignoring_case(word, names[index]) ||
+        ascii::equals_ignoring_case(word, names[index].substr(0, 3))) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+// Accepts ISO 8601, month/day/year and dates with month names, followed by a time and a zone.
+class DateTimeParser {
+ public:
+  DateTimeParser(TypeId type, std::string_view text, const absl::TimeZone& zone,
+                 std::optional<std::int64_t> current_timestamp)
+      : type_(type),
+        text_(text),
+        input_(ascii::trim_spaces(text)),
+        zone_(zone),
+        current_timestamp_(current_timestamp) {}
+
+  std::int64_t parse_value() {
+    if (const auto timestamp = parse_special_value()) {
+      return convert_datetime(*timestamp, TypeId::kTimestampTz, type_, zone_);
+    }
+    while (!input_.empty()) {
+      parse_token();
+      ascii::consume_while(input_, [](char next) { return ascii::is_space(next) || next == ','; });
+    }
+    if (type_ == TypeId::kTime) {
+      if (!time_) throw_invalid_input(type_, text_);
+      if (!date_numbers_.empty()) get_day();
+      return *time_;
+    }
+    if (type_ == TypeId::kDate) return check_date_range(convert_civil_day_to_date(get_day()));
+    const std::int64_t local = join_timestamp({get_day(), time_.value_or(0)});
+    if (type_ == TypeId::kTimestamp) return check_timestamp_range(local);
+    if (!offset_seconds_) return convert_local_to_utc(local, zone_);
+    return check_timestamp_range(
+        subtract_checked(local, *offset_seconds_ * kMicrosecondsPerSecond, type_));
+  }
+
+ private:
+  [[noreturn]] void throw_field_overflow() const {
+    throw_formatted_error(sqlstate::kDatetimeFieldOverflow,
+                          "date/time field value out of range: {}", quote_input(text_));
+  }
+
+  void require_syntax(bool is_valid) const {
+    if (!is_valid) throw_invalid_input(type_, text_);
+  }
+
+  [[nodiscard]] std::int64_t convert_digits(std::string_view digits) const {
+    require_syntax(!digits.empty());
+    const auto number = ascii::parse_number<std::int32_t>(digits);
+    if (!number) throw_field_overflow();
+    return *number;
+  }
+
+  std::int64_t read_number() { return convert_digits(ascii::consume_digits(input_)); }
+
+  [[nodiscard]] std::int64_t get_current_timestamp() const {
+    if (!current_timestamp_) {
+      throw_unsupported(fmt::format("date/time value {} in a parameter or COPY", quote_input(text_)));
+    }
+    return *current_timestamp_;
+  }
+
+  std::optional<std::int64_t> parse_special_value() {
+    if (ascii::equals_ignoring_case(input_, "now")) return get_current_timestamp();
+    if (type_ == TypeId::kTime) return std::nullopt;
+    if (ascii::equals_ignoring_case(input_, "infinity")) return INT64_MAX;
+    if (ascii::equals_ignoring_case(input_, "-infinity")) return INT64_MIN;
+    if (!ascii::equals_ignoring_case(input_, "epoch")) return std::nullopt;
+    zone_ = absl::UTCTimeZone();
+    return kUnixEpochTimestamp;
+  }
+
+  [[nodiscard]] bool is_date_complete() const {
+    return relative_day_ || date_numbers_.size() + (month_ ? 1 : 0) >= 3;
+  }
+
+  void parse_token() {
+    if (ascii::is_letter(input_.front())) {
+      parse_word();
+    } else if (ascii::is_digit(input_.front())) {
+      parse_digits();
+    } else {
+      parse_offset();
+    }
+  }
+
+  void skip_date_separator() {
+    if (is_date_complete() || input_.size() < 2) return;
+    if (input_[0] == '-' || input_[0] == '/' || input_[0] == '.') input_.remove_prefix(1);
+  }
+
+  void parse_digits() {
+    const std::string_view digits = ascii::consume_digits(input_);
+    if (ascii::consume_character(input_, ':')) {
+      const std::int64_t minute = read_number();
+      const std::int64_t second = ascii::consume_character(input_, ':') ? read_number() : 0;
+      return set_time(convert_digits(digits), minute, second);
+    }
+    const bool is_compact_time = digits.size() == 6 || digits.size() == 4;
+    if (is_date_complete() || (type_ == TypeId::kTime && is_compact_time &&
+                               date_numbers_.empty() && !input_.starts_with('-'))) {
+      require_syntax(is_compact_time);
+      return set_time(convert_digits(digits.substr(0, 2)), convert_digits(digits.substr(2, 2)),
+                      digits.size() == 6 ? convert_digits(digits.substr(4)) : 0);
+    }
+    if ((digits.size() == 8 || digits.size() == 6) && date_numbers_.empty() && !month_ &&
+        !input_.starts_with('-')) {
+      const std::size_t year_size = digits.size() - 4;
+      date_numbers_ = {digits.substr(0, year_size), digits.substr(year_size, 2),
+                       digits.substr(year_size + 2)};
+      is_year_first_ = true;
+      return;
+    }
+    if (date_numbers_.empty()) is_year_first_ = digits.size() > 2;
+    date_numbers_.push_back(digits);
+    skip_date_separator();
+  }
+
+  // Also reads the fraction of the second.
+  void set_time(std::int64_t hour, std::int64_t minute, std::int64_t second) {
+    require_syntax(!time_);
+    time_ = (hour * 3600 + minute * 60 + second) * kMicrosecondsPerSecond;
+    if (ascii::consume_character(input_, '.')) {
+      const auto fraction =
+          ascii::parse_number<double>("0." + std::string(ascii::consume_digits(input_)));
+      *time_ += std::llrint(fraction.value_or(0) * kMicrosecondsPerSecond);
+    }
+    if (minute > 59 || second > 60 || *time_ > kMicrosecondsPerDay) throw_field_overflow();
+  }
+
+  void parse_offset() {
+    require_syntax(!has_zone_ && (input_.starts_with('+') || input_.starts_with('-')));
+    const bool is_negative = ascii::consume_sign(input_);
+    ascii::skip_spaces(input_);
+    const std::string_view digits = ascii::consume_digits(input_);
+    std::int64_t hour = convert_digits(digits);
+    std::int64_t minute = 0;
+    std::int64_t second = 0;
+    if (ascii::consume_character(input_, ':')) {
+      minute = read_number();
+      if (ascii::consume_character(input_, ':')) second = read_number();
+    } else if (digits.size() > 2) {
+      minute = hour % 100;
+      hour /= 100;
+    }
+    if (hour > kMaxOffsetHours || minute > 59 || second > 59) {
+      throw_formatted_error(sqlstate::kInvalidTimeZoneDisplacementValue,
+                            "time zone displacement out of range: {}", quote_input(text_));
+    }
+    offset_seconds_ = (is_negative ? -1 : 1) * (hour * 3600 + minute * 60 + second);
+    has_zone_ = true;
+  }
+
+  void parse_word() {
+    const std::string_view start = input_;
+    const std::string word = ascii::convert_to_lower(ascii::consume_while(input_, ascii::is_letter));
+    if (word == "t" || word == "at" || word == "ad" || find_name_index(kWeekdayNames, word)) return;
+    if (word == "bc") {
+      is_before_common_era_ = true;
+    } else if (word == "am" || word == "pm") {
+      require_syntax(time_.has_value());
+      constexpr std::int64_t kHalfDay = kMicrosecondsPerDay / 2;
+      if (*time_ >= kHalfDay + kMicrosecondsPerHour) throw_field_overflow();
+      time_ = *time_ % kHalfDay + (word == "pm" ? kHalfDay : 0);
+    } else if (const auto index = find_name_index(kMonthNames, word == "sept" ? "sep" : word)) {
+      require_syntax(!month_ && !is_date_complete());
+      month_ = *index + 1;
+      skip_date_separator();
+    } else if (word == "today" || word == "tomorrow" || word == "yesterday") {
+      require_syntax(!relative_day_ && !month_ && date_numbers_.empty());
+      const int day_offset = static_cast<int>(word == "tomorrow") - static_cast<int>(word == "yesterday");
+      relative_day_ =
+          split_timestamp(convert_utc_to_local(get_current_timestamp(), zone_)).day + day_offset;
+    } else {
+      input_ = start;
+      parse_zone_name();
+    }
+  }
+
+  void parse_zone_name() {
+    const std::string_view name =
+        ascii::consume_while(input_, [](char next) { return !ascii::is_space(next); });
+    require_syntax(!has_zone_);
+    if (name.find('/') == std::string_view::npos) {
+      require_syntax(find_time_zone_or_abbreviation(name).has_value());
+    }
+    zone_ = get_time_zone_or_abbreviation(name);
+    has_zone_ = true;
+  }
+
+  absl::CivilDay get_day() {
+    require_syntax(is_date_complete());
+    if (relative_day_) return *relative_day_;
+    const std::string_view year_digits = is_year_first_ ? date_numbers_.front() : date_numbers_.back();
+    date_numbers_.erase(is_year_first_ ? date_numbers_.begin() : date_numbers_.end() - 1);
+    std::int64_t year = convert_digits(year_digits);
+    if (year_digits.size() <= 2 && !is_before_common_era_) year += year < 70 ? 2000 : 1900;
+    if (year == 0) throw_field_overflow();
+    return make_civil_day(is_before_common_era_ ? 1 - year : year,
+                          month_ ? *month_ : convert_digits(date_numbers_.front()),
+                          convert_digits(date_numbers_.back()));
+  }
+
+  TypeId type_;
+  std::string_view text_;
+  std::string_view input_;
+  absl::TimeZone zone_;
+  std::optional<std::int64_t> current_timestamp_;
+
+  std::vector<std::string_view> date_numbers_;
+  std::optional<int> month_;  // From a month name.
+  std::optional<absl::CivilDay> relative_day_;
+  std::optional<std::int64_t> time_;
+  std::optional<std::int64_t> offset_seconds_;
+  bool is_year_first_ = false;
+  bool is_before_common_era_ = false;
+  bool has_zone_ = false;
+};
+
+}  // namespace
+
+std::int64_t parse_datetime(TypeId type, std::string_view text, const absl::TimeZone& zone,
+                            std::optional<std::int64_t> current_timestamp) {
+  return DateTimeParser(type, text, zone, current_timestamp).parse_value();
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,134 @@
+#include "sql/types/format_settings.h"
+
+#include <cmath>
+#include <fstream>
+#include <map>
+#include <sstream>
+
+#include "sql/types/ascii.h"
+#include "sql/types/datetime.h"
+#include "sql/types/interval.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr std::int64_t kSecondsPerDay = 86400;
+
+struct Abbreviation {
+  std::string_view name;
+  int minutes_east;
+};
+
+constexpr auto kAbbreviations = std::to_array<Abbreviation>(
+    {{"z", 0},       {"zulu", 0},    {"utc", 0},     {"gmt", 0},    {"wet", 0},    {"bst", 60},
+     {"cet", 60},    {"met", 60},    {"cest", 120},  {"eet", 120},  {"eest", 180}, {"msk", 180},
+     {"hkt", 480},   {"awst", 480},  {"jst", 540},   {"kst", 540},  {"acst", 570}, {"aest", 600},
+     {"aedt", 660},  {"nzst", 720},  {"nzdt", 780},  {"adt", -180}, {"ast", -240}, {"edt", -240},
+     {"est", -300},  {"cdt", -300},  {"cst", -360},  {"mdt", -360}, {"mst", -420}, {"pdt", -420},
+     {"pst", -480},  {"akdt", -480}, {"akst", -540}, {"hst", -600}});
+
+// Maps lowercase IANA names to their spelling. Abseil is case-sensitive, accepts file paths and
+// caches every failed lookup, so it only receives names from this index.
+std::map<std::string, std::string> load_zone_names() {
+  std::map<std::string, std::string> names = {{"utc", "UTC"}};
+  std::ifstream file("/usr/share/zoneinfo/tzdata.zi");
+  for (std::string line; std::getline(file, line);) {
+    // The formats are "Z name ..." for a zone and "L target name" for a link.
+    if (!line.starts_with("Z ") && !line.starts_with("L ")) continue;
+    std::istringstream words(line.substr(2));
+    std::string name;
+    words >> name;
+    if (line.front() == 'L') words >> name;
+    names.emplace(ascii::convert_to_lower(name), name);
+  }
+  return names;
+}
+
+std::optional<NamedTimeZone> find_iana_zone(std::string_view name) {
+  static const std::map<std::string, std::string> kZoneNames = load_zone_names();
+  const auto entry = kZoneNames.find(ascii::convert_to_lower(name));
+  absl::TimeZone zone;
+  if (entry == kZoneNames.end() || !absl::LoadTimeZone(entry->second, &zone)) return std::nullopt;
+  return NamedTimeZone{zone, entry->second};
+}
+
+std::optional<NamedTimeZone> find_posix_zone(std::string_view name) {
+  std::string_view input = name;
+  if (input.starts_with('<')) {
+    input.remove_prefix(input.find('>') + 1);
+  } else {
+    ascii::consume_while(input, ascii::is_letter);
+  }
+  const bool is_east = ascii::consume_sign(input);
+  std::int64_t seconds = 0;
+  for (const int unit : {3600, 60, 1}) {
+    const auto number = ascii::parse_number<int>(ascii::consume_digits(input));
+    if (!number || *number >= (unit == 3600 ? 24 : 60)) return std::nullopt;
+    seconds += *number * unit;
+    if (input.empty()) {
+      return NamedTimeZone{make_fixed_time_zone(is_east ? seconds : -seconds),
+                           ascii::convert_to_upper(name)};
+    }
+    if (!ascii::consume_character(input, ':')) break;
+  }
+  return std::nullopt;
+}
+
+std::optional<NamedTimeZone> find_zone_by_name(std::string_view name) {
+  auto zone = find_iana_zone(name);
+  return zone ? zone : find_posix_zone(name);
+}
+
+// Parses a number of hours or "INTERVAL '...'".
+std::optional<double> parse_seconds_east(std::string_view name) {
+  if (!ascii::equals_ignoring_case(name.substr(0, 8), "interval")) {
+    ascii::consume_character(name, '+');
+    const auto hours = ascii::parse_number<double>(name);
+    return hours ? std::optional(*hours * 3600) : std::nullopt;
+  }
+  name = ascii::trim_spaces(name.substr(8));
+  if (!ascii::consume_character(name, '\'') || !name.ends_with('\'')) return std::nullopt;
+  const Interval interval = parse_interval(name.substr(0, name.size() - 1));
+  if (interval.months != 0 || interval.days != 0) return std::nullopt;
+  return static_cast<double>(interval.microseconds) / kMicrosecondsPerSecond;
+}
+
+}  // namespace
+
+absl::TimeZone make_fixed_time_zone(std::int64_t seconds_east) {
+  if (std::abs(seconds_east) >= kSecondsPerDay) {
+    throw_formatted_error(sqlstate::kInvalidParameterValue,
+                          "time zone offset of {} seconds is out of range", seconds_east);
+  }
+  return absl::FixedTimeZone(static_cast<int>(seconds_east));
+}
+
+std::optional<NamedTimeZone> find_time_zone(std::string_view name) {
+  const auto seconds_east = parse_seconds_east(name);
+  if (!seconds_east) return find_zone_by_name(name);
+  if (!(std::abs(*seconds_east) < kSecondsPerDay)) return std::nullopt;
+  const auto seconds = static_cast<int>(*seconds_east);
+  std::string offset;
+  append_zone_offset(offset, seconds);
+  return NamedTimeZone{make_fixed_time_zone(seconds),
+                       fmt::format("<{}>{}{}", offset, seconds < 0 ? '+' : '-', offset.substr(1))};
+}
+
+std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view name) {
+  for (const Abbreviation& abbreviation : kAbbreviations) {
+    if (ascii::equals_ignoring_case(name, abbreviation.name)) {
+      return make_fixed_time_zone(abbreviation.minutes_east * 60);
+    }
+  }
+  const auto zone = find_zone_by_name(name);
+  return zone ? std::optional(zone->time_zone) : std::nullopt;
+}
+
+absl::TimeZone get_time_zone_or_abbreviation(std::string_view name) {
+  if (const auto zone = find_time_zone_or_abbreviation(name)) return *zone;
+  throw_formatted_error(sqlstate::kInvalidParameterValue, "time zone {} not recognized",
+                        quote_input(name));
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,308 @@
+#include "sql/types/interval.h"
+
+#include <cmath>
+
+#include "sql/types/ascii.h"
+#include "sql/types/datetime.h"
+#include "sql/types/time_unit.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr TypeId kType = TypeId::kInterval;
+constexpr std::int32_t kAllFields = 0x7FFF;
+constexpr std::int32_t kFullPrecision = 0xFFFF;
+
+struct IntervalField {
+  std::int32_t mask;
+  std::string_view name;
+  TimeUnit unit;
+};
+
+constexpr auto kFields = std::to_array<IntervalField>({{1 << 2, "year", TimeUnit::kYear},
+                                                       {1 << 1, "month", TimeUnit::kMonth},
+                                                       {1 << 3, "day", TimeUnit::kDay},
+                                                       {1 << 10, "hour", TimeUnit::kHour},
+                                                       {1 << 11, "minute", TimeUnit::kMinute},
+                                                       {1 << 12, "second", TimeUnit::kSecond}});
+
+struct FieldRange {
+  const IntervalField* first = nullptr;
+  const IntervalField* last = &kFields.back();
+};
+
+FieldRange get_field_range(TypeModifier modifier) {
+  FieldRange range;
+  for (const IntervalField& field : kFields) {
+    if ((modifier >> 16 & field.mask) == 0) continue;
+    if (range.first == nullptr) range.first = &field;
+    range.last = &field;
+  }
+  return range;
+}
+
+template <typename Operation>
+Interval scale_interval(const Interval& interval, Operation scale) {
+  const auto round_to_microseconds = [](double number) { return std::rint(number * 1e6) / 1e6; };
+  constexpr double kSecondsPerDay = 86400;
+  const double months = scale(interval.months);
+  const double days = scale(interval.days);
+  const double extra_days = round_to_microseconds((months - std::trunc(months)) * kDaysPerMonth);
+  double extra_seconds = round_to_microseconds(
+      (days - std::trunc(days) + extra_days - std::trunc(extra_days)) * kSecondsPerDay);
+  const double carried_days = std::trunc(extra_seconds / kSecondsPerDay);
+  extra_seconds -= carried_days * kSecondsPerDay;
+  const double microseconds = scale(static_cast<double>(interval.microseconds));
+  return {truncate_checked(std::rint(microseconds + extra_seconds * 1e6), kType),
+          truncate_checked<std::int32_t>(std::trunc(days) + std::trunc(extra_days) + carried_days, kType),
+          truncate_checked<std::int32_t>(months, kType)};
+}
+
+class IntervalParser {
+ public:
+  IntervalParser(std::string_view text, TypeModifier modifier)
+      : text_(text), input_(ascii::trim_spaces(text)), range_(get_field_range(modifier)) {}
+
+  Interval parse_value() {
+    if (ascii::consume_character(input_, 'P')) {
+      parse_iso_duration();
+    } else {
+      ascii::consume_character(input_, '@');
+      while (skip_separators(), !input_.empty()) parse_quantity();
+    }
+    require_syntax(used_units_ != 0);
+    const int sign = is_ago_ ? -1 : 1;
+    return {narrow_field<std::int64_t>(sign * microseconds_),
+            narrow_field<std::int32_t>(sign * days_), narrow_field<std::int32_t>(sign * months_)};
+  }
+
+ private:
+  struct Number {
+    bool is_negative = false;
+    std::int64_t integer = 0;
+    double fraction = 0;
+  };
+
+  [[noreturn]] void throw_field_overflow() const {
+    throw_formatted_error(sqlstate::kIntervalFieldOverflow, "interval field value out of range: {}",
+                          quote_input(text_));
+  }
+
+  void require_syntax(bool is_valid) const {
+    if (!is_valid) throw_invalid_input(kType, text_);
+  }
+
+  template <typename T>
+  [[nodiscard]] T narrow_field(Int128 number) const {
+    if (number != static_cast<T>(number)) throw_field_overflow();
+    return static_cast<T>(number);
+  }
+
+  void skip_separators() {
+    ascii::consume_while(input_, [](char next) { return ascii::is_space(next) || next == ','; });
+  }
+
+  Number read_unsigned_number(bool is_negative) {
+    const std::string_view digits = ascii::consume_digits(input_);
+    const std::string_view fraction =
+        ascii::consume_character(input_, '.') ? ascii::consume_digits(input_) : std::string_view();
+    require_syntax(!digits.empty() || !fraction.empty());
+    const auto integer = digits.empty() ? 0 : ascii::parse_number<std::int64_t>(digits);
+    if (!integer) throw_field_overflow();
+    return {is_negative, *integer, ascii::parse_number<double>("0." + std::string(fraction)).value_or(0)};
+  }
+
+  Number read_number() {
+    const bool is_negative = ascii::consume_sign(input_);
+    ascii::skip_spaces(input_);
+    return read_unsigned_number(is_negative);
+  }
+
+  void add_quantity(const Number& number, TimeUnit unit) {
+    const unsigned unit_bit = 1U << static_cast<unsigned>(unit);
+    require_syntax(unit <= TimeUnit::kMillennium && unit != TimeUnit::kQuarter &&
+                   (used_units_ & unit_bit) == 0);
+    used_units_ |= unit_bit;
+    const Int128 integer = number.is_negative ? -number.integer : number.integer;
+    const double fraction = number.is_negative ? -number.fraction : number.fraction;
+    if (unit >= TimeUnit::kYear) {
+      const std::int64_t length = get_unit_months(unit);
+      months_ += integer * length + std::llrint(fraction * static_cast<double>(length));
+    } else if (unit == TimeUnit::kMonth) {
+      months_ += integer;
+      add_fractional_days(fraction * kDaysPerMonth);
+    } else if (unit >= TimeUnit::kDay) {
+      const int length = unit == TimeUnit::kWeek ? 7 : 1;
+      days_ += integer * length;
+      add_fractional_days(fraction * length);
+    } else {
+      const std::int64_t length = get_unit_microseconds(unit);
+      microseconds_ += integer * length + std::llrint(fraction * static_cast<double>(length));
+    }
+  }
+
+  void add_fractional_days(double days) {
+    days_ += static_cast<int>(days);
+    microseconds_ += std::llrint((days - std::trunc(days)) * kMicrosecondsPerDay);
+  }
+
+  void parse_quantity() {
+    if (ascii::equals_ignoring_case(input_, "ago")) {
+      is_ago_ = true;
+      input_ = {};
+      return;
+    }
+    const Number number = read_number();
+    if (ascii::consume_character(input_, ':')) return parse_clock_time(number);
+    if (ascii::consume_character(input_, '-')) {
+      const Number months = read_unsigned_number(number.is_negative);
+      if (months.integer > 11) throw_field_overflow();
+      add_quantity(number, TimeUnit::kYear);
+      return add_quantity(months, TimeUnit::kMonth);
+    }
+    ascii::skip_spaces(input_);
+    if (input_.empty() || ascii::equals_ignoring_case(input_, "ago")) {
+      return add_quantity(number, range_.last->unit);
+    }
+    const std::string_view word = ascii::consume_while(input_, ascii::is_letter);
+    // A number without a unit counts days if hours follow.
+    const auto unit = word.empty() ? TimeUnit::kDay : find_time_unit(word);
+    require_syntax(unit && (!word.empty() || range_.last->unit == TimeUnit::kHour ||
+                            input_.find_first_of(":hH") != std::string_view::npos));
+    add_quantity(number, *unit);
+  }
+
+  // Parses the rest of HH:MM, HH:MM:SS or MM:SS.fraction.
+  void parse_clock_time(const Number& first) {
+    Number hours = first;
+    Number minutes = read_unsigned_number(first.is_negative);
+    Number seconds;
+    if (ascii::consume_character(input_, ':')) {
+      seconds = read_unsigned_number(first.is_negative);
+    } else if (minutes.fraction != 0 ||
+               (range_.first == &kFields[4] && range_.last == &kFields[5])) {
+      seconds = std::exchange(minutes, std::exchange(hours, {}));
+    }
+    if (minutes.integer > 59 || seconds.integer > 60) throw_field_overflow();
+    add_quantity(hours, TimeUnit::kHour);
+    add_quantity(minutes, TimeUnit::kMinute);
+    add_quantity(seconds, TimeUnit::kSecond);
+  }
+
+  void parse_iso_duration() {
+    bool is_time_part = false;
+    while (!input_.empty()) {
+      if (ascii::consume_character(input_, 'T')) is_time_part = true;
+      const Number number = read_number();
+      const std::string_view designators = is_time_part ? "HMS" : "YMWD";
+      require_syntax(!input_.empty() && designators.find(input_.front()) != std::string_view::npos);
+      const bool is_month = !is_time_part && input_.front() == 'M';
+      add_quantity(number, is_month ? TimeUnit::kMonth : *find_time_unit(input_.substr(0, 1)));
+      input_.remove_prefix(1);
+    }
+  }
+
+  std::string_view text_;
+  std::string_view input_;
+  FieldRange range_;
+  Int128 months_ = 0;
+  Int128 days_ = 0;
+  Int128 microseconds_ = 0;
+  unsigned used_units_ = 0;
+  bool is_ago_ = false;
+};
+
+}  // namespace
+
+Int128 get_interval_span(const Interval& interval) {
+  return Int128{interval.months * kDaysPerMonth + interval.days} * kMicrosecondsPerDay +
+         interval.microseconds;
+}
+
+Interval add_intervals(const Interval& left, const Interval& right) {
+  return {add_checked(left.microseconds, right.microseconds, kType),
+          add_checked<std::int32_t>(left.days, right.days, kType),
+          add_checked<std::int32_t>(left.months, right.months, kType)};
+}
+
+Interval subtract_intervals(const Interval& left, const Interval& right) {
+  return {subtract_checked(left.microseconds, right.microseconds, kType),
+          subtract_checked<std::int32_t>(left.days, right.days, kType),
+          subtract_checked<std::int32_t>(left.months, right.months, kType)};
+}
+
+Interval multiply_interval(const Interval& interval, double factor) {
+  return scale_interval(interval, [&](double field) { return field * factor; });
+}
+
+Interval divide_interval(const Interval& interval, double divisor) {
+  if (divisor == 0) throw_division_by_zero();
+  return scale_interval(interval, [&](double field) { return field / divisor; });
+}
+
+TypeModifier pack_interval_modifier(std::int32_t field_mask, std::optional<std::int32_t> precision) {
+  if (field_mask == kAllFields && !precision) return kNoTypeModifier;
+  const TypeModifier modifier = (field_mask & kAllFields) << 16 | precision.value_or(kFullPrecision);
+  if (get_field_range(modifier).first == nullptr) {
+    throw_sql_error(sqlstate::kInvalidParameterValue, "invalid INTERVAL type modifier");
+  }
+  return modifier;
+}
+
+std::string format_interval_modifier(TypeModifier modifier) {
+  std::string text;
+  const auto [first, last] = get_field_range(modifier);
+  if (modifier >> 16 != kAllFields && first != nullptr) {
+    text.append(" ").append(first->name);
+    if (last != first) text.append(" to ").append(last->name);
+  }
+  const std::int32_t precision = modifier & kFullPrecision;
+  return precision == kFullPrecision ? text : fmt::format("{}({})", text, precision);
+}
+
+Interval apply_interval_modifier(Interval interval, TypeModifier modifier) {
+  const TimeUnit unit = get_field_range(modifier).last->unit;
+  if (unit >= TimeUnit::kMonth) {
+    return {.months = static_cast<std::int32_t>(interval.months -
+                                                interval.months % get_unit_months(unit))};
+  }
+  if (unit == TimeUnit::kDay) {
+    interval.microseconds = 0;
+  } else if (unit == TimeUnit::kSecond) {
+    interval.microseconds = round_microseconds(interval.microseconds, modifier & kFullPrecision);
+  } else {
+    interval.microseconds -= interval.microseconds % get_unit_microseconds(unit);
+  }
+  return interval;
+}
+
+Interval parse_interval(std::string_view text, TypeModifier modifier) {
+  return IntervalParser(text, modifier).parse_value();
+}
+
+void append_interval(std::string& output, const Interval& interval) {
+  const std::size_t offset = output.size();
+  bool is_previous_negative = false;
+  const auto begin_field = [&](std::int64_t number) {
+    if (output.size() > offset) output.push_back(' ');
+    if (is_previous_negative && number > 0) output.push_back('+');
+    is_previous_negative = number < 0;
+  };
+  const auto append_field = [&](std::int32_t number, std::string_view unit) {
+    if (number == 0) return;
+    begin_field(number);
+    ascii::append_integer(output, number);
+    output.append(unit).append(number == 1 ? "" : "s");
+  };
+  append_field(interval.months / 12, " year");
+  append_field(interval.months % 12, " mon");
+  append_field(interval.days, " day");
+  if (interval.microseconds == 0 && output.size() > offset) return;
+  begin_field(interval.microseconds);
+  const auto bits = static_cast<std::uint64_t>(interval.microseconds);
+  if (interval.microseconds < 0) output.push_back('-');
+  append_time_of_day(output, interval.microseconds < 0 ? 0 - bits : bits);
+}
+
+}  // namespace holdfast::sql

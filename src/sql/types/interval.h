@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "sql/types/numeric.h"
+#include "sql/types/value.h"
+
+// The interval type. Arithmetic throws 22008 on overflow.
+namespace holdfast::sql {
+
+// The length of a month wherever intervals are compared, scaled or justified.
+inline constexpr std::int64_t kDaysPerMonth = 30;
+
+// Returns the length in microseconds by which intervals are compared.
+Int128 get_interval_span(const Interval& interval);
+
+Interval add_intervals(const Interval& left, const Interval& right);
+Interval subtract_intervals(const Interval& left, const Interval& right);
+// Fractions of a month become days, and fractions of a day become microseconds.
+Interval multiply_interval(const Interval& interval, double factor);
+Interval divide_interval(const Interval& interval, double divisor);
+
+// `field_mask` is the grammar's encoding of a clause such as DAY TO SECOND.
+TypeModifier pack_interval_modifier(std::int32_t field_mask, std::optional<std::int32_t> precision);
+// Returns the text that follows the type name, such as " day to second(3)".
+std::string format_interval_modifier(TypeModifier modifier);
+Interval apply_interval_modifier(Interval interval, TypeModifier modifier);
+
+// Accepts PostgreSQL's own formats and ISO 8601 durations with designators. A number without a unit
+// takes the last field of `modifier`, as in INTERVAL '1' DAY.
+Interval parse_interval(std::string_view text, TypeModifier modifier = kNoTypeModifier);
+// Uses IntervalStyle postgres.
+void append_interval(std::string& output, const Interval& interval);
+
+}  // namespace holdfast::sql

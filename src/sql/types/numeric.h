@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "sql/types/value.h"
+
+// The numeric type, with PostgreSQL's rounding and result scales. A Value holds a SmallNumeric
+// whenever the number fits in one, and otherwise its output text, which may be "NaN", "Infinity"
+// or "-Infinity". No argument may be NULL.
+namespace holdfast::sql {
+
+using Int128 = __int128;
+
+// Exceeding either limit throws 22003. They bound the time of one multiplication or conversion.
+inline constexpr int kMaxNumericIntegerDigits = 16384;
+inline constexpr int kMaxNumericScale = 16383;
+
+// In sort order.
+enum class NumericClass : std::uint8_t { kNegativeInfinity, kFinite, kPositiveInfinity, kNaN };
+enum class RoundingMode : std::uint8_t { kHalfAwayFromZero, kTowardZero, kFloor, kCeiling };
+
+// A finite numeric equal to 0.digits * 10^exponent.
+struct NumericDigits {
+  bool is_negative = false;
+  std::string digits;  // Without leading and trailing zeros, so empty for zero.
+  int exponent = 0;
+};
+
+inline Value make_numeric(std::int64_t number) {
+  return Value::from_small_numeric({.coefficient = number});
+}
+Value make_scaled_numeric(Int128 coefficient, int scale);
+// Precondition: `numeric_class` is not kFinite.
+Value make_special_numeric(NumericClass numeric_class);
+// Discards the digits beyond `scale`. The digits may have leading and trailing zeros.
+Value make_numeric_from_digits(const NumericDigits& number, int scale);
+
+Value parse_numeric(std::string_view text);
+void append_numeric(std::string& output, const Value& value);
+
+NumericClass classify_numeric(const Value& value);
+inline bool is_finite_numeric(const Value& value) {
+  return classify_numeric(value) == NumericClass::kFinite;
+}
+// Returns -1, 0 or 1; 1 for NaN.
+int get_numeric_sign(const Value& value);
+// Precondition of these three: `value` is finite.
+int get_numeric_scale(const Value& value);
+NumericDigits get_numeric_digits(const Value& value);
+int get_numeric_exponent(const Value& value);  // NumericDigits::exponent.
+// Returns the position of the leading base-10000 digit, where 0 is the units.
+int get_numeric_weight(const NumericDigits& number);
+
+// Rounds to the integer type `type`. Throws 22003, or 0A000 if `value` is not finite.
+std::int64_t convert_numeric_to_integer(const Value& value, TypeId type);
+// `type` is float4 or float8.
+double convert_numeric_to_float(const Value& value, TypeId type = TypeId::kFloat8);
+Value convert_float_to_numeric(double number, TypeId type = TypeId::kFloat8);
+
+int compare_numerics(const Value& left, const Value& right);
+Value negate_numeric(const Value& value);
+Value add_numerics(const Value& left, const Value& right);
+Value subtract_numerics(const Value& left, const Value& right);
+Value multiply_numerics(const Value& left, const Value& right);
+Value divide_numerics(const Value& dividend, const Value& divisor);
+Value divide_numerics_to_scale(const Value& dividend, const Value& divisor, int scale,
+                               RoundingMode mode);
+Value get_numeric_remainder(const Value& dividend, const Value& divisor);
+// Returns the scale of divide_numerics. Precondition: both arguments are finite.
+int select_division_scale(const Value& dividend, const Value& divisor);
+// A negative `scale` rounds to a power of ten.
+Value round_numeric(const Value& value, int scale,
+                    RoundingMode mode = RoundingMode::kHalfAwayFromZero);
+
+}  // namespace holdfast::sql

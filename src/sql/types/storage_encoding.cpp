@@ -1,0 +1,120 @@
+#include "sql/types/storage_encoding.h"
+
+#include <bit>
+
+#include "common/check.h"
+
+namespace holdfast::sql::storage_detail {
+namespace {
+
+// After each of these tags follow stored integers, then the bytes or the elements.
+constexpr std::uint8_t kFloatTag = kNullTag + 1;         // Bits.
+constexpr std::uint8_t kLongStringTag = kNullTag + 2;    // Size.
+constexpr std::uint8_t kIntervalTag = kNullTag + 3;      // Microseconds, days, months.
+constexpr std::uint8_t kListTag = kNullTag + 4;          // Type count, types, element count.
+constexpr std::uint8_t kSmallNumericTag = kNullTag + 8;  // Plus the scale. Coefficient.
+
+void append_tag(std::string& output, std::size_t tag) { output.push_back(static_cast<char>(tag)); }
+
+void append_integer(std::string& output, std::int64_t number) {
+  if (static_cast<std::uint64_t>(number) < kShortStringTag) {
+    append_tag(output, number);
+    return;
+  }
+  static_assert(std::endian::native == std::endian::little);
+  const auto magnitude = static_cast<std::uint64_t>(number < 0 ? ~number : number);
+  const std::size_t size = std::bit_width(magnitude) / 8 + 1;
+  append_tag(output, kIntegerTag + size - 1);
+  output.append(reinterpret_cast<const char*>(&number), size);
+}
+
+std::int64_t read_integer(std::string_view& input) { return read_stored_value(input).get_integer(); }
+
+std::string_view read_long_string(std::string_view& input) {
+  const std::int64_t size = read_integer(input);
+  const std::string_view bytes = input.substr(0, size);
+  input.remove_prefix(bytes.size());
+  return bytes;
+}
+
+Value read_list(std::string_view& input) {
+  std::vector<TypeId> types(read_integer(input));
+  for (TypeId& type : types) type = static_cast<TypeId>(read_integer(input));
+  std::vector<Value> elements(read_integer(input));
+  for (Value& element : elements) read_stored_value(input, element);
+  return Value::from_record(std::move(elements), std::move(types));
+}
+
+}  // namespace
+
+void append_general_value(std::string& output, const Value& value) {
+  switch (value.get_kind()) {
+    case Value::Kind::kNull:
+      return append_tag(output, kNullTag);
+    case Value::Kind::kInteger:
+      return append_integer(output, value.get_integer());
+    case Value::Kind::kFloat:
+      append_tag(output, kFloatTag);
+      return append_integer(output, std::bit_cast<std::int64_t>(value.get_float()));
+    case Value::Kind::kSmallNumeric:
+      append_tag(output, kSmallNumericTag + value.get_small_numeric().scale);
+      return append_integer(output, value.get_small_numeric().coefficient);
+    case Value::Kind::kInterval:
+      append_tag(output, kIntervalTag);
+      append_integer(output, value.get_interval().microseconds);
+      append_integer(output, value.get_interval().days);
+      return append_integer(output, value.get_interval().months);
+    case Value::Kind::kInlineString:
+    case Value::Kind::kHeapString: {
+      const std::string_view bytes = value.get_string();
+      if (bytes.size() < kIntegerTag - kShortStringTag) {
+        append_tag(output, kShortStringTag + bytes.size());
+      } else {
+        append_tag(output, kLongStringTag);
+        append_integer(output, std::ssize(bytes));
+      }
+      output.append(bytes);
+      return;
+    }
+    case Value::Kind::kList:
+      append_tag(output, kListTag);
+      append_integer(output, std::ssize(value.get_field_types()));
+      for (const TypeId type : value.get_field_types()) {
+        append_integer(output, static_cast<std::int64_t>(type));
+      }
+      append_integer(output, std::ssize(value.get_elements()));
+      for (const Value& element : value.get_elements()) append_stored_value(output, element);
+      return;
+  }
+}
+
+Value read_general_value(std::string_view& input) {
+  const auto tag = static_cast<std::uint8_t>(input.front());
+  input.remove_prefix(1);
+  switch (tag) {
+    case kFloatTag:
+      return Value::from_float(std::bit_cast<double>(read_integer(input)));
+    case kLongStringTag:
+      return Value::from_string(read_long_string(input));
+    case kIntervalTag:
+      return Value::from_interval({.microseconds = read_integer(input),
+                                   .days = static_cast<std::int32_t>(read_integer(input)),
+                                   .months = static_cast<std::int32_t>(read_integer(input))});
+    case kListTag:
+      return read_list(input);
+    default:
+      HOLDFAST_CHECK(tag >= kSmallNumericTag && tag <= kSmallNumericTag + SmallNumeric::kMaxScale);
+      return Value::from_small_numeric({read_integer(input), tag - kSmallNumericTag});
+  }
+}
+
+void skip_general_value(std::string_view& input) {
+  if (static_cast<std::uint8_t>(input.front()) == kLongStringTag) {
+    input.remove_prefix(1);
+    read_long_string(input);
+  } else {
+    read_general_value(input);
+  }
+}
+
+}  // namespace holdfast::sql::storage_detail

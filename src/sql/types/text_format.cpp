@@ -1,0 +1,271 @@
+// The text half of wire_format.h.
+#include <algorithm>
+
+#include "sql/types/ascii.h"
+#include "sql/types/bytea.h"
+#include "sql/types/datetime.h"
+#include "sql/types/interval.h"
+#include "sql/types/json.h"
+#include "sql/types/number_format.h"
+#include "sql/types/numeric.h"
+#include "sql/types/type_info.h"
+#include "sql/types/utf8.h"
+#include "sql/types/value_errors.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+using enum TypeId;
+
+bool parse_bool(std::string_view text) {
+  const std::string word = ascii::convert_to_lower(ascii::trim_spaces(text));
+  const auto is_prefix_of = [&](std::string_view keyword) {
+    return !word.empty() && keyword.starts_with(word);
+  };
+  if (is_prefix_of("true") || is_prefix_of("yes") || word == "on" || word == "1") return true;
+  if (is_prefix_of("false") || is_prefix_of("no") || word == "of" || word == "off" || word == "0") {
+    return false;
+  }
+  throw_invalid_input(kBool, text);
+}
+
+Value parse_uuid(std::string_view text) {
+  std::string_view input = text;
+  if (input.starts_with('{') && input.ends_with('}')) input = input.substr(1, input.size() - 2);
+  std::string bytes;
+  for (int group = 0; group < 8; ++group) {
+    if (group > 0) ascii::consume_character(input, '-');
+    const std::string_view digits = input.substr(0, 4);
+    if (std::ranges::count_if(digits, [](char digit) { return ascii::get_hex_value(digit) >= 0; }) != 4) {
+      throw_invalid_input(kUuid, text);
+    }
+    bytes += decode_hex(digits);
+    input.remove_prefix(4);
+  }
+  if (!input.empty()) throw_invalid_input(kUuid, text);
+  return Value::from_string(bytes);
+}
+
+void append_uuid(std::string& output, std::string_view bytes) {
+  for (const std::size_t size : {4, 2, 2, 2, 6}) {
+    ascii::append_hex(output, bytes.substr(0, size));
+    bytes.remove_prefix(size);
+    if (!bytes.empty()) output.push_back('-');
+  }
+}
+
+Value parse_single_byte(std::string_view text) {
+  if (text.size() != 4 || !text.starts_with('\\')) return Value::from_string(text.substr(0, 1));
+  const std::string bytes = decode_octal_escapes(text);
+  return Value::from_string(bytes.front() == 0 ? "" : bytes.substr(0, 1));
+}
+
+class ArrayParser {
+ public:
+  ArrayParser(TypeId element_type, std::string_view text, const FormatSettings& settings)
+      : element_type_(element_type), text_(text), input_(text), settings_(settings) {}
+
+  Value parse_array() {
+    if (consume_token('[')) throw_unsupported("an array literal with explicit bounds");
+    if (!consume_token('{')) throw_malformed();
+    std::vector<Value> elements;
+    if (!consume_token('}')) {
+      std::size_t size = 0;
+      do {
+        elements.push_back(parse_element());
+        check_value_size(size += sizeof(Value) + elements.back().get_heap_size());
+      } while (consume_token(','));
+      if (!consume_token('}')) throw_malformed();
+    }
+    if (!ascii::trim_spaces(input_).empty()) throw_malformed();
+    return Value::from_array(std::move(elements));
+  }
+
+ private:
+  [[noreturn]] void throw_malformed() const {
+    throw_formatted_error(sqlstate::kInvalidTextRepresentation, "malformed array literal: {}",
+                          quote_input(text_));
+  }
+
+  bool consume_token(char token) {
+    ascii::skip_spaces(input_);
+    return ascii::consume_character(input_, token);
+  }
+
+  Value parse_element() {
+    if (consume_token('{')) throw_unsupported("a multidimensional array");
+    const bool is_quoted = consume_token('"');
+    const std::string_view terminators = is_quoted ? "\"" : "\",{}";
+    std::string element;
+    std::size_t significant_size = 0;  // Excludes unquoted trailing spaces.
+    bool has_escape = false;
+    while (!input_.empty() && terminators.find(input_.front()) == std::string_view::npos) {
+      const bool is_escaped = ascii::consume_character(input_, '\\');
+      if (input_.empty()) throw_malformed();
+      element.push_back(input_.front());
+      input_.remove_prefix(1);
+      has_escape = has_escape || is_escaped;
+      if (is_quoted || is_escaped || !ascii::is_space(element.back())) {
+        significant_size = element.size();
+      }
+    }
+    element.resize(significant_size);
+    if (is_quoted ? !ascii::consume_character(input_, '"') : element.empty()) throw_malformed();
+    if (!is_quoted && !has_escape && ascii::equals_ignoring_case(element, "null")) return {};
+    return parse_text_value(element_type_, element, settings_);
+  }
+
+  TypeId element_type_;
+  std::string_view text_;
+  std::string_view input_;
+  const FormatSettings& settings_;
+};
+
+// Parses the space-separated format of int2vector and oidvector.
+Value parse_vector(TypeId element_type, std::string_view text) {
+  std::vector<Value> elements;
+  while (ascii::skip_spaces(text), !text.empty()) {
+    const std::string_view word = ascii::consume_while(text, std::not_fn(ascii::is_space));
+    elements.push_back(Value::from_integer(parse_integer(word, element_type)));
+    check_value_size(elements.size() * sizeof(Value));
+  }
+  return Value::from_array(std::move(elements));
+}
+
+// An array escapes a quote with a backslash; a record doubles it.
+void append_list_item(std::string& output, std::string_view item, bool is_record) {
+  const std::string_view special = is_record ? "\"\\(), \t\n\r\v\f" : "\"\\{}, \t\n\r\v\f";
+  if (!item.empty() && item.find_first_of(special) == std::string_view::npos &&
+      (is_record || !ascii::equals_ignoring_case(item, "null"))) {
+    output.append(item);
+    return;
+  }
+  output.push_back('"');
+  for (const char character : item) {
+    if (character == '"' || character == '\\') output.push_back(is_record ? character : '\\');
+    output.push_back(character);
+  }
+  output.push_back('"');
+}
+
+void append_list(std::string& output, TypeId type, const Value& list, const FormatSettings& settings) {
+  const bool is_record = type == kRecord;
+  const bool is_vector = get_array_lower_bound(type) == 0;
+  const std::span<const Value> elements = list.get_elements();
+  const std::size_t offset = output.size();
+  if (!is_vector) output.push_back(is_record ? '(' : '{');
+  for (std::size_t index = 0; index < elements.size(); ++index) {
+    if (index > 0) output.push_back(is_vector ? ' ' : ',');
+    if (elements[index].is_null()) {
+      output.append(is_record ? "" : "NULL");
+      continue;
+    }
+    const TypeId item_type = is_record ? list.get_field_types()[index] : get_element_type(type);
+    append_list_item(output, format_text_value(item_type, elements[index], settings), is_record);
+    check_value_size(output.size() - offset);
+  }
+  if (!is_vector) output.push_back(is_record ? ')' : '}');
+}
+
+}  // namespace
+
+Value parse_text_value(TypeId type, std::string_view text, const FormatSettings& settings) {
+  switch (type) {
+    case kBool:
+      return Value::from_bool(parse_bool(text));
+    case kFloat4:
+    case kFloat8:
+      return Value::from_float(parse_float(text, type));
+    case kNumeric:
+      return parse_numeric(text);
+    case kName:
+      return Value::from_string(truncate_utf8(text, kMaxNameSize));
+    case kChar:
+      return parse_single_byte(text);
+    case kBytea:
+      return Value::from_string(text.starts_with("\\x") ? decode_hex(text.substr(2))
+                                                        : decode_octal_escapes(text));
+    case kUuid:
+      return parse_uuid(text);
+    case kDate:
+    case kTime:
+    case kTimestamp:
+    case kTimestampTz:
+      return Value::from_integer(parse_datetime(type, text, settings.time_zone));
+    case kInterval:
+      return Value::from_interval(parse_interval(text));
+    case kJson:
+      validate_json(text);
+      return Value::from_string(text);
+    case kJsonb:
+      return Value::from_string(normalize_jsonb(text));
+    case kInt2Vector:
+    case kOidVector:
+      return parse_vector(get_element_type(type), text);
+    case kVoid:
+      return Value::from_string("");
+    default:
+      break;
+  }
+  const TypeInfo& info = get_type_info(type);
+  if (info.family == TypeFamily::kInteger) return Value::from_integer(parse_integer(text, type));
+  if (info.family == TypeFamily::kArray) {
+    return ArrayParser(info.element_type, text, settings).parse_array();
+  }
+  if (info.category == TypeCategory::kPseudo) {
+    throw_unsupported(fmt::format("input of type {}", info.sql_name));
+  }
+  return Value::from_string(text);
+}
+
+void append_text_value(std::string& output, TypeId type, const Value& value,
+                       const FormatSettings& settings) {
+  switch (type) {
+    case kBool:
+      return output.push_back(value.get_bool() ? 't' : 'f');
+    case kFloat4:
+    case kFloat8:
+      return append_float(output, value.get_float(), type, settings.extra_float_digits);
+    case kNumeric:
+      return append_numeric(output, value);
+    case kChar:
+      if (value.get_string() == "\\") break;
+      return append_octal_escapes(output, value.get_string());
+    case kBytea:
+      return ascii::append_hex(output.append("\\x"), value.get_string());
+    case kUuid:
+      return append_uuid(output, value.get_string());
+    case kDate:
+    case kTime:
+    case kTimestamp:
+    case kTimestampTz:
+      return append_datetime(output, type, value.get_integer(), settings.time_zone);
+    case kInterval:
+      return append_interval(output, value.get_interval());
+    default:
+      break;
+  }
+  if (value.get_kind() == Value::Kind::kInteger) {
+    ascii::append_integer(output, value.get_integer());
+  } else if (value.get_kind() == Value::Kind::kList) {
+    append_list(output, type, value, settings);
+  } else {
+    output.append(value.get_string());
+  }
+}
+
+std::string format_text_value(TypeId type, const Value& value, const FormatSettings& settings) {
+  std::string text;
+  append_text_value(text, type, value, settings);
+  return text;
+}
+
+bool is_text_format_session_dependent(TypeId type) {
+  const TypeInfo& info = get_type_info(type);
+  if (info.family == TypeFamily::kArray) return is_text_format_session_dependent(info.element_type);
+  return info.category == TypeCategory::kDateTime || info.family == TypeFamily::kFloat ||
+         info.family == TypeFamily::kRecord;
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,81 @@
+#include "sql/types/type_modifier.h"
+
+#include "sql/types/ascii.h"
+#include "sql/types/datetime.h"
+#include "sql/types/interval.h"
+#include "sql/types/numeric.h"
+#include "sql/types/type_info.h"
+#include "sql/types/utf8.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::sql {
+namespace {
+
+Value apply_length_modifier(TypeId type, TypeModifier modifier, const Value& value,
+                            bool is_explicit_cast) {
+  const auto length = static_cast<std::size_t>(unpack_length_modifier(modifier));
+  const std::string_view text = value.get_string();
+  const std::string_view prefix = get_character_prefix(text, length);
+  if (prefix.size() < text.size()) {
+    if (!is_explicit_cast && ascii::trim_padding(text).size() > prefix.size()) {
+      throw_formatted_error(sqlstate::kStringDataRightTruncation, "value too long for type {}",
+                            format_type_name(type, modifier));
+    }
+    return Value::from_string(prefix);
+  }
+  if (type == TypeId::kVarchar) return value;
+  const std::size_t padding_size = length - count_characters(text);
+  if (padding_size == 0) return value;
+  return Value::from_string(std::string(text).append(padding_size, ' '));
+}
+
+Value apply_numeric_modifier(NumericModifier modifier, const Value& value) {
+  const NumericClass numeric_class = classify_numeric(value);
+  if (numeric_class == NumericClass::kNaN) return value;
+  const std::int32_t max_exponent = modifier.precision - modifier.scale;
+  if (numeric_class == NumericClass::kFinite) {
+    Value rounded = round_numeric(value, modifier.scale);
+    if (get_numeric_sign(rounded) == 0 || get_numeric_exponent(rounded) <= max_exponent) {
+      return rounded;
+    }
+  }
+  throw SqlException({.sqlstate = sqlstate::kNumericValueOutOfRange,
+                      .message = "numeric field overflow",
+                      .detail = fmt::format("A field with precision {}, scale {} must round to an "
+                                            "absolute value less than 10^{}.",
+                                            modifier.precision, modifier.scale, max_exponent)});
+}
+
+}  // namespace
+
+Value apply_type_modifier(TypeId type, TypeModifier modifier, const Value& value,
+                          bool is_explicit_cast) {
+  if (modifier < 0 || value.is_null()) return value;
+  switch (type) {
+    case TypeId::kBpchar:
+    case TypeId::kVarchar:
+      return apply_length_modifier(type, modifier, value, is_explicit_cast);
+    case TypeId::kNumeric:
+      return apply_numeric_modifier(unpack_numeric_modifier(modifier), value);
+    case TypeId::kTime:
+    case TypeId::kTimestamp:
+    case TypeId::kTimestampTz:
+      if (!is_finite_timestamp(value.get_integer())) return value;
+      return Value::from_integer(round_microseconds(value.get_integer(), modifier));
+    case TypeId::kInterval:
+      return Value::from_interval(apply_interval_modifier(value.get_interval(), modifier));
+    default:
+      break;
+  }
+  if (!is_array_type(type)) return value;
+  std::vector<Value> elements;
+  std::size_t heap_size = 0;
+  for (const Value& element : value.get_elements()) {
+    elements.push_back(
+        apply_type_modifier(get_element_type(type), modifier, element, is_explicit_cast));
+    check_value_size(heap_size += elements.back().get_heap_size());
+  }
+  return Value::from_array(std::move(elements));
+}
+
+}  // namespace holdfast::sql

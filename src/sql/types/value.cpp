@@ -1,0 +1,74 @@
+#include "sql/types/value.h"
+
+#include <fmt/core.h>
+
+#include <new>
+
+#include "common/sql_error.h"
+
+namespace holdfast::sql {
+namespace {
+
+// Bounds the recursion of everything that traverses nested records and arrays.
+constexpr int kMaxListDepth = 32;
+
+}  // namespace
+
+struct Value::HeapList : HeapHeader {
+  std::vector<Value> elements;
+  std::vector<TypeId> field_types;
+  int depth;
+};
+
+void check_value_size(std::size_t size) {
+  if (size <= kMaxValueSize) return;
+  throw_sql_error(
+      sqlstate::kProgramLimitExceeded,
+      fmt::format("value size of {} bytes exceeds the maximum of {} bytes", size, kMaxValueSize));
+}
+
+Value Value::from_long_string(std::string_view bytes) {
+  check_value_size(bytes.size());
+  void* memory = ::operator new(sizeof(HeapHeader) + bytes.size());
+  auto* header = new (memory) HeapHeader{.reference_count = 1, .size = bytes.size()};
+  bytes.copy(reinterpret_cast<char*>(header + 1), bytes.size());
+  return {Kind::kHeapString, HeapPointer{header}};
+}
+
+Value Value::from_record(std::vector<Value> fields, std::vector<TypeId> field_types) {
+  std::size_t size = fields.size() * sizeof(Value);
+  int depth = 1;
+  for (const Value& field : fields) {
+    size += field.get_heap_size();
+    if (field.get_kind() == Kind::kList) {
+      depth = std::max(depth, static_cast<HeapList*>(field.get_header())->depth + 1);
+    }
+  }
+  check_value_size(size);
+  if (depth > kMaxListDepth) {
+    throw_sql_error(sqlstate::kProgramLimitExceeded,
+                    fmt::format("record nesting exceeds the maximum depth of {}", kMaxListDepth));
+  }
+  auto* list = new HeapList{
+      {.reference_count = 1, .size = size}, std::move(fields), std::move(field_types), depth};
+  return {Kind::kList, HeapPointer{list}};
+}
+
+std::span<const Value> Value::get_elements() const {
+  return static_cast<const HeapList*>(get_header())->elements;
+}
+
+std::span<const TypeId> Value::get_field_types() const {
+  return static_cast<const HeapList*>(get_header())->field_types;
+}
+
+void Value::release_heap_payload(HeapHeader* header, Kind kind) noexcept {
+  if (--header->reference_count > 0) return;
+  if (kind == Kind::kList) {
+    delete static_cast<HeapList*>(header);
+  } else {
+    ::operator delete(header);
+  }
+}
+
+}  // namespace holdfast::sql
