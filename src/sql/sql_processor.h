@@ -21,9 +21,16 @@ enum class StatementKind : std::uint8_t {
   kOther,  // DML, locking queries, DDL, LOCK TABLE, SET CONSTRAINTS, VACUUM and so on.
 };
 
-// One parsed statement. Immutable for its users, and cheap to copy.
+class PlanCache;
+class StatementCache;
+struct StatementData;
+
+// One parsed statement. Immutable for its users, and cheap to copy. Only the SqlProcessor that
+// parsed it may run it.
 class Statement {
  public:
+  explicit Statement(std::shared_ptr<const StatementData> data) : data_(std::move(data)) {}
+
   [[nodiscard]] StatementKind get_kind() const;
   // Precondition: the kind is kSessionCommand.
   [[nodiscard]] const SessionCommand& get_session_command() const;
@@ -34,6 +41,12 @@ class Statement {
   [[nodiscard]] std::string_view get_text() const;
   // Returns the byte offset of get_text() in the script that was parsed.
   [[nodiscard]] std::size_t get_script_offset() const;
+
+ private:
+  friend class SqlProcessor;
+
+  std::shared_ptr<const StatementData> data_;
+  bool is_inner_ = false;
 };
 
 struct ResultColumn {
@@ -78,13 +91,21 @@ struct ExecutionResult {
   std::optional<std::string> resume_position;
 };
 
+struct CacheStatistics {
+  std::uint64_t parse_count = 0;  // Scripts that parse_script() could not take from the cache.
+  std::uint64_t plan_count = 0;   // Plans made.
+  std::size_t size_bytes = 0;     // An estimate.
+};
+
 // The entry point of the SQL layer. It holds only caches, so a node that becomes primary needs
 // nothing from its predecessor. Many tasks may be suspended in it at once. Every function must be
 // called from a task, and throws SqlException.
 class SqlProcessor {
  public:
-  SqlProcessor();
+  explicit SqlProcessor(std::size_t cache_capacity_bytes = std::size_t{128} << 20);
   ~SqlProcessor();
+
+  [[nodiscard]] CacheStatistics get_cache_statistics() const;
 
   // Splits and parses `text`, which is valid UTF-8. Cached, also across differences in literals.
   // An error position is an offset in `text`; other functions give one in Statement::get_text().
@@ -121,6 +142,19 @@ class SqlProcessor {
   // Runs the deferred constraint checks, and erases the transaction's entries in
   // kDeferredCheckTree. Called before commit if the transaction has written to that tree.
   void check_deferred_constraints(ExecutionContext& context);
+
+ private:
+  struct BoundPlan;
+
+  BoundPlan bind_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
+                      std::optional<TreeId> resumed_tree_id, ExecutionContext& context);
+  static ExecutionResult run_explain(BoundPlan& bound, bool is_analyze,
+                                     std::vector<std::string> lines, ExecutionContext& context,
+                                     RowSink& sink);
+
+  CacheStatistics statistics_;
+  std::unique_ptr<StatementCache> statements_;
+  std::unique_ptr<PlanCache> plans_;
 };
 
 }  // namespace holdfast::sql

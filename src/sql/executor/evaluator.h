@@ -66,6 +66,11 @@ class Evaluator {
   bool test_condition(const ExpressionPtr& condition) {
     return !condition || evaluate_expression(*condition).is_true();
   }
+  void assign_slots(std::span<const Slot> slots, const ExpressionList& values) {
+    for (std::size_t index = 0; index < slots.size(); ++index) {
+      slots_[slots[index]] = evaluate_expression(*values[index]);
+    }
+  }
   // Appends the storage encoding of each value.
   void append_stored_values(std::string& output, const ExpressionList& expressions);
   // Appends the key encoding of each value. Returns false if one of them is NULL.

@@ -8,6 +8,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -48,17 +49,26 @@ class ForeignKeyEnforcer {
   struct OpenTable;
   struct Constraint;
 
-  OpenTable* open_table(ObjectId table_id, LockMode mode);
+  // These return nothing if the object has been dropped.
+  std::shared_ptr<OpenTable> open_table(ObjectId table_id, LockMode mode);
   std::optional<Constraint> open_constraint(const ForeignKeyCheck& check, LockMode mode);
-  void record_reference(const WritePlan& plan, const ForeignKeyDefinition& foreign_key,
-                        std::string_view key, std::span<const Value> row);
-  void run_action(const ForeignKeyCheck& check, ReferentialAction action);
-  void check_referencing_row(const ForeignKeyCheck& check);
-  void check_removed_key(const ForeignKeyCheck& check, ReferentialAction action);
+  TableWriter& get_writer(OpenTable& table);
+
+  void record_reference(const BoundForeignKey& foreign_key, std::string_view key,
+                        std::span<const Value> row);
+  void record_removed_key(const BoundForeignKey& foreign_key, std::span<const Value> old_row,
+                          std::span<const Value> new_row);
+  void schedule_check(const ForeignKeyDefinition& foreign_key, const ForeignKeyCheck& check);
+  void run_action(const ForeignKeyCheck& check);
+  void check_referencing_row(const Constraint& constraint, const ForeignKeyCheck& check);
+  void check_removed_key(const Constraint& constraint, const ForeignKeyCheck& check);
 
   StatementRuntime& runtime_;
-  RowBuffer pending_work_;
-  std::map<ObjectId, std::unique_ptr<OpenTable>> open_tables_;
+  // Both hold encoded ForeignKeyChecks. All actions run before the first check.
+  RowBuffer pending_actions_;
+  RowBuffer pending_checks_;
+  std::map<ObjectId, std::shared_ptr<OpenTable>> open_tables_;
+  std::set<ObjectId> revalidated_constraint_ids_;
   std::uint64_t statement_number_ = 1;
 };
 

@@ -1,0 +1,193 @@
+#include "sql/cache/plan_cache.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/overloaded.h"
+#include "sql/catalog/standard_functions.h"
+#include "sql/planner/planner.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr std::size_t kMaxPlansPerShape = 8;
+// More executors are needed only while statements are suspended, and are then built on demand.
+constexpr std::size_t kMaxIdleExecutorCount = 2;
+
+std::string_view get_shape_key(const StatementData& statement) {
+  return {reinterpret_cast<const char*>(&statement.shape->id), sizeof(statement.shape->id)};
+}
+
+std::string_view get_token_text(const StatementData& statement, std::size_t index,
+                                bool includes_sign = false) {
+  const LiteralToken& token = statement.literals[index];
+  const std::size_t sign_size = includes_sign ? 1 : 0;
+  return std::string_view(statement.text).substr(token.offset - sign_size, token.size + sign_size);
+}
+
+// A signed number has two candidates, because the grammar may fold the sign into the literal.
+std::vector<ast::Location> list_literal_locations(const StatementData& statement) {
+  std::vector<ast::Location> locations;
+  for (const LiteralToken& token : statement.literals) {
+    const auto location = static_cast<ast::Location>(token.offset);
+    if (token.has_minus_sign) locations.push_back(location - 1);
+    locations.push_back(location);
+  }
+  return locations;
+}
+
+const ast::Query& get_query(const ast::Statement& syntax) {
+  return *std::visit(Overloaded{[](const ast::QueryPtr& query) { return query.get(); },
+                                [](const auto& node) -> const ast::Query* {
+                                  if constexpr (requires { node.query; }) return node.query.get();
+                                  HOLDFAST_UNREACHABLE();
+                                }},
+                     syntax.node);
+}
+
+// Covers the plan, the table definitions that it holds and its idle executors.
+std::size_t estimate_plan_size(const StatementData& statement, const StatementPlan& plan) {
+  return (std::size_t{16} << 10) * (1 + plan.table_locks.size()) + 64 * statement.text.size() +
+         512 * std::size_t{plan.slot_count};
+}
+
+}  // namespace
+
+PreparedPlan::PreparedPlan(const StatementData& statement, const Options& options,
+                           ExecutionContext& context)
+    : requested_types_(options.parameter_types.begin(), options.parameter_types.end()) {
+  const ast::Statement syntax = get_own_syntax(statement);
+  const auto* session_statement = std::get_if<ast::SessionStatement>(&syntax.node);
+  std::vector<TypeId> parameter_types = requested_types_;
+  if (session_statement != nullptr) {
+    const std::vector<ast::TypeName>& names = session_statement->parameter_types;
+    parameter_types.resize(std::max(parameter_types.size(), names.size()));
+    std::ranges::transform(names, parameter_types.begin(), [](const ast::TypeName& name) {
+      return resolve_type_name(name).type_id;
+    });
+  }
+  const std::vector<ast::Location> locations =
+      options.is_shared ? list_literal_locations(statement) : std::vector<ast::Location>();
+
+  CatalogReader catalog(context);
+  plan_ = plan_statement(
+      get_query(syntax),
+      {.parameter_count = syntax.parameter_count,
+       .parameter_types = parameter_types,
+       .literal_locations = locations,
+       .resumed_tree_id = options.resumed_tree_id,
+       .is_for_cursor = session_statement != nullptr &&
+                        std::holds_alternative<DeclareCursorCommand>(session_statement->command),
+       .is_for_explain = std::holds_alternative<ast::Explain>(syntax.node)},
+      {get_function_registry(), catalog, context});
+  read_set_ = catalog.get_read_set();
+  description_ = std::make_shared<const StatementDescription>(
+      StatementDescription{.parameter_types = plan_->parameter_types, .columns = plan_->columns});
+  if (options.is_shared) bind_literals(statement);
+}
+
+void PreparedPlan::bind_literals(const StatementData& statement) {
+  std::size_t location_index = 0;
+  for (std::size_t index = 0; index < statement.literals.size(); ++index) {
+    LiteralBinding& binding = literal_bindings_.emplace_back();
+    const bool has_sign = statement.literals[index].has_minus_sign;
+    binding.includes_sign = has_sign && plan_->literal_types[location_index] != TypeId::kUnspecified;
+    const std::size_t literal_index = location_index + (has_sign && !binding.includes_sign ? 1 : 0);
+    binding.type = plan_->literal_types[literal_index];
+    binding.parameter_index = plan_->parameter_types.size() + literal_index;
+    if (binding.type == TypeId::kUnspecified) {
+      binding.constant_token = get_token_text(statement, index);
+    }
+    location_index += has_sign ? 2 : 1;
+  }
+}
+
+bool PreparedPlan::matches_statement(const StatementData& statement,
+                                     std::span<const TypeId> parameter_types) const {
+  if (!std::ranges::equal(parameter_types, plan_->parameter_types) &&
+      !std::ranges::equal(parameter_types, requested_types_)) {
+    return false;
+  }
+  for (std::size_t index = 0; index < literal_bindings_.size(); ++index) {
+    const LiteralBinding& binding = literal_bindings_[index];
+    if (binding.type == TypeId::kUnspecified &&
+        binding.constant_token != get_token_text(statement, index)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::unique_ptr<PlanExecutor> PreparedPlan::acquire_executor(const StatementData& statement,
+                                                             ExecutionContext& context) {
+  std::unique_ptr<PlanExecutor> executor;
+  if (idle_executors_.empty()) {
+    executor = std::make_unique<PlanExecutor>(plan_, context);
+  } else {
+    executor = std::move(idle_executors_.back());
+    idle_executors_.pop_back();
+  }
+  std::string buffer;
+  try {
+    for (std::size_t index = 0; index < literal_bindings_.size(); ++index) {
+      const LiteralBinding& binding = literal_bindings_[index];
+      if (binding.type == TypeId::kUnspecified) continue;
+      const std::string_view token = get_token_text(statement, index, binding.includes_sign);
+      executor->get_parameters()[binding.parameter_index] = parse_text_value(
+          binding.type, token.front() == '\'' ? unquote_string_token(token, buffer) : token,
+          context.format_settings);
+    }
+  } catch (const SqlException&) {
+    return nullptr;
+  }
+  return executor;
+}
+
+void PreparedPlan::release_executor(std::unique_ptr<PlanExecutor> executor) {
+  if (idle_executors_.size() < kMaxIdleExecutorCount) idle_executors_.push_back(std::move(executor));
+}
+
+PreparedPlanPtr PlanCache::get_plan(const StatementData& statement,
+                                    std::span<const TypeId> parameter_types,
+                                    ExecutionContext& context) {
+  PreparedPlanPtr cached_plan = find_plan(statement, parameter_types);
+  if (cached_plan &&
+      cached_plan->get_read_set().is_current(context.access,
+                                             get_catalog_read_mode(context.concurrency_mode)) &&
+      !is_plan_outdated(cached_plan->get_plan(), context.access)) {
+    return cached_plan;
+  }
+  ++statistics_.plan_count;
+  auto plan = std::make_shared<PreparedPlan>(
+      statement, PreparedPlan::Options{.parameter_types = parameter_types, .is_shared = true},
+      context);
+  if (statement.shape->is_cacheable) add_plan(statement, plan, cached_plan);
+  return plan;
+}
+
+PreparedPlanPtr PlanCache::find_plan(const StatementData& statement,
+                                     std::span<const TypeId> parameter_types) {
+  const std::vector<PreparedPlanPtr>* plans = plans_.find_value(get_shape_key(statement));
+  if (plans == nullptr) return nullptr;
+  for (const PreparedPlanPtr& plan : *plans) {
+    if (plan->matches_statement(statement, parameter_types)) return plan;
+  }
+  return nullptr;
+}
+
+void PlanCache::add_plan(const StatementData& statement, PreparedPlanPtr plan,
+                         const PreparedPlanPtr& replaced_plan) {
+  std::vector<PreparedPlanPtr> plans = {std::move(plan)};
+  if (const std::vector<PreparedPlanPtr>* old_plans = plans_.find_value(get_shape_key(statement))) {
+    std::ranges::remove_copy(*old_plans, std::back_inserter(plans), replaced_plan);
+  }
+  plans.resize(std::min(plans.size(), kMaxPlansPerShape));
+  std::size_t size = 0;
+  for (const PreparedPlanPtr& kept_plan : plans) {
+    size += estimate_plan_size(statement, kept_plan->get_plan());
+  }
+  plans_.insert_value(get_shape_key(statement), std::move(plans), size);
+}
+
+}  // namespace holdfast::sql

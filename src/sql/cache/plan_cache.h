@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/cache/lru_cache.h"
+#include "sql/cache/statement_cache.h"
+#include "sql/executor/plan_executor.h"
+
+namespace holdfast::sql {
+
+// A plan, the conditions under which it may be reused, and executors that are ready to run it.
+class PreparedPlan {
+ public:
+  struct Options {
+    std::span<const TypeId> parameter_types;
+    // Binds the statement's literals as parameters where the planner can.
+    bool is_shared = false;
+    std::optional<TreeId> resumed_tree_id;
+  };
+
+  // Plans the query of `statement`, which is a query, EXPLAIN, COPY TO, DECLARE or PREPARE. It
+  // always binds the statement's own text, so that error positions are right.
+  PreparedPlan(const StatementData& statement, const Options& options, ExecutionContext& context);
+
+  [[nodiscard]] const StatementPlan& get_plan() const { return *plan_; }
+  [[nodiscard]] const CatalogReadSet& get_read_set() const { return read_set_; }
+  // The description of the query itself.
+  [[nodiscard]] const std::shared_ptr<const StatementDescription>& get_description() const {
+    return description_;
+  }
+
+  // Returns whether the plan serves `statement`, which has the shape that it was made for.
+  [[nodiscard]] bool matches_statement(const StatementData& statement,
+                                       std::span<const TypeId> parameter_types) const;
+
+  // Returns an executor whose literal parameters are those of `statement`, or null if one of them
+  // is not valid input for its type.
+  std::unique_ptr<PlanExecutor> acquire_executor(const StatementData& statement,
+                                                 ExecutionContext& context);
+  // Precondition: `executor` did not throw.
+  void release_executor(std::unique_ptr<PlanExecutor> executor);
+
+ private:
+  // How the plan uses one LiteralToken.
+  struct LiteralBinding {
+    TypeId type = TypeId::kUnspecified;  // kUnspecified: the plan holds `constant_token`.
+    std::size_t parameter_index = 0;
+    bool includes_sign = false;
+    std::string constant_token;
+  };
+
+  void bind_literals(const StatementData& statement);
+
+  StatementPlanPtr plan_;
+  CatalogReadSet read_set_;
+  std::shared_ptr<const StatementDescription> description_;
+  std::vector<TypeId> requested_types_;
+  std::vector<LiteralBinding> literal_bindings_;
+  std::vector<std::unique_ptr<PlanExecutor>> idle_executors_;
+};
+
+using PreparedPlanPtr = std::shared_ptr<PreparedPlan>;
+
+// Keeps a few plans for each statement shape. They differ in their parameter types, or in the
+// literals that had to stay constants.
+class PlanCache {
+ public:
+  PlanCache(std::size_t capacity_bytes, CacheStatistics& statistics)
+      : statistics_(statistics), plans_(capacity_bytes) {}
+
+  // Returns a plan that is current in the statement's view of the catalog. May suspend.
+  PreparedPlanPtr get_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
+                           ExecutionContext& context);
+
+  [[nodiscard]] std::size_t get_size_bytes() const { return plans_.get_size_bytes(); }
+
+ private:
+  PreparedPlanPtr find_plan(const StatementData& statement,
+                            std::span<const TypeId> parameter_types);
+  void add_plan(const StatementData& statement, PreparedPlanPtr plan,
+                const PreparedPlanPtr& replaced_plan);
+
+  CacheStatistics& statistics_;
+  LruCache<std::vector<PreparedPlanPtr>> plans_;  // By shape id. The newest plan is first.
+};
+
+}  // namespace holdfast::sql

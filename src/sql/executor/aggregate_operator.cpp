@@ -1,0 +1,271 @@
+#include <algorithm>
+
+#include "sql/executor/plan_executor.h"
+
+namespace holdfast::sql {
+namespace {
+
+// An estimate of an Accumulator and its allocation, apart from get_heap_size().
+constexpr std::size_t kAccumulatorSize = 64;
+
+// The state of one aggregate call for a set of groups, which are numbered from 0.
+class GroupedAggregate {
+ public:
+  GroupedAggregate(const AggregateCall& call, Evaluator& evaluator)
+      : call_(call),
+        function_(*call.call->function),
+        evaluator_(evaluator),
+        runtime_(evaluator.get_runtime()),
+        is_plain_(!call.is_distinct && call.order_by.empty()),
+        arguments_(call.call->arguments.size()),
+        accumulators_(runtime_),
+        distinct_keys_(runtime_),
+        ordered_rows_(runtime_) {}
+
+  void add_group() {
+    charge_memory(kAccumulatorSize);
+    accumulators_.push_back(function_.create_accumulator());
+  }
+
+  void add_current_row(std::size_t group_index) {
+    if (!evaluator_.test_condition(call_.filter)) return;
+    if (!evaluator_.evaluate_arguments(*call_.call, arguments_)) return;
+    if (!is_plain_) {
+      if (call_.is_distinct && !has_new_arguments(group_index)) return;
+      if (!call_.order_by.empty()) return buffer_arguments(group_index);
+    }
+    accumulate_arguments(group_index);
+  }
+
+  // Called after the last row.
+  void accumulate_ordered_rows() {
+    if (call_.order_by.empty()) return;
+    ordered_rows_.sort_rows();
+    for (std::size_t index = 0; index < ordered_rows_.get_row_count(); ++index) {
+      runtime_.check_interrupts();
+      std::string_view row = ordered_rows_.get_row(index);
+      const auto group_index = static_cast<std::size_t>(read_stored_value(row).get_integer());
+      for (Value& argument : arguments_) read_stored_value(row, argument);
+      accumulate_arguments(group_index);
+    }
+  }
+
+  void store_result(std::size_t group_index) {
+    evaluator_.get_slots()[call_.result_slot] =
+        accumulators_[group_index]->get_result(evaluator_.make_call_context(*call_.call));
+  }
+
+  void clear_groups() {
+    accumulators_.clear();
+    runtime_.release_memory(std::exchange(charged_size_, 0));
+    for (Value& argument : arguments_) argument = Value();
+    if (is_plain_) return;
+    distinct_keys_.clear();
+    ordered_rows_.clear();
+    trim_scratch_string(key_);
+    trim_scratch_string(row_);
+  }
+
+ private:
+  void charge_memory(std::size_t size) {
+    charged_size_ += size;
+    runtime_.charge_memory(size);
+  }
+
+  void accumulate_arguments(std::size_t group_index) {
+    Accumulator& accumulator = *accumulators_[group_index];
+    const std::size_t old_size = accumulator.get_heap_size();
+    accumulator.add_row(arguments_, evaluator_.make_call_context(*call_.call));
+    // Unsigned arithmetic makes this right for a state that shrinks, too.
+    const std::size_t growth = accumulator.get_heap_size() - old_size;
+    if (growth != 0) charge_memory(growth);
+  }
+
+  bool has_new_arguments(std::size_t group_index) {
+    key_.clear();
+    append_stored_value(key_, Value::from_integer(static_cast<std::int64_t>(group_index)));
+    for (std::size_t index = 0; index < arguments_.size(); ++index) {
+      append_key_value(key_, call_.call->argument_types[index], arguments_[index]);
+    }
+    return distinct_keys_.insert_key(key_).is_new;
+  }
+
+  // The rows of all groups share one sort, because only the order within a group matters.
+  void buffer_arguments(std::size_t group_index) {
+    key_.clear();
+    for (const SortExpression& order : call_.order_by) {
+      append_key_value(key_, order.expression->type_id,
+                       evaluator_.evaluate_expression(*order.expression),
+                       {order.is_descending, order.is_nulls_first});
+    }
+    row_.clear();
+    append_stored_value(row_, Value::from_integer(static_cast<std::int64_t>(group_index)));
+    for (const Value& argument : arguments_) append_stored_value(row_, argument);
+    ordered_rows_.add_row(key_, row_);
+  }
+
+  const AggregateCall& call_;
+  const Function& function_;
+  Evaluator& evaluator_;
+  StatementRuntime& runtime_;
+  bool is_plain_;
+  std::vector<Value> arguments_;
+  ChunkedVector<std::unique_ptr<Accumulator>> accumulators_;
+  std::size_t charged_size_ = 0;
+  KeyTable distinct_keys_;
+  RowSorter ordered_rows_;
+  std::string key_;
+  std::string row_;
+};
+
+// Works in batches of complete groups: all of them if it hashes, and otherwise one.
+class AggregateOperator final : public NodeOperator<AggregateNode> {
+ public:
+  AggregateOperator(const AggregateNode& node, PlanExecutor& executor)
+      : NodeOperator(node, executor),
+        input_(executor.build_operator(*node.input)),
+        key_values_(node.group_keys.size()),
+        group_keys_(runtime_),
+        group_rows_(runtime_) {
+    aggregates_.reserve(node.calls.size());
+    for (const AggregateCall& call : node.calls) aggregates_.emplace_back(call, evaluator_);
+    for (const SlotAssignment& key : node.group_keys) group_slots_.push_back(key.slot);
+    for (const SlotAssignment& value : node.dependent_values) group_slots_.push_back(value.slot);
+  }
+
+  void start_rows() override {
+    clear_batch();
+    input_.start_rows();
+    has_pending_row_ = false;
+    is_input_finished_ = false;
+  }
+
+  bool read_next() override {
+    if (group_index_ == group_rows_.get_row_count()) {
+      if (is_input_finished_) return false;
+      compute_batch();
+      if (group_rows_.get_row_count() == 0) return false;
+    }
+    runtime_.check_interrupts();
+    restore_slots(group_rows_.get_row(group_index_), slots_, group_slots_);
+    for (GroupedAggregate& aggregate : aggregates_) aggregate.store_result(group_index_);
+    ++group_index_;
+    return true;
+  }
+
+  void finish_execution() override {
+    clear_batch();
+    for (Value& value : key_values_) value = Value();
+    trim_scratch_string(key_);
+    trim_scratch_string(batch_key_);
+    trim_scratch_string(row_);
+  }
+
+ private:
+  void clear_batch() {
+    if (group_rows_.get_row_count() == 0) return;
+    group_index_ = 0;
+    group_keys_.clear();
+    group_rows_.clear();
+    for (GroupedAggregate& aggregate : aggregates_) aggregate.clear_groups();
+  }
+
+  void compute_batch() {
+    clear_batch();
+    if (node_.group_keys.empty()) {
+      aggregate_all_rows();
+    } else if (node_.is_input_grouped) {
+      aggregate_adjacent_rows();
+    } else {
+      aggregate_hashed_rows();
+    }
+    is_input_finished_ = !has_pending_row_;
+    for (GroupedAggregate& aggregate : aggregates_) aggregate.accumulate_ordered_rows();
+  }
+
+  void aggregate_all_rows() {
+    // Dependent values need a row, which an empty input lacks.
+    const bool has_row = input_.read_next();
+    if (has_row || node_.dependent_values.empty()) {
+      add_group();
+    } else {
+      row_.clear();
+      for (std::size_t count = group_slots_.size(); count > 0; --count) {
+        append_stored_value(row_, Value());
+      }
+      add_encoded_group();
+    }
+    if (!has_row) return;
+    do {
+      add_current_row(0);
+    } while (input_.read_next());
+  }
+
+  void aggregate_adjacent_rows() {
+    if (!has_pending_row_ && !read_keyed_row()) return;
+    add_group();
+    batch_key_ = key_;
+    do {
+      add_current_row(0);
+      has_pending_row_ = read_keyed_row();
+    } while (has_pending_row_ && key_ == batch_key_);
+  }
+
+  void aggregate_hashed_rows() {
+    while (read_keyed_row()) {
+      const KeyTable::Insertion insertion = group_keys_.insert_key(key_);
+      if (insertion.is_new) add_group();
+      add_current_row(insertion.index);
+    }
+  }
+
+  bool read_keyed_row() {
+    if (!input_.read_next()) return false;
+    key_.clear();
+    for (std::size_t index = 0; index < key_values_.size(); ++index) {
+      const Expression& key = *node_.group_keys[index].value;
+      key_values_[index] = evaluator_.evaluate_expression(key);
+      append_key_value(key_, key.type_id, key_values_[index]);
+    }
+    return true;
+  }
+
+  void add_group() {
+    row_.clear();
+    for (const Value& value : key_values_) append_stored_value(row_, value);
+    for (const SlotAssignment& dependent : node_.dependent_values) {
+      append_stored_value(row_, evaluator_.evaluate_expression(*dependent.value));
+    }
+    add_encoded_group();
+  }
+
+  void add_encoded_group() {
+    group_rows_.append_row(row_);
+    for (GroupedAggregate& aggregate : aggregates_) aggregate.add_group();
+  }
+
+  void add_current_row(std::size_t group_index) {
+    for (GroupedAggregate& aggregate : aggregates_) aggregate.add_current_row(group_index);
+  }
+
+  Operator& input_;
+  std::vector<GroupedAggregate> aggregates_;
+  std::vector<Slot> group_slots_;
+  std::vector<Value> key_values_;  // Of the input's current row, like `key_`.
+  std::string key_;
+  std::string batch_key_;
+  std::string row_;
+  bool has_pending_row_ = false;  // The input's current row starts the next batch.
+  bool is_input_finished_ = false;
+  KeyTable group_keys_;
+  RowBuffer group_rows_;  // The values of `group_slots_` for each group.
+  std::size_t group_index_ = 0;
+};
+
+}  // namespace
+
+OperatorPtr make_operator(const AggregateNode& node, PlanExecutor& executor) {
+  return std::make_unique<AggregateOperator>(node, executor);
+}
+
+}  // namespace holdfast::sql

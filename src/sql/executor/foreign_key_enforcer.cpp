@@ -1,0 +1,375 @@
+#include "sql/executor/foreign_key_enforcer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/encoding.h"
+#include "sql/catalog/standard_functions.h"
+#include "sql/executor/constraint_errors.h"
+#include "sql/executor/foreign_key_lookup.h"
+#include "sql/executor/row_locking.h"
+#include "sql/executor/table_scanner.h"
+#include "sql/executor/table_writer.h"
+#include "sql/types/comparison.h"
+#include "sql/types/type_modifier.h"
+
+namespace holdfast::sql {
+namespace {
+
+// Beyond this many queued checks, a reference is checked at once and queued only if that fails.
+// That bounds the memory of a bulk load. It is safe because the statement's own removal of the
+// referenced row is checked from the other side.
+constexpr std::size_t kMaxQueuedCheckCount = 1024;
+
+std::size_t count_nulls(std::span<const Value> key) {
+  return static_cast<std::size_t>(std::ranges::count_if(key, &Value::is_null));
+}
+
+bool needs_referenced_row(const ForeignKeyDefinition& foreign_key, std::span<const Value> key) {
+  return foreign_key.is_match_full ? count_nulls(key) < key.size() : count_nulls(key) == 0;
+}
+
+bool are_columns_equal(const TableDefinition& table, std::span<const ColumnNumber> columns,
+                       std::span<const Value> left_row, std::span<const Value> right_row) {
+  return std::ranges::all_of(columns, [&](ColumnNumber number) {
+    const std::size_t index = get_column_index(number);
+    return compare_values(table.columns[index].type_id, left_row[index], right_row[index]) == 0;
+  });
+}
+
+Row read_key(std::string_view& subject, const ForeignKeyDefinition& foreign_key) {
+  Row key(foreign_key.columns.size());
+  for (Value& value : key) read_stored_value(subject, value);
+  return key;
+}
+
+Value cast_for_assignment(const Value& value, TypeId source_type, const ColumnDefinition& column,
+                          ExecutionContext& context) {
+  if (value.is_null()) return value;
+  const std::optional<Cast> cast =
+      get_function_registry().find_cast(source_type, column.type_id, CastContext::kAssignment);
+  const Value cast_value =
+      cast && cast->function != nullptr
+          ? cast->function->evaluate({&value, 1}, {{&source_type, 1}, column.type_id, &context})
+          : value;
+  return apply_type_modifier(column.type_id, column.type_modifier, cast_value);
+}
+
+[[noreturn]] void throw_missing_referenced_row(const TableDefinition& table,
+                                               const ForeignKeyDefinition& foreign_key,
+                                               const TableDefinition& referenced_table,
+                                               std::span<const Value> key,
+                                               const ExecutionContext& context) {
+  throw_table_error(
+      table,
+      {.sqlstate = sqlstate::kForeignKeyViolation,
+       .message =
+           fmt::format(R"(insert or update on table "{}" violates foreign key constraint "{}")",
+                       table.name, foreign_key.name),
+       .detail = count_nulls(key) > 0
+                     ? "MATCH FULL does not allow mixing of null and nonnull key values."
+                     : fmt::format("{} is not present in table \"{}\".",
+                                   describe_column_key(table, foreign_key.columns, key, context),
+                                   referenced_table.name),
+       .constraint_name = foreign_key.name});
+}
+
+}  // namespace
+
+// The latest definition of a table. It is kept between statements and revalidated in each.
+struct ForeignKeyEnforcer::OpenTable {
+  TablePtr definition;
+  RowFormat format;
+  CatalogReadSet read_set;
+  std::unique_ptr<TableWriter> writer;  // For referential actions.
+  std::uint64_t locked_statement_number = 0;
+  LockMode lock_mode = LockMode::kAccessShare;
+};
+
+struct ForeignKeyEnforcer::Constraint {
+  std::shared_ptr<OpenTable> referencing;
+  std::shared_ptr<OpenTable> referenced;
+  const TableDefinition& table;
+  const TableDefinition& referenced_table;
+  const ForeignKeyDefinition& foreign_key;
+};
+
+ForeignKeyEnforcer::ForeignKeyEnforcer(StatementRuntime& runtime)
+    : runtime_(runtime), pending_actions_(runtime), pending_checks_(runtime) {}
+
+ForeignKeyEnforcer::~ForeignKeyEnforcer() = default;
+
+void ForeignKeyEnforcer::record_write(const WritePlan& plan, std::string_view old_key,
+                                      std::span<const Value> old_row, std::string_view new_key,
+                                      std::span<const Value> new_row) {
+  if (!old_row.empty()) {
+    for (const BoundForeignKey& foreign_key : plan.referencing_foreign_keys) {
+      record_removed_key(foreign_key, old_row, new_row);
+    }
+  }
+  if (new_row.empty()) return;
+  for (const BoundForeignKey& foreign_key : plan.foreign_keys) {
+    // A check names the row by its key, so a row that moves is checked again.
+    if (old_key != new_key ||
+        !are_columns_equal(*plan.table, foreign_key.definition->columns, old_row, new_row)) {
+      record_reference(foreign_key, new_key, new_row);
+    }
+  }
+}
+
+void ForeignKeyEnforcer::record_reference(const BoundForeignKey& foreign_key, std::string_view key,
+                                          std::span<const Value> row) {
+  const ForeignKeyDefinition& definition = *foreign_key.definition;
+  const Row referenced_key = extract_columns(row, definition.columns);
+  if (!needs_referenced_row(definition, referenced_key)) return;
+  if (pending_checks_.get_row_count() >= kMaxQueuedCheckCount && count_nulls(referenced_key) == 0 &&
+      !is_constraint_deferred(definition, runtime_.get_access())) {
+    const std::shared_ptr<OpenTable> referenced =
+        open_table(definition.referenced_table_id, LockMode::kRowShare);
+    if (referenced &&
+        lock_referenced_row(*referenced->definition, definition, referenced_key, runtime_)) {
+      return;
+    }
+  }
+  schedule_check(definition, {.table_id = foreign_key.referencing_table->id,
+                              .constraint_id = definition.id,
+                              .kind = ForeignKeyCheck::Kind::kReferencingRow,
+                              .tree_id = foreign_key.referencing_table->tree_id,
+                              .subject = std::string(key)});
+}
+
+void ForeignKeyEnforcer::record_removed_key(const BoundForeignKey& foreign_key,
+                                            std::span<const Value> old_row,
+                                            std::span<const Value> new_row) {
+  const ForeignKeyDefinition& definition = *foreign_key.definition;
+  const bool is_update = !new_row.empty();
+  if (is_update && are_columns_equal(*foreign_key.referenced_table, definition.referenced_columns,
+                                     old_row, new_row)) {
+    return;
+  }
+  ForeignKeyCheck check{
+      .table_id = foreign_key.referencing_table->id,
+      .constraint_id = definition.id,
+      .kind = is_update ? ForeignKeyCheck::Kind::kUpdatedKey : ForeignKeyCheck::Kind::kDeletedKey};
+  for (const ColumnNumber number : definition.referenced_columns) {
+    if (old_row[get_column_index(number)].is_null()) return;
+    append_stored_value(check.subject, old_row[get_column_index(number)]);
+  }
+  for (const ColumnNumber number : definition.referenced_columns) {
+    if (is_update) append_stored_value(check.subject, new_row[get_column_index(number)]);
+  }
+  if ((is_update ? definition.on_update : definition.on_delete) == ReferentialAction::kNoAction) {
+    schedule_check(definition, check);
+  } else {
+    pending_actions_.append_row(encode_value(check));
+  }
+}
+
+void ForeignKeyEnforcer::schedule_check(const ForeignKeyDefinition& foreign_key,
+                                        const ForeignKeyCheck& check) {
+  if (is_constraint_deferred(foreign_key, runtime_.get_access())) {
+    store_deferred_check(check, runtime_.get_access());
+  } else {
+    pending_checks_.append_row(encode_value(check));
+  }
+}
+
+void ForeignKeyEnforcer::finish_statement() {
+  if (pending_actions_.get_row_count() + pending_checks_.get_row_count() > 0) {
+    runtime_.get_access().advance_command();
+    // An action may queue further actions.
+    for (std::size_t index = 0; index < pending_actions_.get_row_count(); ++index) {
+      run_action(decode_value<ForeignKeyCheck>(pending_actions_.get_row(index)));
+    }
+    for (std::size_t index = 0; index < pending_checks_.get_row_count(); ++index) {
+      run_check(decode_value<ForeignKeyCheck>(pending_checks_.get_row(index)));
+    }
+    pending_actions_.clear();
+    pending_checks_.clear();
+    revalidated_constraint_ids_.clear();
+  }
+  ++statement_number_;
+}
+
+std::shared_ptr<ForeignKeyEnforcer::OpenTable> ForeignKeyEnforcer::open_table(ObjectId table_id,
+                                                                              LockMode mode) {
+  std::shared_ptr<OpenTable>& table = open_tables_[table_id];
+  if (table && table->locked_statement_number == statement_number_ &&
+      is_at_least(table->lock_mode, mode)) {
+    return table;
+  }
+  DataAccess& access = runtime_.get_access();
+  lock_table(access, table_id, mode);
+  if (!table || !table->read_set.is_current(access, ReadMode::kLatest)) {
+    table.reset();
+    CatalogReader reader(access, ReadMode::kLatest);
+    const TablePtr definition = reader.find_table(table_id);
+    if (!definition) return nullptr;
+    table = std::make_shared<OpenTable>(
+        OpenTable{definition, RowFormat(*definition), reader.get_read_set()});
+  }
+  table->locked_statement_number = statement_number_;
+  table->lock_mode = mode;
+  return table;
+}
+
+std::optional<ForeignKeyEnforcer::Constraint> ForeignKeyEnforcer::open_constraint(
+    const ForeignKeyCheck& check, LockMode mode) {
+  const std::shared_ptr<OpenTable> table = open_table(check.table_id, mode);
+  const ForeignKeyDefinition* foreign_key =
+      table ? table->definition->find_foreign_key(check.constraint_id) : nullptr;
+  if (foreign_key == nullptr) return std::nullopt;
+  const std::shared_ptr<OpenTable> referenced =
+      open_table(foreign_key->referenced_table_id, LockMode::kRowShare);
+  if (!referenced) return std::nullopt;
+  return Constraint{table, referenced, *table->definition, *referenced->definition, *foreign_key};
+}
+
+TableWriter& ForeignKeyEnforcer::get_writer(OpenTable& table) {
+  if (!table.writer) {
+    CatalogReader reader(runtime_.get_access(), ReadMode::kLatest);
+    WritePlanPtr plan = bind_write_plan(table.definition,
+                                        {get_function_registry(), reader, runtime_.get_context()});
+    table.writer = std::make_unique<TableWriter>(std::move(plan), runtime_, this);
+    table.read_set.merge_entries(reader.get_read_set());
+  }
+  return *table.writer;
+}
+
+void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
+  std::optional<Constraint> constraint = open_constraint(check, LockMode::kRowShare);
+  if (!constraint) return;
+  const bool is_update = check.kind == ForeignKeyCheck::Kind::kUpdatedKey;
+  const ReferentialAction action =
+      is_update ? constraint->foreign_key.on_update : constraint->foreign_key.on_delete;
+  if (action == ReferentialAction::kRestrict) return check_removed_key(*constraint, check);
+
+  const std::optional<Constraint> writable = open_constraint(check, LockMode::kRowExclusive);
+  if (!writable) return;
+  const ForeignKeyDefinition& foreign_key = writable->foreign_key;
+  std::string_view subject = check.subject;
+  const Row old_key = read_key(subject, foreign_key);
+  const Row new_key = is_update ? read_key(subject, foreign_key) : Row();
+  const bool deletes_rows = action == ReferentialAction::kCascade && !is_update;
+  TableWriter& writer = get_writer(*writable->referencing);
+  const auto compute_new_value = [&](std::size_t index) -> Value {
+    if (action == ReferentialAction::kSetNull) return {};
+    const ColumnNumber number = foreign_key.columns[index];
+    if (action == ReferentialAction::kSetDefault) return writer.evaluate_default(number);
+    return cast_for_assignment(
+        new_key[index],
+        writable->referenced_table.get_column(foreign_key.referenced_columns[index]).type_id,
+        writable->table.get_column(number), runtime_.get_context());
+  };
+
+  ReferencingRowScanner scanner(writable->table, writer.get_row_format(), foreign_key, old_key,
+                                deletes_rows ? LockMode::kForUpdate : LockMode::kForNoKeyUpdate,
+                                runtime_.get_access());
+  bool has_written = false;
+  for (; scanner.read_next(); has_written = true) {
+    if (scanner.is_newer_than_snapshot() &&
+        runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot) {
+      throw_concurrent_change(false);
+    }
+    if (deletes_rows) {
+      writer.delete_row(scanner.get_row_key(), scanner.get_row());
+      continue;
+    }
+    Row new_row = scanner.get_row();
+    for (std::size_t index = 0; index < foreign_key.columns.size(); ++index) {
+      new_row[get_column_index(foreign_key.columns[index])] = compute_new_value(index);
+    }
+    writer.update_row(scanner.get_row_key(), scanner.get_row(), new_row);
+  }
+  if (!has_written) return;
+  writer.clear_values();
+  runtime_.get_access().advance_command();
+  // The default may be the removed key itself.
+  if (action == ReferentialAction::kSetDefault) pending_checks_.append_row(encode_value(check));
+}
+
+void ForeignKeyEnforcer::run_check(const ForeignKeyCheck& check) {
+  const std::optional<Constraint> constraint = open_constraint(check, LockMode::kRowShare);
+  if (!constraint) return;
+  if (check.kind == ForeignKeyCheck::Kind::kReferencingRow) {
+    return check_referencing_row(*constraint, check);
+  }
+  // Unlike RESTRICT, NO ACTION accepts another row that has taken over the key.
+  std::string_view subject = check.subject;
+  const Row key = read_key(subject, constraint->foreign_key);
+  const TableDefinition& referenced_table = constraint->referenced_table;
+  if (has_referenced_row(referenced_table, constraint->foreign_key, key, runtime_.get_access())) {
+    return;
+  }
+  check_removed_key(*constraint, check);
+}
+
+void ForeignKeyEnforcer::check_referencing_row(const Constraint& constraint,
+                                               const ForeignKeyCheck& check) {
+  const auto check_row = [&](std::span<const Value> row) {
+    const Row key = extract_columns(row, constraint.foreign_key.columns);
+    if (!needs_referenced_row(constraint.foreign_key, key)) return;
+    if (count_nulls(key) > 0 ||
+        !lock_referenced_row(constraint.referenced_table, constraint.foreign_key, key, runtime_)) {
+      throw_missing_referenced_row(constraint.table, constraint.foreign_key,
+                                   constraint.referenced_table, key, runtime_.get_context());
+    }
+  };
+  DataAccess& access = runtime_.get_access();
+  if (check.tree_id != constraint.table.tree_id) {
+    // The table was rewritten since the check was deferred, so the row's key is unknown.
+    if (!revalidated_constraint_ids_.insert(check.constraint_id).second) return;
+    for (TableScanner scanner(constraint.table, access, ReadMode::kLatest); scanner.read_next();) {
+      check_row(scanner.get_row());
+    }
+    return;
+  }
+  const std::optional<Entry> entry =
+      access.read_entry(check.tree_id, check.subject, ReadMode::kLatest);
+  if (!entry) return;
+  Row row(constraint.table.columns.size());
+  constraint.referencing->format.decode_row(check.subject, entry->value, row);
+  check_row(row);
+}
+
+void ForeignKeyEnforcer::check_removed_key(const Constraint& constraint,
+                                           const ForeignKeyCheck& check) {
+  const ForeignKeyDefinition& foreign_key = constraint.foreign_key;
+  std::string_view subject = check.subject;
+  const Row key = read_key(subject, foreign_key);
+  const LockMode mode = runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking
+                            ? LockMode::kForShare
+                            : LockMode::kForKeyShare;
+  ReferencingRowScanner scanner(constraint.table, constraint.referencing->format, foreign_key, key,
+                                mode, runtime_.get_access());
+  if (!scanner.read_next()) return;
+  throw_table_error(
+      constraint.table,
+      {.sqlstate = sqlstate::kForeignKeyViolation,
+       .message = fmt::format(
+           R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
+           constraint.referenced_table.name, foreign_key.name, constraint.table.name),
+       .detail = fmt::format(
+           "{} is still referenced from table \"{}\".",
+           describe_column_key(constraint.referenced_table, foreign_key.referenced_columns, key,
+                               runtime_.get_context()),
+           constraint.table.name),
+       .constraint_name = foreign_key.name});
+}
+
+void ForeignKeyEnforcer::validate_table(const TableDefinition& table,
+                                        const ForeignKeyDefinition& foreign_key,
+                                        const TableDefinition& referenced_table) {
+  DataAccess& access = runtime_.get_access();
+  for (TableScanner scanner(table, access, ReadMode::kLatest); scanner.read_next();) {
+    const Row key = extract_columns(scanner.get_row(), foreign_key.columns);
+    if (!needs_referenced_row(foreign_key, key)) continue;
+    if (count_nulls(key) > 0 || !has_referenced_row(referenced_table, foreign_key, key, access)) {
+      throw_missing_referenced_row(table, foreign_key, referenced_table, key,
+                                   runtime_.get_context());
+    }
+  }
+}
+
+}  // namespace holdfast::sql

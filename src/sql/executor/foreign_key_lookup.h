@@ -1,0 +1,60 @@
+#pragma once
+
+// Finds and locks the rows on either side of a foreign key. A key is a list of values that is
+// parallel to ForeignKeyDefinition::columns.
+
+#include <span>
+#include <string>
+
+#include "sql/executor/row_format.h"
+#include "sql/executor/statement_runtime.h"
+
+namespace holdfast::sql {
+
+// Returns the values of `columns` in `row`.
+Row extract_columns(std::span<const Value> row, std::span<const ColumnNumber> columns);
+
+// Returns whether the latest version of `referenced_table` has `key`. Takes no lock.
+bool has_referenced_row(const TableDefinition& referenced_table,
+                        const ForeignKeyDefinition& foreign_key, std::span<const Value> key,
+                        DataAccess& access);
+
+// Locks the row of `referenced_table` that has `key` with kForKeyShare. Returns false if there is
+// none. Under a transaction snapshot, the snapshot must see the key, and its removal is 40001.
+bool lock_referenced_row(const TableDefinition& referenced_table,
+                         const ForeignKeyDefinition& foreign_key, std::span<const Value> key,
+                         StatementRuntime& runtime);
+
+// Iterates over the latest rows of `table` that reference `key`, and locks each one. It uses the
+// index with the longest matching prefix. The caller's lock on the referenced row keeps other
+// transactions from committing further references, so no range is locked.
+class ReferencingRowScanner {
+ public:
+  ReferencingRowScanner(const TableDefinition& table, const RowFormat& format,
+                        const ForeignKeyDefinition& foreign_key, std::span<const Value> key,
+                        LockMode mode, DataAccess& access);
+
+  // Returns false at the end.
+  bool read_next();
+
+  [[nodiscard]] const std::string& get_row_key() const { return row_key_; }
+  [[nodiscard]] const Row& get_row() const { return row_; }
+  [[nodiscard]] bool is_newer_than_snapshot() const { return is_newer_than_snapshot_; }
+
+ private:
+  bool load_row(const std::optional<Entry>& entry);
+
+  const TableDefinition& table_;
+  const RowFormat& format_;
+  const ForeignKeyDefinition& foreign_key_;
+  std::span<const Value> key_;
+  LockMode mode_;
+  DataAccess& access_;
+  const IndexDefinition* secondary_index_ = nullptr;
+  std::optional<Scanner> scanner_;
+  std::string row_key_;
+  Row row_;
+  bool is_newer_than_snapshot_ = false;
+};
+
+}  // namespace holdfast::sql

@@ -1,0 +1,206 @@
+#include "sql/executor/plan_executor.h"
+
+namespace holdfast::sql {
+namespace {
+
+// The loop over outer rows that both join methods share. `Derived` finds the matches of the current
+// outer row with start_matches() and read_next_match().
+template <typename Node, typename Derived>
+class JoinOperator : public NodeOperator<Node> {
+ protected:
+  JoinOperator(const Node& node, PlanExecutor& executor)
+      : NodeOperator<Node>(node, executor),
+        outer_(executor.build_operator(*node.outer)),
+        inner_(executor.build_operator(*node.inner)) {}
+
+  void start_outer_rows() {
+    has_outer_row_ = false;
+    outer_.start_rows();
+  }
+
+  bool read_joined_row() {
+    Derived& derived = static_cast<Derived&>(*this);
+    const JoinKind kind = this->node_.kind;
+    while (true) {
+      if (!has_outer_row_) {
+        if (!outer_.read_next()) return false;
+        has_match_ = false;
+        derived.start_matches();
+      }
+      if (derived.read_next_match()) {
+        has_match_ = true;
+        has_outer_row_ = kind != JoinKind::kSemi && kind != JoinKind::kAnti;
+        if (kind != JoinKind::kAnti) return true;
+        continue;
+      }
+      has_outer_row_ = false;
+      if (!has_match_ &&
+          (kind == JoinKind::kLeft || kind == JoinKind::kFull || kind == JoinKind::kAnti)) {
+        this->set_slots_to_null(this->node_.inner_slots);
+        return true;
+      }
+    }
+  }
+
+  Operator& outer_;
+  Operator& inner_;
+
+ private:
+  bool has_outer_row_ = false;
+  bool has_match_ = false;
+};
+
+class NestedLoopOperator final : public JoinOperator<NestedLoopNode, NestedLoopOperator> {
+ public:
+  NestedLoopOperator(const NestedLoopNode& node, PlanExecutor& executor)
+      : JoinOperator(node, executor) {}
+
+  void start_rows() override { start_outer_rows(); }
+  bool read_next() override { return read_joined_row(); }
+
+  void start_matches() { inner_.start_rows(); }
+
+  bool read_next_match() {
+    while (inner_.read_next()) {
+      if (evaluator_.test_condition(node_.condition)) return true;
+    }
+    return false;
+  }
+};
+
+class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperator> {
+ public:
+  HashJoinOperator(const HashJoinNode& node, PlanExecutor& executor)
+      : JoinOperator(node, executor),
+        keeps_unmatched_inner_(node.kind == JoinKind::kRight || node.kind == JoinKind::kFull),
+        keys_(runtime_),
+        chains_(runtime_),
+        rows_(runtime_),
+        links_(runtime_) {}
+
+  void start_rows() override {
+    if (!node_.is_inner_reusable) finish_execution();
+    ++start_number_;
+    unmatched_row_index_.reset();
+    start_outer_rows();
+  }
+
+  bool read_next() override {
+    if (!unmatched_row_index_) {
+      if (read_joined_row()) return true;
+      if (!keeps_unmatched_inner_) return false;
+      if (!is_built_) build_table();
+      unmatched_row_index_ = 0;
+    }
+    return read_unmatched_inner_row();
+  }
+
+  void finish_execution() override {
+    is_built_ = false;
+    keys_.clear();
+    chains_.clear();
+    rows_.clear();
+    links_.clear();
+    trim_scratch_string(scratch_);
+  }
+
+  void start_matches() {
+    if (!is_built_) build_table();
+    next_row_index_ = kNoRow;
+    scratch_.clear();
+    if (!evaluator_.append_key_values(scratch_, node_.outer_keys)) return;
+    if (const std::optional<std::size_t> index = keys_.find_key(scratch_)) {
+      next_row_index_ = chains_[*index].first_row_index;
+    }
+  }
+
+  bool read_next_match() {
+    while (next_row_index_ != kNoRow) {
+      runtime_.check_interrupts();
+      restore_slots(rows_.get_row(next_row_index_), slots_, node_.inner_slots);
+      RowLink& link = links_[next_row_index_];
+      next_row_index_ = link.next_row_index;
+      if (evaluator_.test_condition(node_.condition)) {
+        link.matched_start_number = start_number_;
+        return true;
+      }
+    }
+    return false;
+  }
+
+ private:
+  static constexpr std::size_t kNoRow = ~std::size_t{0};
+
+  // The inner rows with one key, in input order.
+  struct Chain {
+    std::size_t first_row_index;
+    std::size_t last_row_index;
+  };
+  struct RowLink {
+    std::size_t next_row_index;
+    std::uint64_t matched_start_number;  // The last start in which the row had a match.
+  };
+
+  void build_table() {
+    inner_.start_rows();
+    while (inner_.read_next()) {
+      scratch_.clear();
+      if (evaluator_.append_key_values(scratch_, node_.inner_keys)) {
+        link_next_row(scratch_);
+      } else if (!keeps_unmatched_inner_) {
+        continue;
+      }
+      scratch_.clear();
+      append_slots(scratch_, slots_, node_.inner_slots);
+      rows_.append_row(scratch_);
+      links_.push_back({kNoRow, 0});
+    }
+    is_built_ = true;
+  }
+
+  void link_next_row(std::string_view key) {
+    const std::size_t row_index = rows_.get_row_count();
+    const KeyTable::Insertion insertion = keys_.insert_key(key);
+    if (insertion.is_new) {
+      chains_.push_back({row_index, row_index});
+    } else {
+      links_[std::exchange(chains_[insertion.index].last_row_index, row_index)].next_row_index =
+          row_index;
+    }
+  }
+
+  bool read_unmatched_inner_row() {
+    while (*unmatched_row_index_ < rows_.get_row_count()) {
+      runtime_.check_interrupts();
+      const std::size_t index = (*unmatched_row_index_)++;
+      if (links_[index].matched_start_number == start_number_) continue;
+      set_slots_to_null(node_.outer_slots);
+      restore_slots(rows_.get_row(index), slots_, node_.inner_slots);
+      return true;
+    }
+    return false;
+  }
+
+  const bool keeps_unmatched_inner_;
+  bool is_built_ = false;
+  KeyTable keys_;
+  ChunkedVector<Chain> chains_;  // Parallel to `keys_`.
+  RowBuffer rows_;
+  ChunkedVector<RowLink> links_;  // Parallel to `rows_`.
+  std::uint64_t start_number_ = 0;
+  std::size_t next_row_index_ = kNoRow;
+  std::optional<std::size_t> unmatched_row_index_;  // Present after the last outer row.
+  std::string scratch_;
+};
+
+}  // namespace
+
+OperatorPtr make_operator(const NestedLoopNode& node, PlanExecutor& executor) {
+  return std::make_unique<NestedLoopOperator>(node, executor);
+}
+
+OperatorPtr make_operator(const HashJoinNode& node, PlanExecutor& executor) {
+  return std::make_unique<HashJoinOperator>(node, executor);
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sql/executor/evaluator.h"
+#include "sql/planner/plan.h"
+#include "sql/types/key_encoding.h"
+#include "txn/key_range.h"
+
+namespace holdfast::sql {
+
+// Turns the key conditions of a scan into disjoint key ranges, in scan order. There is one range
+// for each combination of the values of the equalities.
+class KeyRangeIterator {
+ public:
+  KeyRangeIterator(const ScanNode& scan, Evaluator& evaluator);
+
+  // Evaluates the conditions, and moves before the first range.
+  void start_ranges();
+  // Returns false at the end.
+  bool advance_range();
+
+  // The encoded values of the equalities. For a unique lookup, that is the whole key.
+  [[nodiscard]] const std::string& get_prefix() const { return prefix_; }
+  [[nodiscard]] KeyRange make_range() const;
+
+  void clear_values();
+
+ private:
+  struct KeyColumn {
+    TypeId type;
+    KeyOrder order;
+    // For an equality: its distinct encoded values in scan order, and the current one. A kAnyOf
+    // keeps them in `sorted_values`, and the other kinds in `single_value`.
+    std::string single_value;
+    std::unique_ptr<RowSorter> sorted_values;
+    std::size_t value_index = 0;
+  };
+
+  bool evaluate_equality(const KeyEquality& equality, KeyColumn& column);
+  bool sort_array_elements(const Value& array, KeyColumn& column);
+  bool apply_bounds(const std::vector<KeyBound>& bounds, bool is_lower);
+  [[nodiscard]] std::string_view get_current_value(const KeyColumn& column) const;
+  bool advance_column(KeyColumn& column) const;
+
+  const ScanNode& scan_;
+  Evaluator& evaluator_;
+  std::vector<KeyColumn> equality_columns_;
+  std::optional<KeyColumn> bounded_column_;
+  bool is_before_first_ = false;
+  bool is_finished_ = true;
+  std::string prefix_;
+  std::string begin_suffix_;
+  std::string end_suffix_;
+};
+
+}  // namespace holdfast::sql

@@ -1,0 +1,60 @@
+#pragma once
+
+// The run-time counterparts of plan nodes. planner/plan.h states what each one does.
+
+#include <memory>
+
+#include "sql/planner/plan.h"
+
+namespace holdfast::sql {
+
+class PlanExecutor;
+
+// An iterator that leaves each row in the executor's slots. It is built once and then serves many
+// executions. Every function may suspend. After an exception it is only destroyed.
+class Operator {
+ public:
+  virtual ~Operator() = default;
+
+  // Starts or restarts the iteration.
+  virtual void start_rows() = 0;
+  // Returns false at the end, and is then not called again before start_rows().
+  virtual bool read_next() = 0;
+  // Releases the operator's own scanners and buffers at the end of an execution.
+  virtual void finish_execution() {}
+};
+
+using OperatorPtr = std::unique_ptr<Operator>;
+
+// scan_operator.cpp
+OperatorPtr make_operator(const ScanNode& node, PlanExecutor& executor);
+// streaming_operators.cpp
+OperatorPtr make_operator(const ValuesNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const GenerateNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const FilterNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const ProjectNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const LimitNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const AppendNode& node, PlanExecutor& executor);
+// buffering_operators.cpp
+OperatorPtr make_operator(const VirtualScanNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const SortNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const DistinctNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const SetOperationNode& node, PlanExecutor& executor);
+// join_operators.cpp
+OperatorPtr make_operator(const NestedLoopNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const HashJoinNode& node, PlanExecutor& executor);
+// aggregate_operator.cpp
+OperatorPtr make_operator(const AggregateNode& node, PlanExecutor& executor);
+// window_operator.cpp
+OperatorPtr make_operator(const WindowNode& node, PlanExecutor& executor);
+// cte_operators.cpp
+OperatorPtr make_operator(const RecursiveUnionNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const CteScanNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const ResetCtesNode& node, PlanExecutor& executor);
+// write_operators.cpp
+OperatorPtr make_operator(const LockRowsNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const InsertNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const UpdateNode& node, PlanExecutor& executor);
+OperatorPtr make_operator(const DeleteNode& node, PlanExecutor& executor);
+
+}  // namespace holdfast::sql

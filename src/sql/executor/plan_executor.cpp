@@ -1,0 +1,125 @@
+#include "sql/executor/plan_executor.h"
+
+#include "common/fiber.h"
+#include "sql/executor/run_plan.h"
+
+namespace holdfast::sql {
+
+CteBuffer::CteBuffer(const RowSource& source, PlanExecutor& executor)
+    : source_(source), executor_(executor), rows_(executor.get_runtime()) {}
+
+bool CteBuffer::advance_source() {
+  if (is_finished_) return false;
+  check_stack_depth();
+  if (input_ == nullptr) input_ = &executor_.build_operator(*source_.plan);
+  if (!std::exchange(is_started_, true)) input_->start_rows();
+  is_finished_ = !input_->read_next();
+  return !is_finished_;
+}
+
+std::optional<std::string_view> CteBuffer::read_row(std::size_t index) {
+  if (index == rows_.get_row_count()) {
+    if (!advance_source()) return std::nullopt;
+    row_.clear();
+    executor_.get_evaluator().append_stored_values(row_, source_.outputs);
+    rows_.append_row(row_);
+  }
+  return rows_.get_row(index);
+}
+
+void CteBuffer::drain_source() {
+  while (advance_source()) executor_.get_runtime().check_interrupts();
+}
+
+void CteBuffer::clear() {
+  is_started_ = false;
+  is_finished_ = false;
+  rows_.clear();
+  trim_scratch_string(row_);
+}
+
+PlanExecutor::PlanExecutor(StatementPlanPtr plan, ExecutionContext& context)
+    : plan_(std::move(plan)),
+      runtime_(context),
+      evaluator_(runtime_, plan_->slot_count,
+                 plan_->parameter_types.size() + plan_->literal_types.size(), plan_->cache_count,
+                 this),
+      foreign_keys_(runtime_),
+      subqueries_(plan_->subqueries.size()),
+      output_row_(plan_->root.outputs.size()) {
+  ctes_.reserve(plan_->ctes.size());
+  work_tables_.reserve(plan_->ctes.size());
+  for (const CtePlan& cte : plan_->ctes) {
+    ctes_.emplace_back(cte.source, *this);
+    work_tables_.emplace_back(runtime_);
+  }
+  root_ = &build_operator(*plan_->root.plan);
+}
+
+PlanExecutor::~PlanExecutor() = default;
+
+Operator& PlanExecutor::build_operator(const PlanNode& node) {
+  check_stack_depth();
+  OperatorPtr result = std::visit(
+      [this](const auto& operation) { return make_operator(operation, *this); }, node.operation);
+  return *operators_.emplace_back(std::move(result));
+}
+
+std::uint64_t PlanExecutor::execute_plan(ExecutionContext& context, RowSink& sink,
+                                         std::optional<ResumePosition>* position) {
+  runtime_.set_context(context);
+  const bool can_pause = position != nullptr && plan_->resumable_scan != nullptr;
+  is_resuming_ = can_pause && position->has_value();
+  if (is_resuming_) position_ = *std::exchange(*position, std::nullopt);
+
+  std::uint64_t row_count = 0;
+  root_->start_rows();
+  while (root_->read_next()) {
+    ++row_count;
+    if (plan_->columns && !write_output_row(sink) && can_pause) {
+      position_.tree_id = get_scanned_tree(*plan_->resumable_scan);
+      *position = position_;
+      break;
+    }
+  }
+  for (std::size_t index = 0; index < ctes_.size(); ++index) {
+    if (plan_->ctes[index].is_data_modifying) ctes_[index].drain_source();
+  }
+  finish_execution();
+  return row_count;
+}
+
+bool PlanExecutor::write_output_row(RowSink& sink) {
+  for (std::size_t index = 0; index < output_row_.size(); ++index) {
+    output_row_[index] = evaluator_.evaluate_expression(*plan_->root.outputs[index]);
+  }
+  return sink.write_row(output_row_);
+}
+
+void PlanExecutor::finish_execution() {
+  for (const OperatorPtr& plan_operator : operators_) plan_operator->finish_execution();
+  for (const std::unique_ptr<SubqueryRunner>& subquery : subqueries_) {
+    if (subquery) subquery->clear_results();
+  }
+  for (CteBuffer& cte : ctes_) cte.clear();
+  for (RowBuffer& work_table : work_tables_) work_table.clear();
+  for (Value& value : output_row_) value = Value();
+  evaluator_.clear_values();
+  foreign_keys_.finish_statement();
+}
+
+Value PlanExecutor::evaluate_subquery(const Expression& expression) {
+  std::unique_ptr<SubqueryRunner>& runner = subqueries_[expression.index];
+  if (!runner) {
+    const SubqueryPlan& subquery = plan_->subqueries[expression.index];
+    runner = std::make_unique<SubqueryRunner>(subquery, build_operator(*subquery.source.plan),
+                                              evaluator_);
+  }
+  return runner->compute_result(expression.arguments);
+}
+
+std::uint64_t run_plan(const StatementPlanPtr& plan, ExecutionContext& context, RowSink& sink) {
+  return PlanExecutor(plan, context).execute_plan(context, sink, nullptr);
+}
+
+}  // namespace holdfast::sql

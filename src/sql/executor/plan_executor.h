@@ -1,0 +1,130 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/executor/evaluator.h"
+#include "sql/executor/foreign_key_enforcer.h"
+#include "sql/executor/operator.h"
+#include "sql/executor/subquery_runner.h"
+
+namespace holdfast::sql {
+
+// Where a resumable query paused. Sessions mirror its encoding.
+struct ResumePosition {
+  TreeId tree_id{};
+  std::string last_key;                              // Of the last entry that produced a row.
+  std::optional<std::uint64_t> remaining_row_count;  // Under LIMIT.
+};
+
+// Returns the tree whose order `scan` follows.
+inline TreeId get_scanned_tree(const ScanNode& scan) {
+  return scan.index != nullptr ? scan.index->tree_id : scan.target.table->tree_id;
+}
+
+// The rows of a CTE, computed on demand.
+class CteBuffer {
+ public:
+  CteBuffer(const RowSource& source, PlanExecutor& executor);
+
+  // Returns nothing past the last row.
+  std::optional<std::string_view> read_row(std::size_t index);
+  // Runs the source to its end, without buffering the rows that remain.
+  void drain_source();
+  void clear();
+
+ private:
+  bool advance_source();
+
+  const RowSource& source_;
+  PlanExecutor& executor_;
+  Operator* input_ = nullptr;
+  bool is_started_ = false;
+  bool is_finished_ = false;
+  RowBuffer rows_;
+  std::string row_;
+};
+
+// The operators, slots and buffers that run one plan. It runs one execution at a time, and can be
+// reused after each one that did not throw.
+class PlanExecutor final : private SubqueryEvaluator {
+ public:
+  PlanExecutor(StatementPlanPtr plan, ExecutionContext& context);
+  ~PlanExecutor() override;
+
+  // The caller assigns all of them before each execution.
+  [[nodiscard]] std::span<Value> get_parameters() { return evaluator_.get_parameters(); }
+
+  // Writes the rows to `sink` if the plan has result columns, and returns the row count. Does not
+  // call RowSink::start_result. The caller holds the table locks.
+  //
+  // `position` is null if the execution must not pause. Otherwise it holds the position to resume
+  // from, if any, and receives the position of a pause, if there is one.
+  std::uint64_t execute_plan(ExecutionContext& context, RowSink& sink,
+                             std::optional<ResumePosition>* position);
+
+  // The rest serves operators.
+
+  // The executor owns the result.
+  Operator& build_operator(const PlanNode& node);
+
+  [[nodiscard]] const StatementPlan& get_plan() const { return *plan_; }
+  [[nodiscard]] StatementRuntime& get_runtime() { return runtime_; }
+  [[nodiscard]] Evaluator& get_evaluator() { return evaluator_; }
+  [[nodiscard]] ForeignKeyEnforcer& get_foreign_keys() { return foreign_keys_; }
+  [[nodiscard]] CteBuffer& get_cte(std::uint32_t index) { return ctes_[index]; }
+  [[nodiscard]] RowBuffer& get_work_table(std::uint32_t index) { return work_tables_[index]; }
+
+  // The scan and the LIMIT of a resumable plan read this when they start, if is_resuming(), and
+  // keep it up to date.
+  [[nodiscard]] ResumePosition& get_position() { return position_; }
+  [[nodiscard]] bool is_resuming() const { return is_resuming_; }
+
+ private:
+  Value evaluate_subquery(const Expression& expression) override;
+  bool write_output_row(RowSink& sink);
+  void finish_execution();
+
+  StatementPlanPtr plan_;
+  StatementRuntime runtime_;
+  Evaluator evaluator_;
+  ForeignKeyEnforcer foreign_keys_;
+  std::vector<CteBuffer> ctes_;
+  std::vector<RowBuffer> work_tables_;
+  std::vector<std::unique_ptr<SubqueryRunner>> subqueries_;  // Each is built at its first use.
+  ResumePosition position_;
+  bool is_resuming_ = false;
+  std::vector<Value> output_row_;
+  std::vector<OperatorPtr> operators_;
+  Operator* root_ = nullptr;
+};
+
+// The base of operators: their node, and shortcuts to the parts of the executor.
+template <typename Node>
+class NodeOperator : public Operator {
+ protected:
+  NodeOperator(const Node& node, PlanExecutor& executor)
+      : node_(node),
+        executor_(executor),
+        runtime_(executor.get_runtime()),
+        evaluator_(executor.get_evaluator()),
+        slots_(evaluator_.get_slots()) {}
+
+  void set_slots_to_null(std::span<const Slot> slots) {
+    for (const Slot slot : slots) slots_[slot] = Value();
+  }
+  void append_slot_keys(std::string& output, std::span<const TypedSlot> keys) const {
+    for (const TypedSlot& key : keys) append_key_value(output, key.type_id, slots_[key.slot]);
+  }
+
+  const Node& node_;
+  PlanExecutor& executor_;
+  StatementRuntime& runtime_;
+  Evaluator& evaluator_;
+  Value* const slots_;
+};
+
+}  // namespace holdfast::sql

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "sql/executor/row_format.h"
+#include "sql/executor/statement_runtime.h"
+#include "sql/planner/plan.h"
+
+namespace holdfast::sql {
+
+using WaitAction = ast::LockingClause::WaitAction;
+
+// Returns the mode that two-phase locking takes for `mode`. A read of the whole row must exclude
+// every update, so kForKeyShare becomes kForShare.
+inline LockMode get_two_phase_mode(LockMode mode) {
+  return mode == LockMode::kForKeyShare ? LockMode::kForShare : mode;
+}
+
+inline WaitPolicy get_wait_policy(const RowLock& lock) {
+  return lock.wait_action == WaitAction::kWait ? WaitPolicy::kWait : WaitPolicy::kNoWait;
+}
+
+// Throws the 55P03 of NOWAIT.
+[[noreturn]] void throw_row_lock_unavailable(const TableDefinition& table);
+// Throws the 40001 of a row that changed after the transaction's snapshot.
+[[noreturn]] void throw_concurrent_change(bool is_deleted);
+
+// Locks the row `key`, which an earlier read found, and returns its latest version. Returns nothing
+// if the row no longer exists or SKIP LOCKED skips it. Under a transaction snapshot, throws 40001
+// if the row has changed. `key` must not point into an Entry.
+std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string_view key,
+                                     const RowLock& lock, StatementRuntime& runtime);
+
+// Returns a decoder that loads `columns` into their slots.
+RowDecoder make_slot_decoder(const TableDefinition& table, std::span<const ColumnSlot> columns);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,221 @@
+// Table and index scans, with the locking of each concurrency mode.
+
+#include <algorithm>
+
+#include "sql/executor/key_range_iterator.h"
+#include "sql/executor/plan_executor.h"
+#include "sql/executor/row_filter.h"
+#include "sql/executor/row_locking.h"
+
+namespace holdfast::sql {
+namespace {
+
+bool is_secondary_scan(const ScanNode& node) {
+  return node.index != nullptr && !node.index->is_primary;
+}
+
+// Returns, for each key of an index-only scan, the slot of the column that it restores, if any.
+std::vector<std::optional<Slot>> find_index_key_slots(const ScanNode& node) {
+  std::vector<std::optional<Slot>> slots;
+  if (!is_secondary_scan(node) || !node.is_index_only) return slots;
+  for (const IndexKey& key : node.index->keys) {
+    const auto column =
+        std::ranges::find(node.target.columns, key.column_number, &ColumnSlot::column_number);
+    const bool is_restored =
+        column != node.target.columns.end() && is_key_decoding_exact(key.type_id);
+    slots.push_back(is_restored ? std::optional(column->slot) : std::nullopt);
+  }
+  return slots;
+}
+
+std::vector<ColumnSlot> remove_columns(std::vector<ColumnSlot> columns,
+                                       const std::vector<std::optional<Slot>>& slots) {
+  std::erase_if(columns, [&](const ColumnSlot& column) {
+    return std::ranges::find(slots, std::optional(column.slot)) != slots.end();
+  });
+  return columns;
+}
+
+class ScanOperator final : public NodeOperator<ScanNode> {
+ public:
+  ScanOperator(const ScanNode& node, PlanExecutor& executor)
+      : NodeOperator(node, executor),
+        table_(*node.target.table),
+        tree_id_(get_scanned_tree(node)),
+        is_secondary_(is_secondary_scan(node)),
+        position_(executor.get_plan().resumable_scan == &node ? &executor.get_position() : nullptr),
+        ranges_(node, evaluator_),
+        index_key_slots_(find_index_key_slots(node)),
+        filter_(table_, remove_columns(node.target.columns, index_key_slots_), node.filter,
+                evaluator_) {
+    if (node.lock) latest_row_decoder_ = make_slot_decoder(table_, node.target.columns);
+  }
+
+  void start_rows() override {
+    scanner_.reset();
+    choose_locking();
+    resume_key_.reset();
+    if (position_ != nullptr && executor_.is_resuming()) resume_key_ = position_->last_key;
+    ranges_.start_ranges();
+  }
+
+  bool read_next() override {
+    while (true) {
+      while (scanner_) {
+        const Entry* entry = scanner_->read_next();
+        if (entry == nullptr) {
+          scanner_.reset();
+        } else if (accept_entry(*entry)) {
+          return true;
+        }
+      }
+      if (!ranges_.advance_range()) return false;
+      if (!node_.is_unique_lookup) {
+        open_range();
+      } else if (look_up_key()) {
+        return true;
+      }
+    }
+  }
+
+  void finish_execution() override {
+    scanner_.reset();
+    ranges_.clear_values();
+  }
+
+ private:
+  void choose_locking() {
+    range_lock_.reset();
+    read_mode_ = ReadMode::kSnapshot;
+    if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
+      const RowLock lock =
+          node_.lock.value_or(node_.later_lock.value_or(RowLock{LockMode::kForShare}));
+      if (lock.wait_action == WaitAction::kSkipLocked) {
+        read_mode_ = ReadMode::kLatest;
+      } else {
+        read_mode_ = ReadMode::kLocking;
+        range_lock_ = RowLock{get_two_phase_mode(lock.mode), lock.wait_action};
+      }
+    }
+  }
+
+  void open_range() {
+    KeyRange range = ranges_.make_range();
+    const bool is_forward = node_.direction == ScanDirection::kForward;
+    // A resumed scan requests the same range again, which finds the lock that it already holds.
+    if (range_lock_ && !runtime_.get_access().lock_range(tree_id_, range, range_lock_->mode,
+                                                         get_wait_policy(*range_lock_))) {
+      throw_row_lock_unavailable(table_);
+    }
+    if (resume_key_ && is_forward) range.begin = std::max(range.begin, get_next_key(*resume_key_));
+    if (resume_key_ && !is_forward && (!range.end || *resume_key_ < *range.end)) {
+      range.end = resume_key_;
+    }
+    runtime_.check_interrupts();
+    scanner_.emplace(runtime_.get_access(), tree_id_, std::move(range), node_.direction,
+                     read_mode_);
+  }
+
+  bool look_up_key() {
+    const std::string& key = ranges_.get_prefix();
+    if (resume_key_ &&
+        (node_.direction == ScanDirection::kForward ? key <= *resume_key_ : key >= *resume_key_)) {
+      runtime_.check_interrupts();
+      return false;
+    }
+    const std::optional<Entry> entry = read_entry(tree_id_, key);
+    return entry && accept_entry(*entry);
+  }
+
+  std::optional<Entry> read_entry(TreeId tree_id, std::string_view key) {
+    DataAccess& access = runtime_.get_access();
+    if (range_lock_ &&
+        !access.lock_key(tree_id, key, range_lock_->mode, get_wait_policy(*range_lock_))) {
+      throw_row_lock_unavailable(table_);
+    }
+    return access.read_entry(tree_id, key, read_mode_);
+  }
+
+  bool accept_entry(const Entry& entry) {
+    if (is_secondary_) return accept_index_entry(entry) && accept_loaded_row();
+    if (!filter_.load_row(entry.key, entry.value)) return false;
+    if (position_ != nullptr) position_->last_key = entry.key;
+    if (node_.lock || node_.target.key_slot) row_key_ = entry.key;
+    return accept_loaded_row();
+  }
+
+  bool accept_index_entry(const Entry& entry) {
+    if (position_ != nullptr) position_->last_key = entry.key;
+    if (read_mode_ == ReadMode::kLatest) index_entry_key_ = entry.key;
+    row_key_ = get_indexed_row_key(*node_.index, entry.key, entry.value);
+    if (!node_.is_index_only) {
+      const std::optional<Entry> row = read_entry(table_.tree_id, row_key_);
+      return row && filter_.load_row(row_key_, row->value);
+    }
+
+    std::string_view key = entry.key;
+    Value skipped_value;
+    for (std::size_t index = 0; index < index_key_slots_.size(); ++index) {
+      const IndexKey& index_key = node_.index->keys[index];
+      const std::optional<Slot> slot = index_key_slots_[index];
+      read_key_value(key, index_key.type_id, get_key_order(index_key),
+                     slot ? slots_[*slot] : skipped_value);
+    }
+    return filter_.load_row(row_key_, {});
+  }
+
+  bool accept_loaded_row() {
+    if (node_.target.key_slot) slots_[*node_.target.key_slot].assign_string(row_key_);
+    if (!filter_.test_loaded_row()) return false;
+    // Under two-phase locking the row is locked already, unless only its index entry was read.
+    if (!node_.lock || (range_lock_ && !(is_secondary_ && node_.is_index_only))) return true;
+    return lock_loaded_row();
+  }
+
+  bool lock_loaded_row() {
+    DataAccess& access = runtime_.get_access();
+    if (node_.lock->wait_action == WaitAction::kSkipLocked &&
+        runtime_.get_concurrency_mode() == ConcurrencyMode::kStatementSnapshot) {
+      // A row that no longer qualifies is not returned, so it must not be locked.
+      if (!recheck_row(access.read_entry(table_.tree_id, row_key_, ReadMode::kLatest))) {
+        return false;
+      }
+    }
+    if (!recheck_row(lock_latest_row(table_, row_key_, *node_.lock, runtime_))) return false;
+    // Without a snapshot or a range lock, the row may have moved to an entry that is still ahead.
+    return !is_secondary_ || read_mode_ != ReadMode::kLatest ||
+           access.read_entry(tree_id_, index_entry_key_, ReadMode::kLatest).has_value();
+  }
+
+  bool recheck_row(const std::optional<Entry>& latest_row) {
+    if (!latest_row) return false;
+    if (!latest_row->is_newer_than_snapshot) return true;
+    latest_row_decoder_.decode_row(row_key_, latest_row->value, slots_);
+    return evaluator_.test_condition(node_.recheck);
+  }
+
+  const TableDefinition& table_;
+  const TreeId tree_id_;
+  const bool is_secondary_;
+  ResumePosition* const position_;  // Null unless this is the resumable scan.
+  KeyRangeIterator ranges_;
+  const std::vector<std::optional<Slot>> index_key_slots_;
+  const RowFilter filter_;
+  RowDecoder latest_row_decoder_;
+
+  ReadMode read_mode_ = ReadMode::kSnapshot;
+  // Taken on each range, on each looked-up key and on each row that an index entry refers to.
+  std::optional<RowLock> range_lock_;
+  std::optional<std::string> resume_key_;
+  std::optional<Scanner> scanner_;
+  std::string row_key_;
+  std::string index_entry_key_;
+};
+
+}  // namespace
+
+OperatorPtr make_operator(const ScanNode& node, PlanExecutor& executor) {
+  return std::make_unique<ScanOperator>(node, executor);
+}
+
+}  // namespace holdfast::sql

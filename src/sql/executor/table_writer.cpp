@@ -1,0 +1,295 @@
+#include "sql/executor/table_writer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sql/executor/constraint_errors.h"
+#include "sql/executor/foreign_key_enforcer.h"
+
+namespace holdfast::sql {
+
+TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
+                         ForeignKeyEnforcer* foreign_keys)
+    : plan_(std::move(plan)),
+      runtime_(runtime),
+      foreign_keys_(plan_->foreign_keys.empty() && plan_->referencing_foreign_keys.empty()
+                        ? nullptr
+                        : foreign_keys),
+      format_(*plan_->table),
+      evaluator_(runtime, std::max<std::size_t>(plan_->slot_count, plan_->table->columns.size())),
+      tree_ids_{plan_->table->tree_id} {
+  for (const ColumnDefinition& column : get_table().columns) {
+    if (column.is_not_null && !column.is_dropped) {
+      not_null_column_indexes_.push_back(get_column_index(column.number));
+    }
+  }
+  for (const IndexDefinition& index : get_table().indexes) {
+    if (index.is_primary) continue;
+    tree_ids_.push_back(index.tree_id);
+    has_index_expressions_ |=
+        !index.predicate.empty() ||
+        std::ranges::find(index.keys, 0, &IndexKey::column_number) != index.keys.end();
+  }
+  new_entries_.resize(tree_ids_.size());
+  new_entries_[0] = {.is_present = true, .is_unique = true};
+}
+
+Value TableWriter::evaluate_default(ColumnNumber column_number) {
+  return evaluator_.evaluate_expression(*plan_->defaults[get_column_index(column_number)]);
+}
+
+void TableWriter::insert_row(std::span<const Value> row) {
+  check_constraints(row);
+  encode_new_entries({}, row);
+  for (std::size_t tree_index = 0; tree_index < tree_ids_.size(); ++tree_index) {
+    insert_new_entry(tree_index, row);
+  }
+  if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, {}, {}, new_entries_[0].key, row);
+}
+
+std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
+    std::span<const Value> row, std::span<const std::size_t> arbiter_indexes) {
+  check_constraints(row);
+  encode_new_entries({}, row);
+  // The insertion is the atomic test. The read before it waits for no lock on an existing row.
+  do {
+    if (std::optional<Conflict> conflict = find_conflict(arbiter_indexes)) return conflict;
+  } while (!insert_arbiter_entries(arbiter_indexes));
+
+  for (const std::size_t index : arbiter_indexes) {
+    if (get_tree_index(index) != 0) new_entries_[get_tree_index(index)].is_present = false;
+  }
+  const bool is_row_inserted = std::ranges::any_of(
+      arbiter_indexes, [this](std::size_t index) { return get_tree_index(index) == 0; });
+  for (std::size_t tree_index = is_row_inserted ? 1 : 0; tree_index < tree_ids_.size();
+       ++tree_index) {
+    insert_new_entry(tree_index, row);
+  }
+  if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, {}, {}, new_entries_[0].key, row);
+  return std::nullopt;
+}
+
+std::optional<TableWriter::Conflict> TableWriter::find_conflict(
+    std::span<const std::size_t> arbiter_indexes) {
+  for (const std::size_t index : arbiter_indexes) {
+    const std::size_t tree_index = get_tree_index(index);
+    const IndexEntry& entry = new_entries_[tree_index];
+    if (!entry.is_present || !entry.is_unique) continue;
+    if (const std::optional<Entry> existing_entry =
+            runtime_.get_access().read_entry(tree_ids_[tree_index], entry.key, ReadMode::kCurrent)) {
+      return Conflict{.row_key = tree_index == 0 ? entry.key : std::string(existing_entry->value),
+                      .tree_id = tree_ids_[tree_index],
+                      .entry_key = entry.key};
+    }
+  }
+  return std::nullopt;
+}
+
+// Inserts all of the entries or none.
+bool TableWriter::insert_arbiter_entries(std::span<const std::size_t> arbiter_indexes) {
+  DataAccess& access = runtime_.get_access();
+  const auto failed_index = std::ranges::find_if(arbiter_indexes, [&](std::size_t index) {
+    const IndexEntry& entry = new_entries_[get_tree_index(index)];
+    return entry.is_present &&
+           !access.insert_entry(tree_ids_[get_tree_index(index)], entry.key, entry.value);
+  });
+  if (failed_index == arbiter_indexes.end()) return true;
+  for (const std::size_t index : std::span(arbiter_indexes.begin(), failed_index)) {
+    const IndexEntry& entry = new_entries_[get_tree_index(index)];
+    if (entry.is_present) access.erase_entry(tree_ids_[get_tree_index(index)], entry.key);
+  }
+  return false;
+}
+
+void TableWriter::update_row(std::string_view key, std::span<const Value> old_row,
+                             std::span<const Value> new_row) {
+  DataAccess& access = runtime_.get_access();
+  check_constraints(new_row);
+  encode_new_entries(key, new_row);
+  const IndexEntry& row_entry = new_entries_[0];
+  // Foreign key checks rely on kForUpdate for the removal of any unique key.
+  const auto lock_for_key_change = [&] { access.lock_key(tree_ids_[0], key, LockMode::kForUpdate); };
+  if (row_entry.key == key) {
+    access.put_entry(tree_ids_[0], key, row_entry.value);
+  } else {
+    lock_for_key_change();
+    access.erase_entry(tree_ids_[0], key);
+    insert_new_entry(0, new_row);
+  }
+
+  for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
+    load_row_if_needed(old_row);
+    encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entry_);
+    const IndexEntry& new_entry = new_entries_[tree_index];
+    if (old_entry_.is_present) {
+      if (new_entry.is_present && old_entry_.key == new_entry.key &&
+          old_entry_.value == new_entry.value) {
+        continue;
+      }
+      if (old_entry_.is_unique) lock_for_key_change();
+      access.erase_entry(tree_ids_[tree_index], old_entry_.key);
+    }
+    insert_new_entry(tree_index, new_row);
+  }
+  if (foreign_keys_ != nullptr) {
+    foreign_keys_->record_write(*plan_, key, old_row, row_entry.key, new_row);
+  }
+}
+
+void TableWriter::delete_row(std::string_view key, std::span<const Value> old_row) {
+  DataAccess& access = runtime_.get_access();
+  access.erase_entry(tree_ids_[0], key);
+  load_row_if_needed(old_row);
+  for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
+    encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entry_);
+    if (old_entry_.is_present) access.erase_entry(tree_ids_[tree_index], old_entry_.key);
+  }
+  if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, key, old_row, {}, {});
+}
+
+void TableWriter::build_index_entry(std::size_t index, std::string_view key,
+                                    std::span<const Value> row) {
+  const IndexDefinition& definition = get_table().indexes[index];
+  IndexEntry& entry = new_entries_[get_tree_index(index)];
+  load_row_if_needed(row);
+  encode_index_entry(index, key, row, entry);
+  if (!entry.is_present ||
+      runtime_.get_access().insert_entry(definition.tree_id, entry.key, entry.value)) {
+    return;
+  }
+  throw_table_error(get_table(),
+                    {.sqlstate = sqlstate::kUniqueViolation,
+                     .message = fmt::format("could not create unique index \"{}\"", definition.name),
+                     .detail = describe_index_key(index, row) + " is duplicated.",
+                     .constraint_name = definition.name});
+}
+
+void TableWriter::clear_values() {
+  if (has_index_expressions_ || !plan_->checks.empty()) evaluator_.clear_values();
+  for (IndexEntry& entry : new_entries_) {
+    trim_scratch_string(entry.key);
+    trim_scratch_string(entry.value);
+  }
+}
+
+void TableWriter::check_constraints(std::span<const Value> row) {
+  const TableDefinition& table = get_table();
+  for (const std::size_t index : not_null_column_indexes_) {
+    if (!row[index].is_null()) continue;
+    const std::string& name = table.columns[index].name;
+    throw_table_error(
+        table, {.sqlstate = sqlstate::kNotNullViolation,
+                .message = fmt::format(
+                    R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+                    name, table.name),
+                .detail = describe_failing_row(table, row, runtime_.get_context()),
+                .column_name = name});
+  }
+  if (plan_->checks.empty()) return;
+  evaluator_.load_table_row(row);
+  for (std::size_t index = 0; index < plan_->checks.size(); ++index) {
+    const Value result = evaluator_.evaluate_expression(*plan_->checks[index]);
+    if (result.is_null() || result.get_bool()) continue;
+    const std::string& name = table.checks[index].name;
+    throw_table_error(
+        table, {.sqlstate = sqlstate::kCheckViolation,
+                .message = fmt::format(R"(new row for relation "{}" violates check constraint "{}")",
+                                       table.name, name),
+                .detail = describe_failing_row(table, row, runtime_.get_context()),
+                .constraint_name = name});
+  }
+}
+
+void TableWriter::load_row_if_needed(std::span<const Value> row) {
+  if (has_index_expressions_) evaluator_.load_table_row(row);
+}
+
+void TableWriter::encode_new_entries(std::string_view key, std::span<const Value> row) {
+  IndexEntry& row_entry = new_entries_[0];
+  row_entry.key.clear();
+  if (format_.has_primary_key()) {
+    format_.append_key(row_entry.key, row);
+  } else if (!key.empty()) {
+    row_entry.key = key;
+  } else {
+    DataAccess& access = runtime_.get_access();
+    const std::int64_t row_id = access.get_counter(tree_ids_[0]).value_or(0) + 1;
+    access.set_counter(tree_ids_[0], row_id);
+    append_key_value(row_entry.key, TypeId::kInt8, Value::from_integer(row_id));
+  }
+  row_entry.value.clear();
+  format_.append_value(row_entry.value, row);
+
+  load_row_if_needed(row);
+  for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
+    encode_index_entry(get_index_of_tree(tree_index), row_entry.key, row, new_entries_[tree_index]);
+  }
+}
+
+// Precondition: load_row_if_needed(row) was called.
+void TableWriter::encode_index_entry(std::size_t index, std::string_view row_key,
+                                     std::span<const Value> row, IndexEntry& entry) {
+  const BoundIndex& bound_index = plan_->indexes[index];
+  entry.is_present = evaluator_.test_condition(bound_index.predicate);
+  if (!entry.is_present) return;
+
+  entry.is_unique = bound_index.definition->is_unique;
+  entry.key.clear();
+  Value temporary;
+  for (std::size_t key_index = 0; key_index < bound_index.keys.size(); ++key_index) {
+    const IndexKey& key = bound_index.definition->keys[key_index];
+    const Value& value =
+        key.column_number != 0
+            ? row[get_column_index(key.column_number)]
+            : evaluator_.evaluate_expression(*bound_index.keys[key_index], temporary);
+    entry.is_unique &= !value.is_null();
+    append_key_value(entry.key, key.type_id, value, get_key_order(key));
+  }
+  entry.value.clear();
+  (entry.is_unique ? entry.value : entry.key).append(row_key);
+}
+
+bool TableWriter::try_insert_entry(TreeId tree_id, const IndexEntry& entry) {
+  DataAccess& access = runtime_.get_access();
+  if (access.insert_entry(tree_id, entry.key, entry.value)) return true;
+  if (runtime_.get_concurrency_mode() != ConcurrencyMode::kTwoPhaseLocking) return false;
+  // The error tells the transaction that the key exists, and a savepoint lets it act on that.
+  access.lock_key(tree_id, entry.key, LockMode::kForKeyShare);
+  return access.insert_entry(tree_id, entry.key, entry.value);
+}
+
+void TableWriter::insert_new_entry(std::size_t tree_index, std::span<const Value> row) {
+  const IndexEntry& entry = new_entries_[tree_index];
+  if (!entry.is_present || try_insert_entry(tree_ids_[tree_index], entry)) return;
+  if (tree_index == 0 && !format_.has_primary_key()) {
+    throw_sql_error(sqlstate::kInternalError,
+                    fmt::format("generated row id of table \"{}\" is in use", get_table().name));
+  }
+  const std::size_t index = get_index_of_tree(tree_index);
+  const std::string& name = get_table().indexes[index].name;
+  throw_table_error(
+      get_table(),
+      {.sqlstate = sqlstate::kUniqueViolation,
+       .message = fmt::format("duplicate key value violates unique constraint \"{}\"", name),
+       .detail = describe_index_key(index, row) + " already exists.",
+       .constraint_name = name});
+}
+
+std::string TableWriter::describe_index_key(std::size_t index, std::span<const Value> row) {
+  const BoundIndex& bound_index = plan_->indexes[index];
+  evaluator_.load_table_row(row);
+  std::vector<std::string_view> names;
+  std::vector<std::string> texts;
+  for (std::size_t key_index = 0; key_index < bound_index.keys.size(); ++key_index) {
+    const IndexKey& key = bound_index.definition->keys[key_index];
+    names.emplace_back(key.column_number != 0 ? get_table().get_column(key.column_number).name
+                                              : key.expression);
+    texts.push_back(describe_value(key.type_id,
+                                   evaluator_.evaluate_expression(*bound_index.keys[key_index]),
+                                   runtime_.get_context()));
+  }
+  return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(texts, ", "));
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,324 @@
+#include <algorithm>
+
+#include "common/check.h"
+#include "sql/executor/plan_executor.h"
+
+namespace holdfast::sql {
+namespace {
+
+// Row indexes within a partition: [begin, end).
+struct RowRange {
+  std::int64_t begin = 0;
+  std::int64_t end = 0;
+};
+
+// A row and its neighbourhood in its partition.
+struct WindowPosition {
+  std::int64_t row_index = 0;
+  std::int64_t row_count = 0;
+  RowRange peers;
+  std::int64_t peer_group_number = 0;  // From 1.
+};
+
+// Computes one call for the rows of a partition, in order.
+class WindowFunction {
+ public:
+  WindowFunction(const WindowCall& call, Evaluator& evaluator)
+      : call_(call),
+        evaluator_(evaluator),
+        runtime_(evaluator.get_runtime()),
+        argument_rows_(runtime_),
+        arguments_(call.aggregate ? call.aggregate->arguments.size() : call.arguments.size()) {}
+
+  void evaluate_frame_offsets() {
+    start_offset_ = evaluate_offset(call_.frame_start, "starting");
+    end_offset_ = evaluate_offset(call_.frame_end, "ending");
+  }
+
+  // Stores the arguments of the input's current row, after a flag that tells whether it counts.
+  void add_current_row() {
+    row_.clear();
+    if (!call_.aggregate) {
+      append_stored_value(row_, Value::from_bool(true));
+      evaluator_.append_stored_values(row_, call_.arguments);
+    } else {
+      const bool is_included = evaluator_.test_condition(call_.filter) &&
+                               evaluator_.evaluate_arguments(*call_.aggregate, arguments_);
+      append_stored_value(row_, Value::from_bool(is_included));
+      if (is_included) {
+        for (const Value& argument : arguments_) append_stored_value(row_, argument);
+      }
+    }
+    argument_rows_.append_row(row_);
+  }
+
+  void store_result(const WindowPosition& position) {
+    evaluator_.get_slots()[call_.result_slot] = compute_result(position);
+  }
+
+  void clear_partition() {
+    argument_rows_.clear();
+    reset_accumulator();
+    for (Value& argument : arguments_) argument = Value();
+    trim_scratch_string(row_);
+  }
+
+ private:
+  using Kind = WindowCall::Kind;
+
+  std::int64_t evaluate_offset(const WindowFrameBound& bound, std::string_view side) {
+    if (!bound.offset) return 0;
+    const Value offset = evaluator_.evaluate_expression(*bound.offset);
+    const std::string subject = "frame " + std::string(side) + " offset must not be ";
+    if (offset.is_null()) throw_sql_error(sqlstate::kNullValueNotAllowed, subject + "null");
+    if (offset.get_integer() < 0) {
+      throw_sql_error(sqlstate::kInvalidPrecedingOrFollowingSize, subject + "negative");
+    }
+    return offset.get_integer();
+  }
+
+  // Returns the rows that `bound` names. The range may lie outside the partition.
+  [[nodiscard]] RowRange locate_bound(const WindowFrameBound& bound, std::int64_t offset,
+                                      const WindowPosition& position) const {
+    const std::int64_t index = position.row_index;
+    const std::int64_t distance = std::min(offset, position.row_count);
+    switch (bound.kind) {
+      case WindowFrameBound::Kind::kUnboundedPreceding:
+        return {0, 0};
+      case WindowFrameBound::Kind::kPreceding:
+        return {index - distance, index - distance + 1};
+      case WindowFrameBound::Kind::kCurrentRow:
+        return call_.is_rows_frame ? RowRange{index, index + 1} : position.peers;
+      case WindowFrameBound::Kind::kFollowing:
+        return {index + distance, index + distance + 1};
+      case WindowFrameBound::Kind::kUnboundedFollowing:
+        return {position.row_count, position.row_count};
+    }
+    HOLDFAST_UNREACHABLE();
+  }
+
+  [[nodiscard]] RowRange locate_frame(const WindowPosition& position) const {
+    const std::int64_t begin = std::clamp<std::int64_t>(
+        locate_bound(call_.frame_start, start_offset_, position).begin, 0, position.row_count);
+    return {begin, std::clamp(locate_bound(call_.frame_end, end_offset_, position).end, begin,
+                              position.row_count)};
+  }
+
+  bool load_arguments(std::int64_t row_index) {
+    std::string_view row = argument_rows_.get_row(static_cast<std::size_t>(row_index));
+    if (!read_stored_value(row).get_bool()) return false;
+    for (Value& argument : arguments_) read_stored_value(row, argument);
+    return true;
+  }
+
+  // Returns the first argument of the row, or `fallback` if the row is outside `range`.
+  Value read_value(std::int64_t row_index, RowRange range, Value fallback = {}) {
+    if (row_index < range.begin || row_index >= range.end) return fallback;
+    load_arguments(row_index);
+    return arguments_[0];
+  }
+
+  Value compute_result(const WindowPosition& position) {
+    const auto divide = [](std::int64_t dividend, std::int64_t divisor) {
+      return Value::from_float(
+          divisor == 0 ? 0 : static_cast<double>(dividend) / static_cast<double>(divisor));
+    };
+    const RowRange frame = locate_frame(position);
+    switch (call_.kind) {
+      case Kind::kAggregate:
+        return aggregate_frame(frame);
+      case Kind::kRowNumber:
+        return Value::from_integer(position.row_index + 1);
+      case Kind::kRank:
+        return Value::from_integer(position.peers.begin + 1);
+      case Kind::kDenseRank:
+        return Value::from_integer(position.peer_group_number);
+      case Kind::kPercentRank:
+        return divide(position.peers.begin, position.row_count - 1);
+      case Kind::kCumulativeDistribution:
+        return divide(position.peers.end, position.row_count);
+      case Kind::kNtile:
+        return compute_bucket(position);
+      case Kind::kLag:
+        return read_shifted_value(position, -1);
+      case Kind::kLead:
+        return read_shifted_value(position, 1);
+      case Kind::kFirstValue:
+        return read_value(frame.begin, frame);
+      case Kind::kLastValue:
+        return read_value(frame.end - 1, frame);
+      case Kind::kNthValue:
+        return read_nth_value(position, frame);
+    }
+    HOLDFAST_UNREACHABLE();
+  }
+
+  Value compute_bucket(const WindowPosition& position) {
+    load_arguments(0);
+    if (arguments_[0].is_null()) return {};
+    const std::int64_t bucket_count = arguments_[0].get_integer();
+    if (bucket_count <= 0) {
+      throw_sql_error(sqlstate::kInvalidArgumentForNtileFunction,
+                      "argument of ntile must be greater than zero");
+    }
+    // The first buckets hold one more row than the others.
+    const std::int64_t small_size = position.row_count / bucket_count;
+    const std::int64_t large_count = position.row_count % bucket_count;
+    const std::int64_t index = position.row_index;
+    return Value::from_integer(1 + (index < large_count * (small_size + 1)
+                                        ? index / (small_size + 1)
+                                        : (index - large_count) / small_size));
+  }
+
+  Value read_shifted_value(const WindowPosition& position, std::int64_t sign) {
+    load_arguments(position.row_index);
+    if (arguments_[1].is_null()) return {};
+    return read_value(position.row_index + sign * arguments_[1].get_integer(),
+                      {0, position.row_count}, arguments_[2]);
+  }
+
+  Value read_nth_value(const WindowPosition& position, RowRange frame) {
+    load_arguments(position.row_index);
+    if (arguments_[1].is_null()) return {};
+    if (arguments_[1].get_integer() <= 0) {
+      throw_sql_error(sqlstate::kInvalidArgumentForNthValueFunction,
+                      "argument of nth_value must be greater than zero");
+    }
+    return read_value(frame.begin + arguments_[1].get_integer() - 1, frame);
+  }
+
+  // A frame's end never moves back, so the state is kept for as long as its start does not move.
+  Value aggregate_frame(RowRange frame) {
+    if (!accumulator_ || frame.begin != accumulated_rows_.begin) {
+      reset_accumulator();
+      accumulator_ = call_.aggregate->function->create_accumulator();
+      accumulated_rows_ = {frame.begin, frame.begin};
+    }
+    const CallContext context = evaluator_.make_call_context(*call_.aggregate);
+    for (; accumulated_rows_.end < frame.end; ++accumulated_rows_.end) {
+      runtime_.check_interrupts();
+      if (!load_arguments(accumulated_rows_.end)) continue;
+      accumulator_->add_row(arguments_, context);
+      runtime_.release_memory(std::exchange(charged_size_, accumulator_->get_heap_size()));
+      runtime_.charge_memory(charged_size_);
+    }
+    return accumulator_->get_result(context);
+  }
+
+  void reset_accumulator() {
+    accumulator_.reset();
+    runtime_.release_memory(std::exchange(charged_size_, 0));
+  }
+
+  const WindowCall& call_;
+  Evaluator& evaluator_;
+  StatementRuntime& runtime_;
+  std::int64_t start_offset_ = 0;
+  std::int64_t end_offset_ = 0;
+  RowBuffer argument_rows_;
+  std::vector<Value> arguments_;
+  std::string row_;
+  std::unique_ptr<Accumulator> accumulator_;
+  RowRange accumulated_rows_;
+  std::size_t charged_size_ = 0;
+};
+
+// Buffers one partition at a time.
+class WindowOperator final : public NodeOperator<WindowNode> {
+ public:
+  WindowOperator(const WindowNode& node, PlanExecutor& executor)
+      : NodeOperator(node, executor),
+        input_(executor.build_operator(*node.input)),
+        rows_(runtime_),
+        peer_group_ends_(runtime_) {
+    functions_.reserve(node.calls.size());
+    for (const WindowCall& call : node.calls) functions_.emplace_back(call, evaluator_);
+  }
+
+  void start_rows() override {
+    finish_execution();
+    for (WindowFunction& function : functions_) function.evaluate_frame_offsets();
+    input_.start_rows();
+    if (input_.read_next()) pending_row_ = encode_row();
+  }
+
+  bool read_next() override {
+    if (++position_.row_index >= position_.row_count) {
+      if (!pending_row_) return false;
+      read_partition();
+    }
+    runtime_.check_interrupts();
+    if (position_.row_index == position_.peers.end) {
+      position_.peers = {position_.row_index,
+                         peer_group_ends_[static_cast<std::size_t>(position_.peer_group_number++)]};
+    }
+    restore_slots(rows_.get_row(static_cast<std::size_t>(position_.row_index)), slots_,
+                  node_.kept_slots);
+    for (WindowFunction& function : functions_) function.store_result(position_);
+    return true;
+  }
+
+  void finish_execution() override {
+    clear_partition();
+    pending_row_.reset();
+    trim_scratch_string(row_);
+  }
+
+ private:
+  const std::string& encode_row() {
+    row_.clear();
+    append_slots(row_, slots_, node_.kept_slots);
+    return row_;
+  }
+
+  [[nodiscard]] std::string encode_keys(std::span<const TypedSlot> keys) const {
+    std::string key;
+    append_slot_keys(key, keys);
+    return key;
+  }
+
+  void clear_partition() {
+    position_ = {};
+    rows_.clear();
+    peer_group_ends_.clear();
+    for (WindowFunction& function : functions_) function.clear_partition();
+  }
+
+  void read_partition() {
+    clear_partition();
+    restore_slots(*std::exchange(pending_row_, std::nullopt), slots_, node_.kept_slots);
+    const std::string partition_key = encode_keys(node_.partition_keys);
+    std::string order_key = encode_keys(node_.order_keys);
+    while (true) {
+      rows_.append_row(encode_row());
+      for (WindowFunction& function : functions_) function.add_current_row();
+      ++position_.row_count;
+      if (!input_.read_next()) break;
+      if (encode_keys(node_.partition_keys) != partition_key) {
+        pending_row_ = encode_row();
+        break;
+      }
+      if (std::string key = encode_keys(node_.order_keys); key != order_key) {
+        order_key = std::move(key);
+        peer_group_ends_.push_back(position_.row_count);
+      }
+    }
+    peer_group_ends_.push_back(position_.row_count);
+  }
+
+  Operator& input_;
+  std::vector<WindowFunction> functions_;
+  RowBuffer rows_;
+  ChunkedVector<std::int64_t> peer_group_ends_;
+  WindowPosition position_;
+  std::optional<std::string> pending_row_;  // The first row of the next partition.
+  std::string row_;
+};
+
+}  // namespace
+
+OperatorPtr make_operator(const WindowNode& node, PlanExecutor& executor) {
+  return std::make_unique<WindowOperator>(node, executor);
+}
+
+}  // namespace holdfast::sql

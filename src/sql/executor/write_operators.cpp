@@ -1,0 +1,212 @@
+// Row locks above joins and sorts, and INSERT, UPDATE and DELETE.
+
+#include <algorithm>
+
+#include "sql/executor/plan_executor.h"
+#include "sql/executor/row_locking.h"
+#include "sql/executor/table_writer.h"
+
+namespace holdfast::sql {
+namespace {
+
+class LockRowsOperator final : public NodeOperator<LockRowsNode> {
+ public:
+  LockRowsOperator(const LockRowsNode& node, PlanExecutor& executor)
+      : NodeOperator(node, executor), input_(executor.build_operator(*node.input)) {
+    for (const LockRowsNode::Target& target : node.targets) {
+      decoders_.push_back(make_slot_decoder(*target.slots.table, target.slots.columns));
+    }
+  }
+
+  void start_rows() override { input_.start_rows(); }
+
+  bool read_next() override {
+    while (input_.read_next()) {
+      if (lock_current_row()) return true;
+    }
+    return false;
+  }
+
+ private:
+  bool lock_current_row() {
+    bool has_changed = false;
+    for (std::size_t index = 0; index < node_.targets.size(); ++index) {
+      const LockRowsNode::Target& target = node_.targets[index];
+      const Value& key = slots_[*target.slots.key_slot];
+      if (key.is_null()) continue;
+      const std::optional<Entry> row =
+          lock_latest_row(*target.slots.table, key.get_string(), target.lock, runtime_);
+      if (!row) return false;
+      if (!row->is_newer_than_snapshot) continue;
+      decoders_[index].decode_row(key.get_string(), row->value, slots_);
+      has_changed = true;
+    }
+    return !has_changed || evaluator_.test_condition(node_.recheck);
+  }
+
+  Operator& input_;
+  std::vector<RowDecoder> decoders_;
+};
+
+template <typename Node>
+class WriteOperator : public NodeOperator<Node> {
+ public:
+  void start_rows() override { input_.start_rows(); }
+  void finish_execution() override { writer_.clear_values(); }
+
+ protected:
+  WriteOperator(const Node& node, PlanExecutor& executor)
+      : NodeOperator<Node>(node, executor),
+        input_(executor.build_operator(*node.input)),
+        table_(*node.write_plan->table),
+        writer_(node.write_plan, executor.get_runtime(), &executor.get_foreign_keys()),
+        can_repeat_rows_(!std::holds_alternative<ScanNode>(node.input->operation) ||
+                         std::ranges::any_of(executor.get_plan().ctes, &CtePlan::is_data_modifying)) {
+  }
+
+  [[nodiscard]] std::span<Value> get_row(Slot row_slot) const {
+    return {this->slots_ + row_slot, table_.columns.size()};
+  }
+
+  // Returns the key of the next input row that the statement has not written yet.
+  std::optional<std::string_view> read_unwritten_row(Slot key_slot) {
+    while (input_.read_next()) {
+      const std::string_view key = this->slots_[key_slot].get_string();
+      if (!can_repeat_rows_) return key;
+      const std::optional<Entry> row =
+          this->runtime_.get_access().read_entry(table_.tree_id, key, ReadMode::kCurrent);
+      if (row && !row->is_from_current_command) return key;
+    }
+    return std::nullopt;
+  }
+
+  void update_row(std::string_view key, Slot old_row_slot, Slot new_row_slot,
+                  const std::vector<ColumnAssignment>& assignments) {
+    const std::span<Value> new_row = get_row(new_row_slot);
+    std::ranges::copy(get_row(old_row_slot), new_row.begin());
+    for (const ColumnAssignment& assignment : assignments) {
+      new_row[get_column_index(assignment.column_number)] =
+          this->evaluator_.evaluate_expression(*assignment.value);
+    }
+    writer_.update_row(key, get_row(old_row_slot), new_row);
+  }
+
+  Operator& input_;
+  const TableDefinition& table_;
+  TableWriter writer_;
+
+ private:
+  const bool can_repeat_rows_;
+};
+
+class InsertOperator final : public WriteOperator<InsertNode> {
+ public:
+  InsertOperator(const InsertNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {}
+
+  bool read_next() override {
+    const std::span<Value> row = get_row(node_.new_row_slot);
+    while (input_.read_next()) {
+      for (std::size_t index = 0; index < row.size(); ++index) {
+        row[index] = evaluator_.evaluate_expression(*node_.values[index]);
+      }
+      if (!node_.on_conflict) {
+        writer_.insert_row(row);
+        return true;
+      }
+      if (insert_or_resolve_conflict(row, *node_.on_conflict)) return true;
+    }
+    return false;
+  }
+
+ private:
+  // Returns whether a row was written.
+  bool insert_or_resolve_conflict(std::span<const Value> row, const ConflictAction& action) {
+    while (const std::optional<TableWriter::Conflict> conflict =
+               writer_.insert_row_unless_conflict(row, action.arbiter_indexes)) {
+      const std::optional<Entry> existing_row = lock_conflicting_row(*conflict, action);
+      if (!existing_row) continue;
+      if (existing_row->is_newer_than_snapshot &&
+          runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot) {
+        throw_concurrent_change(false);
+      }
+      return action.is_update && update_conflicting_row(*existing_row, row, action);
+    }
+    return true;
+  }
+
+  // Returns nothing if the conflict has disappeared in the meantime.
+  std::optional<Entry> lock_conflicting_row(const TableWriter::Conflict& conflict,
+                                            const ConflictAction& action) {
+    DataAccess& access = runtime_.get_access();
+    // DO NOTHING depends on the row's existence, which only two-phase locking must preserve.
+    if (action.is_update || runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
+      access.lock_key(table_.tree_id, conflict.row_key,
+                      action.is_update ? action.lock_mode : LockMode::kForKeyShare);
+    }
+    if (conflict.tree_id != table_.tree_id) {
+      const std::optional<Entry> entry =
+          access.read_entry(conflict.tree_id, conflict.entry_key, ReadMode::kCurrent);
+      if (!entry || entry->value != conflict.row_key) return std::nullopt;
+    }
+    return access.read_entry(table_.tree_id, conflict.row_key, ReadMode::kCurrent);
+  }
+
+  bool update_conflicting_row(const Entry& existing_row, std::span<const Value> proposed_row,
+                              const ConflictAction& action) {
+    if (existing_row.is_from_current_command) {
+      throw SqlException(
+          {.sqlstate = sqlstate::kCardinalityViolation,
+           .message = "ON CONFLICT DO UPDATE command cannot affect row a second time",
+           .hint = "Ensure that no rows proposed for insertion within the same command have "
+                   "duplicate constrained values."});
+    }
+    const std::string key(existing_row.key);
+    writer_.get_row_format().decode_row(key, existing_row.value, get_row(action.existing_row_slot));
+    std::ranges::copy(proposed_row, get_row(action.excluded_row_slot).begin());
+    if (!evaluator_.test_condition(action.condition)) return false;
+    update_row(key, action.existing_row_slot, node_.new_row_slot, action.assignments);
+    return true;
+  }
+};
+
+class UpdateOperator final : public WriteOperator<UpdateNode> {
+ public:
+  UpdateOperator(const UpdateNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {}
+
+  bool read_next() override {
+    const std::optional<std::string_view> key = read_unwritten_row(node_.key_slot);
+    if (key) update_row(*key, node_.old_row_slot, node_.new_row_slot, node_.assignments);
+    return key.has_value();
+  }
+};
+
+class DeleteOperator final : public WriteOperator<DeleteNode> {
+ public:
+  DeleteOperator(const DeleteNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {}
+
+  bool read_next() override {
+    const std::optional<std::string_view> key = read_unwritten_row(node_.key_slot);
+    if (key) writer_.delete_row(*key, get_row(node_.old_row_slot));
+    return key.has_value();
+  }
+};
+
+}  // namespace
+
+OperatorPtr make_operator(const LockRowsNode& node, PlanExecutor& executor) {
+  return std::make_unique<LockRowsOperator>(node, executor);
+}
+
+OperatorPtr make_operator(const InsertNode& node, PlanExecutor& executor) {
+  return std::make_unique<InsertOperator>(node, executor);
+}
+
+OperatorPtr make_operator(const UpdateNode& node, PlanExecutor& executor) {
+  return std::make_unique<UpdateOperator>(node, executor);
+}
+
+OperatorPtr make_operator(const DeleteNode& node, PlanExecutor& executor) {
+  return std::make_unique<DeleteOperator>(node, executor);
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,299 @@
+#include "sql/sql_processor.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/encoding.h"
+#include "sql/cache/plan_cache.h"
+#include "sql/cache/statement_cache.h"
+#include "sql/catalog/standard_functions.h"
+#include "sql/copy/copy_from.h"
+#include "sql/copy/copy_to.h"
+#include "sql/ddl/ddl_statement.h"
+#include "sql/executor/deferred_checks.h"
+#include "sql/planner/planner.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+struct CommandNames {
+  std::string_view tag;
+  std::string_view write_name;  // For the error of a read-only transaction.
+};
+
+CommandNames get_command_names(CommandKind kind) {
+  switch (kind) {
+    case CommandKind::kSelect:
+      return {"SELECT", "SELECT FOR UPDATE"};
+    case CommandKind::kInsert:
+      return {"INSERT 0", "INSERT"};
+    case CommandKind::kUpdate:
+      return {"UPDATE", "UPDATE"};
+    case CommandKind::kDelete:
+      return {"DELETE", "DELETE"};
+  }
+  HOLDFAST_UNREACHABLE();
+}
+
+class DiscardingSink final : public RowSink {
+ public:
+  void start_result(const std::shared_ptr<const StatementDescription>& /*description*/) override {}
+  bool write_row(std::span<const Value> /*row*/) override { return true; }
+};
+
+std::shared_ptr<const StatementDescription> describe_explain(const StatementPlan& plan) {
+  return std::make_shared<const StatementDescription>(StatementDescription{
+      .parameter_types = plan.parameter_types,
+      .columns = std::vector<ResultColumn>{{.name = "QUERY PLAN", .type_id = TypeId::kText}}});
+}
+
+std::shared_ptr<const StatementDescription> describe_utility(
+    std::span<const TypeId> parameter_types, std::optional<CopyFormat> copy_format = {}) {
+  return std::make_shared<const StatementDescription>(
+      StatementDescription{.parameter_types = {parameter_types.begin(), parameter_types.end()},
+                           .copy_format = copy_format});
+}
+
+// Takes the table locks of `plan`. Returns false if it must be replaced because the catalog changed.
+bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax,
+                 ExecutionContext& context) {
+  if (syntax.has_write_or_lock && context.is_read_only) {
+    const StatementPlan& statement_plan = plan.get_plan();
+    const bool has_nested_write = statement_plan.command == CommandKind::kSelect &&
+                                  std::ranges::any_of(statement_plan.ctes, &CtePlan::is_data_modifying);
+    throw_sql_error(sqlstate::kReadOnlySqlTransaction,
+                    fmt::format("cannot execute {} in a read-only transaction",
+                                has_nested_write
+                                    ? "SELECT"
+                                    : get_command_names(statement_plan.command).write_name));
+  }
+  if (!syntax.has_write_or_lock && context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking) {
+    return true;
+  }
+  DataAccess& access = context.access;
+  for (const TableLock& lock : plan.get_plan().table_locks) {
+    lock_table(access, lock.table_id, lock.mode);
+  }
+  if (context.concurrency_mode == ConcurrencyMode::kStatementSnapshot) access.refresh_snapshot();
+  if (plan.get_read_set().is_current(access, ReadMode::kLatest)) return true;
+
+  // The transaction's or the cursor's snapshot still shows the old definition.
+  if (context.concurrency_mode == ConcurrencyMode::kStatementSnapshot) access.refresh_snapshot();
+  if (plan.get_read_set().is_current(access, get_catalog_read_mode(context.concurrency_mode))) {
+    throw_sql_error(sqlstate::kSerializationFailure,
+                    "could not serialize access due to a concurrent change of a table definition");
+  }
+  return false;
+}
+
+}  // namespace
+
+// A plan with an executor whose literal parameters are set.
+struct SqlProcessor::BoundPlan {
+  PreparedPlanPtr plan;
+  std::unique_ptr<PlanExecutor> executor;
+};
+
+StatementKind Statement::get_kind() const {
+  const ast::Statement& syntax = data_->shape->syntax;
+  if (!is_inner_ && std::holds_alternative<ast::SessionStatement>(syntax.node)) {
+    return StatementKind::kSessionCommand;
+  }
+  if (std::holds_alternative<ast::CopyFrom>(syntax.node)) return StatementKind::kCopyIn;
+  return syntax.has_write_or_lock || std::holds_alternative<ast::DdlStatement>(syntax.node) ||
+                 std::holds_alternative<ast::SetConstraints>(syntax.node)
+             ? StatementKind::kOther
+             : StatementKind::kReadOnlyQuery;
+}
+
+const SessionCommand& Statement::get_session_command() const {
+  return std::get<ast::SessionStatement>(data_->shape->syntax.node).command;
+}
+
+Statement Statement::get_inner_statement() const {
+  Statement inner = *this;
+  inner.is_inner_ = true;
+  return inner;
+}
+
+std::string_view Statement::get_text() const { return data_->text; }
+
+std::size_t Statement::get_script_offset() const { return data_->script_offset; }
+
+SqlProcessor::SqlProcessor(std::size_t cache_capacity_bytes)
+    : statements_(std::make_unique<StatementCache>(cache_capacity_bytes / 2, statistics_)),
+      plans_(std::make_unique<PlanCache>(cache_capacity_bytes / 2, statistics_)) {}
+
+SqlProcessor::~SqlProcessor() = default;
+
+CacheStatistics SqlProcessor::get_cache_statistics() const {
+  CacheStatistics statistics = statistics_;
+  statistics.size_bytes = statements_->get_size_bytes() + plans_->get_size_bytes();
+  return statistics;
+}
+
+std::vector<Statement> SqlProcessor::parse_script(std::string_view text) {
+  return statements_->parse_script(text);
+}
+
+SqlProcessor::BoundPlan SqlProcessor::bind_plan(const StatementData& statement,
+                                                std::span<const TypeId> parameter_types,
+                                                std::optional<TreeId> resumed_tree_id,
+                                                ExecutionContext& context) {
+  BoundPlan bound{plans_->get_plan(statement, parameter_types, context)};
+  const ScanNode* scan = bound.plan->get_plan().resumable_scan;
+  if (!resumed_tree_id || (scan != nullptr && get_scanned_tree(*scan) == resumed_tree_id)) {
+    bound.executor = bound.plan->acquire_executor(statement, context);
+    if (bound.executor) return bound;
+  }
+  // Either the cached plan scans another index, or the binder must report an invalid literal.
+  ++statistics_.plan_count;
+  bound.plan = std::make_shared<PreparedPlan>(
+      statement,
+      PreparedPlan::Options{.parameter_types = parameter_types, .resumed_tree_id = resumed_tree_id},
+      context);
+  bound.executor = bound.plan->acquire_executor(statement, context);
+  return bound;
+}
+
+std::shared_ptr<const StatementDescription> SqlProcessor::describe_statement(
+    const Statement& statement, std::span<const TypeId> parameter_types,
+    ExecutionContext& context) {
+  const auto& node = statement.data_->shape->syntax.node;
+  if (const auto* copy = std::get_if<ast::CopyFrom>(&node)) {
+    return describe_utility(parameter_types, describe_copy_from(*copy, context));
+  }
+  if (std::holds_alternative<ast::DdlStatement>(node) ||
+      std::holds_alternative<ast::SetConstraints>(node)) {
+    return describe_utility(parameter_types);
+  }
+
+  BoundPlan bound = bind_plan(*statement.data_, parameter_types, std::nullopt, context);
+  bound.plan->release_executor(std::move(bound.executor));
+  const StatementPlan& plan = bound.plan->get_plan();
+  if (std::holds_alternative<ast::Explain>(node)) return describe_explain(plan);
+  if (const auto* copy = std::get_if<ast::CopyTo>(&node)) {
+    return describe_utility(
+        plan.parameter_types,
+        CopyFormat{.is_binary = copy->options.format == ast::CopyOptions::Format::kBinary,
+                   .column_count = static_cast<std::uint16_t>(plan.columns ? plan.columns->size() : 0)});
+  }
+  return bound.plan->get_description();
+}
+
+ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
+                                                std::span<const TypeId> parameter_types,
+                                                std::span<const Value> parameters,
+                                                std::string_view resume_position,
+                                                ExecutionContext& context, RowSink& sink) {
+  // The caller's statement may be replaced while this task is suspended.
+  const std::shared_ptr<const StatementData> data = statement.data_;
+  const ast::Statement& syntax = data->shape->syntax;
+  if (const auto* ddl = std::get_if<ast::DdlStatement>(&syntax.node)) {
+    return execute_ddl_statement(*ddl, context);
+  }
+  if (const auto* set_constraints = std::get_if<ast::SetConstraints>(&syntax.node)) {
+    set_constraint_modes(*set_constraints, context);
+    return {.command_tag = "SET CONSTRAINTS"};
+  }
+
+  std::optional<ResumePosition> position;
+  if (!resume_position.empty()) position = decode_value<ResumePosition>(resume_position);
+  const auto* explain = std::get_if<ast::Explain>(&syntax.node);
+  const bool is_executed = explain == nullptr || explain->is_analyze;
+  BoundPlan bound;
+  do {
+    bound = bind_plan(*data, parameter_types,
+                      position ? std::optional(position->tree_id) : std::nullopt, context);
+  } while (is_executed && !lock_tables(*bound.plan, syntax, context));
+
+  const StatementPlan& plan = bound.plan->get_plan();
+  if (parameters.size() < plan.parameter_types.size()) {
+    throw_sql_error(sqlstate::kUndefinedParameter,
+                    fmt::format("there is no parameter ${}", plan.parameter_types.size()));
+  }
+  std::ranges::copy(parameters.first(plan.parameter_types.size()),
+                    bound.executor->get_parameters().begin());
+
+  ExecutionResult result;
+  if (explain != nullptr) {
+    result = run_explain(bound, explain->is_analyze, explain_plan(plan, *explain), context, sink);
+  } else if (const auto* copy = std::get_if<ast::CopyTo>(&syntax.node)) {
+    if (!plan.columns) throw_unsupported("COPY of a statement without a RETURNING clause");
+    CopyToSink copy_sink(copy->options, context, sink);
+    copy_sink.start_result(bound.plan->get_description());
+    result = {"COPY", bound.executor->execute_plan(context, copy_sink, nullptr)};
+    copy_sink.finish_copy();
+  } else {
+    sink.start_result(bound.plan->get_description());
+    result = {get_command_names(plan.command).tag,
+              bound.executor->execute_plan(context, sink, &position)};
+    if (position) result.resume_position = encode_value(*position);
+  }
+  bound.plan->release_executor(std::move(bound.executor));
+  return result;
+}
+
+ExecutionResult SqlProcessor::run_explain(BoundPlan& bound, bool is_analyze,
+                                          std::vector<std::string> lines, ExecutionContext& context,
+                                          RowSink& sink) {
+  if (is_analyze) {
+    const TimePoint start_time = context.loop.get_time();
+    DiscardingSink discarding_sink;
+    const std::uint64_t row_count = bound.executor->execute_plan(context, discarding_sink, nullptr);
+    const std::chrono::duration<double, std::milli> duration = context.loop.get_time() - start_time;
+    lines.push_back(fmt::format("Actual Rows: {}", row_count));
+    lines.push_back(fmt::format("Execution Time: {:.3f} ms", duration.count()));
+  }
+  sink.start_result(describe_explain(bound.plan->get_plan()));
+  for (const std::string& line : lines) {
+    const Value value = Value::from_string(line);
+    sink.write_row({&value, 1});
+  }
+  return {.command_tag = "EXPLAIN"};
+}
+
+std::uint64_t SqlProcessor::load_copy_data(const Statement& statement, std::string& state,
+                                           std::string_view data, bool is_last,
+                                           ExecutionContext& context) {
+  const std::shared_ptr<const StatementShape> shape = statement.data_->shape;
+  return load_copy_piece(std::get<ast::CopyFrom>(shape->syntax.node), state, data, is_last,
+                         context);
+}
+
+std::vector<std::optional<std::string>> SqlProcessor::evaluate_arguments(
+    const Statement& statement, std::span<const TypeId> parameter_types,
+    ExecutionContext& context) {
+  const std::shared_ptr<const StatementShape> shape = statement.data_->shape;
+  const auto& execute = std::get<ast::SessionStatement>(shape->syntax.node);
+  if (execute.arguments.size() != parameter_types.size()) {
+    throw SqlException(
+        {.sqlstate = sqlstate::kSyntaxError,
+         .message = fmt::format("wrong number of parameters for prepared statement \"{}\"",
+                                std::get<ExecuteCommand>(execute.command).name),
+         .detail = fmt::format("Expected {} parameters but got {}.", parameter_types.size(),
+                               execute.arguments.size())});
+  }
+  CatalogReader catalog(context);
+  std::vector<std::optional<std::string>> encoded_values(parameter_types.size());
+  for (std::size_t index = 0; index < parameter_types.size(); ++index) {
+    const Value value = evaluate_standalone_expression(
+        bind_standalone_expression(
+            *execute.arguments[index],
+            {.construct = "EXECUTE parameters", .target_type = parameter_types[index]},
+            {get_function_registry(), catalog, context}),
+        context);
+    if (value.is_null()) continue;
+    append_binary_value(encoded_values[index].emplace(), parameter_types[index], value);
+  }
+  return encoded_values;
+}
+
+void SqlProcessor::check_deferred_constraints(ExecutionContext& context) {
+  run_deferred_checks(context);
+}
+
+}  // namespace holdfast::sql
