@@ -57,18 +57,20 @@ std::shared_ptr<const StatementDescription> describe_utility(
                            .copy_format = copy_format});
 }
 
-// Takes the table locks of `plan`. Returns false if it must be replaced because the catalog changed.
+// Takes the table locks of `plan`. Returns false if it must be replaced because the catalog
+// changed.
 bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax,
                  ExecutionContext& context) {
   if (syntax.has_write_or_lock && context.is_read_only) {
     const StatementPlan& statement_plan = plan.get_plan();
-    const bool has_nested_write = statement_plan.command == CommandKind::kSelect &&
-                                  std::ranges::any_of(statement_plan.ctes, &CtePlan::is_data_modifying);
-    throw_sql_error(sqlstate::kReadOnlySqlTransaction,
-                    fmt::format("cannot execute {} in a read-only transaction",
-                                has_nested_write
-                                    ? "SELECT"
-                                    : get_command_names(statement_plan.command).write_name));
+    const bool has_nested_write =
+        statement_plan.command == CommandKind::kSelect &&
+        std::ranges::any_of(statement_plan.ctes, &CtePlan::is_data_modifying);
+    throw_sql_error(
+        sqlstate::kReadOnlySqlTransaction,
+        fmt::format(
+            "cannot execute {} in a read-only transaction",
+            has_nested_write ? "SELECT" : get_command_names(statement_plan.command).write_name));
   }
   if (!syntax.has_write_or_lock && context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking) {
     return true;
@@ -178,8 +180,9 @@ std::shared_ptr<const StatementDescription> SqlProcessor::describe_statement(
   if (const auto* copy = std::get_if<ast::CopyTo>(&node)) {
     return describe_utility(
         plan.parameter_types,
-        CopyFormat{.is_binary = copy->options.format == ast::CopyOptions::Format::kBinary,
-                   .column_count = static_cast<std::uint16_t>(plan.columns ? plan.columns->size() : 0)});
+        CopyFormat{
+            .is_binary = copy->options.format == ast::CopyOptions::Format::kBinary,
+            .column_count = static_cast<std::uint16_t>(plan.columns ? plan.columns->size() : 0)});
   }
   return bound.plan->get_description();
 }

@@ -30,7 +30,8 @@ class LruCache {
     if (const auto position = positions_.find(key); position != positions_.end()) {
       erase_entry(position->second);
     }
-    entries_.push_front({std::string(key), std::move(value), kEntryBytes + key.size() + value_bytes});
+    entries_.push_front(
+        {std::string(key), std::move(value), kEntryBytes + key.size() + value_bytes});
     positions_.emplace(entries_.front().key, entries_.begin());
     size_bytes_ += entries_.front().size_bytes;
     while (size_bytes_ > capacity_bytes_) erase_entry(std::prev(entries_.end()));

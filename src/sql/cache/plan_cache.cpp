@@ -92,7 +92,8 @@ void PreparedPlan::bind_literals(const StatementData& statement) {
   for (std::size_t index = 0; index < statement.literals.size(); ++index) {
     LiteralBinding& binding = literal_bindings_.emplace_back();
     const bool has_sign = statement.literals[index].has_minus_sign;
-    binding.includes_sign = has_sign && plan_->literal_types[location_index] != TypeId::kUnspecified;
+    binding.includes_sign =
+        has_sign && plan_->literal_types[location_index] != TypeId::kUnspecified;
     const std::size_t literal_index = location_index + (has_sign && !binding.includes_sign ? 1 : 0);
     binding.type = plan_->literal_types[literal_index];
     binding.parameter_index = plan_->parameter_types.size() + literal_index;
@@ -145,7 +146,8 @@ std::unique_ptr<PlanExecutor> PreparedPlan::acquire_executor(const StatementData
 }
 
 void PreparedPlan::release_executor(std::unique_ptr<PlanExecutor> executor) {
-  if (idle_executors_.size() < kMaxIdleExecutorCount) idle_executors_.push_back(std::move(executor));
+  if (idle_executors_.size() < kMaxIdleExecutorCount)
+    idle_executors_.push_back(std::move(executor));
 }
 
 PreparedPlanPtr PlanCache::get_plan(const StatementData& statement,

@@ -51,10 +51,10 @@ RowDecoder::RowDecoder(const TableDefinition& table, std::span<const Target> tar
       ++skip_count;
       continue;
     }
-    value_steps_.push_back(
-        {std::exchange(skip_count, 0), output_index,
-         column.missing_value ? parse_binary_value(column.type_id, *column.missing_value)
-                              : Value()});
+    value_steps_.push_back({std::exchange(skip_count, 0), output_index,
+                            column.missing_value
+                                ? parse_binary_value(column.type_id, *column.missing_value)
+                                : Value()});
   }
 }
 

@@ -45,7 +45,8 @@ void TableWriter::insert_row(std::span<const Value> row) {
   for (std::size_t tree_index = 0; tree_index < tree_ids_.size(); ++tree_index) {
     insert_new_entry(tree_index, row);
   }
-  if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, {}, {}, new_entries_[0].key, row);
+  if (foreign_keys_ != nullptr)
+    foreign_keys_->record_write(*plan_, {}, {}, new_entries_[0].key, row);
 }
 
 std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
@@ -66,7 +67,8 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
        ++tree_index) {
     insert_new_entry(tree_index, row);
   }
-  if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, {}, {}, new_entries_[0].key, row);
+  if (foreign_keys_ != nullptr)
+    foreign_keys_->record_write(*plan_, {}, {}, new_entries_[0].key, row);
   return std::nullopt;
 }
 
@@ -76,8 +78,8 @@ std::optional<TableWriter::Conflict> TableWriter::find_conflict(
     const std::size_t tree_index = get_tree_index(index);
     const IndexEntry& entry = new_entries_[tree_index];
     if (!entry.is_present || !entry.is_unique) continue;
-    if (const std::optional<Entry> existing_entry =
-            runtime_.get_access().read_entry(tree_ids_[tree_index], entry.key, ReadMode::kCurrent)) {
+    if (const std::optional<Entry> existing_entry = runtime_.get_access().read_entry(
+            tree_ids_[tree_index], entry.key, ReadMode::kCurrent)) {
       return Conflict{.row_key = tree_index == 0 ? entry.key : std::string(existing_entry->value),
                       .tree_id = tree_ids_[tree_index],
                       .entry_key = entry.key};
@@ -109,7 +111,9 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
   encode_new_entries(key, new_row);
   const IndexEntry& row_entry = new_entries_[0];
   // Foreign key checks rely on kForUpdate for the removal of any unique key.
-  const auto lock_for_key_change = [&] { access.lock_key(tree_ids_[0], key, LockMode::kForUpdate); };
+  const auto lock_for_key_change = [&] {
+    access.lock_key(tree_ids_[0], key, LockMode::kForUpdate);
+  };
   if (row_entry.key == key) {
     access.put_entry(tree_ids_[0], key, row_entry.value);
   } else {
@@ -158,11 +162,11 @@ void TableWriter::build_index_entry(std::size_t index, std::string_view key,
       runtime_.get_access().insert_entry(definition.tree_id, entry.key, entry.value)) {
     return;
   }
-  throw_table_error(get_table(),
-                    {.sqlstate = sqlstate::kUniqueViolation,
-                     .message = fmt::format("could not create unique index \"{}\"", definition.name),
-                     .detail = describe_index_key(index, row) + " is duplicated.",
-                     .constraint_name = definition.name});
+  throw_table_error(
+      get_table(), {.sqlstate = sqlstate::kUniqueViolation,
+                    .message = fmt::format("could not create unique index \"{}\"", definition.name),
+                    .detail = describe_index_key(index, row) + " is duplicated.",
+                    .constraint_name = definition.name});
 }
 
 void TableWriter::clear_values() {
@@ -192,12 +196,12 @@ void TableWriter::check_constraints(std::span<const Value> row) {
     const Value result = evaluator_.evaluate_expression(*plan_->checks[index]);
     if (result.is_null() || result.get_bool()) continue;
     const std::string& name = table.checks[index].name;
-    throw_table_error(
-        table, {.sqlstate = sqlstate::kCheckViolation,
-                .message = fmt::format(R"(new row for relation "{}" violates check constraint "{}")",
-                                       table.name, name),
-                .detail = describe_failing_row(table, row, runtime_.get_context()),
-                .constraint_name = name});
+    throw_table_error(table, {.sqlstate = sqlstate::kCheckViolation,
+                              .message = fmt::format(
+                                  R"(new row for relation "{}" violates check constraint "{}")",
+                                  table.name, name),
+                              .detail = describe_failing_row(table, row, runtime_.get_context()),
+                              .constraint_name = name});
   }
 }
 
@@ -239,10 +243,9 @@ void TableWriter::encode_index_entry(std::size_t index, std::string_view row_key
   Value temporary;
   for (std::size_t key_index = 0; key_index < bound_index.keys.size(); ++key_index) {
     const IndexKey& key = bound_index.definition->keys[key_index];
-    const Value& value =
-        key.column_number != 0
-            ? row[get_column_index(key.column_number)]
-            : evaluator_.evaluate_expression(*bound_index.keys[key_index], temporary);
+    const Value& value = key.column_number != 0 ? row[get_column_index(key.column_number)]
+                                                : evaluator_.evaluate_expression(
+                                                      *bound_index.keys[key_index], temporary);
     entry.is_unique &= !value.is_null();
     append_key_value(entry.key, key.type_id, value, get_key_order(key));
   }

@@ -60,9 +60,9 @@ class WriteOperator : public NodeOperator<Node> {
         input_(executor.build_operator(*node.input)),
         table_(*node.write_plan->table),
         writer_(node.write_plan, executor.get_runtime(), &executor.get_foreign_keys()),
-        can_repeat_rows_(!std::holds_alternative<ScanNode>(node.input->operation) ||
-                         std::ranges::any_of(executor.get_plan().ctes, &CtePlan::is_data_modifying)) {
-  }
+        can_repeat_rows_(
+            !std::holds_alternative<ScanNode>(node.input->operation) ||
+            std::ranges::any_of(executor.get_plan().ctes, &CtePlan::is_data_modifying)) {}
 
   [[nodiscard]] std::span<Value> get_row(Slot row_slot) const {
     return {this->slots_ + row_slot, table_.columns.size()};
