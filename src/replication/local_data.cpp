@@ -58,8 +58,8 @@ LocalData::LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std
   }
   applied_position_ = checkpoint.position;
   log_ = std::make_unique<LocalLog>(context, checkpoint);
-  checkpointer_ =
-      std::make_unique<Checkpointer>(context, *store_, checkpoint.data_id, checkpoint.position.lsn);
+  checkpoints_ = std::make_unique<CheckpointScheduler>(context, *store_, checkpoint.data_id,
+                                                       checkpoint.position.lsn);
 }
 
 void LocalData::load_state(const ReplicatedStateFactory& create_state) {
@@ -72,7 +72,7 @@ void LocalData::load_state(const ReplicatedStateFactory& create_state) {
   while (const std::optional<WalEntry> entry = reader.read_entry()) {
     state_->apply_frame({{.position = entry->position, .is_durable_only = true}, entry->payload});
     applied_position_ = entry->position;
-    checkpointer_->count_entry(entry->payload.size());
+    checkpoints_->count_entry(entry->payload.size());
     context_.scheduler.yield_if_due();
   }
   apply_task_ = context_.scheduler.start_task([this] { apply_queued_frames(); });
@@ -127,8 +127,8 @@ void LocalData::apply_queued_frames() {
 void LocalData::finish_frame(Position position, std::optional<std::size_t> entry_size) {
   applied_position_ = position;
   if (!entry_size) return;
-  checkpointer_->count_entry(*entry_size);
-  checkpointer_->start_checkpoint_if_due(*state_, position, log_->get_description().history);
+  checkpoints_->count_entry(*entry_size);
+  checkpoints_->start_checkpoint_if_due(*state_, position, log_->get_description().history);
 }
 
 void LocalData::wait_until_applied() {
@@ -137,10 +137,10 @@ void LocalData::wait_until_applied() {
 
 void LocalData::advance_stable_lsn(Lsn lsn) {
   stable_lsn_ = std::max(stable_lsn_, std::min(lsn, log_->get_end_lsn()));
-  checkpointer_->set_stable_lsn(std::min(stable_lsn_, log_->get_durable_lsn()));
+  checkpoints_->set_stable_lsn(std::min(stable_lsn_, log_->get_durable_lsn()));
 }
 
-void LocalData::handle_tick() { log_->set_checkpoint_lsn(checkpointer_->get_committed_lsn()); }
+void LocalData::handle_tick() { log_->set_checkpoint_lsn(checkpoints_->get_committed_lsn()); }
 
 bool LocalData::has_volatile_state() const {
   return state_ && applied_position_.lsn >= last_durable_only_lsn_ && state_->has_volatile_state();

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "engine/replicated_state.h"
-#include "replication/checkpointer.h"
+#include "replication/checkpoint_scheduler.h"
 #include "replication/local_log.h"
 #include "storage/checkpoint_copy.h"
 
@@ -85,7 +85,7 @@ class LocalData {
   std::unique_ptr<PageStore> store_;
   std::unique_ptr<LocalLog> log_;
   std::unique_ptr<ReplicatedState> state_;
-  std::unique_ptr<Checkpointer> checkpointer_;
+  std::unique_ptr<CheckpointScheduler> checkpoints_;
   Task apply_task_;
 };
 

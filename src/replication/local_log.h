@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "replication/checkpointer.h"
+#include "replication/checkpoint_scheduler.h"
 #include "replication/frame_buffer.h"
 #include "replication/log_description.h"
 #include "replication/node_context.h"

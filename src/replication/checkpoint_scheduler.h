@@ -28,9 +28,9 @@ CheckpointMetadata decode_checkpoint_metadata(std::string_view bytes);
 
 // Takes checkpoints by WAL volume and time. It writes one at once, but commits it only when its
 // position is stable: durable here, and beyond the reach of any later epoch's truncation.
-class Checkpointer {
+class CheckpointScheduler {
  public:
-  Checkpointer(NodeContext& context, PageStore& store, DataId data_id, Lsn committed_lsn);
+  CheckpointScheduler(NodeContext& context, PageStore& store, DataId data_id, Lsn committed_lsn);
 
   // Counts the size of a WAL entry that the state has applied.
   void count_entry(std::size_t size) { uncaptured_size_ += size; }

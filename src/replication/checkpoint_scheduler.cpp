@@ -1,4 +1,4 @@
-#include "replication/checkpointer.h"
+#include "replication/checkpoint_scheduler.h"
 
 #include <fmt/core.h>
 
@@ -26,8 +26,8 @@ CheckpointMetadata decode_checkpoint_metadata(std::string_view bytes) {
   return decode_value<CheckpointMetadata>(decoder.get_remaining_bytes());
 }
 
-Checkpointer::Checkpointer(NodeContext& context, PageStore& store, DataId data_id,
-                           Lsn committed_lsn)
+CheckpointScheduler::CheckpointScheduler(NodeContext& context, PageStore& store, DataId data_id,
+                                         Lsn committed_lsn)
     : context_(context),
       store_(store),
       data_id_(data_id),
@@ -36,8 +36,8 @@ Checkpointer::Checkpointer(NodeContext& context, PageStore& store, DataId data_i
       capture_time_(context.loop.get_time()),
       became_stable_(context.scheduler) {}
 
-void Checkpointer::start_checkpoint_if_due(ReplicatedState& state, Position position,
-                                           const EpochHistory& history) {
+void CheckpointScheduler::start_checkpoint_if_due(ReplicatedState& state, Position position,
+                                                  const EpochHistory& history) {
   if (task_.is_active() || uncaptured_size_ == 0) return;
   const TimePoint now = context_.loop.get_time();
   if (uncaptured_size_ < context_.options.checkpoint_wal_size &&
@@ -57,13 +57,13 @@ void Checkpointer::start_checkpoint_if_due(ReplicatedState& state, Position posi
       });
 }
 
-void Checkpointer::set_stable_lsn(Lsn lsn) {
+void CheckpointScheduler::set_stable_lsn(Lsn lsn) {
   stable_lsn_ = lsn;
   if (stable_lsn_ >= captured_lsn_) became_stable_.notify_all();
 }
 
-void Checkpointer::run_checkpoint(CheckpointMetadata metadata,
-                                  std::function<std::string()> serialize_state) {
+void CheckpointScheduler::run_checkpoint(CheckpointMetadata metadata,
+                                         std::function<std::string()> serialize_state) {
   {
     const std::string state = std::exchange(serialize_state, nullptr)();
     metadata.state = state;
