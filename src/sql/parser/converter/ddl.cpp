@@ -4,7 +4,6 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
-#include <limits>
 #include <set>
 
 #include "sql/parser/converter/converter.h"
@@ -144,7 +143,7 @@ ast::CreateView Converter::convert_create_view(const ViewStmt& statement) {
   reject_feature_if(has_write_or_lock_, "a view that writes or locks rows");
 
   // The query starts after the first AS that is not the second part of the view's name.
-  const std::vector<Token> tokens = scan_tokens(text_, std::numeric_limits<std::size_t>::max());
+  const std::vector<Token> tokens = scan_tokens(text_);
   for (std::size_t index = 1; view.query_text.empty(); ++index) {
     reject_feature_if(tokens[index - 1].keyword == "recursive" && tokens[index].keyword == "view",
                       "CREATE RECURSIVE VIEW");

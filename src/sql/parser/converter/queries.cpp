@@ -126,7 +126,7 @@ void Converter::convert_select(const SelectStmt& statement, ast::Query& query) {
     throw_error_at(statement.intoClause->rel->location, sqlstate::kSyntaxError,
                    "SELECT ... INTO is not allowed here");
   }
-  reject_feature_if(statement.limitOption == LIMIT_OPTION_WITH_TIES, "FETCH FIRST WITH TIES");
+  reject_feature_if(statement.limitOption == kLimitOptionWithTies, "FETCH FIRST WITH TIES");
   convert_with_clause(statement.withClause, query);
   named_windows_ = get_elements<WindowDef>(statement.windowClause);
 

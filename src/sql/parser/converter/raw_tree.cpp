@@ -1,7 +1,11 @@
 #include "sql/parser/converter/raw_tree.h"
 
 #include <absl/strings/ascii.h>
+#include <pg_query/pg_query.pb-c.h>
 
+#include <span>
+
+#include "common/check.h"
 #include "sql/parser/parser.h"
 
 namespace holdfast::sql {
@@ -38,22 +42,24 @@ bool get_option_flag(const DefElem& option) {
                   std::string(option.defname) + " requires a Boolean value");
 }
 
-std::vector<Token> scan_tokens(std::string_view text, std::size_t max_count) {
-  core_yy_extra_type scanner_state;
-  core_yyscan_t scanner =
-      scanner_init(std::string(text).c_str(), &scanner_state, &ScanKeywords, ScanKeywordTokens);
-  const std::uint16_t first_keyword_token = ScanKeywordTokens[0];
-  const std::uint16_t last_keyword_token = ScanKeywordTokens[ScanKeywords.num_keywords - 1];
+std::vector<Token> scan_tokens(std::string_view text) {
+  const PgQueryScanResult packed = pg_query_scan(std::string(text).c_str());
+  HOLDFAST_CHECK(packed.error == nullptr);
+  PgQuery__ScanResult* result = pg_query__scan_result__unpack(
+      nullptr, packed.pbuf.len, reinterpret_cast<const std::uint8_t*>(packed.pbuf.data));
+  pg_query_free_scan_result(packed);
   std::vector<Token> tokens;
-  while (tokens.size() < max_count) {
-    core_YYSTYPE value;
-    int offset = 0;
-    const int token = core_yylex(&value, &offset, scanner);
-    if (token == 0) break;
-    const bool is_keyword = token >= first_keyword_token && token <= last_keyword_token;
-    tokens.push_back({static_cast<std::size_t>(offset), is_keyword ? value.keyword : ""});
+  for (const PgQuery__ScanToken* raw : std::span(result->tokens, result->n_tokens)) {
+    if (raw->token == PG_QUERY__TOKEN__SQL_COMMENT || raw->token == PG_QUERY__TOKEN__C_COMMENT) {
+      continue;
+    }
+    Token& token = tokens.emplace_back(Token{static_cast<std::size_t>(raw->start)});
+    if (raw->keyword_kind != PG_QUERY__KEYWORD_KIND__NO_KEYWORD) {
+      token.keyword = text.substr(token.offset, static_cast<std::size_t>(raw->end - raw->start));
+      absl::AsciiStrToLower(&token.keyword);
+    }
   }
-  scanner_finish(scanner);
+  pg_query__scan_result__free_unpacked(result, nullptr);
   return tokens;
 }
 

@@ -15,7 +15,7 @@ extern "C" {
 #include <pg_query.h>
 #include <pg_query/pg_query_internal.h>
 #include <nodes/parsenodes.h>
-#include <parser/scanner.h>
+#include <common/keywords.h>
 // clang-format on
 }
 
@@ -35,6 +35,10 @@ extern "C" {
 #undef vsprintf
 
 namespace holdfast::sql::converter {
+
+// libpg_query moves LIMIT_OPTION_DEFAULT to the front of this enum. It is the only declaration of
+// the raw tree that differs from the server's headers.
+inline constexpr int kLimitOptionWithTies = LIMIT_OPTION_WITH_TIES + 1;
 
 inline NodeTag get_tag(const void* node) { return static_cast<const Node*>(node)->type; }
 
@@ -74,11 +78,10 @@ bool get_option_flag(const DefElem& option);
 
 struct Token {
   std::size_t offset;
-  std::string_view keyword;  // In lowercase. Empty unless the token is a keyword.
+  std::string keyword;  // In lowercase. Empty unless the token is a keyword.
 };
 
-// Returns at most `max_count` leading tokens of `text`.
-// Precondition: `text` has parsed, and the memory context of its tree is still entered.
-std::vector<Token> scan_tokens(std::string_view text, std::size_t max_count);
+// Omits comments. Precondition: `text` has parsed.
+std::vector<Token> scan_tokens(std::string_view text);
 
 }  // namespace holdfast::sql::converter

@@ -50,8 +50,8 @@ SessionCommand convert_transaction_statement(const TransactionStmt& statement) {
 std::string format_setting_argument(const std::string& setting_name, const Node& argument) {
   // SET TIME ZONE INTERVAL '...'.
   if (argument.type == T_TypeCast) {
-    const auto& literal = cast_node<A_Const>(cast_node<TypeCast>(&argument).arg);
-    return "INTERVAL " + format_string_literal(literal.val.sval.sval);
+    const Node& literal = *cast_node<TypeCast>(&argument).arg;
+    return "INTERVAL " + format_string_literal(format_setting_argument("", literal));
   }
   reject_feature_if(argument.type != T_A_Const, "a parameter in SET");
   const auto& value = cast_node<A_Const>(&argument).val;

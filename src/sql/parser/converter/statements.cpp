@@ -44,11 +44,10 @@ void Converter::reject_statement() const {
   static constexpr auto kContinuedKeywords = std::to_array<std::string_view>(
       {"access", "alter", "comment", "constraint", "create", "default", "drop", "event", "foreign",
        "materialized", "on", "or", "refresh", "replace", "security", "text"});
-  constexpr std::size_t kMaxKeywordCount = 5;
   std::string name;
-  for (const Token& token : scan_tokens(text_, kMaxKeywordCount)) {
+  for (const Token& token : scan_tokens(text_)) {
     if (token.keyword.empty()) break;
-    name += (name.empty() ? "" : " ") + absl::AsciiStrToUpper(std::string(token.keyword));
+    name += (name.empty() ? "" : " ") + absl::AsciiStrToUpper(token.keyword);
     if (std::ranges::count(kContinuedKeywords, token.keyword) == 0) break;
   }
   throw_unsupported(name);
