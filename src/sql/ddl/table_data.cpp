@@ -1,0 +1,276 @@
+#include "sql/ddl/table_data.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sql/executor/constraint_errors.h"
+#include "sql/executor/foreign_key_enforcer.h"
+#include "sql/executor/run_plan.h"
+#include "sql/executor/table_scanner.h"
+#include "sql/executor/table_writer.h"
+#include "sql/parser/parser.h"
+#include "sql/planner/planner.h"
+
+namespace holdfast::sql {
+namespace {
+
+// Passes rows to `write_row` in batches sorted by key, so that each batch visits a page of the new
+// tree once. Rows whose keys have ascended from the start bypass the sort.
+template <typename WriteRow>
+class SortedRowFeed {
+ public:
+  // Only `slots` of each row are preserved.
+  SortedRowFeed(StatementRuntime& runtime, std::size_t column_count, std::vector<Slot> slots,
+                WriteRow write_row)
+      : sorter_(runtime),
+        max_batch_size_(runtime.get_context().memory_limit / 2),
+        slots_(std::move(slots)),
+        row_(column_count),
+        write_row_(std::move(write_row)) {}
+
+  void add_row(std::string_view sort_key, std::string_view row_key, std::span<const Value> row) {
+    is_ascending_ = is_ascending_ && sort_key >= last_sort_key_;
+    if (is_ascending_) {
+      last_sort_key_ = sort_key;
+      write_row_(row_key, row);
+      return;
+    }
+    record_.clear();
+    append_encoded(record_, row_key);
+    append_slots(record_, row.data(), slots_);
+    sorter_.add_row(sort_key, record_);
+    batch_size_ += sort_key.size() + record_.size() + kRecordOverhead;
+    if (batch_size_ >= max_batch_size_) flush_rows();
+  }
+
+  void flush_rows() {
+    sorter_.sort_rows();
+    for (std::size_t index = 0; index < sorter_.get_row_count(); ++index) {
+      Decoder decoder(sorter_.get_row(index));
+      const auto row_key = decoder.read_value<std::string_view>();
+      restore_slots(decoder.get_remaining_bytes(), row_.data(), slots_);
+      write_row_(row_key, row_);
+    }
+    sorter_.clear();
+    batch_size_ = 0;
+  }
+
+ private:
+  static constexpr std::size_t kRecordOverhead = 32;
+
+  RowSorter sorter_;
+  std::size_t max_batch_size_;
+  std::vector<Slot> slots_;
+  Row row_;
+  WriteRow write_row_;
+  bool is_ascending_ = true;
+  std::string last_sort_key_;
+  std::string record_;
+  std::size_t batch_size_ = 0;
+};
+
+class DiscardingSink : public RowSink {
+ public:
+  void start_result(const std::shared_ptr<const StatementDescription>& /*description*/) override {}
+  bool write_row(std::span<const Value> /*row*/) override { return true; }
+};
+
+std::uint64_t count_snapshot_rows(DataAccess& access, const TableDefinition& table) {
+  std::uint64_t row_count = 0;
+  Scanner scanner(access, table.tree_id, {}, ScanDirection::kForward, ReadMode::kSnapshot);
+  while (scanner.read_next() != nullptr) ++row_count;
+  return row_count;
+}
+
+// Makes the statement's writes readable, and checks that a transaction snapshot is not outdated.
+void prepare_scan(CatalogEditor& editor, const TableDefinition& table) {
+  editor.flush_changes();
+  if (editor.get_context().concurrency_mode != ConcurrencyMode::kTransactionSnapshot) return;
+  std::uint64_t row_count = 0;
+  bool has_newer_row = false;
+  Scanner scanner(editor.get_access(), table.tree_id, {}, ScanDirection::kForward,
+                  ReadMode::kLatest);
+  for (; const Entry* entry = scanner.read_next(); ++row_count) {
+    has_newer_row |= entry->is_newer_than_snapshot;
+  }
+  if (has_newer_row || row_count != count_snapshot_rows(editor.get_access(), table)) {
+    throw_concurrent_change(fmt::format("table \"{}\"", table.name));
+  }
+}
+
+TableScanner open_scanner(CatalogEditor& editor, const TableDefinition& table) {
+  prepare_scan(editor, table);
+  return {table, editor.get_access(), ReadMode::kLatest};
+}
+
+// Binds a plan that writes the rows of `table` with at most one index and no other constraint.
+WritePlanPtr bind_storage_plan(CatalogEditor& editor, const TableDefinition& table,
+                               const IndexDefinition* secondary_index) {
+  TableDefinition storage{table.id, table.name, table.kind, table.tree_id, table.columns};
+  for (ColumnDefinition& column : storage.columns) column.default_expression.clear();
+  if (const IndexDefinition* key = table.find_primary_key()) storage.indexes.push_back(*key);
+  if (secondary_index != nullptr) storage.indexes.push_back(*secondary_index);
+  return bind_write_plan(std::make_shared<const TableDefinition>(std::move(storage)),
+                         editor.open_binding_context());
+}
+
+void check_not_null(const TableDefinition& table, const ColumnDefinition& column, const Row& row) {
+  if (!row[get_column_index(column.number)].is_null()) return;
+  throw_table_error(table,
+                    {.sqlstate = sqlstate::kNotNullViolation,
+                     .message = fmt::format("column \"{}\" of relation \"{}\" contains null values",
+                                            column.name, table.name),
+                     .column_name = column.name});
+}
+
+// Reports a duplicate primary key in the wording of an index build.
+void insert_rewritten_row(TableWriter& writer, std::span<const Value> row) {
+  try {
+    writer.insert_row(row);
+  } catch (SqlException& exception) {
+    SqlError& error = exception.get_error();
+    if (error.sqlstate == sqlstate::kUniqueViolation) {
+      error.message = fmt::format("could not create unique index \"{}\"", error.constraint_name);
+      error.detail = error.detail.substr(0, error.detail.rfind(')')) + ") is duplicated.";
+    }
+    throw;
+  }
+}
+
+}  // namespace
+
+void build_index(CatalogEditor& editor, const TableDefinition& table, ObjectId index_id) {
+  const IndexDefinition& index = *table.find_index(index_id);
+  const WritePlanPtr plan = bind_storage_plan(editor, table, &index);
+  const BoundIndex& bound_index = plan->indexes.back();
+  StatementRuntime runtime(editor.get_context());
+  TableWriter writer(plan, runtime, nullptr);
+  Evaluator evaluator(runtime, std::max<std::size_t>(plan->slot_count, table.columns.size()));
+
+  std::vector<Slot> slots;
+  std::ranges::transform(index.referenced_columns, std::back_inserter(slots), get_column_index);
+  SortedRowFeed feed(runtime, table.columns.size(), slots,
+                     [&](std::string_view row_key, std::span<const Value> row) {
+                       writer.build_index_entry(plan->indexes.size() - 1, row_key, row);
+                     });
+  std::string sort_key;
+  for (TableScanner scanner = open_scanner(editor, table); scanner.read_next();) {
+    for (const Slot slot : slots) evaluator.get_slots()[slot] = scanner.get_row()[slot];
+    if (!evaluator.test_condition(bound_index.predicate)) continue;
+    sort_key.clear();
+    for (std::size_t key_index = 0; key_index < index.keys.size(); ++key_index) {
+      const IndexKey& key = index.keys[key_index];
+      append_key_value(sort_key, key.type_id,
+                       evaluator.evaluate_expression(*bound_index.keys[key_index]),
+                       get_key_order(key));
+    }
+    feed.add_row(sort_key, scanner.get_key(), scanner.get_row());
+  }
+  feed.flush_rows();
+}
+
+void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, TableDefinition& table,
+                   const std::optional<ColumnConversion>& conversion) {
+  replace_trees(editor.get_access(), table);
+  std::vector<Slot> slots;
+  for (ColumnDefinition& column : table.columns) {
+    column.missing_value.reset();
+    if (!column.is_dropped) slots.push_back(static_cast<Slot>(get_column_index(column.number)));
+  }
+  StatementRuntime runtime(editor.get_context());
+  TableWriter writer(bind_storage_plan(editor, table, nullptr), runtime, nullptr);
+  Evaluator evaluator(runtime, std::max<std::size_t>(conversion ? conversion->value.slot_count : 0,
+                                                     table.columns.size()));
+  SortedRowFeed feed(runtime, table.columns.size(), slots,
+                     [&](std::string_view /*row_key*/, std::span<const Value> row) {
+                       insert_rewritten_row(writer, row);
+                     });
+  Row row;
+  std::string sort_key;
+  for (TableScanner scanner = open_scanner(editor, old_table); scanner.read_next();) {
+    row = scanner.get_row();
+    if (conversion) {
+      evaluator.load_table_row(row);
+      row[get_column_index(conversion->number)] =
+          evaluator.evaluate_expression(*conversion->value.expression);
+    }
+    for (const ColumnDefinition& column : table.columns) {
+      if (column.is_not_null) check_not_null(table, column, row);
+    }
+    sort_key.clear();
+    if (table.find_primary_key() != nullptr) writer.get_row_format().append_key(sort_key, row);
+    feed.add_row(sort_key, {}, row);
+  }
+  feed.flush_rows();
+  for (const IndexDefinition& index : table.indexes) {
+    if (!index.is_primary) build_index(editor, table, index.id);
+  }
+}
+
+void replace_trees(DataAccess& access, TableDefinition& table) {
+  access.drop_id(std::exchange(table.tree_id, access.allocate_id()));
+  for (IndexDefinition& index : table.indexes) {
+    if (index.is_primary) {
+      index.tree_id = table.tree_id;
+    } else {
+      access.drop_id(std::exchange(index.tree_id, access.allocate_id()));
+    }
+  }
+}
+
+void validate_not_null(CatalogEditor& editor, const TableDefinition& table, ColumnNumber number) {
+  for (TableScanner scanner = open_scanner(editor, table); scanner.read_next();) {
+    check_not_null(table, table.get_column(number), scanner.get_row());
+  }
+}
+
+void validate_check(CatalogEditor& editor, const TableDefinition& table,
+                    const CheckDefinition& check) {
+  const StandaloneExpression condition = bind_standalone_expression(
+      *parse_expression(check.expression),
+      {.construct = "check constraints", .table = &table, .target_type = TypeId::kBool},
+      editor.open_binding_context());
+  StatementRuntime runtime(editor.get_context());
+  Evaluator evaluator(runtime, std::max<std::size_t>(condition.slot_count, table.columns.size()));
+  for (TableScanner scanner = open_scanner(editor, table); scanner.read_next();) {
+    evaluator.load_table_row(scanner.get_row());
+    const Value result = evaluator.evaluate_expression(*condition.expression);
+    if (result.is_null() || result.get_bool()) continue;
+    throw_table_error(table,
+                      {.sqlstate = sqlstate::kCheckViolation,
+                       .message = fmt::format(
+                           "check constraint \"{}\" of relation \"{}\" is violated by some row",
+                           check.name, table.name),
+                       .constraint_name = check.name});
+  }
+}
+
+void validate_foreign_key(CatalogEditor& editor, const TableDefinition& table,
+                          const ForeignKeyDefinition& key) {
+  const TableDefinition& referenced_table =
+      editor.edit_table(key.referenced_table_id, LockMode::kShareRowExclusive);
+  prepare_scan(editor, table);
+  StatementRuntime runtime(editor.get_context());
+  ForeignKeyEnforcer(runtime).validate_table(table, key, referenced_table);
+}
+
+std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& table,
+                                const ast::QueryPtr& query) {
+  // A data-modifying WITH clause must stay at the top level.
+  ast::Query source = *query;
+  ast::Query insert{.ctes = std::exchange(source.ctes, {}), .is_recursive = source.is_recursive};
+  insert.body = ast::Insert{.table = {std::string(kPublicSchema), table.name},
+                            .source = std::make_shared<const ast::Query>(std::move(source))};
+  StatementPlanPtr plan;
+  editor.bind_under_locks([&](const BindingContext& context) {
+    plan = plan_statement(insert, {}, context);
+    for (const TableLock& lock : plan->table_locks) {
+      lock_table(editor.get_access(), lock.table_id, lock.mode);
+    }
+  });
+  DiscardingSink sink;
+  return run_plan(plan, editor.get_context(), sink);
+}
+
+}  // namespace holdfast::sql
