@@ -28,7 +28,8 @@ enum class ExpressionKind : std::uint8_t {
   kNot,
   kIsNull,    // Whether the argument is NULL.
   kCase,      // Arguments: condition, result, condition, result, ..., default result.
-  kCoalesce,  // Stops at the first argument that is not NULL.
+  // Stops at the first argument that is not NULL. With one argument, it only changes the type.
+  kCoalesce,
   kGreatest,  // By compare_values with `type_id`, ignoring NULL arguments.
   kLeast,
   kArray,  // An array of the arguments.
@@ -67,6 +68,13 @@ struct Expression {
   int location = -1;                   // An ast::Location, for errors of the binder.
   std::shared_ptr<LiteralUsage> literal_usage;
 
+  // Properties of the whole tree, computed by make_expression (expression_builder.h).
+  Volatility volatility = Volatility::kImmutable;
+  bool has_slot = false;
+  bool has_subquery = false;
+  std::size_t node_count = 1;
+
+  [[nodiscard]] bool is_volatile() const { return volatility == Volatility::kVolatile; }
   // Returns whether `function` is an equality that agrees with hash_value and compare_values.
   [[nodiscard]] bool is_hashable_equality() const {
     return function != nullptr && function->comparison_kind == ComparisonKind::kEqual &&

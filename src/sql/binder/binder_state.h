@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/binder/bound_query.h"
+#include "sql/binder/table_expressions.h"
+
+namespace holdfast::sql {
+
+// A literal that the caller wants bound as a parameter.
+struct LiteralParameter {
+  ast::Location location = ast::kNoLocation;
+  bool is_constant = false;                // An earlier pass found that it must stay constant.
+  std::shared_ptr<LiteralUsage> usage;     // Null until it is bound as a parameter.
+  TypeId type_id = TypeId::kUnspecified;  // kUnspecified until it is resolved.
+};
+
+// What all scopes of one statement share.
+struct BinderState {
+  const BindingContext& context;
+  std::vector<TypeId> parameter_types;     // kUnknown until inferred.
+  std::vector<LiteralParameter> literals;  // By ascending location.
+  BoundStatement statement;
+  std::size_t volatile_call_count = 0;
+  std::size_t relation_count = 0;
+};
+
+// Nested views can multiply the size of a statement, so the total is limited.
+inline constexpr std::size_t kMaxRelationCount = 10'000;
+
+// Counts one FROM item. Throws 54001 past kMaxRelationCount.
+void count_relation(BinderState& state);
+
+[[noreturn]] void throw_error_at(ast::Location location, SqlState sqlstate, std::string message,
+                                 std::string hint = {});
+
+// Calls `function`, and gives `location` to an error that has no position.
+template <typename Function>
+auto call_with_location(ast::Location location, const Function& function) {
+  try {
+    return function();
+  } catch (SqlException& exception) {
+    if (exception.get_error().position == 0) exception.get_error().position = location + 1;
+    throw;
+  }
+}
+
+}  // namespace holdfast::sql

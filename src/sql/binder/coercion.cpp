@@ -1,0 +1,333 @@
+#include "sql/binder/coercion.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "sql/binder/expression_builder.h"
+#include "sql/types/comparison.h"
+#include "sql/types/type_info.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+// Returns nothing if `compute` throws a data exception, SQLSTATE class 22.
+template <typename Compute>
+std::optional<Value> try_compute(const Compute& compute) {
+  try {
+    return compute();
+  } catch (const SqlException& exception) {
+    if (!exception.get_error().sqlstate.code.starts_with("22")) throw;
+  }
+  return std::nullopt;
+}
+
+// Precondition: the arguments are literals.
+Value evaluate_call(const BinderState& state, const Expression& call) {
+  std::vector<Value> values;
+  for (const ExpressionPtr& argument : call.arguments) {
+    if (argument->constant.is_null() && call.function->is_strict) return {};
+    values.push_back(argument->constant);
+  }
+  return call.function->evaluate(values,
+                                 {call.argument_types, call.type_id, &state.context.execution});
+}
+
+// A call that fails stays in the tree, because a CASE or an empty input may never reach it.
+ExpressionPtr fold_call(BinderState& state, Expression call) {
+  if (call.function->volatility == Volatility::kVolatile) ++state.volatile_call_count;
+  const bool is_foldable = call.function->evaluate != nullptr &&
+                           call.function->volatility == Volatility::kImmutable &&
+                           std::ranges::all_of(call.arguments, [](const ExpressionPtr& argument) {
+                             return argument->kind == ExpressionKind::kConstant;
+                           });
+  if (is_foldable) {
+    if (std::optional<Value> value = try_compute([&] { return evaluate_call(state, call); })) {
+      return make_constant(std::move(*value), call.type_id, call.type_modifier);
+    }
+  }
+  return make_expression(std::move(call));
+}
+
+Expression make_cast_call(const Function& function, const ExpressionPtr& operand, TypeId target) {
+  return {.kind = ExpressionKind::kCall,
+          .type_id = target,
+          .arguments = {operand},
+          .function = &function,
+          .argument_types = {operand->type_id}};
+}
+
+// Returns nothing if the text is invalid, or if its value depends on the time zone or the clock.
+std::optional<Value> parse_in_any_session(TypeId type_id, std::string_view text) {
+  constexpr int kOtherZoneOffsetSeconds = 3600;
+  const FormatSettings other_zone{.time_zone = absl::FixedTimeZone(kOtherZoneOffsetSeconds)};
+  std::optional<Value> value = try_compute([&] { return parse_text_value(type_id, text, {}); });
+  const std::optional<Value> other_value =
+      try_compute([&] { return parse_text_value(type_id, text, other_zone); });
+  if (!value || !other_value || compare_values(type_id, *value, *other_value) != 0) return {};
+  return value;
+}
+
+ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& literal,
+                                     TypeId target) {
+  const std::string_view text = literal->constant.get_string();
+  const bool is_catalog_name =
+      is_oid_alias_type(target) || is_oid_alias_type(get_element_type(target));
+  if (!is_catalog_name) {
+    if (!is_text_format_session_dependent(target)) {
+      return make_constant(parse_text_value(target, text, {}), target);
+    }
+    if (std::optional<Value> value = parse_in_any_session(target, text)) {
+      return make_constant(std::move(*value), target);
+    }
+  }
+  const std::optional<Cast> cast =
+      state.context.functions.find_cast(TypeId::kUnknown, target, CastContext::kExplicit);
+  Expression call = make_cast_call(*cast->function, literal, target);
+  Value value = evaluate_call(state, call);  // Reports invalid input even if no row needs it.
+  if (target == TypeId::kRegclass) {
+    // The lookup puts the relation in the plan's read set, so nextval needs none for each row.
+    state.context.catalog.find_relation(static_cast<ObjectId>(value.get_integer()));
+    return make_constant(std::move(value), target);
+  }
+  return make_expression(std::move(call));
+}
+
+ExpressionPtr coerce_literal_parameter(BinderState& state, const ExpressionPtr& parameter,
+                                       TypeId target) {
+  LiteralParameter& literal = state.literals[parameter->index - state.parameter_types.size()];
+  std::optional<Value> value;
+  const bool has_other_type = literal.type_id != TypeId::kUnspecified && literal.type_id != target;
+  if (!has_other_type && !is_oid_alias_type(target) &&
+      !is_oid_alias_type(get_element_type(target))) {
+    value = try_compute([&] {
+      return parse_text_value(target, parameter->constant.get_string(),
+                              state.context.execution.format_settings);
+    });
+  }
+  if (!value) {
+    require_constant_literals(*parameter);
+    return coerce_string_constant(state, make_constant(parameter->constant, TypeId::kUnknown),
+                                  target);
+  }
+  literal.type_id = target;
+  Expression result = *parameter;
+  result.type_id = target;
+  result.constant = std::move(*value);
+  return make_expression(std::move(result));
+}
+
+ExpressionPtr coerce_unknown(BinderState& state, const ExpressionPtr& expression, TypeId target) {
+  if (expression->literal_usage != nullptr) {
+    return coerce_literal_parameter(state, expression, target);
+  }
+  if (expression->kind == ExpressionKind::kConstant) {
+    if (expression->constant.is_null()) return make_constant({}, target);
+    return coerce_string_constant(state, expression, target);
+  }
+  TypeId& parameter_type = state.parameter_types[expression->index];
+  if (parameter_type != TypeId::kUnknown && parameter_type != target) {
+    throw SqlException({.sqlstate = sqlstate::kAmbiguousParameter,
+                        .message = fmt::format("inconsistent types deduced for parameter ${}",
+                                               expression->index + 1),
+                        .detail = fmt::format("{} versus {}", format_type_name(parameter_type),
+                                              format_type_name(target))});
+  }
+  parameter_type = target;
+  return relabel_expression(expression, target);
+}
+
+ExpressionPtr coerce_type(BinderState& state, const ExpressionPtr& expression, TypeId target,
+                          CastContext context) {
+  if (expression->type_id == target) return expression;
+  if (expression->type_id == TypeId::kUnknown && (expression->kind == ExpressionKind::kConstant ||
+                                                  expression->kind == ExpressionKind::kParameter)) {
+    return call_with_location(expression->location,
+                              [&] { return coerce_unknown(state, expression, target); });
+  }
+  const std::optional<Cast> cast =
+      state.context.functions.find_cast(expression->type_id, target, context);
+  if (!cast) return nullptr;
+  if (cast->function == nullptr) return relabel_expression(expression, target);
+  return fold_call(state, make_cast_call(*cast->function, expression, target));
+}
+
+Expression parse_literal(const ast::Literal& literal) {
+  using Kind = ast::Literal::Kind;
+  switch (literal.kind) {
+    case Kind::kNull:
+      return {};
+    case Kind::kString:
+      return {.constant = Value::from_string(literal.text)};
+    case Kind::kBoolean:
+      return {.type_id = TypeId::kBool, .constant = Value::from_bool(literal.text == "true")};
+    case Kind::kInteger:
+    case Kind::kNumeric:
+      break;
+  }
+  if (std::int64_t number = 0; absl::SimpleAtoi(literal.text, &number)) {
+    return {.type_id = std::in_range<std::int32_t>(number) ? TypeId::kInt4 : TypeId::kInt8,
+            .constant = Value::from_integer(number)};
+  }
+  return {.type_id = TypeId::kNumeric,
+          .constant = parse_text_value(TypeId::kNumeric, literal.text, {})};
+}
+
+}  // namespace
+
+ExpressionPtr bind_literal(BinderState& state, const ast::Literal& literal,
+                           ast::Location location) {
+  Expression result = call_with_location(location, [&] { return parse_literal(literal); });
+  result.location = location;
+  const auto entry =
+      std::ranges::lower_bound(state.literals, location, {}, &LiteralParameter::location);
+  if (entry != state.literals.end() && entry->location == location && !entry->is_constant &&
+      !result.constant.is_null() && result.type_id != TypeId::kBool) {
+    if (entry->usage == nullptr) entry->usage = std::make_shared<LiteralUsage>();
+    if (result.type_id != TypeId::kUnknown) entry->type_id = result.type_id;
+    result.kind = ExpressionKind::kParameter;
+    result.index = static_cast<std::uint32_t>(std::ssize(state.parameter_types) +
+                                              (entry - state.literals.begin()));
+    result.literal_usage = entry->usage;
+    result.volatility = Volatility::kStable;
+  }
+  return make_expression(std::move(result));
+}
+
+ExpressionPtr bind_parameter(const BinderState& state, int number, ast::Location location) {
+  if (number < 1 || number > std::ssize(state.parameter_types)) {
+    throw_error_at(location, sqlstate::kUndefinedParameter,
+                   fmt::format("there is no parameter ${}", number));
+  }
+  const auto index = static_cast<std::uint32_t>(number - 1);
+  return make_expression({.kind = ExpressionKind::kParameter,
+                          .type_id = state.parameter_types[index],
+                          .index = index,
+                          .location = location,
+                          .volatility = Volatility::kStable});
+}
+
+ExpressionPtr try_coerce(BinderState& state, const ExpressionPtr& expression, ResolvedType target,
+                         CastContext context) {
+  ExpressionPtr result = coerce_type(state, expression, target.type_id, context);
+  if (result == nullptr || target.type_modifier == kNoTypeModifier ||
+      target.type_modifier == result->type_modifier) {
+    return result;
+  }
+  return fold_call(
+      state, {.kind = ExpressionKind::kCall,
+              .type_id = target.type_id,
+              .type_modifier = target.type_modifier,
+              .arguments = {std::move(result),
+                            make_constant(Value::from_integer(target.type_modifier), TypeId::kInt4),
+                            make_boolean(context == CastContext::kExplicit)},
+              .function = &FunctionRegistry::get_type_modifier_function(),
+              .argument_types = {target.type_id, TypeId::kInt4, TypeId::kBool}});
+}
+
+ExpressionPtr coerce_explicitly(BinderState& state, const ExpressionPtr& expression,
+                                ResolvedType target, ast::Location location) {
+  if (const ExpressionPtr result = try_coerce(state, expression, target, CastContext::kExplicit)) {
+    return relabel_expression(result, target.type_id, target.type_modifier);
+  }
+  throw_error_at(location, sqlstate::kCannotCoerce,
+                 fmt::format("cannot cast type {} to {}", format_type_name(expression->type_id),
+                             format_type_name(target.type_id)));
+}
+
+ExpressionPtr coerce_implicitly(BinderState& state, const ExpressionPtr& expression,
+                                TypeId target) {
+  if (expression->type_id == target) return expression;
+  return coerce_explicitly(state, expression, {target}, expression->location);
+}
+
+ExpressionPtr coerce_argument(BinderState& state, const ExpressionPtr& expression, TypeId target,
+                              std::string_view construct, ast::Location location) {
+  if (ExpressionPtr result = try_coerce(state, expression, {target}, CastContext::kAssignment)) {
+    return result;
+  }
+  throw_error_at(location, sqlstate::kDatatypeMismatch,
+                 fmt::format("argument of {} must be type {}, not type {}", construct,
+                             format_type_name(target), format_type_name(expression->type_id)));
+}
+
+ExpressionPtr coerce_to_column(BinderState& state, const ExpressionPtr& expression,
+                               ResolvedType target, std::string_view column_name,
+                               ast::Location location) {
+  if (ExpressionPtr result = try_coerce(state, expression, target, CastContext::kAssignment)) {
+    return result;
+  }
+  throw_error_at(
+      location, sqlstate::kDatatypeMismatch,
+      fmt::format("column \"{}\" is of type {} but expression is of type {}", column_name,
+                  format_type_name(target.type_id), format_type_name(expression->type_id)),
+      "You will need to rewrite or cast the expression.");
+}
+
+ExpressionPtr resolve_unknown_type(BinderState& state, const ExpressionPtr& expression) {
+  if (expression->type_id != TypeId::kUnknown) return expression;
+  return coerce_implicitly(state, expression, TypeId::kText);
+}
+
+ResolvedType coerce_to_common_type(BinderState& state, ExpressionList& expressions,
+                                   std::string_view construct, ast::Location location) {
+  const TypeId type_id = call_with_location(location, [&] {
+    return state.context.functions.resolve_common_type(get_types(expressions), construct);
+  });
+  for (ExpressionPtr& expression : expressions) {
+    expression = coerce_implicitly(state, expression, type_id);
+  }
+  const TypeModifier modifier = expressions.front()->type_modifier;
+  const bool is_shared = std::ranges::all_of(expressions, [&](const ExpressionPtr& expression) {
+    return expression->type_modifier == modifier;
+  });
+  return {type_id, is_shared ? modifier : kNoTypeModifier};
+}
+
+std::vector<TypeId> get_types(const ExpressionList& expressions) {
+  std::vector<TypeId> types;
+  types.reserve(expressions.size());
+  for (const ExpressionPtr& expression : expressions) types.push_back(expression->type_id);
+  return types;
+}
+
+ExpressionPtr make_call(BinderState& state, const ResolvedCall& call, ExpressionList arguments) {
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    arguments[index] = coerce_implicitly(state, arguments[index], call.argument_types[index]);
+  }
+  return fold_call(state, {.kind = ExpressionKind::kCall,
+                           .type_id = call.result_type,
+                           .arguments = std::move(arguments),
+                           .function = call.function,
+                           .argument_types = call.argument_types});
+}
+
+ExpressionPtr make_function_call(BinderState& state, std::string_view name,
+                                 ExpressionList arguments, ast::Location location) {
+  const ResolvedCall call = call_with_location(location, [&] {
+    return state.context.functions.resolve_function(name, get_types(arguments));
+  });
+  return make_call(state, call, std::move(arguments));
+}
+
+ExpressionPtr make_operator_call(BinderState& state, std::string_view name, ExpressionPtr left,
+                                 ExpressionPtr right, ast::Location location) {
+  const ResolvedCall call = call_with_location(location, [&] {
+    return state.context.functions.resolve_operator(name, left->type_id, right->type_id);
+  });
+  return make_call(state, call, {std::move(left), std::move(right)});
+}
+
+void check_comparable(const Expression& expression, std::string_view operation,
+                      ast::Location location) {
+  if (is_comparable_type(expression.type_id)) return;
+  throw_error_at(location, sqlstate::kUndefinedFunction,
+                 fmt::format("could not identify an {} operator for type {}", operation,
+                             format_type_name(expression.type_id)));
+}
+
+}  // namespace holdfast::sql

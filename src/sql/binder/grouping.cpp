@@ -1,0 +1,83 @@
+#include "sql/binder/grouping.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/fiber.h"
+#include "sql/binder/binder_state.h"
+#include "sql/binder/expression_builder.h"
+
+namespace holdfast::sql {
+namespace {
+
+const SlotAssignment* find_assignment(const std::vector<SlotAssignment>& assignments,
+                                      const ExpressionPtr& value) {
+  const auto entry = std::ranges::find_if(assignments, [&](const SlotAssignment& assignment) {
+    return are_expressions_equal(assignment.value, value);
+  });
+  return entry == assignments.end() ? nullptr : &*entry;
+}
+
+Slot allocate_group_slot(BoundStatement& statement, const Expression& value) {
+  return statement.allocate_slot(value.kind == ExpressionKind::kSlot ? statement.slots[value.index]
+                                                                     : SlotDescription{});
+}
+
+// Adds the slots of each table in `relation` whose whole primary key is grouped.
+void collect_determined_slots(const Relation& relation, const BoundQuery& query, SlotSet& slots) {
+  check_stack_depth();
+  if (const auto* inner_join = std::get_if<InnerJoin>(&relation.node)) {
+    for (const RelationPtr& input : inner_join->inputs) {
+      collect_determined_slots(*input, query, slots);
+    }
+  } else if (const auto* outer_join = std::get_if<OuterJoin>(&relation.node)) {
+    collect_determined_slots(*outer_join->left, query, slots);
+    collect_determined_slots(*outer_join->right, query, slots);
+  } else if (const auto* table = std::get_if<TableRelation>(&relation.node)) {
+    if (table->table->find_primary_key() != nullptr &&
+        std::ranges::all_of(table->indexes.front().keys, [&](const ExpressionPtr& key) {
+          return find_assignment(query.group_keys, key) != nullptr;
+        })) {
+      slots.merge(get_assigned_slots(relation));
+    }
+  }
+}
+
+}  // namespace
+
+void add_group_key(BoundStatement& statement, BoundQuery& query, const ExpressionPtr& key) {
+  if (find_assignment(query.group_keys, key) != nullptr) return;
+  query.group_keys.push_back({allocate_group_slot(statement, *key), key});
+}
+
+void apply_grouping(BoundStatement& statement, BoundQuery& query) {
+  const SlotSet input_slots = get_assigned_slots(*query.from);
+  SlotSet determined_slots;
+  collect_determined_slots(*query.from, query, determined_slots);
+
+  const ExpressionRewriter replace_input = [&](const ExpressionPtr& node) -> ExpressionPtr {
+    if (!node->has_slot && !node->is_volatile()) return node;
+    if (const SlotAssignment* key = find_assignment(query.group_keys, node)) {
+      return make_slot_like(key->slot, *node);
+    }
+    if (node->kind != ExpressionKind::kSlot || !input_slots.contains(node->index)) return nullptr;
+    if (!determined_slots.contains(node->index)) {
+      throw_error_at(node->location, sqlstate::kGroupingError,
+                     fmt::format("column \"{}\" must appear in the GROUP BY clause or be used in "
+                                 "an aggregate function",
+                                 statement.slots[node->index].name));
+    }
+    const SlotAssignment* value = find_assignment(query.dependent_values, node);
+    if (value == nullptr) {
+      value = &query.dependent_values.emplace_back(
+          SlotAssignment{allocate_group_slot(statement, *node), node});
+    }
+    return make_slot_like(value->slot, *node);
+  };
+  visit_post_grouping_expressions(query, [&](ExpressionPtr& expression) {
+    expression = rewrite_expression(expression, replace_input);
+  });
+}
+
+}  // namespace holdfast::sql

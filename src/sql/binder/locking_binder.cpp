@@ -1,0 +1,113 @@
+#include "sql/binder/locking_binder.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/fiber.h"
+#include "common/overloaded.h"
+#include "sql/binder/from_binder.h"
+
+namespace holdfast::sql {
+namespace {
+
+void check_lockable(const BoundQuery& query, LockMode mode) {
+  std::string_view feature;
+  if (!query.generator_levels.empty()) feature = "set-returning functions in the target list";
+  if (!query.windows.empty()) feature = "window functions";
+  if (query.is_aggregated) feature = "aggregate functions";
+  if (!query.having.empty()) feature = "HAVING clause";
+  if (!query.group_keys.empty()) feature = "GROUP BY clause";
+  if (!query.distinct_keys.empty()) feature = "DISTINCT clause";
+  if (std::holds_alternative<SetRelation>(query.from->node)) feature = "UNION/INTERSECT/EXCEPT";
+  if (feature.empty()) return;
+  throw_sql_error(sqlstate::kFeatureNotSupported,
+                  fmt::format("{} is not allowed with {}", get_row_lock_name(mode), feature));
+}
+
+// The strongest mode applies. NOWAIT overrides SKIP LOCKED, which overrides waiting.
+RowLock merge_locks(const std::optional<RowLock>& existing, RowLock added) {
+  using WaitAction = ast::LockingClause::WaitAction;
+  if (!existing) return added;
+  if (is_at_least(existing->mode, added.mode)) added.mode = existing->mode;
+  if (existing->wait_action == WaitAction::kNoWait || added.wait_action == WaitAction::kWait) {
+    added.wait_action = existing->wait_action;
+  }
+  return added;
+}
+
+void lock_relation(BoundStatement& statement, Relation& relation, RowLock lock) {
+  check_stack_depth();
+  std::visit(Overloaded{
+                 [&](TableRelation& node) {
+                   if (node.table->kind == RelationKind::kVirtualTable) {
+                     throw_unsupported("locking rows of a system catalog");
+                   }
+                   node.lock = merge_locks(node.lock, lock);
+                   require_table_lock(statement, node.table->id, LockMode::kRowShare);
+                 },
+                 [&](QueryRelation& node) {
+                   check_lockable(*node.query, lock.mode);
+                   lock_relation(statement, *node.query->from, lock);
+                 },
+                 [&](InnerJoin& node) {
+                   for (const RelationPtr& input : node.inputs) {
+                     lock_relation(statement, *input, lock);
+                   }
+                 },
+                 [&](OuterJoin& node) {
+                   lock_relation(statement, *node.left, lock);
+                   lock_relation(statement, *node.right, lock);
+                 },
+                 [](auto&) {},
+             },
+             relation.node);
+}
+
+Relation& resolve_locked_relation(const Scope& scope, const ast::RelationName& name,
+                                  LockMode mode) {
+  const auto entry = std::ranges::find(scope.relations, name.name, &ScopeRelation::name);
+  if (entry == scope.relations.end()) {
+    throw_error_at(name.location, sqlstate::kUndefinedTable,
+                   fmt::format("relation \"{}\" in {} clause not found in FROM clause", name.name,
+                               get_row_lock_name(mode)));
+  }
+  Relation& relation = *entry->relation;
+  if (!std::holds_alternative<TableRelation>(relation.node) &&
+      !std::holds_alternative<QueryRelation>(relation.node)) {
+    throw_error_at(name.location, sqlstate::kFeatureNotSupported,
+                   fmt::format("{} cannot be applied to a join, a function or a WITH query",
+                               get_row_lock_name(mode)));
+  }
+  return relation;
+}
+
+}  // namespace
+
+void bind_locking_clauses(Scope& scope, const ast::Query& node) {
+  BoundQuery& query = *scope.query;
+  for (const ast::LockingClause& clause : node.locking_clauses) {
+    check_lockable(query, clause.mode);
+    query.has_locking_clause = true;
+    const RowLock lock{clause.mode, clause.wait_action};
+    if (clause.tables.empty()) lock_relation(scope.state.statement, *query.from, lock);
+    for (const ast::RelationName& name : clause.tables) {
+      lock_relation(scope.state.statement, resolve_locked_relation(scope, name, clause.mode), lock);
+    }
+  }
+}
+
+std::string_view get_row_lock_name(LockMode mode) {
+  switch (mode) {
+    case LockMode::kForKeyShare:
+      return "FOR KEY SHARE";
+    case LockMode::kForShare:
+      return "FOR SHARE";
+    case LockMode::kForNoKeyUpdate:
+      return "FOR NO KEY UPDATE";
+    default:
+      return "FOR UPDATE";
+  }
+}
+
+}  // namespace holdfast::sql

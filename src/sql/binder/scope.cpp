@@ -1,0 +1,198 @@
+#include "sql/binder/scope.h"
+
+#include <absl/strings/str_join.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <span>
+
+#include "sql/binder/expression_builder.h"
+
+namespace holdfast::sql {
+namespace {
+
+struct RelationMatch {
+  const Scope* owner = nullptr;
+  const ScopeRelation* relation = nullptr;
+};
+
+[[noreturn]] void throw_invalid_reference(std::string_view name, SqlState sqlstate,
+                                          ast::Location location) {
+  throw_error_at(location, sqlstate,
+                 fmt::format("invalid reference to FROM-clause entry for table \"{}\"", name),
+                 fmt::format("There is an entry for table \"{}\", but it cannot be referenced from "
+                             "this part of the query.",
+                             name));
+}
+
+void check_referenceable(const ScopeRelation& relation, ast::Location location) {
+  if (relation.is_referenceable) return;
+  throw_invalid_reference(relation.name, sqlstate::kInvalidColumnReference, location);
+}
+
+RelationMatch find_relation(const Scope& scope, std::string_view schema, std::string_view name,
+                            ast::Location location) {
+  for (const Scope* owner = &scope; owner != nullptr; owner = owner->parent) {
+    const ScopeRelation* match = nullptr;
+    for (const ScopeRelation& relation : owner->relations) {
+      if (relation.name != name || (!schema.empty() && relation.schema != schema)) continue;
+      if (match != nullptr) {
+        throw_error_at(location, sqlstate::kAmbiguousAlias,
+                       fmt::format("table reference \"{}\" is ambiguous", name));
+      }
+      match = &relation;
+    }
+    if (match != nullptr) return {owner, match};
+  }
+  return {};
+}
+
+RelationMatch resolve_relation(const Scope& scope, std::span<const std::string> qualifiers,
+                               ast::Location location) {
+  if (qualifiers.size() > 2) {
+    throw_error_at(location, sqlstate::kFeatureNotSupported,
+                   "cross-database references are not implemented: " +
+                       absl::StrJoin(qualifiers, "."));
+  }
+  const std::string& name = qualifiers.back();
+  const std::string_view schema = qualifiers.size() == 2 ? qualifiers[0] : std::string_view();
+  const RelationMatch match = find_relation(scope, schema, name, location);
+  if (match.relation != nullptr) {
+    check_referenceable(*match.relation, location);
+    return match;
+  }
+  for (const Scope* owner = &scope; owner != nullptr; owner = owner->parent) {
+    if (std::ranges::find(owner->from_names, name) != owner->from_names.end()) {
+      throw_invalid_reference(name, sqlstate::kUndefinedTable, location);
+    }
+  }
+  throw_error_at(location, sqlstate::kUndefinedTable,
+                 fmt::format("missing FROM-clause entry for table \"{}\"", name));
+}
+
+// Stores the column in `match`. Throws if there is more than one, counting an earlier `match`.
+void find_column(const ScopeRelation& relation, std::string_view name, ast::Location location,
+                 ExpressionPtr& match) {
+  for (const ScopeColumn& column : relation.columns) {
+    if (column.name != name) continue;
+    if (match != nullptr) {
+      throw_error_at(location, sqlstate::kAmbiguousColumn,
+                     fmt::format("column reference \"{}\" is ambiguous", name));
+    }
+    check_referenceable(relation, location);
+    match = column.value;
+  }
+}
+
+ExpressionPtr import_column(Scope& scope, const Scope& owner, const ExpressionPtr& value,
+                            ast::Location location) {
+  Expression located = *value;
+  located.location = location;
+  return import_outer_value(scope, owner, make_expression(std::move(located)));
+}
+
+}  // namespace
+
+ExpressionPtr resolve_column(Scope& scope, const ast::ColumnReference& reference,
+                             ast::Location location) {
+  const std::string& name = reference.names.back();
+  ExpressionPtr value;
+  if (reference.names.size() > 1) {
+    const auto [owner, relation] = resolve_relation(
+        scope, std::span(reference.names).first(reference.names.size() - 1), location);
+    find_column(*relation, name, location, value);
+    if (value != nullptr) return import_column(scope, *owner, value, location);
+    throw_error_at(location, sqlstate::kUndefinedColumn,
+                   fmt::format("column {}.{} does not exist", relation->name, name));
+  }
+  for (const Scope* owner = &scope; owner != nullptr; owner = owner->parent) {
+    for (const ScopeRelation& relation : owner->relations) {
+      if (relation.has_visible_columns) find_column(relation, name, location, value);
+    }
+    if (value != nullptr) return import_column(scope, *owner, value, location);
+  }
+  if (find_relation(scope, {}, name, location).relation != nullptr) {
+    throw_error_at(location, sqlstate::kFeatureNotSupported,
+                   fmt::format("whole-row reference \"{}\" is not supported", name));
+  }
+  throw_error_at(location, sqlstate::kUndefinedColumn,
+                 fmt::format("column \"{}\" does not exist", name));
+}
+
+std::vector<ScopeColumn> expand_star(Scope& scope, const ast::ColumnReference& reference,
+                                     ast::Location location) {
+  std::vector<ScopeColumn> columns;
+  const auto append_columns = [&](const Scope& owner, const ScopeRelation& relation) {
+    for (const ScopeColumn& column : relation.columns) {
+      columns.push_back({column.name, import_column(scope, owner, column.value, location)});
+    }
+  };
+  if (!reference.names.empty()) {
+    const auto [owner, relation] = resolve_relation(scope, reference.names, location);
+    append_columns(*owner, *relation);
+    return columns;
+  }
+  if (scope.relations.empty()) {
+    throw_error_at(location, sqlstate::kSyntaxError,
+                   "SELECT * with no tables specified is not valid");
+  }
+  for (const ScopeRelation& relation : scope.relations) {
+    if (relation.has_visible_columns) append_columns(scope, relation);
+  }
+  return columns;
+}
+
+bool has_local_column(const Scope& scope, std::string_view name) {
+  return std::ranges::any_of(scope.relations, [&](const ScopeRelation& relation) {
+    return relation.has_visible_columns &&
+           std::ranges::find(relation.columns, name, &ScopeColumn::name) != relation.columns.end();
+  });
+}
+
+ExpressionPtr import_outer_value(Scope& scope, const Scope& owner, const ExpressionPtr& value) {
+  if (&scope == &owner) return value;
+  ExpressionPtr outer_value = import_outer_value(*scope.parent, owner, value);
+  if (scope.subquery == nullptr) return outer_value;
+
+  std::vector<SlotAssignment>& parameters = scope.subquery->parameters;
+  for (const SlotAssignment& parameter : parameters) {
+    if (are_expressions_equal(parameter.value, outer_value)) {
+      return make_slot_like(parameter.slot, *outer_value);
+    }
+  }
+  BoundStatement& statement = scope.state.statement;
+  const bool is_column = outer_value->kind == ExpressionKind::kSlot;
+  const Slot slot =
+      statement.allocate_slot({.name = is_column ? statement.slots[outer_value->index].name : ""});
+  parameters.push_back({slot, outer_value});
+  return make_slot_like(slot, *outer_value);
+}
+
+ScopeRelation make_table_scope(const TableDefinition& table, std::string_view alias,
+                               Slot first_slot) {
+  ScopeRelation relation{.name = alias.empty() ? table.name : std::string(alias),
+                         .schema = alias.empty() ? table.get_schema_name() : std::string_view()};
+  Slot slot = first_slot;
+  for (const ColumnDefinition& column : table.columns) {
+    if (!column.is_dropped) {
+      relation.columns.push_back(
+          {column.name, make_slot(slot, column.type_id, column.type_modifier)});
+    }
+    ++slot;
+  }
+  return relation;
+}
+
+Slot allocate_row_slots(BoundStatement& statement, const TableDefinition& table,
+                        std::string_view alias) {
+  const auto first_slot = static_cast<Slot>(statement.slots.size());
+  for (const ColumnDefinition& column : table.columns) {
+    statement.allocate_slot(
+        {.name = fmt::format("{}.{}", alias.empty() ? table.name : alias, column.name),
+         .table_oid = static_cast<std::uint32_t>(table.id),
+         .column_number = column.number});
+  }
+  return first_slot;
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,59 @@
+#include "sql/binder/stored_expressions.h"
+
+#include "sql/binder/coercion.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/binder/expression_builder.h"
+#include "sql/parser/parser.h"
+
+namespace holdfast::sql {
+namespace {
+
+Scope make_row_scope(BinderState& state, const TableDefinition& table, Slot first_slot,
+                     std::string_view construct) {
+  return {.state = state,
+          .relations = {make_table_scope(table, {}, first_slot)},
+          .clause = {construct}};
+}
+
+}  // namespace
+
+ExpressionPtr bind_column_default(BinderState& state, const ColumnDefinition& column) {
+  if (column.is_dropped || column.default_expression.empty()) {
+    return make_constant({}, column.type_id, column.type_modifier);
+  }
+  Scope scope{.state = state, .clause = {"DEFAULT expressions"}};
+  return coerce_to_column(state,
+                          bind_expression(scope, *parse_expression(column.default_expression)),
+                          {column.type_id, column.type_modifier}, column.name, ast::kNoLocation);
+}
+
+std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& table,
+                                     Slot first_slot) {
+  Scope scope = make_row_scope(state, table, first_slot, "index expressions");
+  std::vector<BoundIndex> indexes;
+  for (const IndexDefinition& definition : table.indexes) {
+    BoundIndex& index = indexes.emplace_back(BoundIndex{.definition = &definition});
+    for (const IndexKey& key : definition.keys) {
+      index.keys.push_back(
+          key.column_number == 0
+              ? resolve_unknown_type(state,
+                                     bind_expression(scope, *parse_expression(key.expression)))
+              : make_slot(first_slot + static_cast<Slot>(key.column_number - 1), key.type_id));
+    }
+    if (!definition.predicate.empty()) {
+      index.predicate = bind_boolean(scope, *parse_expression(definition.predicate), "WHERE");
+    }
+  }
+  return indexes;
+}
+
+ExpressionList bind_checks(BinderState& state, const TableDefinition& table, Slot first_slot) {
+  Scope scope = make_row_scope(state, table, first_slot, "check constraints");
+  ExpressionList checks;
+  for (const CheckDefinition& check : table.checks) {
+    checks.push_back(bind_boolean(scope, *parse_expression(check.expression), "CHECK"));
+  }
+  return checks;
+}
+
+}  // namespace holdfast::sql
