@@ -1,0 +1,2 @@
+add_executable(storage_benchmark storage_benchmark.cpp)
+target_link_libraries(storage_benchmark PRIVATE holdfast_storage holdfast_io)
