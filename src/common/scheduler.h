@@ -40,7 +40,9 @@ class Task {
   Task() = default;
 
   // Returns false for an empty handle and after the body has returned.
-  [[nodiscard]] bool is_active() const { return state_ && !state_->fiber.has_finished(); }
+  [[nodiscard]] bool is_active() const {
+    return state_ && (state_->is_running || !state_->fiber.has_finished());
+  }
 
  private:
   friend class Scheduler;
