@@ -211,6 +211,7 @@ void WriteAheadLog::truncate_after(Lsn lsn) {
   segment->release_buffers();
   write_segment_ = segment;
   end_position_ = durable_position_ = position;
+  trim_lsn_ = std::min(trim_lsn_, position.lsn);
   add_segment(next_number);
   ++truncation_count_;
   has_unsynced_changes_ = true;
@@ -218,7 +219,7 @@ void WriteAheadLog::truncate_after(Lsn lsn) {
 }
 
 void WriteAheadLog::trim_through(Lsn lsn) {
-  trim_lsn_ = std::max(trim_lsn_, lsn);
+  trim_lsn_ = std::max(trim_lsn_, std::min(lsn, end_position_.lsn));
   // The log must keep a segment whose header is durable.
   while (segments_.size() > 1 && segments_[1]->synced_size > 0 &&
          segments_[1]->base_position.lsn <= trim_lsn_ && truncated_numbers_.empty()) {

@@ -161,6 +161,7 @@ class WriteAheadLogTest : public ::testing::Test {
 };
 
 TEST_F(WriteAheadLogTest, ACommitIsOneWriteAndOneSync) {
+  commit_entries(1);
   wait_until_idle();
   process_->disk.write_count = process_->disk.sync_count = 0;
   const std::uint64_t total_size = content_.get_total_size();
