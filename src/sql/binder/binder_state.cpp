@@ -8,9 +8,10 @@ namespace holdfast::sql {
 
 void count_relation(BinderState& state) {
   if (++state.relation_count <= kMaxRelationCount) return;
-  throw_sql_error(sqlstate::kStatementTooComplex,
-                  fmt::format("a statement can have at most {} FROM items, including those of views",
-                              kMaxRelationCount));
+  throw_sql_error(
+      sqlstate::kStatementTooComplex,
+      fmt::format("a statement can have at most {} FROM items, including those of views",
+                  kMaxRelationCount));
 }
 
 void throw_error_at(ast::Location location, SqlState sqlstate, std::string message,

@@ -13,8 +13,8 @@ namespace holdfast::sql {
 // A literal that the caller wants bound as a parameter.
 struct LiteralParameter {
   ast::Location location = ast::kNoLocation;
-  bool is_constant = false;                // An earlier pass found that it must stay constant.
-  std::shared_ptr<LiteralUsage> usage;     // Null until it is bound as a parameter.
+  bool is_constant = false;               // An earlier pass found that it must stay constant.
+  std::shared_ptr<LiteralUsage> usage;    // Null until it is bound as a parameter.
   TypeId type_id = TypeId::kUnspecified;  // kUnspecified until it is resolved.
 };
 

@@ -264,9 +264,9 @@ ExpressionPtr bind_value_test(Scope& scope, const ast::ValueTest& node) {
                    fmt::format("IS {}{}", node.is_negated ? "NOT " : "",
                                kNames.at(static_cast<std::size_t>(node.kind))));
   if (node.kind == Kind::kUnknown) return apply_negation(make_is_null(operand));
-  return apply_negation(
-      make_expression(ExpressionKind::kCoalesce, TypeId::kBool,
-                      {node.kind == Kind::kTrue ? operand : make_not(operand), make_boolean(false)}));
+  return apply_negation(make_expression(
+      ExpressionKind::kCoalesce, TypeId::kBool,
+      {node.kind == Kind::kTrue ? operand : make_not(operand), make_boolean(false)}));
 }
 
 ExpressionPtr bind_distinct_test(Scope& scope, const ast::DistinctTest& node,

@@ -26,8 +26,8 @@ enum class ExpressionKind : std::uint8_t {
   kAnd,        // Stops at the first false argument.
   kOr,         // Stops at the first true argument.
   kNot,
-  kIsNull,    // Whether the argument is NULL.
-  kCase,      // Arguments: condition, result, condition, result, ..., default result.
+  kIsNull,  // Whether the argument is NULL.
+  kCase,    // Arguments: condition, result, condition, result, ..., default result.
   // Stops at the first argument that is not NULL. With one argument, it only changes the type.
   kCoalesce,
   kGreatest,  // By compare_values with `type_id`, ignoring NULL arguments.

@@ -119,7 +119,8 @@ void collect_slots(const Expression& expression, SlotSet& slots) {
   check_stack_depth();
   if (!expression.has_slot) return;
   if (expression.kind == ExpressionKind::kSlot) slots.insert(expression.index);
-  const bool is_local = expression.kind == ExpressionKind::kLet && !slots.contains(expression.index);
+  const bool is_local =
+      expression.kind == ExpressionKind::kLet && !slots.contains(expression.index);
   for (const ExpressionPtr& argument : expression.arguments) collect_slots(*argument, slots);
   if (is_local) slots.erase(expression.index);
 }

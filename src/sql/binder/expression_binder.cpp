@@ -99,11 +99,10 @@ class NodeBinder {
   ExpressionPtr operator()(const ast::Case& node) {
     const ScopedAssignment guard(scope_.clause, make_conditional_clause("CASE"));
     OperandSharing sharing(state_);
-    const ExpressionPtr operand =
-        node.operand == nullptr
-            ? nullptr
-            : sharing.share_operand(
-                  resolve_unknown_type(state_, bind_expression(scope_, *node.operand)));
+    const ExpressionPtr operand = node.operand == nullptr
+                                      ? nullptr
+                                      : sharing.share_operand(resolve_unknown_type(
+                                            state_, bind_expression(scope_, *node.operand)));
     ExpressionList conditions;
     // The default result is first, because it has priority in choosing the common type.
     ExpressionList results(1);

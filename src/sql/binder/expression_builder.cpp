@@ -23,7 +23,8 @@ ExpressionPtr make_connective(ExpressionKind kind, const ExpressionList& operand
 }  // namespace
 
 ExpressionPtr make_expression(Expression expression) {
-  expression.has_slot = expression.kind == ExpressionKind::kSlot;
+  expression.has_slot =
+      expression.kind == ExpressionKind::kSlot || expression.kind == ExpressionKind::kLet;
   expression.has_subquery = expression.kind == ExpressionKind::kSubquery;
   expression.node_count = 1;
   if (expression.function != nullptr) {
@@ -52,8 +53,10 @@ ExpressionPtr make_boolean(bool value) {
 }
 
 ExpressionPtr make_slot(Slot slot, TypeId type_id, TypeModifier modifier) {
-  return make_expression(
-      {.kind = ExpressionKind::kSlot, .type_id = type_id, .type_modifier = modifier, .index = slot});
+  return make_expression({.kind = ExpressionKind::kSlot,
+                          .type_id = type_id,
+                          .type_modifier = modifier,
+                          .index = slot});
 }
 
 ExpressionPtr make_slot_like(Slot slot, const Expression& value) {

@@ -84,8 +84,9 @@ ScopeRelation bind_cte_reference(Scope& scope, const Scope& owner, ScopeCte& ent
                                  std::string_view name, ast::Location location) {
   BoundCte& cte = *entry.cte;
   if (entry.state == ScopeCte::State::kPending) {
-    throw_error_at(location, sqlstate::kFeatureNotSupported,
-                   fmt::format("a forward reference to WITH query \"{}\" is not supported", cte.name));
+    throw_error_at(
+        location, sqlstate::kFeatureNotSupported,
+        fmt::format("a forward reference to WITH query \"{}\" is not supported", cte.name));
   }
   CteRelation node{
       .scan = {.cte_index = cte.index, .is_work_table = entry.state != ScopeCte::State::kBound}};
@@ -189,9 +190,10 @@ ExpressionPtr extract_using_column(std::vector<ScopeColumn>& columns, const std:
                                    std::string_view side) {
   const auto match_count = std::ranges::count(columns, name, &ScopeColumn::name);
   if (match_count == 0) {
-    throw_sql_error(sqlstate::kUndefinedColumn,
-                    fmt::format("column \"{}\" specified in USING clause does not exist in {} table",
-                                name, side));
+    throw_sql_error(
+        sqlstate::kUndefinedColumn,
+        fmt::format("column \"{}\" specified in USING clause does not exist in {} table", name,
+                    side));
   }
   if (match_count > 1) {
     throw_sql_error(

@@ -76,8 +76,9 @@ class CallBinder {
 
   ExpressionPtr bind_call() {
     if (node_.arguments.size() > kMaxArgumentCount) {
-      throw_error(sqlstate::kTooManyArguments,
-                  fmt::format("cannot pass more than {} arguments to a function", kMaxArgumentCount));
+      throw_error(
+          sqlstate::kTooManyArguments,
+          fmt::format("cannot pass more than {} arguments to a function", kMaxArgumentCount));
     }
     const std::span<const Function> overloads = scope_.get_functions().find_functions(node_.name);
     const bool is_aggregate = !overloads.empty() && overloads.front().is_aggregate();
@@ -120,8 +121,9 @@ class CallBinder {
     if (node_.is_distinct) syntax = "DISTINCT";
     if (node_.is_star) syntax = node_.name + "(*)";
     if (syntax.empty()) return;
-    throw_error(sqlstate::kWrongObjectType,
-                fmt::format("{} specified, but {} is not an aggregate function", syntax, node_.name));
+    throw_error(
+        sqlstate::kWrongObjectType,
+        fmt::format("{} specified, but {} is not an aggregate function", syntax, node_.name));
   }
 
   ExpressionPtr bind_key(const ast::Expression& expression, std::string_view operation) {
@@ -148,9 +150,9 @@ class CallBinder {
     ExpressionPtr call = make_function_call(state_, node_.name,
                                             bind_expressions(scope_, node_.arguments), location_);
     if (node_.arguments.empty() && !node_.is_star) {
-      throw_error(sqlstate::kWrongObjectType,
-                  fmt::format("{}(*) must be used to call a parameterless aggregate function",
-                              node_.name));
+      throw_error(
+          sqlstate::kWrongObjectType,
+          fmt::format("{}(*) must be used to call a parameterless aggregate function", node_.name));
     }
     return call;
   }
@@ -233,8 +235,9 @@ class CallBinder {
     const auto throw_undefined_function = [&] {
       std::vector<std::string> type_names;
       for (const TypeId type : get_types(arguments)) type_names.push_back(format_type_name(type));
-      throw_error(sqlstate::kUndefinedFunction, fmt::format("function {}({}) does not exist",
-                                                            node_.name, fmt::join(type_names, ", ")));
+      throw_error(
+          sqlstate::kUndefinedFunction,
+          fmt::format("function {}({}) does not exist", node_.name, fmt::join(type_names, ", ")));
     };
     if (arguments.size() < function.min_argument_count ||
         arguments.size() > function.max_argument_count) {
@@ -249,8 +252,8 @@ class CallBinder {
     }
     if (!has_value) return function.result_type;
 
-    ExpressionList values = {arguments[0],
-                             arguments.size() > 2 ? arguments[2] : make_constant({}, TypeId::kUnknown)};
+    ExpressionList values = {
+        arguments[0], arguments.size() > 2 ? arguments[2] : make_constant({}, TypeId::kUnknown)};
     coerce_to_common_type(state_, values, node_.name, location_);
     arguments[0] = values[0];
     if (function.max_argument_count == 3) {

@@ -50,10 +50,10 @@ ScopeCte declare_cte(Scope& scope, const ast::CommonTableExpression& node) {
   }
   count_relation(scope.state);
   BoundStatement& statement = scope.state.statement;
-  statement.ctes.push_back(
-      std::make_shared<BoundCte>(BoundCte{.index = static_cast<std::uint32_t>(statement.ctes.size()),
-                                          .name = node.name,
-                                          .dependency_slot = statement.allocate_slot()}));
+  statement.ctes.push_back(std::make_shared<BoundCte>(
+      BoundCte{.index = static_cast<std::uint32_t>(statement.ctes.size()),
+               .name = node.name,
+               .dependency_slot = statement.allocate_slot()}));
   return {.cte = statement.ctes.back(), .state = ScopeCte::State::kPending};
 }
 
@@ -114,8 +114,8 @@ void bind_values(Scope& scope, const ast::Values& node) {
   for (std::size_t index = 0; index < node.rows[0].size(); ++index) {
     ExpressionList column;
     for (const ExpressionList& row : values.rows) column.push_back(row[index]);
-    const ResolvedType type = coerce_to_common_type(
-        scope.state, column, "VALUES", get_start_location(*node.rows.back()[index]));
+    const ResolvedType type = coerce_to_common_type(scope.state, column, "VALUES",
+                                                    get_start_location(*node.rows.back()[index]));
     for (std::size_t row = 0; row < column.size(); ++row) values.rows[row][index] = column[row];
     columns.push_back({fmt::format("column{}", index + 1), type.type_id, type.type_modifier});
   }

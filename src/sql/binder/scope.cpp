@@ -50,9 +50,9 @@ RelationMatch find_relation(const Scope& scope, std::string_view schema, std::st
 RelationMatch resolve_relation(const Scope& scope, std::span<const std::string> qualifiers,
                                ast::Location location) {
   if (qualifiers.size() > 2) {
-    throw_error_at(location, sqlstate::kFeatureNotSupported,
-                   "cross-database references are not implemented: " +
-                       absl::StrJoin(qualifiers, "."));
+    throw_error_at(
+        location, sqlstate::kFeatureNotSupported,
+        "cross-database references are not implemented: " + absl::StrJoin(qualifiers, "."));
   }
   const std::string& name = qualifiers.back();
   const std::string_view schema = qualifiers.size() == 2 ? qualifiers[0] : std::string_view();

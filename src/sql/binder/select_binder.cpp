@@ -18,9 +18,7 @@ namespace {
 
 constexpr std::size_t kMaxOutputCount = 1664;
 
-constexpr Clause make_output_clause(std::string_view name) {
-  return {name, true, true, true};
-}
+constexpr Clause make_output_clause(std::string_view name) { return {name, true, true, true}; }
 
 void add_output(Scope& scope, std::string name, ExpressionPtr value, bool is_column) {
   BoundQuery& query = *scope.query;

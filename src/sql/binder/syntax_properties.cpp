@@ -56,7 +56,9 @@ DerivedName derive_name(const ast::Expression& expression) {
             return DerivedName{kNames.at(static_cast<std::size_t>(node.kind)), true};
           },
           [](const ast::Case& node) { return derive_name_or_default(node.default_result, "case"); },
-          [](const ast::Cast& node) { return derive_name_or_default(node.operand, node.type.name); },
+          [](const ast::Cast& node) {
+            return derive_name_or_default(node.operand, node.type.name);
+          },
           [](const ast::Collate& node) { return derive_name(*node.operand); },
           [](const ast::Subscript& node) { return derive_name(*node.operand); },
           [](const ast::Subquery& node) { return derive_subquery_name(node); },

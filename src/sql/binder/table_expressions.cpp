@@ -80,7 +80,8 @@ WritePlanPtr bind_write_plan(TablePtr table, const BindingContext& context) {
          get_related_table(context.catalog, table, foreign_key.referenced_table_id)});
   }
   for (const ForeignKeyReference& reference : table->referencing_foreign_keys) {
-    const TablePtr referencing_table = get_related_table(context.catalog, table, reference.table_id);
+    const TablePtr referencing_table =
+        get_related_table(context.catalog, table, reference.table_id);
     plan.referencing_foreign_keys.push_back(
         {referencing_table->find_foreign_key(reference.constraint_id), referencing_table, table});
   }

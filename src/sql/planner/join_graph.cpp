@@ -1,0 +1,183 @@
+#include "sql/planner/join_graph.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "common/fiber.h"
+#include "sql/binder/expression_builder.h"
+
+namespace holdfast::sql {
+namespace {
+
+class GraphBuilder {
+ public:
+  JoinGraph build_graph(const RelationPtr& relation, const ExpressionList& conditions) {
+    append_conditions(conditions, graph_.result_conditions);
+    add_relation(relation);
+    while (propagate_constants()) {
+    }
+    for (std::size_t index = 0; index < graph_.items.size(); ++index) {
+      JoinItem& item = graph_.items[index];
+      item.lateral_items = get_items(get_outer_slots(*item.relation));
+      item.required_items = item.lateral_items;
+      for (const ExpressionPtr& condition : own_conditions_[index]) {
+        add_own_condition(index, condition);
+      }
+    }
+    for (const ExpressionPtr& condition : graph_.result_conditions) add_result_condition(condition);
+    return std::move(graph_);
+  }
+
+ private:
+  static void append_conditions(const ExpressionList& conditions, ExpressionList& conjuncts) {
+    for (const ExpressionPtr& condition : conditions) append_conjuncts(condition, conjuncts);
+  }
+
+  [[nodiscard]] bool are_null_rows_rejected(const Relation& relation) const {
+    const SlotSet slots = get_assigned_slots(relation);
+    return std::ranges::any_of(graph_.result_conditions, [&](const ExpressionPtr& condition) {
+      return rejects_null_slots(*condition, slots);
+    });
+  }
+
+  void add_relation(const RelationPtr& relation) {
+    check_stack_depth();
+    if (const auto* inner_join = std::get_if<InnerJoin>(&relation->node)) {
+      append_conditions(inner_join->conditions, graph_.result_conditions);
+      for (const RelationPtr& input : inner_join->inputs) add_relation(input);
+      return;
+    }
+    const auto* join = std::get_if<OuterJoin>(&relation->node);
+    if (join == nullptr || join->kind == JoinKind::kFull) {
+      add_item(relation, JoinKind::kInner, {});
+    } else if (join->kind == JoinKind::kLeft && are_null_rows_rejected(*join->right)) {
+      add_relation(make_relation(InnerJoin{{join->left, join->right}, join->conditions}));
+    } else {
+      add_relation(join->left);
+      add_item(join->right, join->kind, join->conditions);
+    }
+  }
+
+  void add_item(RelationPtr relation, JoinKind kind, const ExpressionList& conditions) {
+    if (graph_.items.size() == kMaxJoinItemCount) {
+      throw_sql_error(sqlstate::kStatementTooComplex,
+                      fmt::format("a query can join at most {} relations", kMaxJoinItemCount));
+    }
+    ExpressionList& own_conditions = own_conditions_.emplace_back();
+    append_conditions(conditions, own_conditions);
+    // The conditions inside the item are equivalent to ON conditions. Lifting them exposes a lone
+    // table to index lookups, and makes lateral references available as hash keys.
+    while (const auto* join = std::get_if<InnerJoin>(&relation->node)) {
+      append_conditions(join->conditions, own_conditions);
+      if (join->inputs.size() > 1) {
+        relation = make_relation(InnerJoin{.inputs = join->inputs});
+        break;
+      }
+      relation = RelationPtr(join->inputs.front());
+    }
+    JoinItem item{.relation = relation, .kind = kind, .slots = get_assigned_slots(*relation)};
+    for (const Slot slot : item.slots) items_by_slot_[slot] = graph_.items.size();
+    graph_.slots.insert(item.slots.begin(), item.slots.end());
+    graph_.items.push_back(std::move(item));
+  }
+
+  [[nodiscard]] ItemSet get_items(const SlotSet& slots) const {
+    ItemSet items(graph_.items.size());
+    for (const Slot slot : slots) {
+      if (const auto entry = items_by_slot_.find(slot); entry != items_by_slot_.end()) {
+        items.set(entry->second);
+      }
+    }
+    return items;
+  }
+
+  // Given `a = 5`, rewrites `a = b` as `5 = b`. Returns whether it changed a condition.
+  bool propagate_constants() {
+    std::map<Slot, KeyComparison> constants;
+    for (const ExpressionPtr& condition : graph_.result_conditions) {
+      for (const KeyComparison& equality : get_hashable_equalities(*condition)) {
+        if (is_item_slot(*equality.operand) && graph_.is_invariant(*equality.value)) {
+          constants.emplace(equality.operand->index, equality);
+        }
+      }
+    }
+    bool has_changed = false;
+    const auto rewrite_conditions = [&](ExpressionList& conditions) {
+      for (ExpressionPtr& condition : conditions) {
+        if (get_hashable_equalities(*condition).empty()) continue;
+        ExpressionList operands = condition->arguments;
+        if (!is_item_slot(*operands[0]) || !is_item_slot(*operands[1])) continue;
+        for (ExpressionPtr& operand : operands) {
+          const auto constant = constants.find(operand->index);
+          if (constant == constants.end() ||
+              !have_same_family(constant->second.operand_type, operand->type_id)) {
+            continue;
+          }
+          operand = constant->second.value;
+          condition = replace_arguments(*condition, operands);
+          has_changed = true;
+          break;
+        }
+      }
+    };
+    rewrite_conditions(graph_.result_conditions);
+    for (ExpressionList& conditions : own_conditions_) rewrite_conditions(conditions);
+    return has_changed;
+  }
+
+  [[nodiscard]] bool is_item_slot(const Expression& value) const {
+    return value.kind == ExpressionKind::kSlot && graph_.slots.contains(value.index);
+  }
+
+  void add_own_condition(std::size_t owner, const ExpressionPtr& condition) {
+    JoinItem& item = graph_.items[owner];
+    ItemSet items = get_items(get_slots(*condition));
+    items.reset(owner);
+    if (items.none()) {
+      item.local_conditions.push_back(condition);
+      return;
+    }
+    item.required_items |= items;
+    graph_.conditions.push_back({condition, items.set(owner), owner});
+  }
+
+  void add_result_condition(const ExpressionPtr& condition) {
+    ItemSet items = get_items(get_slots(*condition));
+    if (items.none()) {
+      if (!condition->is_volatile()) {
+        graph_.one_time_conditions.push_back(condition);
+        return;
+      }
+      items.set();  // It is evaluated for each joined row.
+    }
+    JoinItem& first_item = graph_.items[items.find_first()];
+    if (items.count() == 1 && first_item.kind == JoinKind::kInner) {
+      first_item.local_conditions.push_back(condition);
+    } else {
+      graph_.conditions.push_back({condition, std::move(items)});
+    }
+  }
+
+  JoinGraph graph_;
+  std::vector<ExpressionList> own_conditions_;  // Parallel to the items.
+  std::map<Slot, std::size_t> items_by_slot_;
+};
+
+}  // namespace
+
+JoinGraph build_join_graph(const RelationPtr& relation, const ExpressionList& conditions) {
+  return GraphBuilder().build_graph(relation, conditions);
+}
+
+std::vector<KeyComparison> get_hashable_equalities(const Expression& condition) {
+  if (condition.kind != ExpressionKind::kCall || !condition.is_hashable_equality() ||
+      condition.is_volatile()) {
+    return {};
+  }
+  return get_key_comparisons(condition);
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,26 @@
+#pragma once
+
+// Chooses the join order and the join methods.
+
+#include <vector>
+
+#include "sql/planner/planner_state.h"
+
+namespace holdfast::sql {
+
+struct JoinPlan {
+  Path path;
+  // The rows that the caller must lock, in a LockRowsNode or in the only scan.
+  std::vector<LockRowsNode::Target> lock_targets;
+  ExpressionPtr recheck;  // May be null.
+};
+
+// Plans FROM and WHERE.
+JoinPlan plan_join(PlannerState& state, const RelationPtr& relation,
+                   const ExpressionList& conditions, const OrderRequest& order);
+
+// Plans an input of an outer join, a semi-join or an anti-join.
+Path plan_nested_join(PlannerState& state, const RelationPtr& relation,
+                      const ExpressionList& conditions);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,27 @@
+#pragma once
+
+// Finds the conditions that can restrict an index scan.
+
+#include <optional>
+#include <vector>
+
+#include "sql/binder/expression_analysis.h"
+#include "sql/planner/plan.h"
+
+namespace holdfast::sql {
+
+// `operand` is compared with a value that reads no column of the table.
+struct KeyCondition {
+  KeyComparison comparison;  // Without a value, kEqual stands for IS NULL.
+  std::size_t condition_index = 0;
+  bool is_exact = true;  // Otherwise the condition only implies it, and must still be evaluated.
+};
+
+std::vector<KeyCondition> find_key_conditions(const ExpressionList& conditions,
+                                              const SlotSet& table_slots);
+
+// Returns the range that the pattern's fixed prefix implies, if `condition` is `key LIKE pattern`.
+std::vector<KeyCondition> find_prefix_range(const Expression& condition,
+                                            std::size_t condition_index, const ExpressionPtr& key);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,50 @@
+#include "sql/planner/path_builder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/binder/expression_builder.h"
+#include "sql/planner/cost_model.h"
+
+namespace holdfast::sql {
+
+Path add_filter(const PlannerState& state, Path input, const ExpressionList& conditions) {
+  if (conditions.empty()) return input;
+  input.total_cost += input.rows * kExpressionCost;
+  input.rows *= estimate_selectivity(state, conditions);
+  return attach_plan(input, FilterNode{input.plan, make_filter_condition(conditions)});
+}
+
+Path add_projection(Path input, std::vector<SlotAssignment> assignments) {
+  if (assignments.empty()) return input;
+  return attach_plan(input, ProjectNode{input.plan, std::move(assignments)});
+}
+
+ExpressionPtr make_filter_condition(ExpressionList conditions) {
+  std::ranges::stable_sort(conditions, {}, [](const ExpressionPtr& condition) {
+    return std::pair(condition->is_volatile(), condition->has_subquery);
+  });
+  return make_condition(conditions);
+}
+
+TypedSlot assign_to_slot(PlannerState& state, const ExpressionPtr& value,
+                         std::vector<SlotAssignment>& assignments) {
+  if (value->kind == ExpressionKind::kSlot) return {value->index, value->type_id};
+  assignments.push_back({state.statement.allocate_slot(), value});
+  return {assignments.back().slot, value->type_id};
+}
+
+Path add_distinct(PlannerState& state, Path input, const ExpressionList& keys,
+                  bool is_input_grouped) {
+  DistinctNode node{.is_input_grouped = is_input_grouped};
+  std::vector<SlotAssignment> assignments;
+  for (const ExpressionPtr& key : keys)
+    node.keys.push_back(assign_to_slot(state, key, assignments));
+  Path path = add_projection(std::move(input), std::move(assignments));
+  node.input = path.plan;
+  path.total_cost += path.rows * (is_input_grouped ? kExpressionCost : kHashProbeCost);
+  path.rows = estimate_group_count(state, keys, path.rows);
+  return attach_plan(path, std::move(node));
+}
+
+}  // namespace holdfast::sql

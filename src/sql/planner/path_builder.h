@@ -1,0 +1,24 @@
+#pragma once
+
+// Adds simple nodes on top of a path.
+
+#include <vector>
+
+#include "sql/planner/planner_state.h"
+
+namespace holdfast::sql {
+
+// These return `input` itself if there is nothing to evaluate.
+Path add_filter(const PlannerState& state, Path input, const ExpressionList& conditions);
+Path add_projection(Path input, std::vector<SlotAssignment> assignments);
+
+// Returns the AND of `conditions`, with subqueries and volatile functions last. May return null.
+ExpressionPtr make_filter_condition(ExpressionList conditions);
+
+// Returns a slot that holds `value`. Unless it is a slot already, appends an assignment.
+TypedSlot assign_to_slot(PlannerState& state, const ExpressionPtr& value,
+                         std::vector<SlotAssignment>& assignments);
+Path add_distinct(PlannerState& state, Path input, const ExpressionList& keys,
+                  bool is_input_grouped);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,400 @@
+#include "sql/planner/plan_finalizer.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <span>
+#include <utility>
+
+#include "common/fiber.h"
+#include "sql/binder/expression_builder.h"
+#include "sql/planner/query_planner.h"
+#include "sql/types/key_encoding.h"
+
+namespace holdfast::sql {
+namespace {
+
+bool is_index_only(const ScanNode& scan) {
+  if (scan.index == nullptr || scan.index->is_primary || scan.lock || scan.later_lock) return false;
+  const IndexDefinition* primary_key = scan.target.table->find_primary_key();
+  return std::ranges::all_of(scan.target.columns, [&](const ColumnSlot& column) {
+    const auto has_column = [&](const IndexDefinition* index) {
+      return index != nullptr &&
+             std::ranges::count(index->keys, column.column_number, &IndexKey::column_number) > 0;
+    };
+    return (has_column(scan.index) || has_column(primary_key)) &&
+           is_key_decoding_exact(scan.target.table->get_column(column.column_number).type_id);
+  });
+}
+
+// Visits consumers before producers, so that a producer knows which of its slots are read.
+class Finalizer {
+ public:
+  Finalizer(PlannerState& state, StatementPlan& plan) : state_(state), plan_(plan) {
+    plan.subqueries.resize(state.statement.subqueries.size());
+    plan.ctes.resize(state.statement.ctes.size());
+  }
+
+  void finalize_source(RowSource& source) {
+    for (ExpressionPtr& output : source.outputs) finalize_expression(output);
+    finalize_input(source.plan);
+  }
+
+  void finalize_cte(BoundCte& cte) {
+    if (plan_.ctes[cte.index].source.plan != nullptr) return;
+    const Position start = get_position();
+    RowSource source = plan_source(*cte.query, kAllRows);
+    finalize_source(source);
+    plan_.ctes[cte.index] = {cte.name, std::move(source), cte.query->has_write()};
+    if (!cte.is_correlated) discard_accesses(start);
+  }
+
+ private:
+  // A point in the traversal. The accesses after it belong to the subtrees visited since.
+  struct Position {
+    std::size_t needed_count = 0;
+    std::size_t read_count = 0;
+    std::size_t write_count = 0;
+  };
+
+  [[nodiscard]] Position get_position() const {
+    return {need_order_.size(), reads_.size(), writes_.size()};
+  }
+  void discard_accesses(Position start) {
+    reads_.resize(start.read_count);
+    writes_.resize(start.write_count);
+  }
+  [[nodiscard]] bool is_needed(Slot slot) const { return need_order_.contains(slot); }
+  void record_read(Slot slot) {
+    need_order_.emplace(slot, need_order_.size());
+    reads_.push_back(slot);
+  }
+  void record_writes(const std::vector<Slot>& slots) {
+    writes_.insert(writes_.end(), slots.begin(), slots.end());
+  }
+  void record_writes(const std::vector<TypedSlot>& slots) {
+    for (const TypedSlot& column : slots) writes_.push_back(column.slot);
+  }
+  [[nodiscard]] SlotSet get_writes(Position start) const {
+    const std::span slots = std::span(writes_).subspan(start.write_count);
+    return {slots.begin(), slots.end()};
+  }
+
+  // Returns the slots written since `start` that were needed before `consumer`.
+  [[nodiscard]] std::vector<Slot> get_kept_slots(Position start, Position consumer) const {
+    std::vector<Slot> slots;
+    for (const Slot slot : get_writes(start)) {
+      const auto entry = need_order_.find(slot);
+      if (entry != need_order_.end() && entry->second < consumer.needed_count)
+        slots.push_back(slot);
+    }
+    return slots;
+  }
+
+  [[nodiscard]] bool has_outer_reads(Position start) const {
+    const SlotSet written_slots = get_writes(start);
+    return std::ranges::any_of(std::span(reads_).subspan(start.read_count),
+                               [&](Slot slot) { return !written_slots.contains(slot); });
+  }
+
+  RowSource plan_source(BoundQuery& query, double row_goal) {
+    PlanPtr plan = plan_query(state_, query, row_goal).plan;
+    return {std::move(plan), query.outputs};
+  }
+
+  ExpressionPtr lower_subquery(const Expression& call) {
+    const BoundSubquery& subquery = state_.statement.subqueries[call.index];
+    if (plan_.subqueries[call.index].source.plan == nullptr) {
+      const Position start = get_position();
+      SubqueryPlan plan = subquery.plan;
+      const bool is_exists = plan.kind == SubqueryKind::kExists;
+      plan.source = plan_source(*subquery.query, is_exists ? 1 : kAllRows);
+      if (is_exists) plan.source.outputs.clear();
+      const bool was_caching = std::exchange(is_caching_, true);
+      finalize_source(plan.source);
+      is_caching_ = was_caching;
+      discard_accesses(start);
+      plan_.subqueries[call.index] = std::move(plan);
+    }
+    ExpressionList arguments = call.arguments;
+    for (ExpressionPtr& argument : arguments) argument = lower_expression(argument, is_caching_);
+    const ExpressionList values(arguments.end() - std::ssize(subquery.parameters), arguments.end());
+    arguments.resize(arguments.size() - values.size());
+    ExpressionPtr result = replace_arguments(call, std::move(arguments));
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      result = make_let(subquery.parameters[index].slot, values[index], std::move(result));
+    }
+    return result;
+  }
+
+  ExpressionPtr lower_expression(const ExpressionPtr& expression, bool is_caching) {
+    return rewrite_expression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
+      if (node->kind == ExpressionKind::kSubquery) return lower_subquery(*node);
+      if (node->kind == ExpressionKind::kConstant || node->kind == ExpressionKind::kParameter) {
+        return node;
+      }
+      const bool is_scalar = node->function == nullptr || node->function->evaluate != nullptr;
+      if (!is_caching || node->has_slot || node->is_volatile() || !is_scalar) return nullptr;
+      ExpressionPtr value = lower_expression(node, false);
+      return make_expression({.kind = ExpressionKind::kCached,
+                              .type_id = node->type_id,
+                              .type_modifier = node->type_modifier,
+                              .index = plan_.cache_count++,
+                              .arguments = {std::move(value)}});
+    });
+  }
+
+  // `expression` may be null.
+  void finalize_expression(ExpressionPtr& expression) {
+    if (expression == nullptr) return;
+    for (const Slot slot : get_slots(*expression)) record_read(slot);
+    expression = lower_expression(expression, is_caching_);
+  }
+  // For an expression that is not evaluated for each row, so that caching would not pay.
+  void finalize_uncached(ExpressionPtr& expression) {
+    const bool was_caching = std::exchange(is_caching_, false);
+    finalize_expression(expression);
+    is_caching_ = was_caching;
+  }
+  ExpressionVisitor get_visitor() {
+    return [this](ExpressionPtr& expression) { finalize_expression(expression); };
+  }
+
+  void finalize_input(PlanPtr& plan) {
+    check_stack_depth();
+    PlanNode node = *plan;
+    std::visit([this](auto& operation) { finalize_node(operation); }, node.operation);
+    const auto* projection = std::get_if<ProjectNode>(&node.operation);
+    plan = projection != nullptr && projection->assignments.empty()
+               ? projection->input
+               : std::make_shared<const PlanNode>(std::move(node));
+  }
+
+  void remove_unneeded_columns(TableSlots& target) const {
+    std::erase_if(target.columns,
+                  [&](const ColumnSlot& column) { return !is_needed(column.slot); });
+    if (!is_needed(*target.key_slot)) target.key_slot.reset();
+  }
+
+  void finalize_target(TableSlots& target) {
+    remove_unneeded_columns(target);
+    for (const ColumnSlot& column : target.columns) writes_.push_back(column.slot);
+    if (target.key_slot) writes_.push_back(*target.key_slot);
+  }
+
+  void finalize_node(ScanNode& node) {
+    for (KeyEquality& equality : node.equalities) finalize_uncached(equality.value);
+    for (KeyBound& bound : node.lower_bounds) finalize_uncached(bound.value);
+    for (KeyBound& bound : node.upper_bounds) finalize_uncached(bound.value);
+    finalize_expression(node.filter);
+    finalize_uncached(node.recheck);
+    finalize_target(node.target);
+    node.is_index_only = is_index_only(node);
+  }
+
+  void finalize_node(VirtualScanNode& node) { finalize_target(node.target); }
+
+  void finalize_node(ValuesNode& node) {
+    for (ExpressionList& row : node.rows) {
+      for (ExpressionPtr& value : row) finalize_uncached(value);
+    }
+    record_writes(node.slots);
+  }
+
+  void finalize_node(GenerateNode& node) {
+    for (GeneratorCall& call : node.calls) {
+      finalize_uncached(call.call);
+      record_writes(call.result_slots);
+    }
+    if (node.ordinality_slot) writes_.push_back(*node.ordinality_slot);
+    if (node.input != nullptr) finalize_input(node.input);
+  }
+
+  void finalize_node(FilterNode& node) {
+    finalize_expression(node.condition);
+    finalize_input(node.input);
+  }
+
+  void finalize_assignments(std::vector<SlotAssignment>& assignments) {
+    for (SlotAssignment& assignment : assignments) {
+      finalize_expression(assignment.value);
+      writes_.push_back(assignment.slot);
+    }
+  }
+
+  void remove_unneeded_assignments(std::vector<SlotAssignment>& assignments) const {
+    std::erase_if(assignments, [&](const SlotAssignment& assignment) {
+      return !is_needed(assignment.slot) && !assignment.value->is_volatile();
+    });
+  }
+
+  void finalize_node(ProjectNode& node) {
+    remove_unneeded_assignments(node.assignments);
+    finalize_assignments(node.assignments);
+    finalize_input(node.input);
+  }
+
+  void finalize_node(NestedLoopNode& node) {
+    const Position consumer = get_position();
+    finalize_expression(node.condition);
+    const Position start = get_position();
+    finalize_input(node.inner);
+    node.inner_slots = get_kept_slots(start, consumer);
+    finalize_input(node.outer);
+  }
+
+  void finalize_node(HashJoinNode& node) {
+    finalize_expression(node.condition);
+    const Position consumer = get_position();
+    for (ExpressionPtr& key : node.inner_keys) finalize_expression(key);
+    finalize_input(node.inner);
+    node.inner_slots = get_kept_slots(consumer, consumer);
+    node.is_inner_reusable = !has_outer_reads(consumer);
+    const Position outer_start = get_position();
+    for (ExpressionPtr& key : node.outer_keys) finalize_expression(key);
+    finalize_input(node.outer);
+    node.outer_slots = get_kept_slots(outer_start, consumer);
+  }
+
+  void finalize_node(AggregateNode& node) {
+    remove_unneeded_assignments(node.dependent_values);
+    finalize_assignments(node.group_keys);
+    finalize_assignments(node.dependent_values);
+    for (AggregateCall& call : node.calls) {
+      visit_expressions(call, get_visitor());
+      writes_.push_back(call.result_slot);
+    }
+    finalize_input(node.input);
+  }
+
+  // Returns the slots that a node must keep to buffer the rows of `input`.
+  std::vector<Slot> finalize_buffered_input(PlanPtr& input, const SlotSet& key_slots) {
+    for (const Slot slot : key_slots) record_read(slot);
+    const Position start = get_position();
+    finalize_input(input);
+    // A key can also be the slot of an enclosing node.
+    SlotSet slots = key_slots;
+    for (const Slot slot : get_kept_slots(start, start)) slots.insert(slot);
+    return {slots.begin(), slots.end()};
+  }
+
+  void finalize_node(SortNode& node) {
+    finalize_uncached(node.limit);
+    finalize_uncached(node.offset);
+    SlotSet key_slots;
+    for (const SortKey& key : node.keys) key_slots.insert(key.slot);
+    node.kept_slots = finalize_buffered_input(node.input, key_slots);
+  }
+
+  void finalize_node(DistinctNode& node) {
+    for (const TypedSlot& key : node.keys) record_read(key.slot);
+    finalize_input(node.input);
+  }
+
+  void finalize_node(LimitNode& node) {
+    finalize_uncached(node.limit);
+    finalize_uncached(node.offset);
+    finalize_input(node.input);
+  }
+
+  void finalize_node(WindowNode& node) {
+    for (WindowCall& call : node.calls) {
+      visit_expressions(call, get_visitor());
+      writes_.push_back(call.result_slot);
+    }
+    SlotSet key_slots;
+    for (const TypedSlot& key : node.partition_keys) key_slots.insert(key.slot);
+    for (const TypedSlot& key : node.order_keys) key_slots.insert(key.slot);
+    node.kept_slots = finalize_buffered_input(node.input, key_slots);
+  }
+
+  void finalize_node(AppendNode& node) {
+    for (RowSource& input : node.inputs) finalize_source(input);
+    record_writes(node.slots);
+  }
+
+  void finalize_node(SetOperationNode& node) {
+    finalize_source(node.left);
+    finalize_source(node.right);
+    record_writes(node.slots);
+  }
+
+  void finalize_node(RecursiveUnionNode& node) {
+    finalize_source(node.initial);
+    finalize_source(node.recursive);
+    record_writes(node.slots);
+    writes_.push_back(state_.statement.ctes[node.cte_index]->dependency_slot);
+  }
+
+  void finalize_node(CteScanNode& node) {
+    BoundCte& cte = *state_.statement.ctes[node.cte_index];
+    if (node.is_work_table || cte.is_correlated) {
+      reads_.push_back(cte.dependency_slot);
+    } else {
+      finalize_cte(cte);
+    }
+    record_writes(node.slots);
+  }
+
+  void finalize_node(ResetCtesNode& node) {
+    for (const std::uint32_t index : node.cte_indexes) {
+      BoundCte& cte = *state_.statement.ctes[index];
+      finalize_cte(cte);
+      writes_.push_back(cte.dependency_slot);
+    }
+    finalize_input(node.input);
+  }
+
+  void finalize_node(LockRowsNode& node) {
+    finalize_uncached(node.recheck);
+    for (LockRowsNode::Target& target : node.targets) {
+      record_read(*target.slots.key_slot);
+      remove_unneeded_columns(target.slots);
+    }
+    finalize_input(node.input);
+  }
+
+  void finalize_node(InsertNode& node) {
+    const bool is_single_row = std::holds_alternative<ValuesNode>(node.input->operation);
+    const bool was_caching = std::exchange(is_caching_, !is_single_row);
+    visit_expressions(node, get_visitor());
+    is_caching_ = was_caching;
+    finalize_input(node.input);
+  }
+
+  template <typename Node>
+  void finalize_old_row_input(Node& node) {
+    record_read(node.key_slot);
+    for (Slot offset = 0; offset < node.write_plan->table->columns.size(); ++offset) {
+      record_read(node.old_row_slot + offset);
+    }
+    finalize_input(node.input);
+  }
+
+  void finalize_node(UpdateNode& node) {
+    visit_expressions(node, get_visitor());
+    finalize_old_row_input(node);
+  }
+
+  void finalize_node(DeleteNode& node) { finalize_old_row_input(node); }
+
+  PlannerState& state_;
+  StatementPlan& plan_;
+  std::map<Slot, std::size_t> need_order_;  // Numbers the slots in the order of their first read.
+  std::vector<Slot> reads_;
+  std::vector<Slot> writes_;
+  bool is_caching_ = true;
+};
+
+}  // namespace
+
+void finalize_plan(PlannerState& state, RowSource root, StatementPlan& plan) {
+  Finalizer finalizer(state, plan);
+  finalizer.finalize_source(root);
+  plan.root = std::move(root);
+  for (const BoundCtePtr& cte : state.statement.ctes) {
+    if (cte->query->has_write()) finalizer.finalize_cte(*cte);
+  }
+}
+
+}  // namespace holdfast::sql

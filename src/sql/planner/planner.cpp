@@ -1,0 +1,129 @@
+#include "sql/planner/planner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "sql/binder/query_binder.h"
+#include "sql/planner/cost_model.h"
+#include "sql/planner/plan_finalizer.h"
+#include "sql/planner/query_planner.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr double kCursorRowGoal = 100;
+constexpr double kOutdatedSizeRatio = 4;
+
+std::vector<TypeId> get_declared_types(const PlanOptions& options) {
+  std::vector<TypeId> types(options.parameter_types.begin(), options.parameter_types.end());
+  types.resize(std::max(types.size(), static_cast<std::size_t>(options.parameter_count)));
+  std::ranges::replace(types, TypeId::kUnspecified, TypeId::kUnknown);
+  for (const TypeId type : types) get_type_info(type);  // Rejects an unsupported type.
+  return types;
+}
+
+void bind_statement(BinderState& state, const ast::Query& query) {
+  Scope root_scope{.state = state};
+  state.statement.query = bind_query(root_scope, query);
+  const auto unknown = std::ranges::find(state.parameter_types, TypeId::kUnknown);
+  if (unknown == state.parameter_types.end()) return;
+  throw_sql_error(sqlstate::kIndeterminateDatatype,
+                  fmt::format("could not determine data type of parameter ${}",
+                              unknown - state.parameter_types.begin() + 1));
+}
+
+// Marks the literals that turned out not to be usable as parameters. Returns whether there are any.
+bool mark_constant_literals(std::vector<LiteralParameter>& literals) {
+  bool has_new_constant = false;
+  for (LiteralParameter& literal : literals) {
+    if (literal.usage != nullptr &&
+        (literal.usage->must_be_constant || literal.type_id == TypeId::kUnspecified)) {
+      literal.is_constant = true;
+      has_new_constant = true;
+    }
+  }
+  return has_new_constant;
+}
+
+CommandKind get_command_kind(const BoundQuery& query) {
+  if (std::holds_alternative<InsertNode>(query.write)) return CommandKind::kInsert;
+  if (std::holds_alternative<UpdateNode>(query.write)) return CommandKind::kUpdate;
+  if (std::holds_alternative<DeleteNode>(query.write)) return CommandKind::kDelete;
+  return CommandKind::kSelect;
+}
+
+const ScanNode* find_resumable_scan(const StatementPlan& plan) {
+  if (!plan.ctes.empty() || !plan.subqueries.empty()) return nullptr;
+  const PlanNode* node = plan.root.plan.get();
+  if (const auto* limit = std::get_if<LimitNode>(&node->operation)) node = limit->input.get();
+  return std::get_if<ScanNode>(&node->operation);
+}
+
+StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& options) {
+  BoundStatement& statement = binder.statement;
+  BoundQuery& query = *statement.query;
+  PlannerState state{.statement = statement,
+                     .access = binder.context.execution.access,
+                     .resumed_tree_id = options.resumed_tree_id};
+  auto plan = std::make_shared<StatementPlan>();
+  const Path path = plan_query(state, query, options.is_for_cursor ? kCursorRowGoal : kAllRows);
+  finalize_plan(state, {path.plan, query.outputs}, *plan);
+
+  plan->command = get_command_kind(query);
+  if (!query.has_write() || !query.columns.empty()) plan->columns = query.columns;
+  plan->slot_count = static_cast<Slot>(statement.slots.size());
+  plan->parameter_types = binder.parameter_types;
+  for (const LiteralParameter& literal : binder.literals) {
+    plan->literal_types.push_back(literal.type_id);
+  }
+  plan->table_locks = statement.table_locks;
+  plan->table_sizes = std::move(state.table_sizes);
+  plan->resumable_scan = find_resumable_scan(*plan);
+  if (options.is_for_explain) {
+    for (const SlotDescription& slot : statement.slots) plan->slot_names.push_back(slot.name);
+  }
+  return plan;
+}
+
+}  // namespace
+
+StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& options,
+                                const BindingContext& context) {
+  std::vector<LiteralParameter> literals;
+  for (const ast::Location location : options.literal_locations) literals.push_back({location});
+  // Each pass that is repeated has turned at least one more literal into a constant.
+  while (true) {
+    BinderState binder{context, get_declared_types(options), literals};
+    bind_statement(binder, query);
+    if (!mark_constant_literals(binder.literals)) {
+      StatementPlanPtr plan = plan_bound_statement(binder, options);
+      if (!mark_constant_literals(binder.literals)) {
+        if (!options.resumed_tree_id || plan->resumable_scan != nullptr) return plan;
+        throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
+                        "the query can no longer be resumed from its position");
+      }
+    }
+    for (std::size_t index = 0; index < literals.size(); ++index) {
+      literals[index].is_constant = binder.literals[index].is_constant;
+    }
+  }
+}
+
+QueryDescription describe_query(const ast::Query& query, const BindingContext& context) {
+  BinderState binder{.context = context};
+  bind_statement(binder, query);
+  return {binder.statement.query->columns, std::move(binder.statement.named_relations)};
+}
+
+bool is_plan_outdated(const StatementPlan& plan, const DataAccess& access) {
+  return std::ranges::any_of(plan.table_sizes, [&](const TableSize& size) {
+    const double ratio = get_assumed_row_count(access.estimate_entry_count(size.tree_id)) /
+                         get_assumed_row_count(size.entry_count);
+    return ratio > kOutdatedSizeRatio || ratio < 1 / kOutdatedSizeRatio;
+  });
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,208 @@
+#include "sql/planner/query_simplifier.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "common/fiber.h"
+
+namespace holdfast::sql {
+namespace {
+
+// Substituting larger outputs through nested queries could grow a tree exponentially.
+constexpr std::size_t kMaxSubstitutedNodeCount = 64;
+
+bool is_substitutable(const ExpressionPtr& value) {
+  return !value->is_volatile() && value->node_count <= kMaxSubstitutedNodeCount;
+}
+
+SlotSubstitution make_substitution(const std::vector<Slot>& slots,
+                                   std::span<const ExpressionPtr> values) {
+  SlotSubstitution substitution;
+  for (std::size_t index = 0; index < slots.size(); ++index) {
+    substitution[slots[index]] = values[index];
+  }
+  return substitution;
+}
+
+void substitute_in_query(BoundQuery& query, const SlotSubstitution& substitution) {
+  visit_expressions(query, [&](ExpressionPtr& expression) {
+    expression = substitute_slots(expression, substitution);
+  });
+}
+
+// Returns whether the query's rows are those of FROM and WHERE, apart from their order and LIMIT.
+bool is_plain_selection(const BoundQuery& query) {
+  return !query.is_aggregated && query.windows.empty() && query.generator_levels.empty() &&
+         query.projections.empty() && query.distinct_keys.empty() && !query.has_locking_clause &&
+         query.correlated_ctes.empty() && !query.has_write();
+}
+
+bool has_positive_limit(const BoundQuery& query) {
+  const Expression& limit = *query.limit;
+  require_constant_literals(limit);
+  return limit.kind == ExpressionKind::kConstant &&
+         (limit.constant.is_null() || limit.constant.get_integer() > 0);
+}
+
+class Simplifier {
+ public:
+  Simplifier(BoundStatement& statement, BoundQuery& query) : statement_(statement), query_(query) {}
+
+  void run() {
+    // Subqueries are converted first, because merging a derived table can duplicate expressions.
+    if (std::ranges::any_of(query_.conditions, &Expression::has_subquery)) {
+      local_slots_ = get_assigned_slots(*query_.from);
+      std::erase_if(query_.conditions,
+                    [&](const ExpressionPtr& condition) { return convert_to_join(*condition); });
+    }
+    simplify_relation(*query_.from, false);
+  }
+
+ private:
+  // Returns false if `condition` must remain a filter.
+  bool convert_to_join(const Expression& condition) {
+    const bool is_negated = condition.kind == ExpressionKind::kNot;
+    const Expression& call = is_negated ? *condition.arguments[0] : condition;
+    if (call.kind != ExpressionKind::kSubquery || !reads_any_slot(call, local_slots_)) return false;
+    BoundSubquery& subquery = statement_.subqueries[call.index];
+    BoundQuery& inner = *subquery.query;
+    if (subquery.plan.kind == SubqueryKind::kExists) {
+      if (inner.is_volatile || !is_plain_selection(inner) || inner.offset != nullptr ||
+          (inner.limit != nullptr && !has_positive_limit(inner))) {
+        return false;
+      }
+      simplify_query(statement_, inner);
+      inline_parameters(subquery, call);
+      add_join(is_negated ? JoinKind::kAnti : JoinKind::kSemi, inner.from, inner.conditions);
+      return true;
+    }
+    // NOT IN differs from an anti-join on NULLs. It remains a hashed subquery.
+    if (subquery.plan.kind != SubqueryKind::kAny || is_negated ||
+        std::ranges::any_of(call.arguments, &Expression::is_volatile)) {
+      return false;
+    }
+    inline_parameters(subquery, call);
+    ExpressionList conditions;
+    append_conjuncts(
+        substitute_slots(subquery.plan.test,
+                         make_substitution(subquery.plan.operand_slots, call.arguments)),
+        conditions);
+    add_join(JoinKind::kSemi, make_relation(QueryRelation{subquery.query, subquery.plan.row_slots}),
+             std::move(conditions));
+    return true;
+  }
+
+  static void inline_parameters(BoundSubquery& subquery, const Expression& call) {
+    std::vector<Slot> slots;
+    for (const SlotAssignment& parameter : subquery.parameters) slots.push_back(parameter.slot);
+    substitute_in_query(*subquery.query,
+                        make_substitution(slots, std::span(call.arguments).last(slots.size())));
+  }
+
+  void add_join(JoinKind kind, RelationPtr right, ExpressionList conditions) {
+    query_.from =
+        make_relation(OuterJoin{kind, query_.from, std::move(right), std::move(conditions)});
+  }
+
+  // `is_nullable`: an outer join may replace the relation's columns with NULL.
+  void simplify_relation(Relation& relation, bool is_nullable) {
+    check_stack_depth();
+    if (const auto* reference = std::get_if<CteRelation>(&relation.node)) {
+      BoundCte& cte = *statement_.ctes[reference->scan.cte_index];
+      if (!cte.is_inlinable || cte.reference_count != 1) return;
+      relation.node = QueryRelation{cte.query, reference->scan.slots};
+    }
+    if (const auto* inner_join = std::get_if<InnerJoin>(&relation.node)) {
+      for (const RelationPtr& input : inner_join->inputs) simplify_relation(*input, is_nullable);
+    } else if (const auto* outer_join = std::get_if<OuterJoin>(&relation.node)) {
+      const JoinKind kind = outer_join->kind;
+      simplify_relation(*outer_join->left, is_nullable || kind == JoinKind::kFull);
+      simplify_relation(*outer_join->right, kind == JoinKind::kLeft || kind == JoinKind::kFull);
+    } else if (const auto* derived_table = std::get_if<QueryRelation>(&relation.node)) {
+      merge_derived_table(relation, *derived_table, is_nullable);
+    }
+  }
+
+  // `node` is a copy, because it is replaced in `relation`.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param)
+  void merge_derived_table(Relation& relation, QueryRelation node, bool is_nullable) {
+    BoundQuery& inner = *node.query;
+    simplify_query(statement_, inner);
+    if (!is_plain_selection(inner) || inner.has_limit() || !inner.order_by.empty() ||
+        inner.is_volatile || !std::ranges::all_of(inner.outputs, is_substitutable)) {
+      return;
+    }
+    if (is_nullable) {
+      // Only a column of the derived table itself becomes NULL with the row.
+      const SlotSet inner_slots = get_assigned_slots(*inner.from);
+      if (!std::ranges::all_of(inner.outputs, [&](const ExpressionPtr& output) {
+            return output->kind == ExpressionKind::kSlot && inner_slots.contains(output->index);
+          })) {
+        return;
+      }
+    }
+    relation.node = InnerJoin{{inner.from}, inner.conditions};
+    substitute_in_query(query_, make_substitution(node.slots, inner.outputs));
+  }
+
+  BoundStatement& statement_;
+  BoundQuery& query_;
+  SlotSet local_slots_;
+};
+
+// Moves the HAVING conditions that read only group keys to WHERE.
+void move_having_to_where(BoundQuery& query) {
+  if (query.group_keys.empty()) return;
+  SlotSubstitution substitution;
+  SlotSet unavailable_slots = get_aggregate_slots(query);
+  for (const auto* values : {&query.group_keys, &query.dependent_values}) {
+    for (const SlotAssignment& key : *values) {
+      substitution[key.slot] = key.value;
+      if (!is_substitutable(key.value)) unavailable_slots.insert(key.slot);
+    }
+  }
+  std::erase_if(query.having, [&](const ExpressionPtr& condition) {
+    if (condition->is_volatile() || condition->has_subquery ||
+        reads_any_slot(*condition, unavailable_slots)) {
+      return false;
+    }
+    query.conditions.push_back(substitute_slots(condition, substitution));
+    return true;
+  });
+}
+
+}  // namespace
+
+void simplify_query(BoundStatement& statement, BoundQuery& query) {
+  if (std::exchange(query.is_simplified, true)) return;
+  Simplifier(statement, query).run();
+  move_having_to_where(query);
+}
+
+BoundQuery push_down_conditions(const BoundQuery& query, const std::vector<Slot>& slots,
+                                const ExpressionList& conditions,
+                                ExpressionList& remaining_conditions) {
+  BoundQuery result = query;
+  const bool accepts_conditions = !query.has_limit() && query.windows.empty() &&
+                                  query.generator_levels.empty() && !query.is_distinct_on &&
+                                  !query.is_volatile;
+  SlotSet unavailable_slots;
+  for (std::size_t index = 0; index < slots.size(); ++index) {
+    if (!is_substitutable(query.outputs[index])) unavailable_slots.insert(slots[index]);
+  }
+  const SlotSubstitution substitution = make_substitution(slots, query.outputs);
+  for (const ExpressionPtr& condition : conditions) {
+    if (!accepts_conditions || condition->is_volatile() ||
+        reads_any_slot(*condition, unavailable_slots)) {
+      remaining_conditions.push_back(condition);
+    } else {
+      append_conjuncts(substitute_slots(condition, substitution),
+                       query.is_aggregated ? result.having : result.conditions);
+    }
+  }
+  move_having_to_where(result);
+  return result;
+}
+
+}  // namespace holdfast::sql

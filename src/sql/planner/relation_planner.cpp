@@ -1,0 +1,286 @@
+#include "sql/planner/relation_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/fiber.h"
+#include "sql/binder/expression_builder.h"
+#include "sql/planner/cost_model.h"
+#include "sql/planner/join_planner.h"
+#include "sql/planner/path_builder.h"
+#include "sql/planner/query_planner.h"
+#include "sql/planner/query_simplifier.h"
+#include "sql/planner/scan_planner.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr double kAssumedRepetitionCount = 10;  // Of a correlated query or a recursive term.
+constexpr double kMaxCorrelatedHashRowCount = 500'000;
+
+const TableRelation* get_stored_table(const Relation& relation) {
+  const auto* table = std::get_if<TableRelation>(&relation.node);
+  return table != nullptr && table->table->kind != RelationKind::kVirtualTable ? table : nullptr;
+}
+
+// Returns the slots outside `item` that `conditions` read.
+SlotSet get_input_slots(const JoinItem& item, const ExpressionList& conditions) {
+  SlotSet slots;
+  for (const ExpressionPtr& condition : conditions) collect_slots(*condition, slots);
+  return subtract_slots(std::move(slots), item.slots);
+}
+
+bool is_index_restricted(const ScanPath& scan, const SlotSet& input_slots) {
+  return std::ranges::any_of(scan.key_input_slots,
+                             [&](Slot slot) { return input_slots.contains(slot); });
+}
+
+// Returns the cheapest plan of a relation that is not a stored table.
+class RelationPlanner {
+ public:
+  RelationPlanner(PlannerState& state, const RelationPtr& relation,
+                  const ExpressionList& conditions)
+      : state_(state), relation_(relation), conditions_(conditions) {}
+
+  Path plan_relation() {
+    check_stack_depth();
+    return std::visit([this](const auto& node) { return plan_node(node); }, relation_->node);
+  }
+
+ private:
+  template <typename Node>
+  Path make_filtered_path(Node node, double rows, double cost, bool has_at_most_one_row = false) {
+    const Path path{.rows = rows, .total_cost = cost, .has_at_most_one_row = has_at_most_one_row};
+    return add_filter(state_, attach_plan(path, std::move(node)), conditions_);
+  }
+
+  Path plan_node(const TableRelation& node) {
+    return make_filtered_path(VirtualScanNode{get_table_slots(node)}, kUnknownRowCount,
+                              kUnknownRowCount);
+  }
+  Path plan_node(const ValuesNode& node) {
+    const auto rows = static_cast<double>(node.rows.size());
+    for (const Slot slot : node.slots) state_.distinct_counts[slot] = rows;
+    return make_filtered_path(node, rows, rows * kExpressionCost, node.rows.size() == 1);
+  }
+  Path plan_node(const GenerateNode& node) {
+    return make_filtered_path(node, kUnknownRowCount, kUnknownRowCount * kExpressionCost);
+  }
+  Path plan_node(const CteRelation& node) {
+    const double rows = node.scan.is_work_table ? kAssumedRepetitionCount : kUnknownRowCount;
+    return make_filtered_path(node.scan, rows, rows);
+  }
+  Path plan_node(const InnerJoin& /*node*/) {
+    return plan_nested_join(state_, relation_, conditions_);
+  }
+
+  Path plan_node(const OuterJoin& node) {
+    if (node.kind != JoinKind::kFull) return plan_nested_join(state_, relation_, conditions_);
+    Path outer = plan_nested_join(state_, node.left, {});
+    Path inner = plan_nested_join(state_, node.right, {});
+    SlotSet outer_slots = get_assigned_slots(*node.left);
+    SlotSet inner_slots = get_assigned_slots(*node.right);
+    if (inner.rows > outer.rows) {
+      std::swap(outer, inner);
+      std::swap(outer_slots, inner_slots);
+    }
+    HashJoinNode join{.kind = JoinKind::kFull, .outer = outer.plan, .inner = inner.plan};
+    split_hash_conditions(node.conditions, inner_slots, outer_slots, join);
+    return make_filtered_path(std::move(join), outer.rows + inner.rows,
+                              outer.total_cost + outer.rows * kHashProbeCost + inner.total_cost +
+                                  get_hash_build_cost(inner.rows));
+  }
+
+  // Returns a plan that leaves the outputs of `query` in `slots` and applies `conditions` to them.
+  Path plan_filtered_query(BoundQuery& query, const std::vector<Slot>& slots,
+                           const ExpressionList& conditions) {
+    simplify_query(state_.statement, query);
+    ExpressionList remaining_conditions;
+    BoundQuery filtered_query =
+        push_down_conditions(query, slots, conditions, remaining_conditions);
+    Path path = plan_query(state_, filtered_query);
+    std::vector<SlotAssignment> assignments;
+    for (std::size_t index = 0; index < slots.size(); ++index) {
+      assignments.push_back({slots[index], query.outputs[index]});
+      state_.distinct_counts.emplace(slots[index], path.rows);
+    }
+    path.is_ordered = false;
+    return add_filter(state_, add_projection(path, std::move(assignments)), remaining_conditions);
+  }
+
+  Path plan_node(const QueryRelation& node) {
+    return plan_filtered_query(*node.query, node.slots, conditions_);
+  }
+
+  // Plans one input of a set operation. `conditions` read the operation's own `slots`.
+  RowSource plan_input(BoundQuery& query, const std::vector<TypedSlot>& slots,
+                       const ExpressionList& conditions, Path& total) {
+    RowSource source;
+    std::vector<Slot> input_slots;
+    SlotSubstitution substitution;
+    for (const TypedSlot& column : slots) {
+      input_slots.push_back(state_.statement.allocate_slot());
+      source.outputs.push_back(make_slot(input_slots.back(), column.type_id));
+      substitution[column.slot] = source.outputs.back();
+    }
+    ExpressionList input_conditions;
+    for (const ExpressionPtr& condition : conditions) {
+      input_conditions.push_back(substitute_slots(condition, substitution));
+    }
+    const Path path = plan_filtered_query(query, input_slots, input_conditions);
+    total.rows += path.rows;
+    total.total_cost += path.total_cost;
+    source.plan = path.plan;
+    return source;
+  }
+
+  Path plan_node(const SetRelation& node) {
+    ExpressionList input_conditions;
+    ExpressionList output_conditions;
+    for (const ExpressionPtr& condition : conditions_) {
+      const bool can_push_down = node.recursive_cte == nullptr && !condition->is_volatile();
+      (can_push_down ? input_conditions : output_conditions).push_back(condition);
+    }
+    Path path;
+    RowSource left = plan_input(*node.left, node.slots, input_conditions, path);
+    RowSource right = plan_input(*node.right, node.slots, input_conditions, path);
+    if (node.recursive_cte != nullptr) {
+      path.rows *= kAssumedRepetitionCount;
+      path.total_cost *= kAssumedRepetitionCount;
+      path = attach_plan(path, RecursiveUnionNode{node.recursive_cte->index, node.is_all,
+                                                  std::move(left), std::move(right), node.slots});
+    } else if (node.kind != ast::SetOperation::Kind::kUnion) {
+      path.total_cost += get_hash_build_cost(path.rows);
+      path = attach_plan(
+          path, SetOperationNode{node.kind == ast::SetOperation::Kind::kIntersect, node.is_all,
+                                 std::move(left), std::move(right), node.slots});
+    } else {
+      AppendNode append{.inputs = {std::move(left), std::move(right)}};
+      ExpressionList keys;
+      for (const TypedSlot& column : node.slots) {
+        append.slots.push_back(column.slot);
+        keys.push_back(make_slot(column.slot, column.type_id));
+      }
+      path = attach_plan(path, std::move(append));
+      if (!node.is_all) path = add_distinct(state_, path, keys, false);
+    }
+    return add_filter(state_, path, output_conditions);
+  }
+
+  PlannerState& state_;
+  const RelationPtr& relation_;
+  const ExpressionList& conditions_;
+};
+
+// A correlated query that compares an unindexed column with an outer value would read the whole
+// relation for each outer row. This plan hashes the relation once and probes it at each restart.
+std::optional<Path> plan_correlated_hash(PlannerState& state, const JoinItem& item) {
+  const SlotSet input_slots = get_input_slots(item, item.local_conditions);
+  JoinItem uncorrelated_item{.relation = item.relation, .slots = item.slots};
+  ExpressionList correlated_conditions;
+  for (const ExpressionPtr& condition : item.local_conditions) {
+    const bool is_correlated = condition->is_volatile() || reads_any_slot(*condition, input_slots);
+    (is_correlated ? correlated_conditions : uncorrelated_item.local_conditions)
+        .push_back(condition);
+  }
+  HashJoinNode join;
+  split_hash_conditions(correlated_conditions, item.slots, input_slots, join);
+  if (join.inner_keys.empty()) return std::nullopt;
+  const Path inner =
+      std::ranges::min(plan_item(state, uncorrelated_item, {}), {}, &Path::total_cost);
+  if (inner.rows > kMaxCorrelatedHashRowCount || inner.has_at_most_one_row) return std::nullopt;
+
+  join.outer = attach_plan({}, std::get<ValuesNode>(make_single_row_relation()->node)).plan;
+  join.inner = inner.plan;
+  Path path{.rows = inner.rows * estimate_selectivity(state, correlated_conditions),
+            .startup_cost =
+                (inner.total_cost + get_hash_build_cost(inner.rows)) / kAssumedRepetitionCount};
+  path.total_cost = path.startup_cost + path.rows * kHashProbeCost;
+  return attach_plan(path, std::move(join));
+}
+
+}  // namespace
+
+std::vector<Path> plan_item(PlannerState& state, const JoinItem& item, const OrderRequest& order) {
+  std::vector<Path> paths;
+  const SlotSet input_slots = get_input_slots(item, item.local_conditions);
+  bool is_hash_useful = !input_slots.empty();
+  if (const TableRelation* table = get_stored_table(*item.relation)) {
+    for (const ScanPath& scan : plan_scans(state, *table, item.local_conditions, order)) {
+      paths.push_back(scan.path);
+      if (table->lock || is_index_restricted(scan, input_slots)) is_hash_useful = false;
+    }
+  } else {
+    paths.push_back(RelationPlanner(state, item.relation, item.local_conditions).plan_relation());
+    paths.back().is_ordered = order.keys.empty();
+    const auto* cte = std::get_if<CteRelation>(&item.relation->node);
+    is_hash_useful &= std::holds_alternative<TableRelation>(item.relation->node) ||
+                      (cte != nullptr && cte->dependency == nullptr);
+  }
+  if (std::optional<Path> path =
+          is_hash_useful ? plan_correlated_hash(state, item) : std::nullopt) {
+    path->is_ordered = order.keys.empty();
+    paths.push_back(std::move(*path));
+  }
+  return paths;
+}
+
+std::optional<Path> plan_item_lookup(PlannerState& state, const JoinItem& item,
+                                     const ExpressionList& join_conditions, double full_cost) {
+  ExpressionList conditions = join_conditions;
+  conditions.insert(conditions.end(), item.local_conditions.begin(), item.local_conditions.end());
+  if (const TableRelation* table = get_stored_table(*item.relation)) {
+    const SlotSet input_slots = get_input_slots(item, join_conditions);
+    std::optional<Path> best;
+    for (const ScanPath& scan : plan_scans(state, *table, conditions, {})) {
+      if (is_index_restricted(scan, input_slots) &&
+          (!best || scan.path.total_cost < best->total_cost)) {
+        best = scan.path;
+      }
+    }
+    return best;
+  }
+  const auto& node = item.relation->node;
+  const auto* derived_table = std::get_if<QueryRelation>(&node);
+  const bool accepts_conditions = std::holds_alternative<InnerJoin>(node) ||
+                                  std::holds_alternative<OuterJoin>(node) ||
+                                  std::holds_alternative<SetRelation>(node) ||
+                                  (derived_table != nullptr && !derived_table->query->has_limit());
+  bool is_volatile = false;
+  visit_expressions(*item.relation,
+                    [&](ExpressionPtr& expression) { is_volatile |= expression->is_volatile(); });
+  if (!accepts_conditions || is_volatile || state.remaining_replan_count == 0) return std::nullopt;
+  --state.remaining_replan_count;
+  // Only a much lower cost shows that the conditions reached an index.
+  constexpr double kMaxCostFraction = 0.25;
+  Path path = RelationPlanner(state, item.relation, conditions).plan_relation();
+  if (path.total_cost > full_cost * kMaxCostFraction) return std::nullopt;
+  return path;
+}
+
+void split_hash_conditions(const ExpressionList& conditions, const SlotSet& inner_slots,
+                           const SlotSet& outer_slots, HashJoinNode& join) {
+  ExpressionList other_conditions;
+  for (const ExpressionPtr& condition : conditions) {
+    const std::vector<KeyComparison> equalities = get_hashable_equalities(*condition);
+    const auto key = std::ranges::find_if(equalities, [&](const KeyComparison& equality) {
+      return reads_any_slot(*equality.operand, inner_slots) &&
+             !reads_any_slot(*equality.operand, outer_slots) &&
+             !reads_any_slot(*equality.value, inner_slots);
+    });
+    if (key == equalities.end()) {
+      other_conditions.push_back(condition);
+    } else {
+      join.inner_keys.push_back(key->operand);
+      join.outer_keys.push_back(key->value);
+    }
+  }
+  join.condition = make_filter_condition(std::move(other_conditions));
+}
+
+SlotSet subtract_slots(SlotSet slots, const SlotSet& excluded_slots) {
+  std::erase_if(slots, [&](Slot slot) { return excluded_slots.contains(slot); });
+  return slots;
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,286 @@
+#include "sql/planner/scan_planner.h"
+
+#include <algorithm>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "sql/binder/implication.h"
+#include "sql/planner/cost_model.h"
+#include "sql/planner/key_conditions.h"
+#include "sql/planner/path_builder.h"
+
+namespace holdfast::sql {
+namespace {
+
+// Past this many combinations of list elements, later key columns are filtered instead.
+constexpr double kMaxKeyCombinationCount = 10'000;
+
+struct KeyColumn {
+  ExpressionPtr expression;
+  const IndexKey* definition = nullptr;
+  bool is_fixed = false;  // It has one value throughout the scan.
+};
+
+// The inputs that the scans of all indexes share.
+struct ScanRequest {
+  PlannerState& state;
+  const TableRelation& table;
+  const ExpressionList& conditions;
+  const OrderRequest& order;
+  SlotSet table_slots;
+  std::vector<KeyCondition> key_conditions;
+  double table_rows = 0;
+  double output_rows = 0;
+};
+
+bool is_key_match(const KeyColumn& column, const ExpressionPtr& operand, TypeId operand_type) {
+  return are_expressions_equal(strip_relabeling(column.expression), strip_relabeling(operand)) &&
+         have_same_family(column.definition->type_id, operand_type);
+}
+
+// Builds the scan of one index, or with a null index, of a table without a primary key.
+class ScanBuilder {
+ public:
+  ScanBuilder(const ScanRequest& request, const BoundIndex* index)
+      : request_(request), index_(index), is_consumed_(request.conditions.size()) {
+    if (index == nullptr) return;
+    node_.index = index->definition;
+    add_key_columns(*index);
+    if (is_secondary() && has_primary_key()) add_key_columns(request.table.indexes.front());
+  }
+
+  ScanPath build_path() {
+    match_key_conditions();
+    ExpressionList filter_conditions;
+    for (std::size_t index = 0; index < is_consumed_.size(); ++index) {
+      if (!is_consumed_[index]) filter_conditions.push_back(request_.conditions[index]);
+    }
+    node_.target = get_table_slots(request_.table);
+    node_.filter = make_filter_condition(std::move(filter_conditions));
+    node_.later_lock = request_.table.lock;
+
+    // A guess that a range has one row must not outrank the certainty of a unique lookup.
+    constexpr double kMinRangeRowCount = 4;
+    double scanned_rows = request_.table_rows * selectivity_;
+    if (index_ != nullptr && index_->predicate != nullptr) {
+      scanned_rows *= estimate_selectivity(request_.state, *index_->predicate);
+    }
+    scanned_rows = node_.is_unique_lookup ? seek_count_ : std::max(scanned_rows, kMinRangeRowCount);
+    Path path{.rows = std::min(request_.output_rows, scanned_rows),
+              .startup_cost = kIndexSeekCost,
+              .total_cost = std::max(seek_count_, 1.0) * kIndexSeekCost +
+                            scanned_rows * (is_secondary() ? kSecondaryIndexRowCost : 1),
+              .has_at_most_one_row = node_.is_unique_lookup && !has_list_};
+    const std::vector<SortExpression>& keys = request_.order.keys;
+    path.is_ordered = path.has_at_most_one_row     ? are_keys_row_local(keys)
+                      : request_.order.is_grouping ? match_grouping(keys)
+                                                   : match_order(keys);
+    return {attach_plan(path, std::move(node_)), std::move(key_input_slots_)};
+  }
+
+ private:
+  [[nodiscard]] bool is_secondary() const {
+    return index_ != nullptr && !index_->definition->is_primary;
+  }
+  [[nodiscard]] bool has_primary_key() const {
+    return request_.table.table->find_primary_key() != nullptr;
+  }
+
+  void add_key_columns(const BoundIndex& index) {
+    for (std::size_t position = 0; position < index.keys.size(); ++position) {
+      columns_.push_back({index.keys[position], &index.definition->keys[position]});
+    }
+  }
+
+  [[nodiscard]] std::vector<KeyCondition> find_conditions(const KeyColumn& column) const {
+    std::vector<KeyCondition> matches;
+    for (const KeyCondition& condition : request_.key_conditions) {
+      if (is_key_match(column, condition.comparison.operand, condition.comparison.operand_type)) {
+        matches.push_back(condition);
+      }
+    }
+    for (std::size_t index = 0; index < request_.conditions.size(); ++index) {
+      std::ranges::move(find_prefix_range(*request_.conditions[index], index, column.expression),
+                        std::back_inserter(matches));
+    }
+    return matches;
+  }
+
+  void use_condition(const KeyCondition& condition) {
+    const std::size_t index = condition.condition_index;
+    if (used_conditions_.insert(index).second) {
+      selectivity_ *= estimate_selectivity(request_.state, *request_.conditions[index]);
+    }
+    if (condition.is_exact) is_consumed_[index] = true;
+    if (condition.comparison.value != nullptr) {
+      collect_slots(*condition.comparison.value, key_input_slots_);
+    }
+  }
+
+  // Returns false if no equality restricts the column.
+  bool add_equality(KeyColumn& column, const std::vector<KeyCondition>& conditions) {
+    const KeyCondition* best = nullptr;
+    for (const KeyCondition& condition : conditions) {
+      if (condition.comparison.kind != ComparisonKind::kEqual) continue;
+      if (best == nullptr || (best->comparison.is_any && !condition.comparison.is_any)) {
+        best = &condition;
+      }
+    }
+    if (best == nullptr) return false;
+    const KeyComparison& comparison = best->comparison;
+    KeyEquality equality{.value = comparison.value};
+    if (comparison.is_any) {
+      const double combination_count = seek_count_ * estimate_array_length(*comparison.value);
+      if (has_list_ && combination_count > kMaxKeyCombinationCount) return false;
+      seek_count_ = combination_count;
+      has_list_ = true;
+      equality.kind = KeyEquality::Kind::kAnyOf;
+    } else if (comparison.value == nullptr) {
+      equality.kind = KeyEquality::Kind::kIsNull;
+    }
+    column.is_fixed = !comparison.is_any;
+    node_.equalities.push_back(std::move(equality));
+    use_condition(*best);
+    return true;
+  }
+
+  void add_bounds(const std::vector<KeyCondition>& conditions) {
+    using enum ComparisonKind;
+    for (const KeyCondition& condition : conditions) {
+      const ComparisonKind kind = condition.comparison.kind;
+      if (kind == kEqual) continue;
+      const bool is_lower = kind == kGreater || kind == kGreaterOrEqual;
+      (is_lower ? node_.lower_bounds : node_.upper_bounds)
+          .push_back({condition.comparison.value, kind == kGreaterOrEqual || kind == kLessOrEqual});
+      use_condition(condition);
+    }
+  }
+
+  void match_key_conditions() {
+    if (index_ == nullptr) return;
+    const bool is_unique = index_->definition->is_unique;
+    // The entries of a unique index do not end with the primary key.
+    const std::size_t column_count = is_unique ? index_->keys.size() : columns_.size();
+    for (KeyColumn& column : std::span(columns_).first(column_count)) {
+      const std::vector<KeyCondition> conditions = find_conditions(column);
+      if (add_equality(column, conditions)) continue;
+      add_bounds(conditions);
+      return;
+    }
+    node_.is_unique_lookup =
+        is_unique &&
+        std::ranges::count(node_.equalities, KeyEquality::Kind::kIsNull, &KeyEquality::kind) == 0;
+  }
+
+  // Returns whether the keys depend only on this table's row, so that a join cannot vary them.
+  [[nodiscard]] bool are_keys_row_local(std::span<const SortExpression> keys) const {
+    return std::ranges::all_of(keys, [&](const SortExpression& key) {
+      return !key.expression->is_volatile() &&
+             std::ranges::includes(request_.table_slots, get_slots(*key.expression));
+    });
+  }
+
+  [[nodiscard]] bool can_be_null(const KeyColumn& column) const {
+    const ColumnNumber number = column.definition->column_number;
+    if (number == 0) return true;
+    return !request_.table.table->get_column(number).is_not_null &&
+           std::ranges::none_of(request_.conditions, [&](const ExpressionPtr& condition) {
+             return rejects_null_slots(*condition, {column.expression->index});
+           });
+  }
+
+  static bool is_order_match(const KeyColumn& column, const SortExpression& key) {
+    return is_key_match(column, key.expression, key.expression->type_id);
+  }
+
+  // Also chooses the direction.
+  bool match_order(std::span<const SortExpression> keys) {
+    std::optional<bool> is_backward;
+    std::size_t position = 0;
+    for (; !keys.empty(); keys = keys.subspan(1)) {
+      const SortExpression& key = keys.front();
+      while (position < columns_.size() && columns_[position].is_fixed) ++position;
+      if (position == columns_.size()) break;
+      const auto match = std::ranges::find_if(
+          columns_, [&](const KeyColumn& column) { return is_order_match(column, key); });
+      if (match == columns_.end()) return false;
+      const auto match_position = static_cast<std::size_t>(match - columns_.begin());
+      if (match_position < position || match->is_fixed) continue;
+      const bool is_reversed = key.is_descending != match->definition->is_descending;
+      const bool has_nulls_first = match->definition->is_nulls_first != is_reversed;
+      if (match_position > position || is_backward.value_or(is_reversed) != is_reversed ||
+          (key.is_nulls_first != has_nulls_first && can_be_null(*match))) {
+        return false;
+      }
+      is_backward = is_reversed;
+      ++position;
+    }
+    // With a primary key, all key columns together identify one row.
+    if (!keys.empty() && !(has_primary_key() && are_keys_row_local(keys))) return false;
+    if (is_backward.value_or(false)) node_.direction = ScanDirection::kBackward;
+    return true;
+  }
+
+  [[nodiscard]] bool match_grouping(std::vector<SortExpression> keys) const {
+    for (const KeyColumn& column : columns_) {
+      const std::size_t match_count = std::erase_if(
+          keys, [&](const SortExpression& key) { return is_order_match(column, key); });
+      if (match_count == 0 && !column.is_fixed) return keys.empty();
+    }
+    return keys.empty() || (has_primary_key() && are_keys_row_local(keys));
+  }
+
+  const ScanRequest& request_;
+  const BoundIndex* index_;
+  std::vector<KeyColumn> columns_;
+  ScanNode node_;
+  std::vector<bool> is_consumed_;  // Parallel to the conditions.
+  std::set<std::size_t> used_conditions_;
+  SlotSet key_input_slots_;
+  double selectivity_ = 1;
+  double seek_count_ = 1;
+  bool has_list_ = false;
+};
+
+}  // namespace
+
+std::vector<ScanPath> plan_scans(PlannerState& state, const TableRelation& table,
+                                 const ExpressionList& conditions, const OrderRequest& order) {
+  ScanRequest request{state, table, conditions, order};
+  for (Slot slot = table.first_slot; slot < table.get_key_slot(); ++slot) {
+    request.table_slots.insert(slot);
+  }
+  request.key_conditions = find_key_conditions(conditions, request.table_slots);
+  request.table_rows = register_table(state, table);
+  request.output_rows = request.table_rows * estimate_selectivity(state, conditions);
+
+  std::vector<ScanPath> scans;
+  const auto add_scan = [&](const BoundIndex* index, TreeId tree_id) {
+    if (state.resumed_tree_id.value_or(tree_id) != tree_id) return;
+    scans.push_back(ScanBuilder(request, index).build_path());
+  };
+  if (table.table->find_primary_key() == nullptr) add_scan(nullptr, table.table->tree_id);
+  for (const BoundIndex& index : table.indexes) {
+    if (index.predicate == nullptr || is_predicate_implied(index.predicate, conditions)) {
+      add_scan(&index, index.definition->tree_id);
+    }
+  }
+  if (scans.empty()) {
+    throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
+                    "the index that the query was scanning no longer exists");
+  }
+  return scans;
+}
+
+TableSlots get_table_slots(const TableRelation& table) {
+  TableSlots slots{.table = table.table, .alias = table.alias, .key_slot = table.get_key_slot()};
+  for (const ColumnDefinition& column : table.table->columns) {
+    if (!column.is_dropped) {
+      slots.columns.push_back({column.number, table.get_column_slot(column.number)});
+    }
+  }
+  return slots;
+}
+
+}  // namespace holdfast::sql
