@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "failover/replica_options.h"
+#include "replication/replica_options.h"
 
 namespace holdfast {
 

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "failover/replica_options.h"
 #include "failover/replica_status.h"
+#include "replication/replica_options.h"
 
 namespace holdfast {
 

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "replication/replica_options.h"

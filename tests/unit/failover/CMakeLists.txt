@@ -1,0 +1,1 @@
+holdfast_add_test(failover holdfast_failover)

@@ -1,0 +1,155 @@
+#include "failover/transitions.h"
+
+#include <gtest/gtest.h>
+
+namespace holdfast {
+namespace {
+
+using namespace transition;
+using std::chrono::milliseconds;
+
+constexpr Timeouts kTimeouts{.failure_timeout = milliseconds(250),
+                             .disk_timeout = milliseconds(2000)};
+constexpr DataId kDataId{77};
+
+Member make_member(const std::string& node_name) { return {node_name, Incarnation{1}}; }
+Member make_restarted(const std::string& node_name) { return {node_name, Incarnation{2}}; }
+
+LogDescription make_log(std::uint64_t end_lsn) {
+  return {.condition = DataCondition::kIntact,
+          .data_id = kDataId,
+          .history = {{{Epoch{2}, Lsn{1}}}},
+          .durable_lsn = Lsn{end_lsn},
+          .end_position = {Epoch{2}, Lsn{end_lsn}}};
+}
+
+// The record names "a" as primary and "b" as standby, from LSN 50.
+class TransitionsTest : public ::testing::Test {
+ protected:
+  [[nodiscard]] PeerStatus make_status(Member member, LogDescription log = make_log(100)) const {
+    const bool is_primary = member == configuration.primary;
+    return {.member = std::move(member),
+            .configuration = VersionedConfiguration{configuration, 9},
+            .is_primary = is_primary,
+            .log = std::move(log)};
+  }
+
+  // Returns the transition if it is a Step.
+  template <typename Step>
+  [[nodiscard]] std::optional<Step> select_step() const {
+    const Transition transition = select_transition(observation, kTimeouts);
+    const Step* step = std::get_if<Step>(&transition);
+    return step != nullptr ? std::optional(*step) : std::nullopt;
+  }
+
+  Configuration configuration{.epoch = Epoch{3},
+                              .data_id = kDataId,
+                              .primary = make_member("a"),
+                              .standby = make_member("b"),
+                              .start_position = {Epoch{2}, Lsn{50}},
+                              .published_lsn = Lsn{40}};
+  Observation observation{.has_store_answered = true, .configured_peer_count = 2};
+  const LogDescription empty_log{.condition = DataCondition::kEmpty};
+};
+
+TEST_F(TransitionsTest, StandbyThatHearsNobodyWaitsTwiceAsLong) {
+  observation.self = make_status(make_member("b"));
+  observation.partner.silence = milliseconds(300);
+  EXPECT_TRUE(select_step<Remain>());
+  observation.self.hears_clients = true;
+  EXPECT_TRUE(select_step<TakeOver>());
+  observation.self.hears_clients = false;
+  observation.partner.silence = milliseconds(500);
+  EXPECT_TRUE(select_step<TakeOver>());
+}
+
+TEST_F(TransitionsTest, OnlyTheNamedIncarnationTakesOver) {
+  observation.partner.is_known_dead = true;
+  observation.self = make_status(make_member("b"));
+  EXPECT_TRUE(select_step<TakeOver>());
+  observation.self = make_status(make_restarted("b"));
+  EXPECT_TRUE(select_step<Remain>());
+  observation.self = make_status(make_member("c"));
+  EXPECT_TRUE(select_step<Remain>());
+}
+
+TEST_F(TransitionsTest, StalledDiskCountsOnlyIfTheOtherWorks) {
+  observation.self = make_status(make_member("a"));
+  observation.disk_wait_time = milliseconds(2100);
+  EXPECT_TRUE(select_step<Stop>());
+  observation.partner.disk_wait_time = milliseconds(2100);
+  EXPECT_TRUE(select_step<Remain>());
+  observation.disk_wait_time = {};
+  EXPECT_TRUE(select_step<Evict>());
+}
+
+TEST_F(TransitionsTest, OnlyMemberRecoversOnlyIfItsLogReachesTheStart) {
+  configuration.standby.reset();
+  observation.self = make_status(make_restarted("a"));
+  EXPECT_EQ(select_step<Recover>().value().published_lsn, Lsn{40});
+  for (const LogDescription& log : {make_log(49), empty_log}) {
+    observation.self.log = log;
+    EXPECT_TRUE(select_step<Remain>().value().needs_operator);
+  }
+}
+
+TEST_F(TransitionsTest, RestartedPairEqualizesItsLogsBeforeRecovery) {
+  observation.self = make_status(make_restarted("a"));
+  observation.live_peers = {make_status(make_restarted("b"), make_log(120))};
+  EXPECT_EQ(select_step<Follow>().value().source, make_restarted("b"));
+  observation.self.log = empty_log;
+  EXPECT_TRUE(select_step<CopyData>());
+  observation.self.log = make_log(130);
+  EXPECT_TRUE(select_step<Remain>());
+  observation.self.log = make_log(120);
+  EXPECT_EQ(select_step<Recover>().value().published_lsn, Lsn{120});
+  observation.live_peers[0].log.durable_lsn = Lsn{110};
+  EXPECT_TRUE(select_step<Remain>());
+}
+
+TEST_F(TransitionsTest, SpareTruncatesCopiesOrRefusesAnOlderPrimary) {
+  observation.self = make_status(make_member("c"));
+  observation.live_peers = {make_status(make_member("a"))};
+  LogDescription& source_log = observation.live_peers[0].log;
+  source_log.end_position = {Epoch{4}, Lsn{91}};
+  source_log.history.record_frame(source_log.end_position);
+  EXPECT_EQ(select_step<Follow>().value().common_lsn, Lsn{90});
+  source_log.base_lsn = Lsn{91};
+  EXPECT_TRUE(select_step<CopyData>());
+  observation.self.log.end_position.epoch = Epoch{6};
+  EXPECT_TRUE(select_step<Remain>());
+}
+
+TEST_F(TransitionsTest, DataOfAnotherClusterStopsTheNode) {
+  observation.self = make_status(make_member("c"));
+  observation.self.log.data_id = DataId{78};
+  EXPECT_TRUE(select_step<Stop>());
+}
+
+TEST_F(TransitionsTest, BootstrapNeedsEveryAnsweringNodeToBeEmpty) {
+  observation.self = {.member = make_member("a"), .log = empty_log};
+  observation.uptime = milliseconds(5000);
+  EXPECT_TRUE(select_step<Remain>());
+  observation.live_peers = {{.member = make_member("b"), .log = empty_log}};
+  EXPECT_TRUE(select_step<Bootstrap>());
+  observation.live_peers.push_back({.member = make_member("c"), .log = make_log(100)});
+  EXPECT_TRUE(select_step<Remain>());
+}
+
+TEST_F(TransitionsTest, PublishedLsnNeverExceedsTheWal) {
+  const Configuration next =
+      make_solo_configuration(configuration, make_member("b"), {Epoch{2}, Lsn{90}}, Lsn{100});
+  EXPECT_EQ(next.published_lsn, Lsn{90});
+}
+
+TEST_F(TransitionsTest, ConfigurationSurvivesItsStoredForm) {
+  configuration.primary.incarnation = Incarnation{~std::uint64_t{0}};
+  EXPECT_EQ(parse_configuration(format_configuration(configuration)), configuration);
+  configuration.standby.reset();
+  EXPECT_EQ(parse_configuration(format_configuration(configuration)), configuration);
+  EXPECT_THROW(parse_configuration("not JSON"), std::runtime_error);
+  EXPECT_THROW(parse_configuration(R"({"format_version": 2})"), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace holdfast
