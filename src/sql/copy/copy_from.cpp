@@ -217,6 +217,15 @@ WritePlanPtr open_table(const ast::CopyFrom& statement, ExecutionContext& contex
   return plan;
 }
 
+void check_self_references(const TableDefinition& table, ExecutionContext& context) {
+  for (const ForeignKeyDefinition& key : table.foreign_keys) {
+    if (key.referenced_table_id != table.id || is_constraint_deferred(key, context.access))
+      continue;
+    context.access.advance_command();
+    run_stored_checks({key.id}, context);
+  }
+}
+
 }  // namespace
 
 CopyFormat describe_copy_from(const ast::CopyFrom& statement, ExecutionContext& context) {
@@ -231,10 +240,12 @@ std::uint64_t load_copy_piece(const ast::CopyFrom& statement, std::string& state
   CopyState copy_state = state.empty() ? CopyState{} : decode_value<CopyState>(state);
   StatementRuntime runtime(context);
   ForeignKeyEnforcer foreign_keys(runtime);
+  foreign_keys.defer_self_references();
   TableWriter writer(open_table(statement, context), runtime, &foreign_keys);
   CopyReader reader(statement.options, copy_state.reader, data, is_last);
   PieceLoader(statement, copy_state, reader, writer, context).load_rows();
   foreign_keys.finish_statement();
+  if (is_last) check_self_references(writer.get_table(), context);
   state = encode_value(copy_state);
   return copy_state.row_count;
 }

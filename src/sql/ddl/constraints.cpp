@@ -8,6 +8,7 @@
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/table_data.h"
+#include "sql/executor/deferred_checks.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -218,6 +219,15 @@ void revalidate_column_constraints(CatalogEditor& editor, const TableDefinition&
     }
   }
   const auto revalidate_key = [&](const TableDefinition& owner, const ForeignKeyDefinition& key) {
+    // A stored check holds values of the old type.
+    if (has_stored_check(key.id, editor.get_access())) {
+      throw SqlException(
+          {.sqlstate = sqlstate::kObjectInUse,
+           .message = fmt::format(
+               "cannot ALTER TABLE \"{}\" because constraint \"{}\" has pending deferred checks",
+               table.name, key.name),
+           .hint = "Run SET CONSTRAINTS ALL IMMEDIATE first."});
+    }
     check_foreign_key_types(owner, editor.edit_table(key.referenced_table_id), key);
     if (key.is_validated) validate_foreign_key(editor, owner, key);
   };

@@ -40,18 +40,6 @@ void erase_modes(DataAccess& access) {
   erase_entries_if(access, EntryKind::kMode, [](const std::string&) { return true; });
 }
 
-// An empty `constraint_ids` stands for all constraints.
-void run_stored_checks(const std::set<ObjectId>& constraint_ids, ExecutionContext& context) {
-  StatementRuntime runtime(context);
-  ForeignKeyEnforcer enforcer(runtime);
-  erase_entries_if(context.access, EntryKind::kCheck, [&](const std::string& value) {
-    const auto check = decode_value<ForeignKeyCheck>(value);
-    if (!constraint_ids.empty() && !constraint_ids.contains(check.constraint_id)) return false;
-    enforcer.run_check(check);
-    return true;
-  });
-}
-
 // Constraint names are unique only within a table, and a name selects all that match.
 void find_deferrable_constraints(const ast::RelationName& name, bool is_deferred,
                                  CatalogReader& catalog, std::set<ObjectId>& constraint_ids) {
@@ -102,6 +90,27 @@ void store_deferred_check(const ForeignKeyCheck& check, DataAccess& access) {
   std::string key = make_prefix(access, EntryKind::kCheck);
   append_key_value(key, TypeId::kInt8, Value::from_integer(number));
   access.put_entry(kDeferredCheckTree, key, encode_value(check));
+}
+
+void run_stored_checks(const std::set<ObjectId>& constraint_ids, ExecutionContext& context) {
+  StatementRuntime runtime(context);
+  ForeignKeyEnforcer enforcer(runtime);
+  erase_entries_if(context.access, EntryKind::kCheck, [&](const std::string& value) {
+    const auto check = decode_value<ForeignKeyCheck>(value);
+    if (!constraint_ids.empty() && !constraint_ids.contains(check.constraint_id)) return false;
+    enforcer.run_check(check);
+    return true;
+  });
+}
+
+bool has_stored_check(ObjectId constraint_id, DataAccess& access) {
+  Scanner scanner(access, kDeferredCheckTree,
+                  make_prefix_range(make_prefix(access, EntryKind::kCheck)),
+                  ScanDirection::kForward, ReadMode::kLatest);
+  while (const Entry* entry = scanner.read_next()) {
+    if (decode_value<ForeignKeyCheck>(entry->value).constraint_id == constraint_id) return true;
+  }
+  return false;
 }
 
 void set_constraint_modes(const ast::SetConstraints& statement, ExecutionContext& context) {

@@ -3,6 +3,7 @@
 // A transaction's deferred foreign key checks and its SET CONSTRAINTS modes. Both are entries of
 // kDeferredCheckTree under the session's id, so they are mirrored and follow savepoints.
 
+#include <set>
 #include <string>
 
 #include "sql/catalog/definitions.h"
@@ -28,6 +29,9 @@ struct ForeignKeyCheck {
 // Returns whether the checks of `foreign_key` currently wait for the commit.
 bool is_constraint_deferred(const ForeignKeyDefinition& foreign_key, DataAccess& access);
 void store_deferred_check(const ForeignKeyCheck& check, DataAccess& access);
+bool has_stored_check(ObjectId constraint_id, DataAccess& access);
+// Runs and erases the stored checks of `constraint_ids`. An empty set stands for all constraints.
+void run_stored_checks(const std::set<ObjectId>& constraint_ids, ExecutionContext& context);
 
 // SET CONSTRAINTS.
 void set_constraint_modes(const ast::SetConstraints& statement, ExecutionContext& context);

@@ -168,7 +168,8 @@ void ForeignKeyEnforcer::record_removed_key(const BoundForeignKey& foreign_key,
 
 void ForeignKeyEnforcer::schedule_check(const ForeignKeyDefinition& foreign_key,
                                         const ForeignKeyCheck& check) {
-  if (is_constraint_deferred(foreign_key, runtime_.get_access())) {
+  if (is_constraint_deferred(foreign_key, runtime_.get_access()) ||
+      (defers_self_references_ && check.table_id == foreign_key.referenced_table_id)) {
     store_deferred_check(check, runtime_.get_access());
   } else {
     pending_checks_.append_row(encode_value(check));

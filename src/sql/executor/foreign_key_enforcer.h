@@ -38,6 +38,10 @@ class ForeignKeyEnforcer {
   // command, so no scan of the statement may continue afterwards.
   void finish_statement();
 
+  // Stores the checks of foreign keys that reference their own table as if they were deferred. COPY
+  // runs them after its last piece, because a row may reference one in a later piece.
+  void defer_self_references() { defers_self_references_ = true; }
+
   // Runs a check that was deferred.
   void run_check(const ForeignKeyCheck& check);
   // For ADD CONSTRAINT: checks all rows of `table`. The caller's locks exclude writers of both
@@ -70,6 +74,7 @@ class ForeignKeyEnforcer {
   std::map<ObjectId, std::shared_ptr<OpenTable>> open_tables_;
   std::set<ObjectId> revalidated_constraint_ids_;
   std::uint64_t statement_number_ = 1;
+  bool defers_self_references_ = false;
 };
 
 }  // namespace holdfast::sql
