@@ -207,10 +207,11 @@ ExpressionPtr extract_using_column(std::vector<ScopeColumn>& columns, const std:
 }
 
 // Returns the join's columns, and appends the conditions of USING or NATURAL.
-std::vector<ScopeColumn> merge_join_columns(BinderState& state, const ast::Join& join,
+std::vector<ScopeColumn> merge_join_columns(const Scope& scope, const ast::Join& join,
                                             std::vector<ScopeColumn> left,
                                             std::vector<ScopeColumn> right,
                                             ExpressionList& conditions) {
+  BinderState& state = scope.state;
   std::vector<std::string> names = join.using_columns;
   for (const ScopeColumn& column : left) {
     if (join.is_natural && std::ranges::count(right, column.name, &ScopeColumn::name) > 0) {
@@ -226,6 +227,7 @@ std::vector<ScopeColumn> merge_join_columns(BinderState& state, const ast::Join&
     }
     ExpressionList values = {extract_using_column(left, name, "left"),
                              extract_using_column(right, name, "right")};
+    for (const ExpressionPtr& column : values) record_column_use(scope, *column);
     const ExpressionList original_values = values;
     const ResolvedType type = coerce_to_common_type(state, values, "JOIN/USING", ast::kNoLocation);
     conditions.push_back(
@@ -269,7 +271,7 @@ ScopeRelations bind_join(Scope& scope, const ast::Join& join, const ast::Alias& 
 
   ExpressionList conditions;
   ScopeRelation result{
-      .columns = merge_join_columns(scope.state, join, left.columns, right.columns, conditions)};
+      .columns = merge_join_columns(scope, join, left.columns, right.columns, conditions)};
   {
     const ScopedAssignment guard(scope.relations, relations);
     bind_conjuncts(scope, join.condition, {"JOIN conditions"}, conditions);

@@ -86,12 +86,24 @@ void find_column(const ScopeRelation& relation, std::string_view name, ast::Loca
 
 ExpressionPtr import_column(Scope& scope, const Scope& owner, const ExpressionPtr& value,
                             ast::Location location) {
+  record_column_use(scope, *value);
   Expression located = *value;
   located.location = location;
   return import_outer_value(scope, owner, make_expression(std::move(located)));
 }
 
 }  // namespace
+
+void record_column_use(const Scope& scope, const Expression& value) {
+  if (scope.view != nullptr || scope.query == nullptr || value.kind != ExpressionKind::kSlot) return;
+  BoundStatement& statement = scope.state.statement;
+  const SlotDescription& slot = statement.slots[value.index];
+  for (ViewDependency& relation : statement.named_relations) {
+    if (to_integer(relation.table_id) == slot.table_oid) {
+      relation.referenced_columns.push_back(slot.column_number);
+    }
+  }
+}
 
 ExpressionPtr resolve_column(Scope& scope, const ast::ColumnReference& reference,
                              ast::Location location) {

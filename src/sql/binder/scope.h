@@ -98,4 +98,7 @@ ScopeRelation make_table_scope(const TableDefinition& table, std::string_view al
 Slot allocate_row_slots(BoundStatement& statement, const TableDefinition& table,
                         std::string_view alias);
 
+// If `value` is a column of one of BoundStatement::named_relations, lists it as referenced.
+void record_column_use(const Scope& scope, const Expression& value);
+
 }  // namespace holdfast::sql

@@ -104,7 +104,7 @@ struct ForeignKeyReference {
 struct ViewDependency {
   ObjectId table_id{};
   ColumnNumber column_count = 0;
-  std::vector<ColumnNumber> referenced_columns;
+  std::vector<ColumnNumber> referenced_columns;  // Unordered, and may repeat.
 };
 
 // A table, a view, or a virtual table: a read-only relation of pg_catalog that has no tree, and
