@@ -47,7 +47,8 @@ class BinaryReader {
   std::string_view read_bytes(std::size_t size) {
     if (size > input_.size()) {
       throw_formatted_error(sqlstate::kProtocolViolation,
-                            "insufficient data in a binary value of type {}", format_type_name(type_));
+                            "insufficient data in a binary value of type {}",
+                            format_type_name(type_));
     }
     const std::string_view bytes = input_.substr(0, size);
     input_.remove_prefix(size);
@@ -57,7 +58,8 @@ class BinaryReader {
   template <typename T>
   T read_number() {
     std::uint64_t bits = 0;
-    for (const char byte : read_bytes(sizeof(T))) bits = bits << 8 | static_cast<std::uint8_t>(byte);
+    for (const char byte : read_bytes(sizeof(T)))
+      bits = bits << 8 | static_cast<std::uint8_t>(byte);
     return static_cast<T>(bits);
   }
 
@@ -79,8 +81,10 @@ class BinaryReader {
       ascii::append_integer(number.digits, group, 4);
     }
     if (sign == kNumericNaN) return make_special_numeric(NumericClass::kNaN);
-    if (sign == kNumericPositiveInfinity) return make_special_numeric(NumericClass::kPositiveInfinity);
-    if (sign == kNumericNegativeInfinity) return make_special_numeric(NumericClass::kNegativeInfinity);
+    if (sign == kNumericPositiveInfinity)
+      return make_special_numeric(NumericClass::kPositiveInfinity);
+    if (sign == kNumericNegativeInfinity)
+      return make_special_numeric(NumericClass::kNegativeInfinity);
     require_format(sign == kNumericPositive || sign == kNumericNegative, "invalid sign");
     require_format(scale <= kMaxNumericScale, "invalid scale");
     return make_numeric_from_digits(number, scale);
@@ -155,8 +159,8 @@ class BinaryReader {
         return Value::from_integer(is_finite_timestamp(time) ? check_timestamp_range(time) : time);
       }
       case kInterval:
-        return Value::from_interval(
-            {read_number<std::int64_t>(), read_number<std::int32_t>(), read_number<std::int32_t>()});
+        return Value::from_interval({read_number<std::int64_t>(), read_number<std::int32_t>(),
+                                     read_number<std::int32_t>()});
       case kJsonb:
         require_format(read_number<char>() == kJsonbVersion, "unsupported version number");
         return read_text();
@@ -164,7 +168,8 @@ class BinaryReader {
         break;
     }
     const TypeInfo& info = get_type_info(type_);
-    if (info.family == TypeFamily::kInteger) return Value::from_integer(read_number<std::uint32_t>());
+    if (info.family == TypeFamily::kInteger)
+      return Value::from_integer(read_number<std::uint32_t>());
     return info.family == TypeFamily::kArray ? read_array(info.element_type) : read_text();
   }
 
@@ -239,11 +244,11 @@ void append_binary_value(std::string& output, TypeId type, const Value& value) {
     case TypeFamily::kInteger:
       return append_big_endian(output, value.get_integer(), info.length);
     case TypeFamily::kFloat:
-      return append_big_endian(output,
-                               type == kFloat4
-                                   ? std::bit_cast<std::int32_t>(static_cast<float>(value.get_float()))
-                                   : std::bit_cast<std::int64_t>(value.get_float()),
-                               info.length);
+      return append_big_endian(
+          output,
+          type == kFloat4 ? std::bit_cast<std::int32_t>(static_cast<float>(value.get_float()))
+                          : std::bit_cast<std::int64_t>(value.get_float()),
+          info.length);
     case TypeFamily::kNumeric:
       return append_binary_numeric(output, value);
     case TypeFamily::kInterval:

@@ -12,7 +12,8 @@ std::string decode_hex(std::string_view text) {
     const int low = input.size() < 2 ? -1 : ascii::get_hex_value(input[1]);
     if (high < 0 || low < 0) {
       throw_formatted_error(sqlstate::kInvalidParameterValue,
-                            "invalid hexadecimal data: expected two digits at {}", quote_input(input));
+                            "invalid hexadecimal data: expected two digits at {}",
+                            quote_input(input));
     }
     bytes.push_back(static_cast<char>(high << 4 | low));
     input.remove_prefix(2);
@@ -31,7 +32,8 @@ std::string decode_octal_escapes(std::string_view text) {
     }
     std::uint8_t byte = 0;
     const std::string_view digits = input.substr(0, 3);
-    const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), byte, 8);
+    const auto [end, error] =
+        std::from_chars(digits.data(), digits.data() + digits.size(), byte, 8);
     if (error != std::errc() || end - digits.data() != 3) throw_invalid_input(TypeId::kBytea, text);
     bytes.push_back(static_cast<char>(byte));
     input.remove_prefix(3);

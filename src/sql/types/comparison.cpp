@@ -57,7 +57,8 @@ int compare_values_by_family(TypeId type, const Value& left, const Value& right)
     case TypeFamily::kString:
       return left.get_string().compare(right.get_string());
     case TypeFamily::kPaddedString:
-      return ascii::trim_padding(left.get_string()).compare(ascii::trim_padding(right.get_string()));
+      return ascii::trim_padding(left.get_string())
+          .compare(ascii::trim_padding(right.get_string()));
     case TypeFamily::kInterval:
       return compare_numbers(get_interval_span(left.get_interval()),
                              get_interval_span(right.get_interval()));

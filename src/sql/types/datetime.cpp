@@ -57,7 +57,9 @@ std::int64_t convert_civil_day_to_date(absl::CivilDay day) { return day - kEpoch
 
 int count_days_in_month(absl::CivilMonth month) { return (absl::CivilDay(month + 1) - 1).day(); }
 
-int get_day_of_week(absl::CivilDay day) { return (static_cast<int>(absl::GetWeekday(day)) + 1) % 7; }
+int get_day_of_week(absl::CivilDay day) {
+  return (static_cast<int>(absl::GetWeekday(day)) + 1) % 7;
+}
 
 absl::CivilDay get_iso_week_thursday(absl::CivilDay day) {
   return day + 3 - static_cast<int>(absl::GetWeekday(day));
@@ -83,8 +85,8 @@ std::int64_t convert_wall_time_to_timestamp(WallTime time) {
 std::int64_t round_microseconds(std::int64_t microseconds, int precision) {
   std::int64_t unit = 1;
   for (; precision < 6; ++precision) unit *= 10;
-  return add_checked(microseconds, (microseconds < 0 ? -unit : unit) / 2, TypeId::kInterval) / unit *
-         unit;
+  return add_checked(microseconds, (microseconds < 0 ? -unit : unit) / 2, TypeId::kInterval) /
+         unit * unit;
 }
 
 absl::TimeZone::CivilInfo get_zone_info(std::int64_t timestamp, const absl::TimeZone& zone) {
@@ -136,7 +138,8 @@ std::int64_t add_interval_to_timestamp(std::int64_t timestamp, const Interval& i
   if (interval.months != 0) {
     DateTimeFields fields = split_timestamp(convert_utc_to_local(timestamp, zone));
     const absl::CivilMonth month = absl::CivilMonth(fields.day) + interval.months;
-    fields.day = absl::CivilDay(month) + (std::min(fields.day.day(), count_days_in_month(month)) - 1);
+    fields.day =
+        absl::CivilDay(month) + (std::min(fields.day.day(), count_days_in_month(month)) - 1);
     timestamp = convert_local_to_utc(join_timestamp(fields), zone);
   }
   if (interval.days != 0) {

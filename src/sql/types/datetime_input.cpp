@@ -76,7 +76,8 @@ class DateTimeParser {
 
   [[nodiscard]] std::int64_t get_current_timestamp() const {
     if (!current_timestamp_) {
-      throw_unsupported(fmt::format("date/time value {} in a parameter or COPY", quote_input(text_)));
+      throw_unsupported(
+          fmt::format("date/time value {} in a parameter or COPY", quote_input(text_)));
     }
     return *current_timestamp_;
   }
@@ -118,8 +119,8 @@ class DateTimeParser {
       return set_time(convert_digits(digits), minute, second);
     }
     const bool is_compact_time = digits.size() == 6 || digits.size() == 4;
-    if (is_date_complete() || (type_ == TypeId::kTime && is_compact_time &&
-                               date_numbers_.empty() && !input_.starts_with('-'))) {
+    if (is_date_complete() || (type_ == TypeId::kTime && is_compact_time && date_numbers_.empty() &&
+                               !input_.starts_with('-'))) {
       require_syntax(is_compact_time);
       return set_time(convert_digits(digits.substr(0, 2)), convert_digits(digits.substr(2, 2)),
                       digits.size() == 6 ? convert_digits(digits.substr(4)) : 0);
@@ -174,7 +175,8 @@ class DateTimeParser {
 
   void parse_word() {
     const std::string_view start = input_;
-    const std::string word = ascii::convert_to_lower(ascii::consume_while(input_, ascii::is_letter));
+    const std::string word =
+        ascii::convert_to_lower(ascii::consume_while(input_, ascii::is_letter));
     if (word == "t" || word == "at" || word == "ad" || find_name_index(kWeekdayNames, word)) return;
     if (word == "bc") {
       is_before_common_era_ = true;
@@ -189,7 +191,8 @@ class DateTimeParser {
       skip_date_separator();
     } else if (word == "today" || word == "tomorrow" || word == "yesterday") {
       require_syntax(!relative_day_ && !month_ && date_numbers_.empty());
-      const int day_offset = static_cast<int>(word == "tomorrow") - static_cast<int>(word == "yesterday");
+      const int day_offset =
+          static_cast<int>(word == "tomorrow") - static_cast<int>(word == "yesterday");
       relative_day_ =
           split_timestamp(convert_utc_to_local(get_current_timestamp(), zone_)).day + day_offset;
     } else {
@@ -212,7 +215,8 @@ class DateTimeParser {
   absl::CivilDay get_day() {
     require_syntax(is_date_complete());
     if (relative_day_) return *relative_day_;
-    const std::string_view year_digits = is_year_first_ ? date_numbers_.front() : date_numbers_.back();
+    const std::string_view year_digits =
+        is_year_first_ ? date_numbers_.front() : date_numbers_.back();
     date_numbers_.erase(is_year_first_ ? date_numbers_.begin() : date_numbers_.end() - 1);
     std::int64_t year = convert_digits(year_digits);
     if (year_digits.size() <= 2 && !is_before_common_era_) year += year < 70 ? 2000 : 1900;

@@ -21,12 +21,12 @@ struct Abbreviation {
 };
 
 constexpr auto kAbbreviations = std::to_array<Abbreviation>(
-    {{"z", 0},       {"zulu", 0},    {"utc", 0},     {"gmt", 0},    {"wet", 0},    {"bst", 60},
-     {"cet", 60},    {"met", 60},    {"cest", 120},  {"eet", 120},  {"eest", 180}, {"msk", 180},
-     {"hkt", 480},   {"awst", 480},  {"jst", 540},   {"kst", 540},  {"acst", 570}, {"aest", 600},
-     {"aedt", 660},  {"nzst", 720},  {"nzdt", 780},  {"adt", -180}, {"ast", -240}, {"edt", -240},
-     {"est", -300},  {"cdt", -300},  {"cst", -360},  {"mdt", -360}, {"mst", -420}, {"pdt", -420},
-     {"pst", -480},  {"akdt", -480}, {"akst", -540}, {"hst", -600}});
+    {{"z", 0},      {"zulu", 0},    {"utc", 0},     {"gmt", 0},    {"wet", 0},    {"bst", 60},
+     {"cet", 60},   {"met", 60},    {"cest", 120},  {"eet", 120},  {"eest", 180}, {"msk", 180},
+     {"hkt", 480},  {"awst", 480},  {"jst", 540},   {"kst", 540},  {"acst", 570}, {"aest", 600},
+     {"aedt", 660}, {"nzst", 720},  {"nzdt", 780},  {"adt", -180}, {"ast", -240}, {"edt", -240},
+     {"est", -300}, {"cdt", -300},  {"cst", -360},  {"mdt", -360}, {"mst", -420}, {"pdt", -420},
+     {"pst", -480}, {"akdt", -480}, {"akst", -540}, {"hst", -600}});
 
 // Maps lowercase IANA names to their spelling. Abseil is case-sensitive, accepts file paths and
 // caches every failed lookup, so it only receives names from this index.

@@ -55,7 +55,8 @@ Interval scale_interval(const Interval& interval, Operation scale) {
   extra_seconds -= carried_days * kSecondsPerDay;
   const double microseconds = scale(static_cast<double>(interval.microseconds));
   return {truncate_checked(std::rint(microseconds + extra_seconds * 1e6), kType),
-          truncate_checked<std::int32_t>(std::trunc(days) + std::trunc(extra_days) + carried_days, kType),
+          truncate_checked<std::int32_t>(std::trunc(days) + std::trunc(extra_days) + carried_days,
+                                         kType),
           truncate_checked<std::int32_t>(months, kType)};
 }
 
@@ -110,7 +111,8 @@ class IntervalParser {
     require_syntax(!digits.empty() || !fraction.empty());
     const auto integer = digits.empty() ? 0 : ascii::parse_number<std::int64_t>(digits);
     if (!integer) throw_field_overflow();
-    return {is_negative, *integer, ascii::parse_number<double>("0." + std::string(fraction)).value_or(0)};
+    return {is_negative, *integer,
+            ascii::parse_number<double>("0." + std::string(fraction)).value_or(0)};
   }
 
   Number read_number() {
@@ -241,9 +243,11 @@ Interval divide_interval(const Interval& interval, double divisor) {
   return scale_interval(interval, [&](double field) { return field / divisor; });
 }
 
-TypeModifier pack_interval_modifier(std::int32_t field_mask, std::optional<std::int32_t> precision) {
+TypeModifier pack_interval_modifier(std::int32_t field_mask,
+                                    std::optional<std::int32_t> precision) {
   if (field_mask == kAllFields && !precision) return kNoTypeModifier;
-  const TypeModifier modifier = (field_mask & kAllFields) << 16 | precision.value_or(kFullPrecision);
+  const TypeModifier modifier =
+      (field_mask & kAllFields) << 16 | precision.value_or(kFullPrecision);
   if (get_field_range(modifier).first == nullptr) {
     throw_sql_error(sqlstate::kInvalidParameterValue, "invalid INTERVAL type modifier");
   }

@@ -77,9 +77,9 @@ class JsonParser {
 
  private:
   [[noreturn]] void throw_expected(std::string_view expected) const {
-    throw_invalid_json(fmt::format("Expected {}, but found {}.", expected,
-                                   input_.empty() ? "the end of the input"
-                                                  : quote_input(truncate_utf8(input_, 20))));
+    throw_invalid_json(fmt::format(
+        "Expected {}, but found {}.", expected,
+        input_.empty() ? "the end of the input" : quote_input(truncate_utf8(input_, 20))));
   }
 
   bool consume_token(char token) {
@@ -135,7 +135,8 @@ class JsonParser {
     if (!ascii::consume_character(input_, '"')) throw_expected("a string");
     while (true) {
       ascii::consume_while(input_, is_unescaped);
-      if (ascii::consume_character(input_, '"')) return start.substr(0, start.size() - input_.size());
+      if (ascii::consume_character(input_, '"'))
+        return start.substr(0, start.size() - input_.size());
       if (!ascii::consume_character(input_, '\\')) throw_expected("a closing quote");
       if (ascii::consume_character(input_, 'u')) {
         read_code_unit(input_);
@@ -167,7 +168,8 @@ class JsonParser {
         const std::string_view key = parse_string();
         if (!consume_token(':')) throw_expected("\":\"");
         // The last value of a repeated key is kept.
-        parse_value(output == nullptr ? nullptr : &fields[decode_json_string(key)].erase(), depth + 1);
+        parse_value(output == nullptr ? nullptr : &fields[decode_json_string(key)].erase(),
+                    depth + 1);
       } while (consume_token(','));
       if (!consume_token('}')) throw_expected(R"("," or "}")");
     }

@@ -38,7 +38,9 @@ enum NumericTag : std::uint8_t {
   kNaN,
 };
 
-void append_byte(std::string& output, std::uint64_t byte) { output.push_back(static_cast<char>(byte)); }
+void append_byte(std::string& output, std::uint64_t byte) {
+  output.push_back(static_cast<char>(byte));
+}
 
 void invert_suffix(std::string& output, std::size_t offset) {
   for (; offset < output.size(); ++offset) output[offset] = static_cast<char>(~output[offset]);
@@ -282,7 +284,8 @@ class KeyReader {
 
 void key_detail::append_general_value(std::string& output, TypeId type, const Value& value,
                                       KeyOrder order) {
-  if (value.is_null()) return append_byte(output, order.is_nulls_first ? kKeyNullFirst : kKeyNullLast);
+  if (value.is_null())
+    return append_byte(output, order.is_nulls_first ? kKeyNullFirst : kKeyNullLast);
   const std::size_t offset = output.size();
   if (value.get_kind() == Value::Kind::kInteger) {
     append_integer(output, value.get_integer());

@@ -28,11 +28,11 @@ void append_scaled_digits(std::string& output, bool is_negative, std::string_vie
 }
 
 [[noreturn]] void throw_numeric_overflow() {
-  throw SqlException(
-      {.sqlstate = sqlstate::kNumericValueOutOfRange,
-       .message = "value overflows numeric format",
-       .detail = fmt::format("The maximum is {} digits before and {} digits after the decimal point.",
-                             kMaxNumericIntegerDigits, kMaxNumericScale)});
+  throw SqlException({.sqlstate = sqlstate::kNumericValueOutOfRange,
+                      .message = "value overflows numeric format",
+                      .detail = fmt::format(
+                          "The maximum is {} digits before and {} digits after the decimal point.",
+                          kMaxNumericIntegerDigits, kMaxNumericScale)});
 }
 
 std::optional<NumericClass> parse_special_numeric(std::string_view text) {
@@ -63,9 +63,11 @@ Value make_special_numeric(NumericClass numeric_class) {
 }
 
 Value make_numeric_from_digits(const NumericDigits& number, int scale) {
-  const std::size_t zero_count = std::min(number.digits.find_first_not_of('0'), number.digits.size());
+  const std::size_t zero_count =
+      std::min(number.digits.find_first_not_of('0'), number.digits.size());
   std::string coefficient = number.digits.substr(zero_count);
-  const int exponent = coefficient.empty() ? -scale : number.exponent - static_cast<int>(zero_count);
+  const int exponent =
+      coefficient.empty() ? -scale : number.exponent - static_cast<int>(zero_count);
   if (exponent > kMaxNumericIntegerDigits || scale > kMaxNumericScale) throw_numeric_overflow();
   coefficient.resize(std::max(exponent + scale, 0), '0');
   const bool is_negative = number.is_negative && !coefficient.empty();
@@ -147,7 +149,8 @@ int get_numeric_scale(const Value& value) {
   if (is_small(value)) return value.get_small_numeric().scale;
   const std::string_view text = value.get_string();
   const std::size_t point_index = text.find('.');
-  return point_index == std::string_view::npos ? 0 : static_cast<int>(text.size() - point_index - 1);
+  return point_index == std::string_view::npos ? 0
+                                               : static_cast<int>(text.size() - point_index - 1);
 }
 
 NumericDigits get_numeric_digits(const Value& value) {

@@ -19,7 +19,8 @@ constexpr int kMaxDivisionScale = 1000;
 
 constexpr auto kPowersOfTen = [] {
   std::array<std::int64_t, kMaxShift + 1> powers{1};
-  for (std::size_t index = 1; index < powers.size(); ++index) powers[index] = powers[index - 1] * 10;
+  for (std::size_t index = 1; index < powers.size(); ++index)
+    powers[index] = powers[index - 1] * 10;
   return powers;
 }();
 
@@ -44,7 +45,8 @@ auto apply_to_coefficients(const Value& left, int left_scale, const Value& right
                            Operation operation) {
   const auto left_coefficient = find_wide_coefficient(left, left_scale);
   const auto right_coefficient = find_wide_coefficient(right, right_scale);
-  if (left_coefficient && right_coefficient) return operation(*left_coefficient, *right_coefficient);
+  if (left_coefficient && right_coefficient)
+    return operation(*left_coefficient, *right_coefficient);
   return operation(rescale_coefficient(convert_to_big_decimal(left), left_scale),
                    rescale_coefficient(convert_to_big_decimal(right), right_scale));
 }
@@ -52,9 +54,10 @@ auto apply_to_coefficients(const Value& left, int left_scale, const Value& right
 template <typename Operation>
 Value combine_at_common_scale(const Value& left, const Value& right, Operation operation) {
   const int scale = std::max(get_numeric_scale(left), get_numeric_scale(right));
-  return apply_to_coefficients(left, scale, right, scale, [&](const auto& first, const auto& second) {
-    return make_result(operation(first, second), scale);
-  });
+  return apply_to_coefficients(left, scale, right, scale,
+                               [&](const auto& first, const auto& second) {
+                                 return make_result(operation(first, second), scale);
+                               });
 }
 
 template <typename Integer>
@@ -133,9 +136,10 @@ int compare_numerics(const Value& left, const Value& right) {
     return static_cast<int>(classify_numeric(left)) - static_cast<int>(classify_numeric(right));
   }
   const int scale = std::max(get_numeric_scale(left), get_numeric_scale(right));
-  return apply_to_coefficients(left, scale, right, scale, [](const auto& first, const auto& second) {
-    return static_cast<int>(first > second) - static_cast<int>(first < second);
-  });
+  return apply_to_coefficients(
+      left, scale, right, scale, [](const auto& first, const auto& second) {
+        return static_cast<int>(first > second) - static_cast<int>(first < second);
+      });
 }
 
 Value negate_numeric(const Value& value) { return subtract_numerics(make_numeric(0), value); }
@@ -182,7 +186,8 @@ Value divide_numerics_to_scale(const Value& dividend, const Value& divisor, int 
                                RoundingMode mode) {
   check_divisor(dividend, divisor);
   if (!are_finite(dividend, divisor)) return combine_special(dividend, divisor, std::divides());
-  const int divisor_scale = std::max(get_numeric_scale(divisor), get_numeric_scale(dividend) - scale);
+  const int divisor_scale =
+      std::max(get_numeric_scale(divisor), get_numeric_scale(dividend) - scale);
   return apply_to_coefficients(dividend, divisor_scale + scale, divisor, divisor_scale,
                                [&](const auto& first, const auto& second) {
                                  return make_result(divide_rounded(first, second, mode), scale);
@@ -208,10 +213,17 @@ Value round_numeric(const Value& value, int scale, RoundingMode mode) {
     const SmallNumeric number = value.get_small_numeric();
     const int shift = number.scale - scale;
     if (shift > 0 && shift <= kMaxShift) {
-      return make_scaled_numeric(divide_rounded(number.coefficient, kPowersOfTen[shift], mode), scale);
+      return make_scaled_numeric(divide_rounded(number.coefficient, kPowersOfTen[shift], mode),
+                                 scale);
     }
   }
   return make_result(rescale_coefficient(convert_to_big_decimal(value), scale, mode), scale);
+}
+
+Value get_numeric_square_root(const Value& value, int scale) {
+  // One more digit, truncated, decides the rounding.
+  const BigInteger root = sqrt(rescale_coefficient(convert_to_big_decimal(value), 2 * (scale + 1)));
+  return make_result(rescale_coefficient({root, scale + 1}, scale), scale);
 }
 
 }  // namespace holdfast::sql

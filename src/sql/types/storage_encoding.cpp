@@ -28,7 +28,9 @@ void append_integer(std::string& output, std::int64_t number) {
   output.append(reinterpret_cast<const char*>(&number), size);
 }
 
-std::int64_t read_integer(std::string_view& input) { return read_stored_value(input).get_integer(); }
+std::int64_t read_integer(std::string_view& input) {
+  return read_stored_value(input).get_integer();
+}
 
 std::string_view read_long_string(std::string_view& input) {
   const std::int64_t size = read_integer(input);

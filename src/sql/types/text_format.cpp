@@ -37,7 +37,8 @@ Value parse_uuid(std::string_view text) {
   for (int group = 0; group < 8; ++group) {
     if (group > 0) ascii::consume_character(input, '-');
     const std::string_view digits = input.substr(0, 4);
-    if (std::ranges::count_if(digits, [](char digit) { return ascii::get_hex_value(digit) >= 0; }) != 4) {
+    if (std::ranges::count_if(digits,
+                              [](char digit) { return ascii::get_hex_value(digit) >= 0; }) != 4) {
       throw_invalid_input(kUuid, text);
     }
     bytes += decode_hex(digits);
@@ -149,7 +150,8 @@ void append_list_item(std::string& output, std::string_view item, bool is_record
   output.push_back('"');
 }
 
-void append_list(std::string& output, TypeId type, const Value& list, const FormatSettings& settings) {
+void append_list(std::string& output, TypeId type, const Value& list,
+                 const FormatSettings& settings) {
   const bool is_record = type == kRecord;
   const bool is_vector = get_array_lower_bound(type) == 0;
   const std::span<const Value> elements = list.get_elements();

@@ -15,7 +15,7 @@ using Family = TypeFamily;
 
 constexpr TypeInfo make_array_info(TypeId id, std::string_view name, std::string_view sql_name,
                                    TypeId element_type) {
-  return {id,   name,         sql_name,    -1, Category::kArray, Family::kArray,
+  return {id,    name,         sql_name,    -1, Category::kArray, Family::kArray,
           false, kUnspecified, element_type};
 }
 
@@ -115,10 +115,10 @@ constexpr auto kTypeIndexes = [] {
 }();
 
 constexpr auto kUnsupportedTypeNames = std::to_array<std::string_view>(
-    {"bit",   "box",     "cidr",     "circle",    "daterange", "inet",    "int4range", "int8range",
-     "jsonpath", "line", "lseg",     "macaddr",   "money",     "numrange", "path",     "pg_lsn",
-     "point", "polygon", "regrole",  "tid",       "timetz",    "tsquery", "tsrange",   "tstzrange",
-     "tsvector", "varbit", "xid",    "xml"});
+    {"bit",       "box",      "cidr",      "circle",   "daterange", "inet",  "int4range",
+     "int8range", "jsonpath", "line",      "lseg",     "macaddr",   "money", "numrange",
+     "path",      "pg_lsn",   "point",     "polygon",  "regrole",   "tid",   "timetz",
+     "tsquery",   "tsrange",  "tstzrange", "tsvector", "varbit",    "xid",   "xml"});
 
 // PostgreSQL adds the size of its length header to length and numeric modifiers.
 constexpr std::int32_t kModifierOffset = 4;
@@ -192,7 +192,9 @@ bool is_oid_alias_type(TypeId type) {
   return type == kRegclass || type == kRegnamespace || type == kRegproc || type == kRegtype;
 }
 
-bool is_comparable_type(TypeId type) { return type != kJson && type != kJsonArray && type != kVoid; }
+bool is_comparable_type(TypeId type) {
+  return type != kJson && type != kJsonArray && type != kVoid;
+}
 
 std::string format_type_name(TypeId type, TypeModifier modifier) {
   const TypeInfo* info = find_type_info(type);
@@ -249,10 +251,10 @@ TypeModifier pack_type_modifier(TypeId type, std::span<const std::int32_t> modif
       return pack_second_precision(type, modifiers[0]);
     case kInterval:
       check_modifier_count(2);
-      return pack_interval_modifier(
-          modifiers[0], has_second_modifier
-                            ? std::optional(pack_second_precision(type, modifiers[1]))
-                            : std::nullopt);
+      return pack_interval_modifier(modifiers[0],
+                                    has_second_modifier
+                                        ? std::optional(pack_second_precision(type, modifiers[1]))
+                                        : std::nullopt);
     default:
       throw_formatted_error(sqlstate::kSyntaxError, "type modifier is not allowed for type \"{}\"",
                             get_type_info(type).name);

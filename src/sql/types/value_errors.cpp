@@ -26,9 +26,9 @@ void throw_invalid_input(TypeId type, std::string_view text) {
 }
 
 void throw_out_of_range(TypeId type) {
-  throw_formatted_error(is_temporal_type(type) ? sqlstate::kDatetimeFieldOverflow
-                                               : sqlstate::kNumericValueOutOfRange,
-                        "{} out of range", format_type_name(type));
+  throw_formatted_error(
+      is_temporal_type(type) ? sqlstate::kDatetimeFieldOverflow : sqlstate::kNumericValueOutOfRange,
+      "{} out of range", format_type_name(type));
 }
 
 void throw_division_by_zero() { throw_sql_error(sqlstate::kDivisionByZero, "division by zero"); }

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include "sql/functions/function_builder.h"
+
+// The parts of make_builtin_functions, one for each source file.
+namespace holdfast::sql {
+
+void add_aggregate_functions(FunctionBuilder& builder);
+void add_arithmetic_operators(FunctionBuilder& builder);
+void add_casts(FunctionBuilder& builder);
+void add_comparison_operators(FunctionBuilder& builder);
+void add_datetime_operators(FunctionBuilder& builder);
+void add_series_functions(FunctionBuilder& builder);
+void add_session_functions(FunctionBuilder& builder);
+void add_string_functions(FunctionBuilder& builder);
+
+// Casts the only argument to the result type by text output and input.
+Value cast_via_text(Arguments arguments, const CallContext& context);
+// Casts each element of the only argument with a built-in cast.
+Value cast_array_elements(Arguments arguments, const CallContext& context);
+
+// Returns the argument at `index`, which is not NULL, in its text output format.
+std::string format_argument(Arguments arguments, std::size_t index, const CallContext& context);
+
+// Rounds `number` to `type`, which is float4 or float8. Throws 22003 if the result is infinite or
+// zero and the corresponding flag does not allow that.
+double check_float_result(double number, TypeId type, bool may_be_infinite,
+                          bool may_be_zero = true);
+
+// Returns the session's time zone for timestamptz, and UTC for any other type.
+absl::TimeZone get_zone_of_type(TypeId type, const CallContext& context);
+// Returns the volatility of a function that calls get_zone_of_type.
+inline Volatility get_zone_volatility(TypeId type) {
+  return type == TypeId::kTimestampTz ? Volatility::kStable : Volatility::kImmutable;
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,217 @@
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "sql/execution_context.h"
+#include "sql/functions/builtin_functions.h"
+#include "sql/functions/function_registry.h"
+#include "sql/types/ascii.h"
+#include "sql/types/datetime.h"
+#include "sql/types/format_settings.h"
+#include "sql/types/json.h"
+#include "sql/types/numeric.h"
+#include "sql/types/type_info.h"
+#include "sql/types/utf8.h"
+#include "sql/types/value_errors.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+using enum TypeId;
+using enum CastContext;
+
+// A cast to a later type is implicit; one to an earlier type is an assignment cast.
+constexpr std::array kNumberTypes = {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8};
+constexpr std::array kOidTypes = {kOid, kRegclass, kRegnamespace, kRegproc, kRegtype};
+
+Value cast_number(const Value& value, TypeId source_type, TypeId target_type) {
+  if (is_integer_type(source_type)) {
+    const std::int64_t number = value.get_integer();
+    if (target_type == kNumeric) return make_numeric(number);
+    if (target_type == kFloat4) return Value::from_float(static_cast<float>(number));
+    if (target_type == kFloat8) return Value::from_float(static_cast<double>(number));
+    return Value::from_integer(check_integer_range(number, target_type));
+  }
+  if (source_type == kNumeric) {
+    if (target_type == kNumeric) return value;
+    return is_integer_type(target_type)
+               ? Value::from_integer(convert_numeric_to_integer(value, target_type))
+               : Value::from_float(convert_numeric_to_float(value, target_type));
+  }
+  const double number = value.get_float();
+  if (target_type == kNumeric) return convert_float_to_numeric(number, source_type);
+  if (!is_integer_type(target_type)) {
+    return Value::from_float(
+        check_float_result(number, target_type, std::isinf(number), number == 0));
+  }
+  return Value::from_integer(
+      check_integer_range(truncate_checked(std::rint(number), target_type), target_type));
+}
+
+Value cast_number_argument(const Value& value, const CallContext& context) {
+  return cast_number(value, context.argument_types[0], context.result_type);
+}
+
+void add_number_casts(FunctionBuilder& builder) {
+  for (std::size_t source = 0; source < kNumberTypes.size(); ++source) {
+    for (std::size_t target = 0; target < kNumberTypes.size(); ++target) {
+      const bool is_widening = source < target;
+      const bool is_unchanged = is_widening && get_type_info(kNumberTypes[source]).family ==
+                                                   get_type_info(kNumberTypes[target]).family;
+      builder.add_cast(kNumberTypes[source], kNumberTypes[target],
+                       is_widening ? kImplicit : kAssignment,
+                       is_unchanged ? nullptr : &call_adapted<cast_number_argument>);
+    }
+  }
+  builder.add_cast(kInt4, kBool, kExplicit, [](bool is_nonzero) { return is_nonzero; });
+  builder.add_cast(kBool, kInt4, kExplicit);
+}
+
+// Accepts an OID, a catalog name or an SQL name, and ignores any type modifier.
+std::int64_t parse_regtype(std::string_view text) {
+  if (const auto oid = ascii::parse_number<std::uint32_t>(text)) return *oid;
+  std::string name = ascii::convert_to_lower(ascii::trim_spaces(text));
+  if (name.starts_with("pg_catalog.")) name.erase(0, name.find('.') + 1);
+  if (const std::size_t index = name.find('('); index != std::string::npos) {
+    name.erase(index, name.find(')') - index + 1);
+  }
+  const bool is_array = name.ends_with("[]");
+  if (is_array) name.resize(name.size() - 2);
+  static const std::map<std::string_view, std::string_view> kAliases = {
+      {"char", "bpchar"}, {"decimal", "numeric"}, {"float", "float8"}, {"int", "int4"}};
+  if (kAliases.contains(name)) name = kAliases.at(name);
+  const auto info = std::ranges::find(get_all_types(), name, &TypeInfo::sql_name);
+  const TypeId type = info == get_all_types().end() ? get_type_by_name(name) : info->id;
+  return static_cast<std::int64_t>(is_array ? get_array_type(type) : type);
+}
+
+void add_oid_casts(FunctionBuilder& builder) {
+  for (const TypeId type : kOidTypes) {
+    for (const TypeId source_type : {kInt2, kInt4}) {
+      builder.add_cast(source_type, type, kImplicit,
+                       [](std::int64_t number) { return static_cast<std::uint32_t>(number); });
+    }
+    builder.add_cast(kInt8, type, kImplicit, [](std::int64_t number) {
+      return add_checked<std::uint32_t>(number, 0, kOid);
+    });
+    builder.add_cast(type, kInt4, kAssignment,
+                     [](std::int64_t oid) { return static_cast<std::int32_t>(oid); });
+    builder.add_cast(type, kInt8, kAssignment);
+    builder.add_cast(type, kOid, kImplicit);
+    builder.add_cast(kOid, type, kImplicit);
+  }
+  builder.add_cast(kText, kRegtype, kExplicit, call_adapted<parse_regtype>);
+  builder.add_cast(kRegtype, kText, kAssignment, [](std::int64_t oid) {
+    const auto type = static_cast<TypeId>(oid);
+    return oid == 0 || find_type_info(type) != nullptr ? format_type_name(type)
+                                                       : std::to_string(oid);
+  });
+}
+
+void add_string_casts(FunctionBuilder& builder) {
+  for (const TypeId type : {kText, kVarchar, kBpchar}) {
+    builder.add_cast(kUnknown, type, kImplicit);
+    builder.add_cast(kText, type, kImplicit);
+    builder.add_cast(kVarchar, type, kImplicit);
+    builder.add_cast(kName, type, type == kText ? kImplicit : kAssignment);
+    builder.add_cast(kBpchar, type, kImplicit, call_adapted<ascii::trim_padding>);
+    builder.add_cast(kChar, type, type == kText ? kImplicit : kAssignment, cast_via_text);
+    builder.add_cast(type, kChar, kAssignment, cast_via_text);
+    builder.add_cast(type, kName, kImplicit, [](std::string_view text, const CallContext& context) {
+      const bool is_padded = context.argument_types[0] == kBpchar;
+      return truncate_utf8(is_padded ? ascii::trim_padding(text) : text, kMaxNameSize);
+    });
+    builder.add_cast(kBool, type, kAssignment, [](bool value) { return value ? "true" : "false"; });
+  }
+  builder.add_cast(kPgNodeTree, kText, kImplicit);
+  builder.add_cast(kChar, kInt4, kExplicit, [](std::string_view byte) {
+    return static_cast<std::int8_t>(byte.empty() ? 0 : byte.front());
+  });
+}
+
+Value cast_datetime(std::int64_t value, const CallContext& context) {
+  if (context.result_type == kTime && !is_finite_timestamp(value)) return {};
+  return Value::from_integer(convert_datetime(value, context.argument_types[0], context.result_type,
+                                              context.get_format_settings().time_zone));
+}
+
+void add_datetime_casts(FunctionBuilder& builder) {
+  const auto add_cast = [&](TypeId source_type, TypeId target_type, CastContext context) {
+    const bool has_zone = source_type == kTimestampTz || target_type == kTimestampTz;
+    builder.add_cast(source_type, target_type, context, call_adapted<cast_datetime>,
+                     has_zone ? Volatility::kStable : Volatility::kImmutable);
+  };
+  for (const TypeId type : {kTimestamp, kTimestampTz}) {
+    add_cast(kDate, type, kImplicit);
+    add_cast(type, kDate, kAssignment);
+    add_cast(type, kTime, kAssignment);
+  }
+  add_cast(kTimestamp, kTimestampTz, kImplicit);
+  add_cast(kTimestampTz, kTimestamp, kAssignment);
+  builder.add_cast(kTime, kInterval, kImplicit, [](std::int64_t time) { return Interval{time}; });
+  builder.add_cast(kInterval, kTime, kAssignment, [](Interval interval) {
+    return (interval.microseconds % kMicrosecondsPerDay + kMicrosecondsPerDay) %
+           kMicrosecondsPerDay;
+  });
+}
+
+Value cast_jsonb_scalar(std::string_view json, const CallContext& context) {
+  const TypeId type = context.result_type;
+  if (get_json_kind(json) != (type == kBool ? JsonKind::kBoolean : JsonKind::kNumber)) {
+    throw_formatted_error(sqlstate::kInvalidParameterValue, "cannot cast jsonb value {} to type {}",
+                          quote_input(json), format_type_name(type));
+  }
+  return type == kBool ? Value::from_bool(json == "true")
+                       : cast_number(parse_numeric(json), kNumeric, type);
+}
+
+}  // namespace
+
+std::string format_argument(Arguments arguments, std::size_t index, const CallContext& context) {
+  return format_text_value(context.argument_types[index], arguments[index],
+                           context.get_format_settings());
+}
+
+Value cast_via_text(Arguments arguments, const CallContext& context) {
+  const std::string text = format_argument(arguments, 0, context);
+  const FormatSettings& settings = context.get_format_settings();
+  if (context.execution == nullptr ||
+      get_type_info(context.result_type).category != TypeCategory::kDateTime) {
+    return parse_text_value(context.result_type, text, settings);
+  }
+  return Value::from_integer(
+      parse_datetime(context.result_type, text, settings.time_zone,
+                     convert_wall_time_to_timestamp(context.execution->transaction_time)));
+}
+
+Value cast_array_elements(Arguments arguments, const CallContext& context) {
+  static const FunctionRegistry kRegistry;
+  const TypeId source_type = get_element_type(context.argument_types[0]);
+  const CallContext element_context{
+      {&source_type, 1}, get_element_type(context.result_type), context.execution};
+  const Function& cast =
+      *kRegistry.find_cast(source_type, element_context.result_type, kExplicit)->function;
+  std::vector<Value> elements;
+  std::size_t heap_size = 0;
+  for (const Value& element : arguments[0].get_elements()) {
+    elements.push_back(element.is_null() ? element : cast.evaluate({&element, 1}, element_context));
+    check_value_size(heap_size += elements.back().get_heap_size());
+  }
+  return Value::from_array(std::move(elements));
+}
+
+void add_casts(FunctionBuilder& builder) {
+  add_number_casts(builder);
+  add_oid_casts(builder);
+  add_string_casts(builder);
+  add_datetime_casts(builder);
+  builder.add_cast(kJson, kJsonb, kAssignment, call_adapted<normalize_jsonb>);
+  builder.add_cast(kJsonb, kJson, kAssignment);
+  builder.add_cast(kJsonb, kBool, kExplicit, call_adapted<cast_jsonb_scalar>);
+  for (const TypeId type : kNumberTypes) {
+    builder.add_cast(kJsonb, type, kExplicit, call_adapted<cast_jsonb_scalar>);
+  }
+}
+
+}  // namespace holdfast::sql

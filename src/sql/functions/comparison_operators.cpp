@@ -1,0 +1,57 @@
+#include <functional>
+
+#include "sql/functions/builtin_functions.h"
+#include "sql/types/comparison.h"
+
+namespace holdfast::sql {
+namespace {
+
+using enum TypeId;
+
+template <typename Predicate>
+void add_comparison(FunctionBuilder& builder, std::string_view name, ComparisonKind kind) {
+  const auto compare_integers = [](std::int64_t left, std::int64_t right) {
+    return Predicate()(left, right);
+  };
+  const auto compare_strings = [](std::string_view left, std::string_view right) {
+    return Predicate()(left, right);
+  };
+  const auto compare_others = [](const Value& left, const Value& right,
+                                 const CallContext& context) {
+    return Predicate()(compare_values_by_family(context.argument_types[0], left, right), 0);
+  };
+  // Adds the operator for every pair of `types`.
+  const auto add_pairs = [&](std::initializer_list<TypeId> types, Implementation implementation) {
+    for (const TypeId left_type : types) {
+      for (const TypeId right_type : types) {
+        Function& function =
+            builder.add_operator(name, {left_type, right_type}, kBool, implementation);
+        function.comparison_kind = kind;
+        function.has_shared_key_encoding = true;
+      }
+    }
+  };
+  add_pairs({kInt2, kInt4, kInt8}, compare_integers);
+  add_pairs({kText, kName}, compare_strings);
+  add_pairs({kFloat4, kFloat8}, compare_others);
+  for (const TypeId type : {kBool, kOid, kDate, kTime, kTimestamp, kTimestampTz}) {
+    add_pairs({type}, compare_integers);
+  }
+  for (const TypeId type : {kChar, kBytea, kUuid}) add_pairs({type}, compare_strings);
+  for (const TypeId type : {kNumeric, kBpchar, kInterval, kJsonb, kRecord, kAnyArray}) {
+    add_pairs({type}, compare_others);
+  }
+}
+
+}  // namespace
+
+void add_comparison_operators(FunctionBuilder& builder) {
+  add_comparison<std::equal_to<>>(builder, "=", ComparisonKind::kEqual);
+  add_comparison<std::not_equal_to<>>(builder, "<>", ComparisonKind::kNotEqual);
+  add_comparison<std::less<>>(builder, "<", ComparisonKind::kLess);
+  add_comparison<std::less_equal<>>(builder, "<=", ComparisonKind::kLessOrEqual);
+  add_comparison<std::greater<>>(builder, ">", ComparisonKind::kGreater);
+  add_comparison<std::greater_equal<>>(builder, ">=", ComparisonKind::kGreaterOrEqual);
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,17 @@
+#include "sql/functions/function.h"
+
+#include "sql/execution_context.h"
+#include "sql/types/format_settings.h"
+
+namespace holdfast::sql {
+
+const FormatSettings& CallContext::get_format_settings() const {
+  static const FormatSettings kDefaultSettings;
+  return execution == nullptr ? kDefaultSettings : execution->format_settings;
+}
+
+void CallContext::check_interrupts() const {
+  if (execution != nullptr) execution->access.check_interrupts();
+}
+
+}  // namespace holdfast::sql

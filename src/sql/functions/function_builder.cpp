@@ -1,0 +1,50 @@
+#include "sql/functions/function_builder.h"
+
+namespace holdfast::sql {
+
+Function& FunctionBuilder::add_function(std::string_view name, Types parameter_types,
+                                        TypeId result_type, Implementation implementation,
+                                        Volatility volatility) {
+  return table_.functions.emplace_back(
+      Function{name, std::move(parameter_types), result_type, implementation.evaluate, volatility});
+}
+
+Function& FunctionBuilder::add_variadic_function(std::string_view name, Types parameter_types,
+                                                 TypeId result_type, ScalarFunction evaluate,
+                                                 Volatility volatility) {
+  Function& function =
+      add_function(name, std::move(parameter_types), result_type, evaluate, volatility);
+  function.is_strict = false;
+  function.is_variadic = true;
+  return function;
+}
+
+Function& FunctionBuilder::add_operator(std::string_view name, Types parameter_types,
+                                        TypeId result_type, Implementation implementation,
+                                        Volatility volatility) {
+  return table_.operators.emplace_back(
+      Function{name, std::move(parameter_types), result_type, implementation.evaluate, volatility});
+}
+
+Function& FunctionBuilder::add_generator(std::string_view name, Types parameter_types,
+                                         TypeId result_type, RowGeneratorFactory create_generator) {
+  Function& function = add_function(name, std::move(parameter_types), result_type, nullptr);
+  function.create_generator = create_generator;
+  return function;
+}
+
+void FunctionBuilder::add_cast(TypeId source_type, TypeId target_type, CastContext context,
+                               Implementation implementation, Volatility volatility) {
+  table_.casts.push_back({source_type, target_type, context, implementation.evaluate, volatility});
+}
+
+std::unique_ptr<RowGenerator> make_element_generator(Value array) {
+  return make_row_generator(
+      [elements = std::move(array), index = std::size_t{0}](std::span<Value> row) mutable {
+        if (index == elements.get_elements().size()) return false;
+        row[0] = elements.get_elements()[index++];
+        return true;
+      });
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,144 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <utility>
+
+#include "sql/functions/function.h"
+
+// Helpers for defining functions with ordinary C++ signatures.
+//
+// A parameter is bool, std::int64_t, double, std::string_view, Interval or const Value&; the last
+// one may be const CallContext&. The result is one of the same types, a std::string, or a
+// std::optional of one, where an absent value is NULL.
+namespace holdfast::sql {
+
+namespace builder_detail {
+
+template <typename Parameter>
+decltype(auto) get_argument(Arguments arguments, std::size_t index, const CallContext& context) {
+  if constexpr (std::is_same_v<Parameter, CallContext>) {
+    return context;
+  } else if constexpr (std::is_same_v<Parameter, Value>) {
+    return arguments[index];
+  } else if constexpr (std::is_same_v<Parameter, bool>) {
+    return arguments[index].get_bool();
+  } else if constexpr (std::is_same_v<Parameter, double>) {
+    return arguments[index].get_float();
+  } else if constexpr (std::is_same_v<Parameter, std::string_view>) {
+    return arguments[index].get_string();
+  } else if constexpr (std::is_same_v<Parameter, Interval>) {
+    return arguments[index].get_interval();
+  } else {
+    static_assert(std::is_same_v<Parameter, std::int64_t>);
+    return arguments[index].get_integer();
+  }
+}
+
+template <typename Result>
+Value convert_result(Result result) {
+  if constexpr (std::is_same_v<Result, Value>) {
+    return result;
+  } else if constexpr (std::is_same_v<Result, bool>) {
+    return Value::from_bool(result);
+  } else if constexpr (std::is_integral_v<Result>) {
+    return Value::from_integer(static_cast<std::int64_t>(result));
+  } else if constexpr (std::is_same_v<Result, double>) {
+    return Value::from_float(result);
+  } else if constexpr (std::is_same_v<Result, Interval>) {
+    return Value::from_interval(result);
+  } else if constexpr (std::is_convertible_v<Result, std::string_view>) {
+    return Value::from_string(result);
+  } else {
+    return result ? convert_result(std::move(*result)) : Value();
+  }
+}
+
+template <typename Result, typename... Parameters>
+[[gnu::always_inline]] inline Value call_with_arguments(Result (*function)(Parameters...),
+                                                        Arguments arguments,
+                                                        const CallContext& context) {
+  return [&]<std::size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+    return convert_result(
+        function(get_argument<std::remove_cvref_t<Parameters>>(arguments, kIndexes, context)...));
+  }(std::index_sequence_for<Parameters...>());
+}
+
+}  // namespace builder_detail
+
+// The ScalarFunction that calls the named function `kFunction`.
+template <auto kFunction>
+Value call_adapted(Arguments arguments, const CallContext& context) {
+  return builder_detail::call_with_arguments(kFunction, arguments, context);
+}
+
+// Converts implicitly from a ScalarFunction or from a lambda without captures.
+struct Implementation {
+  template <typename Callable>
+  Implementation(Callable callable) {
+    if constexpr (std::is_convertible_v<Callable, ScalarFunction>) {
+      evaluate = callable;
+    } else {
+      evaluate = [](Arguments arguments, const CallContext& context) {
+        return builder_detail::call_with_arguments(+Callable(), arguments, context);
+      };
+    }
+  }
+
+  ScalarFunction evaluate;
+};
+
+// Builds a FunctionTable. Each returned reference is valid until the next call.
+class FunctionBuilder {
+ public:
+  using Types = std::vector<TypeId>;
+
+  Function& add_function(std::string_view name, Types parameter_types, TypeId result_type,
+                         Implementation implementation,
+                         Volatility volatility = Volatility::kImmutable);
+  // The last parameter repeats, and NULL arguments are passed.
+  Function& add_variadic_function(std::string_view name, Types parameter_types, TypeId result_type,
+                                  ScalarFunction evaluate, Volatility volatility);
+  Function& add_operator(std::string_view name, Types parameter_types, TypeId result_type,
+                         Implementation implementation,
+                         Volatility volatility = Volatility::kImmutable);
+  Function& add_generator(std::string_view name, Types parameter_types, TypeId result_type,
+                          RowGeneratorFactory create_generator);
+  void add_cast(TypeId source_type, TypeId target_type, CastContext context,
+                Implementation implementation = nullptr,
+                Volatility volatility = Volatility::kImmutable);
+
+  template <typename State>
+  Function& add_aggregate(std::string_view name, Types parameter_types, TypeId result_type) {
+    Function& function = add_function(name, std::move(parameter_types), result_type, nullptr);
+    function.create_accumulator = []() -> std::unique_ptr<Accumulator> {
+      return std::make_unique<State>();
+    };
+    return function;
+  }
+
+  FunctionTable take_table() { return std::move(table_); }
+
+ private:
+  FunctionTable table_;
+};
+
+// Returns a RowGenerator whose read_next calls `read_next`, a mutable lambda that owns its state.
+template <typename Reader>
+std::unique_ptr<RowGenerator> make_row_generator(Reader read_next) {
+  class LambdaGenerator final : public RowGenerator {
+   public:
+    explicit LambdaGenerator(Reader reader) : reader_(std::move(reader)) {}
+    bool read_next(std::span<Value> row) override { return reader_(row); }
+
+   private:
+    Reader reader_;
+  };
+  return std::make_unique<LambdaGenerator>(std::move(read_next));
+}
+
+// Returns a RowGenerator with one row for each element of `array`.
+std::unique_ptr<RowGenerator> make_element_generator(Value array);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,253 @@
+#include "sql/functions/function_registry.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/execution_context.h"
+#include "sql/functions/builtin_functions.h"
+#include "sql/functions/overload_resolution.h"
+#include "sql/types/type_info.h"
+#include "sql/types/type_modifier.h"
+#include "sql/types/value_errors.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+using enum TypeId;
+
+bool is_string_type(TypeId type) { return get_type_info(type).category == TypeCategory::kString; }
+
+// Returns a cast that reads its source and target type from the CallContext.
+template <ScalarFunction kEvaluate>
+Cast make_generic_cast(bool is_stable) {
+  static const Function kImmutable{"cast", {kAny}, kAny, kEvaluate, Volatility::kImmutable};
+  static const Function kStable{"cast", {kAny}, kAny, kEvaluate, Volatility::kStable};
+  return {is_stable ? &kStable : &kImmutable};
+}
+
+Cast make_text_input_cast(TypeId target_type) {
+  const TypeId scalar_type =
+      is_array_type(target_type) ? get_element_type(target_type) : target_type;
+  return make_generic_cast<cast_via_text>(get_type_info(scalar_type).category ==
+                                          TypeCategory::kDateTime);
+}
+
+void add_overload(std::vector<Function>& overloads, Function function) {
+  std::erase_if(overloads, [&](const Function& overload) {
+    return overload.parameter_types == function.parameter_types;
+  });
+  overloads.push_back(std::move(function));
+}
+
+[[noreturn]] void throw_resolution_error(bool is_ambiguous, std::string message) {
+  throw SqlException(
+      {.sqlstate = is_ambiguous ? sqlstate::kAmbiguousFunction : sqlstate::kUndefinedFunction,
+       .message = std::move(message),
+       .hint =
+           "Check the name and the argument types. You might need to add explicit type casts."});
+}
+
+// The best candidate for a common type, and any type that rules it out.
+struct CommonTypeCandidate {
+  TypeId type = kUnknown;
+  std::optional<TypeId> mismatched_type;  // Of another category.
+  std::optional<TypeId> uncastable_type;
+};
+
+CommonTypeCandidate select_common_type(const FunctionRegistry& registry,
+                                       std::span<const TypeId> types) {
+  const auto has_cast = [&](TypeId source_type, TypeId target_type) {
+    return registry.find_cast(source_type, target_type, CastContext::kImplicit).has_value();
+  };
+  CommonTypeCandidate candidate;
+  for (const TypeId type : types) {
+    if (type == kUnknown || type == candidate.type) continue;
+    const TypeInfo& info = get_type_info(candidate.type);
+    if (candidate.type != kUnknown && info.category != get_type_info(type).category) {
+      candidate.mismatched_type = type;
+      return candidate;
+    }
+    if (!info.is_preferred && has_cast(candidate.type, type) && !has_cast(type, candidate.type)) {
+      candidate.type = type;
+    }
+  }
+  if (candidate.type == kUnknown) candidate.type = kText;
+  for (const TypeId type : types) {
+    if (!has_cast(type, candidate.type)) candidate.uncastable_type = type;
+  }
+  return candidate;
+}
+
+}  // namespace
+
+FunctionRegistry::FunctionRegistry(std::vector<FunctionTable> extensions) {
+  add_table(make_builtin_functions());
+  for (FunctionTable& table : extensions) add_table(std::move(table));
+}
+
+void FunctionRegistry::add_table(FunctionTable table) {
+  for (const Function& function : table.functions)
+    add_overload(functions_[function.name], function);
+  for (const Function& function : table.operators)
+    add_overload(operators_[function.name], function);
+  for (const CastDefinition& cast : table.casts) {
+    casts_[{cast.source_type, cast.target_type}] = {
+        cast.context,
+        {"cast", {cast.source_type}, cast.target_type, cast.evaluate, cast.volatility}};
+  }
+}
+
+std::span<const Function> FunctionRegistry::find_functions(std::string_view name) const {
+  const auto entry = functions_.find(name);
+  return entry == functions_.end() ? std::span<const Function>() : entry->second;
+}
+
+ResolvedCall FunctionRegistry::resolve_function(std::string_view name,
+                                                std::span<const TypeId> argument_types) const {
+  std::vector<ResolvedCall> calls = select_overloads(*this, find_functions(name), argument_types);
+  if (calls.size() == 1) return std::move(calls.front());
+  std::string type_names;
+  for (const TypeId type : argument_types) {
+    type_names.append(type_names.empty() ? "" : ", ").append(format_type_name(type));
+  }
+  throw_resolution_error(!calls.empty(),
+                         fmt::format("function {}({}) {}", name, type_names,
+                                     calls.empty() ? "does not exist" : "is not unique"));
+}
+
+ResolvedCall FunctionRegistry::resolve_operator(std::string_view name, TypeId left_type,
+                                                TypeId right_type) const {
+  return resolve_operator_call(name, std::array{left_type, right_type});
+}
+
+ResolvedCall FunctionRegistry::resolve_prefix_operator(std::string_view name,
+                                                       TypeId operand_type) const {
+  return resolve_operator_call(name, std::array{operand_type});
+}
+
+ResolvedCall FunctionRegistry::resolve_operator_call(std::string_view name,
+                                                     std::span<const TypeId> operand_types) const {
+  const bool is_binary = operand_types.size() == 2;
+  std::vector<ResolvedCall> calls;
+  if (const auto entry = operators_.find(name); entry != operators_.end()) {
+    if (is_binary && std::ranges::count(operand_types, kUnknown) == 1) {
+      // An unknown operand first takes the type of the other one.
+      const TypeId type = operand_types[operand_types[0] == kUnknown ? 1 : 0];
+      for (const Function& function : entry->second) {
+        if (std::ranges::count(function.parameter_types, type) == 2) {
+          return {&function, function.parameter_types, function.result_type};
+        }
+      }
+    }
+    calls = select_overloads(*this, entry->second, operand_types);
+  }
+  // The polymorphic array comparisons also match json[].
+  if (calls.size() == 1 && calls.front().function->comparison_kind != ComparisonKind::kNone &&
+      !is_comparable_type(calls.front().argument_types.front())) {
+    calls.clear();
+  }
+  if (calls.size() == 1) return std::move(calls.front());
+  throw_resolution_error(
+      !calls.empty(),
+      fmt::format("operator {}: {}{} {}", calls.empty() ? "does not exist" : "is not unique",
+                  is_binary ? format_type_name(operand_types.front()) + " " : "", name,
+                  format_type_name(operand_types.back())));
+}
+
+const FunctionRegistry::CastEntry* FunctionRegistry::find_cast_entry(TypeId source_type,
+                                                                     TypeId target_type) const {
+  // The casts between text and a reg* type serve all string types.
+  if (is_oid_alias_type(target_type) && (source_type == kUnknown || is_string_type(source_type))) {
+    source_type = kText;
+  } else if (is_oid_alias_type(source_type) && is_string_type(target_type)) {
+    target_type = kText;
+  }
+  const auto entry = casts_.find({source_type, target_type});
+  return entry == casts_.end() ? nullptr : &entry->second;
+}
+
+std::optional<Cast> FunctionRegistry::find_cast(TypeId source_type, TypeId target_type,
+                                                CastContext context) const {
+  if (source_type == target_type) return Cast{};
+  if (const CastEntry* entry = find_cast_entry(source_type, target_type)) {
+    if (context < entry->context && source_type != kUnknown) return std::nullopt;
+    return Cast{entry->function.evaluate == nullptr ? nullptr : &entry->function};
+  }
+  if (source_type == kUnknown) return make_text_input_cast(target_type);
+  if (is_array_type(source_type) && is_array_type(target_type)) {
+    const TypeId source_element = get_element_type(source_type);
+    const TypeId target_element = get_element_type(target_type);
+    const auto cast = find_cast(source_element, target_element, context);
+    if (!cast || get_array_lower_bound(target_type) == 0) return std::nullopt;
+    if (cast->function == nullptr) return Cast{};
+    const bool is_stable = cast->function->volatility != Volatility::kImmutable;
+    // cast_array_elements cannot reach the casts of the catalog.
+    if (is_stable && (is_oid_alias_type(source_element) || is_oid_alias_type(target_element))) {
+      return std::nullopt;
+    }
+    return make_generic_cast<cast_array_elements>(is_stable);
+  }
+  if (context >= CastContext::kAssignment && is_string_type(target_type)) {
+    return make_generic_cast<cast_via_text>(is_text_format_session_dependent(source_type));
+  }
+  if (context == CastContext::kExplicit && is_string_type(source_type)) {
+    return make_text_input_cast(target_type);
+  }
+  return std::nullopt;
+}
+
+const Function& FunctionRegistry::get_type_modifier_function() {
+  static const Function kFunction{
+      "apply_type_modifier",
+      {kAnyElement, kInt4, kBool},
+      kAnyElement,
+      Implementation([](const Value& value, std::int64_t modifier, bool is_explicit_cast,
+                        const CallContext& context) {
+        return apply_type_modifier(context.result_type, static_cast<TypeModifier>(modifier), value,
+                                   is_explicit_cast);
+      }).evaluate};
+  return kFunction;
+}
+
+std::optional<TypeId> FunctionRegistry::find_common_type(std::span<const TypeId> types) const {
+  const CommonTypeCandidate candidate = select_common_type(*this, types);
+  if (candidate.mismatched_type || candidate.uncastable_type) return std::nullopt;
+  return candidate.type;
+}
+
+TypeId FunctionRegistry::resolve_common_type(std::span<const TypeId> types,
+                                             std::string_view construct) const {
+  const CommonTypeCandidate candidate = select_common_type(*this, types);
+  if (candidate.mismatched_type) {
+    throw_formatted_error(sqlstate::kDatatypeMismatch, "{} types {} and {} cannot be matched",
+                          construct, format_type_name(candidate.type),
+                          format_type_name(*candidate.mismatched_type));
+  }
+  if (candidate.uncastable_type) {
+    throw_formatted_error(sqlstate::kCannotCoerce, "{} could not convert type {} to {}", construct,
+                          format_type_name(*candidate.uncastable_type),
+                          format_type_name(candidate.type));
+  }
+  return candidate.type;
+}
+
+void FunctionRegistry::append_output_text(std::string& output, TypeId type, const Value& value,
+                                          ExecutionContext& execution) const {
+  const bool is_list = value.get_kind() == Value::Kind::kList;
+  const TypeId scalar_type = is_list ? get_element_type(type) : type;
+  const CastEntry* entry =
+      is_oid_alias_type(scalar_type) ? find_cast_entry(scalar_type, kText) : nullptr;
+  if (entry == nullptr) return append_text_value(output, type, value, execution.format_settings);
+  const auto get_name = [&](const Value& oid) {
+    if (oid.is_null()) return oid;
+    return entry->function.evaluate({&oid, 1}, {{&scalar_type, 1}, kText, &execution});
+  };
+  if (!is_list) return append_text_value(output, kText, get_name(value), execution.format_settings);
+  std::vector<Value> names;
+  std::ranges::transform(value.get_elements(), std::back_inserter(names), get_name);
+  append_text_value(output, kTextArray, Value::from_array(std::move(names)),
+                    execution.format_settings);
+}
+
+}  // namespace holdfast::sql

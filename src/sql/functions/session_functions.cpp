@@ -1,0 +1,216 @@
+// Functions of the session, the clock, the random source and the server.
+#include <cmath>
+
+#include "sql/execution_context.h"
+#include "sql/functions/builtin_functions.h"
+#include "sql/types/datetime.h"
+#include "sql/types/interval.h"
+#include "sql/types/key_encoding.h"
+#include "sql/types/type_info.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::sql {
+namespace {
+
+using enum TypeId;
+using enum Volatility;
+
+constexpr std::int64_t kUtf8EncodingId = 6;
+constexpr double kMaxSleepSeconds = 1e9;
+
+Value make_void() { return Value::from_string(""); }
+
+// Returns the start of the transaction in the call's result type.
+std::int64_t get_transaction_time(const CallContext& context) {
+  return convert_datetime(convert_wall_time_to_timestamp(context.execution->transaction_time),
+                          kTimestampTz, context.result_type,
+                          get_zone_of_type(kTimestampTz, context));
+}
+
+Value sleep_seconds(double seconds, const CallContext& context) {
+  if (seconds > 0) {
+    context.execution->access.sleep_for(
+        Duration(std::llrint(std::min(seconds, kMaxSleepSeconds) * kMicrosecondsPerSecond)));
+  }
+  return make_void();
+}
+
+void add_clock_functions(FunctionBuilder& builder) {
+  const auto add_transaction_time = [&](std::string_view name, TypeId type) {
+    builder.add_function(name, {}, type, call_adapted<get_transaction_time>, kStable);
+  };
+  add_transaction_time("now", kTimestampTz);
+  add_transaction_time("transaction_timestamp", kTimestampTz);
+  add_transaction_time("localtimestamp", kTimestamp);
+  add_transaction_time("localtime", kTime);
+  add_transaction_time("current_date", kDate);
+  const auto get_statement_time = [](const CallContext& context) {
+    return convert_wall_time_to_timestamp(context.execution->statement_time);
+  };
+  builder.add_function("statement_timestamp", {}, kTimestampTz, get_statement_time, kStable);
+  const auto get_clock_time = [](const CallContext& context) {
+    return convert_wall_time_to_timestamp(context.execution->loop.get_wall_time());
+  };
+  builder.add_function("clock_timestamp", {}, kTimestampTz, get_clock_time, kVolatile);
+  builder.add_function("pg_sleep", {kFloat8}, kVoid, call_adapted<sleep_seconds>, kVolatile);
+  const auto sleep_interval = [](Interval interval, const CallContext& context) {
+    return sleep_seconds(static_cast<double>(get_interval_span(interval)) / kMicrosecondsPerSecond,
+                         context);
+  };
+  builder.add_function("pg_sleep_for", {kInterval}, kVoid, sleep_interval, kVolatile);
+}
+
+double generate_fraction(const CallContext& context) {
+  return static_cast<double>(context.execution->random.generate_value<std::uint64_t>() >> 12) *
+         0x1p-52;
+}
+
+Value generate_uuid(const CallContext& context) {
+  auto bytes = context.execution->random.generate_value<std::array<char, 16>>();
+  bytes[6] = static_cast<char>((bytes[6] & 0x0F) | 0x40);  // Version 4.
+  bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);  // The variant of RFC 4122.
+  return Value::from_string({bytes.data(), bytes.size()});
+}
+
+Value get_setting(Arguments arguments, const CallContext& context) {
+  const std::string_view name = arguments[0].get_string();
+  if (const auto value = context.execution->session.get_setting(name))
+    return Value::from_string(*value);
+  if (arguments.size() > 1 && arguments[1].is_true()) return {};
+  throw_formatted_error(sqlstate::kUndefinedObject, "unrecognized configuration parameter {}",
+                        quote_input(name));
+}
+
+Value set_setting(Arguments arguments, const CallContext& context) {
+  if (arguments[0].is_null())
+    throw_sql_error(sqlstate::kNullValueNotAllowed, "SET requires parameter name");
+  std::optional<std::string> value;
+  if (!arguments[1].is_null()) value = arguments[1].get_string();
+  context.execution->session.set_setting(arguments[0].get_string(), std::move(value),
+                                         arguments[2].is_true());
+  return get_setting(arguments.first(1), context);
+}
+
+// One int8 and two int4 arguments never yield the same key, because the encoding is prefix-free.
+std::string encode_advisory_key(Arguments arguments) {
+  std::string key;
+  for (const Value& argument : arguments) append_key_value(key, kInt8, argument);
+  return key;
+}
+
+template <LockScope kScope, LockMode kMode, WaitPolicy kPolicy>
+Value acquire_advisory_lock(Arguments arguments, const CallContext& context) {
+  const std::string key = encode_advisory_key(arguments);
+  ExecutionContext& execution = *context.execution;
+  const bool is_acquired = kScope == LockScope::kSession
+                               ? execution.session.acquire_advisory_lock(key, kMode, kPolicy)
+                               : execution.access.lock_key(kAdvisoryLockSpace, key, kMode, kPolicy);
+  return kPolicy == WaitPolicy::kWait ? make_void() : Value::from_bool(is_acquired);
+}
+
+template <LockMode kMode>
+Value release_advisory_lock(Arguments arguments, const CallContext& context) {
+  return Value::from_bool(
+      context.execution->session.release_advisory_lock(encode_advisory_key(arguments), kMode));
+}
+
+void add_advisory_lock_functions(FunctionBuilder& builder) {
+  using enum LockScope;
+  using enum WaitPolicy;
+  constexpr LockMode kExclusive = LockMode::kExclusive;
+  constexpr LockMode kShare = LockMode::kShare;
+  const auto add_overloads = [&](std::string_view name, TypeId result_type,
+                                 ScalarFunction evaluate) {
+    builder.add_function(name, {kInt8}, result_type, evaluate, kVolatile);
+    builder.add_function(name, {kInt4, kInt4}, result_type, evaluate, kVolatile);
+  };
+  add_overloads("pg_advisory_lock", kVoid, acquire_advisory_lock<kSession, kExclusive, kWait>);
+  add_overloads("pg_advisory_lock_shared", kVoid, acquire_advisory_lock<kSession, kShare, kWait>);
+  add_overloads("pg_try_advisory_lock", kBool,
+                acquire_advisory_lock<kSession, kExclusive, kNoWait>);
+  add_overloads("pg_try_advisory_lock_shared", kBool,
+                acquire_advisory_lock<kSession, kShare, kNoWait>);
+  add_overloads("pg_advisory_xact_lock", kVoid,
+                acquire_advisory_lock<kTransaction, kExclusive, kWait>);
+  add_overloads("pg_advisory_xact_lock_shared", kVoid,
+                acquire_advisory_lock<kTransaction, kShare, kWait>);
+  add_overloads("pg_try_advisory_xact_lock", kBool,
+                acquire_advisory_lock<kTransaction, kExclusive, kNoWait>);
+  add_overloads("pg_try_advisory_xact_lock_shared", kBool,
+                acquire_advisory_lock<kTransaction, kShare, kNoWait>);
+  add_overloads("pg_advisory_unlock", kBool, release_advisory_lock<kExclusive>);
+  add_overloads("pg_advisory_unlock_shared", kBool, release_advisory_lock<kShare>);
+  const auto release_all = [](const CallContext& context) {
+    context.execution->session.release_all_advisory_locks();
+    return make_void();
+  };
+  builder.add_function("pg_advisory_unlock_all", {}, kVoid, release_all, kVolatile);
+}
+
+Value format_type(const Value& oid, const Value& modifier) {
+  if (oid.is_null()) return {};
+  const auto type = static_cast<TypeId>(oid.get_integer());
+  if (modifier.is_null()) return Value::from_string(format_type_name(type));
+  // "character" without a length would mean character(1).
+  if (type == kBpchar && modifier.get_integer() < 0) return Value::from_string("bpchar");
+  return Value::from_string(
+      format_type_name(type, static_cast<TypeModifier>(modifier.get_integer())));
+}
+
+Value list_schemas(bool includes_implicit) {
+  std::vector<Value> names;
+  if (includes_implicit) names.push_back(Value::from_string("pg_catalog"));
+  names.push_back(Value::from_string("public"));
+  return Value::from_array(std::move(names));
+}
+
+void add_information_functions(FunctionBuilder& builder) {
+  const auto get_version = [](const CallContext& context) {
+    return fmt::format("PostgreSQL {} on x86_64-pc-linux-gnu, 64-bit",
+                       context.execution->session.get_setting("server_version").value_or("15.0"));
+  };
+  builder.add_function("version", {}, kText, get_version, kStable);
+  const auto get_user = [](const CallContext& context) { return context.execution->user_name; };
+  builder.add_function("current_user", {}, kName, get_user, kStable);
+  builder.add_function("session_user", {}, kName, get_user, kStable);
+  const auto get_database = [](const CallContext& context) {
+    return context.execution->database_name;
+  };
+  builder.add_function("current_database", {}, kName, get_database, kStable);
+  builder.add_function("current_schema", {}, kName, [] { return "public"; }, kStable);
+  builder.add_function("current_schemas", {kBool}, kNameArray, call_adapted<list_schemas>, kStable);
+  const auto get_process_id = [](const CallContext& context) {
+    return static_cast<std::int32_t>(context.execution->access.get_session_id());
+  };
+  builder.add_function("pg_backend_pid", {}, kInt4, get_process_id, kStable);
+  // Only a primary executes statements.
+  builder.add_function("pg_is_in_recovery", {}, kBool, [] { return false; }, kVolatile);
+  builder.add_function("pg_client_encoding", {}, kName, [] { return "UTF8"; }, kStable);
+  builder.add_function("pg_encoding_to_char", {kInt4}, kName, [](std::int64_t encoding) {
+    return encoding == kUtf8EncodingId ? "UTF8" : "";
+  });
+  builder.add_function("format_type", {kOid, kInt4}, kText, call_adapted<format_type>).is_strict =
+      false;
+  for (const TypeId type : {kAny, kUnknown}) {
+    const auto get_type = [](const CallContext& context) {
+      return static_cast<std::int64_t>(context.argument_types[0]);
+    };
+    builder.add_function("pg_typeof", {type}, kRegtype, get_type, kStable).is_strict = false;
+  }
+}
+
+}  // namespace
+
+void add_session_functions(FunctionBuilder& builder) {
+  add_clock_functions(builder);
+  add_advisory_lock_functions(builder);
+  add_information_functions(builder);
+  builder.add_function("random", {}, kFloat8, call_adapted<generate_fraction>, kVolatile);
+  builder.add_function("gen_random_uuid", {}, kUuid, call_adapted<generate_uuid>, kVolatile);
+  builder.add_function("current_setting", {kText}, kText, get_setting, kStable);
+  builder.add_function("current_setting", {kText, kBool}, kText, get_setting, kStable);
+  builder.add_function("set_config", {kText, kText, kBool}, kText, set_setting, kVolatile)
+      .is_strict = false;
+}
+
+}  // namespace holdfast::sql
