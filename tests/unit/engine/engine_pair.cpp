@@ -1,0 +1,167 @@
+#include "unit/engine/engine_pair.h"
+
+#include "common/overloaded.h"
+
+namespace holdfast::testing {
+namespace {
+
+constexpr std::string_view kSalt = "salt";
+
+}  // namespace
+
+EnginePair::Node::Node(Scheduler& scheduler, const ReplicatedStateFactory& create_state)
+    : disk(scheduler, content),
+      pages(scheduler, disk, {.buffer_pool_size = std::size_t{2} << 20}),
+      state(create_state(pages, {})) {}
+
+EnginePair::EnginePair(std::uint64_t seed, EngineOptions options)
+    : TaskRunner(seed),
+      random_(seed),
+      writer_([this] { seal_timer_.start_soon(); }),
+      seal_timer_(loop, [this] { seal_frame(); }),
+      frame_sealed_(scheduler) {
+  options.database_name = "test";
+  options.users["agent"] = scram::make_verifier("secret", kSalt, 1);
+  create_state_ = make_engine_factory(scheduler, random_, std::move(options));
+  run_task([&] { standby_ = std::make_unique<Node>(scheduler, create_state_); });
+  take_over(EpochKind::kRecovery);
+}
+
+EnginePair::~EnginePair() = default;
+
+OpenReply EnginePair::open_session(const std::map<std::string, std::string>& parameters,
+                                   std::string_view password) {
+  last_call_id_ = get_successor(last_call_id_);
+  const scram::Proof proof = scram::ClientKeys(password, kSalt, 1).compute_proof("message");
+  get_primary().handle_message(
+      kClientId, OpenRequest{last_call_id_, "agent", "message", proof.client_proof, parameters});
+  loop.run_until([&] { return open_reply_.has_value(); });
+  return *std::exchange(open_reply_, std::nullopt);
+}
+
+void EnginePair::send_request(const Request& request) {
+  unanswered_requests_[request.token] = request;
+  get_primary().handle_message(kClientId, request);
+}
+
+std::optional<Reply> EnginePair::take_reply(const SessionToken& token) {
+  auto node = replies_.extract(token);
+  return node ? std::optional(std::move(node.mapped())) : std::nullopt;
+}
+
+void EnginePair::send_message(ClientId, EngineMessage message, Lsn required_lsn) {
+  if (required_lsn < writer_.get_lsn()) {
+    deliver_message(std::move(message));
+    is_takeover_due_ = random_.generate_bool(takeover_probability);
+    return;
+  }
+  held_messages_.push_back(std::move(message));
+  writer_.mark_pending();
+}
+
+void EnginePair::deliver_message(EngineMessage message) {
+  std::visit(Overloaded{[&](Reply& reply) {
+                          const auto request = unanswered_requests_.find(reply.token);
+                          if (request == unanswered_requests_.end() ||
+                              request->second.sequence_number != reply.sequence_number) {
+                            return;
+                          }
+                          unanswered_requests_.erase(request);
+                          replies_[reply.token] = reply;
+                        },
+                        [&](OpenReply& reply) { open_reply_ = std::move(reply); },
+                        [&](SessionEndNotice& notice) { end_notices.push_back(std::move(notice)); },
+                        [](const auto&) {}},
+             message);
+}
+
+void EnginePair::seal_frame() {
+  get_primary().finish_frame();
+  const Lsn lsn = writer_.get_lsn();
+  const Position position{Epoch{takeover_count}, lsn};
+  unapplied_frames_.push_back({{.position = position}, std::string(writer_.get_records())});
+  frame_sealed_.notify_all();
+  if (std::string records = extract_durable_records(writer_.get_records()); !records.empty()) {
+    wal_.push_back({{.position = position, .is_durable_only = true}, std::move(records)});
+  }
+  writer_.start_frame(get_successor(lsn));
+
+  is_takeover_due_ = random_.generate_bool(takeover_probability);
+  // Half of the primaries that fail here take their replies with them.
+  if (is_takeover_due_ && random_.generate_bool(0.5)) return;
+  for (EngineMessage& message : std::exchange(held_messages_, {})) {
+    deliver_message(std::move(message));
+  }
+  if (is_publication_enabled && are_commits_enabled_ && get_primary().get_oldest_pending_commit()) {
+    get_primary().publish_commits(lsn);
+    flushed_lsn_ = lsn;
+  }
+}
+
+void EnginePair::apply_frames() {
+  while (true) {
+    frame_sealed_.wait_until([this] { return !unapplied_frames_.empty(); });
+    const SealedFrame& frame = unapplied_frames_.front();
+    standby_->state->apply_frame({frame.header, frame.records});
+    unapplied_frames_.pop_front();
+  }
+}
+
+void EnginePair::wait_for_standby() {
+  loop.run_until([this] { return unapplied_frames_.empty(); });
+}
+
+void EnginePair::take_over(EpochKind kind) {
+  // The image round must be complete, as it is before any admission.
+  const double probability = std::exchange(takeover_probability, 0);
+  if (primary_) loop.run_until([this] { return standby_->state->has_volatile_state(); });
+  primary_.reset();
+  seal_timer_.cancel();
+  writer_.start_frame(writer_.get_lsn());
+  held_messages_.clear();
+  wait_for_standby();
+
+  ++takeover_count;
+  apply_task_ = {};
+  primary_ = std::move(standby_);
+  run_task([&] { standby_ = std::make_unique<Node>(scheduler, create_state_); });
+  unapplied_frames_.assign(wal_.begin(), wal_.end());
+  apply_task_ = scheduler.start_task([this] { apply_frames(); });
+  wait_for_standby();
+
+  get_primary().start_epoch(*this, kind, flushed_lsn_);
+  get_primary().start_image_round();
+  get_primary().set_commits_enabled(are_commits_enabled_);
+  get_primary().set_client_connected(kClientId, true);
+  for (const auto& [token, request] : unanswered_requests_) {
+    get_primary().handle_message(kClientId, request);
+  }
+  takeover_probability = probability;
+  is_takeover_due_ = false;
+}
+
+bool EnginePair::run_with_takeovers(const std::function<bool()>& is_done, Duration timeout) {
+  const TimePoint deadline = loop.get_time() + timeout;
+  while (
+      loop.run_until([&] { return is_takeover_due_ || is_done(); }, deadline - loop.get_time())) {
+    if (!is_takeover_due_) return true;
+    take_over();
+  }
+  return false;
+}
+
+void EnginePair::set_commits_enabled(bool is_enabled) {
+  are_commits_enabled_ = is_enabled;
+  get_primary().set_commits_enabled(is_enabled);
+}
+
+bool EnginePair::are_digests_equal() {
+  loop.run_for(std::chrono::milliseconds(100));
+  wait_for_standby();
+  bool are_equal = false;
+  run_task(
+      [&] { are_equal = primary_->state->compute_digest() == standby_->state->compute_digest(); });
+  return are_equal;
+}
+
+}  // namespace holdfast::testing

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "engine/engine.h"
+#include "support/simulated_disk.h"
+#include "support/virtual_event_loop.h"
+
+namespace holdfast::testing {
+
+// A primary and a standby engine, joined by a stream that the test controls, with no network and no
+// failure detection. A takeover can be placed after any frame.
+class EnginePair final : public TaskRunner, private PrimaryHost {
+ public:
+  static constexpr ClientId kClientId{1};
+
+  explicit EnginePair(std::uint64_t seed = 1, EngineOptions options = {});
+  ~EnginePair() override;
+
+  OpenReply open_session(const std::map<std::string, std::string>& parameters = {},
+                         std::string_view password = "secret");
+  // The message is sent again after each takeover, until it is answered.
+  void send_request(const Request& request);
+  std::optional<Reply> take_reply(const SessionToken& token);
+  ReplicatedState& get_primary() { return *primary_->state; }
+
+  // Discards the primary and its unsealed frame. A new standby joins from the WAL and by images.
+  void take_over(EpochKind kind = EpochKind::kContinuation);
+  // Runs the loop until `is_done` holds, taking over at random after sealed frames.
+  bool run_with_takeovers(const std::function<bool()>& is_done, Duration timeout);
+  void set_commits_enabled(bool is_enabled);
+  // Waits for the standby, and returns whether both nodes have the same digest.
+  bool are_digests_equal();
+
+  double takeover_probability = 0;
+  bool is_publication_enabled = true;
+  std::size_t takeover_count = 0;
+  std::vector<SessionEndNotice> end_notices;
+
+ private:
+  struct Node {
+    Node(Scheduler& scheduler, const ReplicatedStateFactory& create_state);
+
+    DiskContent content;
+    SimulatedDisk disk;
+    PageStore pages;
+    std::unique_ptr<ReplicatedState> state;
+  };
+  struct SealedFrame {
+    FrameHeader header;
+    std::string records;
+  };
+
+  RecordWriter& get_record_writer() override { return writer_; }
+  void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) override;
+  void wait_for_stream_capacity() override {}
+
+  void seal_frame();
+  void deliver_message(EngineMessage message);
+  void apply_frames();
+  void wait_for_standby();
+
+  SeededRandom random_;
+  ReplicatedStateFactory create_state_;
+  RecordWriter writer_;
+  Timer seal_timer_;
+  std::vector<SealedFrame> wal_;
+  std::deque<SealedFrame> unapplied_frames_;
+  Signal frame_sealed_;
+  std::vector<EngineMessage> held_messages_;
+  std::map<SessionToken, Request> unanswered_requests_;
+  std::map<SessionToken, Reply> replies_;
+  std::optional<OpenReply> open_reply_;
+  CallId last_call_id_{};
+  Lsn flushed_lsn_{};
+  bool are_commits_enabled_ = true;
+  bool is_takeover_due_ = false;
+  std::unique_ptr<Node> primary_;
+  std::unique_ptr<Node> standby_;
+  Task apply_task_;
+};
+
+}  // namespace holdfast::testing

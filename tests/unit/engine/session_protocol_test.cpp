@@ -1,0 +1,226 @@
+// The PostgreSQL semantics of one session. Each test runs undisturbed, and again with takeovers
+// between random frames, expecting the same output.
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include "unit/engine/test_session.h"
+
+namespace holdfast::testing {
+namespace {
+
+using postgres::FrontendType;
+using postgres::ObjectKind;
+
+// Builds a batch of frontend messages.
+class Batch {
+ public:
+  Batch& add_parse(std::string_view name, std::string_view text) {
+    postgres::append_parse(bytes_, {name, text});
+    return *this;
+  }
+  Batch& add_bind(std::string_view portal, std::string_view statement,
+                  std::vector<postgres::FieldValue> parameters = {}) {
+    postgres::append_bind(bytes_, {portal, statement, {}, std::move(parameters)});
+    return *this;
+  }
+  Batch& add_describe(ObjectKind kind, std::string_view name) {
+    postgres::append_describe(bytes_, {kind, name});
+    return *this;
+  }
+  Batch& add_execute(std::string_view portal, std::uint32_t max_row_count = 0) {
+    postgres::append_execute(bytes_, {portal, max_row_count});
+    return *this;
+  }
+  Batch& add_statement(std::string_view text) {
+    return add_parse("", text).add_bind("", "").add_execute("");
+  }
+  Batch& add_message(FrontendType type, std::string_view body = {}) {
+    postgres::append_message(bytes_, type, body);
+    return *this;
+  }
+  std::string finish_with(FrontendType type = FrontendType::kSync) {
+    return add_message(type).bytes_;
+  }
+
+ private:
+  std::string bytes_;
+};
+
+class SessionProtocolTest : public ::testing::TestWithParam<int> {
+ protected:
+  SessionProtocolTest() {
+    session.run_query(
+        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 4)");
+    if (GetParam() > 0) pair.takeover_probability = 0.4;
+  }
+
+  void TearDown() override {
+    if (GetParam() > 0) {
+      EXPECT_GT(pair.takeover_count, 1U);
+    }
+    EXPECT_TRUE(pair.are_digests_equal());
+  }
+
+  void expect_results(std::initializer_list<std::pair<const char*, const char*>> steps) {
+    for (const auto& [text, expected_result] : steps) {
+      EXPECT_EQ(session.run_query(text), expected_result) << text;
+    }
+  }
+
+  EnginePair pair{static_cast<std::uint64_t>(GetParam())};
+  TestSession session{pair, {{"application_name", "booking"}}};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SessionProtocolTest, ::testing::Range(0, 4));
+
+TEST_P(SessionProtocolTest, RunsAQueryAsOneImplicitTransaction) {
+  expect_results({
+      {"", "I|Z:I"},
+      {"INSERT INTO t VALUES (5); INSERT INTO t VALUES (1); SELECT 1", "C:INSERT 0 1|E:23505|Z:I"},
+      {"INSERT INTO t VALUES (6); COMMIT; INSERT INTO t VALUES (7); SELECT 'é', nope",
+       "C:INSERT 0 1|N:25P01|C:COMMIT|C:INSERT 0 1|E:42703,73|Z:I"},
+      {"SELECT id FROM t WHERE id > 4", "T:id|D:6|C:SELECT 1|Z:I"},
+      {"SELECT 'é'; SELEC", "E:42601,13|Z:I"},
+      {"SELECT '\xFF'", "E:22021|Z:I"},
+  });
+}
+
+TEST_P(SessionProtocolTest, RecoversAFailedBlockOnlyByRollback) {
+  expect_results({
+      {"SAVEPOINT a", "E:25P01|Z:I"},
+      {"BEGIN; DELETE FROM t WHERE id = 1; SAVEPOINT a", "C:BEGIN|C:DELETE 1|C:SAVEPOINT|Z:T"},
+      {"DELETE FROM t WHERE id = 2; SAVEPOINT a", "C:DELETE 1|C:SAVEPOINT|Z:T"},
+      {"RELEASE a; SELECT 1 / 0", "C:RELEASE|E:22012|Z:E"},
+      {"SELECT 1", "E:25P02|Z:E"},
+      {"ROLLBACK TO b", "E:3B001|Z:E"},
+      {"ROLLBACK TO a", "C:ROLLBACK|Z:T"},
+      {"COMMIT AND CHAIN", "C:COMMIT|Z:T"},
+      {"DELETE FROM t; SELECT 1 / 0", "C:DELETE 3|E:22012|Z:E"},
+      {"COMMIT", "C:ROLLBACK|Z:I"},
+      {"SELECT min(id), count(*) FROM t", "T:min,count|D:2,3|C:SELECT 1|Z:I"},
+  });
+}
+
+TEST_P(SessionProtocolTest, TreatsSettingsAsTransactional) {
+  expect_results({
+      {"SET application_name = 'a'", "C:SET|S:application_name,a|Z:I"},
+      {"BEGIN; SET LOCAL TIME ZONE 'europe/paris'", "C:BEGIN|C:SET|S:TimeZone,Europe/Paris|Z:T"},
+      {"SELECT timestamptz '2030-01-01 00:00Z' AS t",
+       "T:t|D:2030-01-01 01:00:00+01|C:SELECT 1|Z:T"},
+      {"SAVEPOINT a; SET lock_timeout = 60000", "C:SAVEPOINT|C:SET|Z:T"},
+      {"SHOW lock_timeout", "T:lock_timeout|D:1min|C:SHOW|Z:T"},
+      {"ROLLBACK TO a; SHOW lock_timeout", "C:ROLLBACK|T:lock_timeout|D:0|C:SHOW|Z:T"},
+      {"COMMIT", "C:COMMIT|S:TimeZone,UTC|Z:I"},
+      {"SET application_name = 'b'; SET no_such = 1", "C:SET|E:42704|Z:I"},
+      {"RESET ALL", "C:RESET|S:application_name,booking|Z:I"},
+      {"SET DateStyle = 'German'", "E:0A000|Z:I"},
+      {"SHOW transaction_isolation", "T:transaction_isolation|D:serializable|C:SHOW|Z:I"},
+      {"BEGIN READ ONLY; DELETE FROM t", "C:BEGIN|E:25006|Z:E"},
+  });
+}
+
+TEST_P(SessionProtocolTest, KeepsACursorOnItsSnapshot) {
+  TestSession other(pair);
+  expect_results({
+      {"DECLARE c CURSOR FOR SELECT 1", "E:25P01|Z:I"},
+      {"BEGIN ISOLATION LEVEL READ COMMITTED", "C:BEGIN|Z:T"},
+      {"DECLARE by_key CURSOR FOR SELECT id FROM t ORDER BY id", "C:DECLARE CURSOR|Z:T"},
+      {"DECLARE sorted CURSOR WITH HOLD FOR SELECT id FROM t ORDER BY -id", "C:DECLARE CURSOR|Z:T"},
+      {"FETCH by_key", "T:id|D:1|C:FETCH 1|Z:T"},
+      {"INSERT INTO t VALUES (5)", "C:INSERT 0 1|Z:T"},
+  });
+  EXPECT_EQ(other.run_query("DELETE FROM t WHERE id = 3"), "C:DELETE 1|Z:I");
+  expect_results({
+      {"MOVE 1 IN by_key", "C:MOVE 1|Z:T"},
+      {"FETCH ALL by_key", "T:id|D:3|D:4|C:FETCH 2|Z:T"},
+      {"FETCH by_key", "T:id|C:FETCH 0|Z:T"},
+      {"COMMIT; DROP TABLE t", "C:COMMIT|C:DROP TABLE|Z:I"},
+      {"FETCH by_key", "E:34000|Z:I"},
+      {"FETCH 2 sorted", "T:id|D:4|D:3|C:FETCH 2|Z:I"},
+      {"FETCH 9 sorted; FETCH sorted", "T:id|D:2|D:1|C:FETCH 2|T:id|C:FETCH 0|Z:I"},
+      {"CLOSE sorted", "C:CLOSE CURSOR|Z:I"},
+  });
+}
+
+TEST_P(SessionProtocolTest, SuspendsAndResumesAPortal) {
+  EXPECT_EQ(session.run_messages(Batch()
+                                     .add_parse("s", "SELECT id FROM t WHERE id > $1 ORDER BY id")
+                                     .add_describe(ObjectKind::kStatement, "s")
+                                     .add_bind("p", "s", {"1"})
+                                     .add_execute("p", 2)
+                                     .finish_with(FrontendType::kFlush)),
+            "1|t|T:id|2|D:2|D:3|s");
+  EXPECT_EQ(session.run_messages(Batch().add_execute("p", 2).finish_with()), "D:4|C:SELECT 1|Z:I");
+  EXPECT_EQ(session.run_messages(Batch().add_execute("p").finish_with()), "E:34000|Z:I");
+  EXPECT_EQ(session.run_query("EXECUTE s (3)"), "T:id|D:4|C:SELECT 1|Z:I");
+  session.run_query("ALTER TABLE t ALTER id TYPE bigint");
+  EXPECT_EQ(session.run_messages(Batch().add_bind("", "s", {"1"}).add_execute("").finish_with()),
+            "2|E:0A000|Z:I");
+  expect_results({{"DEALLOCATE s", "C:DEALLOCATE|Z:I"}, {"EXECUTE s (3)", "E:26000|Z:I"}});
+}
+
+TEST_P(SessionProtocolTest, SkipsToSyncAfterAnError) {
+  EXPECT_EQ(session.run_messages(Batch()
+                                     .add_statement("INSERT INTO t VALUES (5)")
+                                     .add_statement("INSERT INTO t VALUES (5)")
+                                     .add_statement("INSERT INTO t VALUES (6)")
+                                     .finish_with(FrontendType::kFlush)),
+            "1|2|C:INSERT 0 1|1|2|E:23505");
+  EXPECT_EQ(session.run_messages(Batch().add_statement("INSERT INTO t VALUES (7)").finish_with()),
+            "Z:I");
+  EXPECT_EQ(session.run_messages(Batch().add_message(FrontendType::kBind, "x").finish_with()),
+            "E:08P01|Z:I");
+  EXPECT_EQ(session.run_messages("Q\xFF\xFF\xFF\xFF"), "E:08P01");
+  EXPECT_EQ(session.run_messages(Batch().finish_with()), "Z:I");
+  EXPECT_EQ(session.run_query("SELECT count(*) FROM t"), "T:count|D:4|C:SELECT 1|Z:I");
+}
+
+TEST_P(SessionProtocolTest, MovesLargeResultsInChunks) {
+  constexpr int kRowCount = 600;
+  session.run_query(fmt::format("INSERT INTO t SELECT generate_series(5, {})", kRowCount));
+  const std::string padding(1000, 'x');
+  std::string rows;
+  for (int id = 1; id <= kRowCount; ++id) rows += fmt::format("D:{},{}|", id, padding);
+  for (const std::string_view order : {"id", "id + 0"}) {
+    const std::string query = fmt::format("SELECT id, repeat('x', 1000) FROM t ORDER BY {}", order);
+    EXPECT_TRUE(session.run_query(query) == "T:id,repeat|" + rows + "C:SELECT 600|Z:I") << order;
+    EXPECT_TRUE(session.run_query("BEGIN; DECLARE c CURSOR FOR " + query + "; FETCH ALL c; END") ==
+                "C:BEGIN|C:DECLARE CURSOR|T:id,repeat|" + rows + "C:FETCH 600|C:COMMIT|Z:I")
+        << order;
+  }
+  EXPECT_EQ(session.partial_reply_count, 8U);
+}
+
+TEST_P(SessionProtocolTest, CopiesInPiecesThatSplitARow) {
+  const auto make_data = [](std::string_view data) {
+    return Batch().add_message(FrontendType::kCopyData, data);
+  };
+  EXPECT_EQ(session.run_query("COPY t FROM STDIN; COPY (SELECT max(id) FROM t) TO STDOUT"), "G");
+  EXPECT_EQ(session.run_messages(make_data("5\n1").finish_with(FrontendType::kFlush)), "");
+  EXPECT_EQ(session.run_messages(make_data("23\n").finish_with(FrontendType::kCopyDone)),
+            "C:COPY 2|H|d:123\n|c|C:COPY 1|Z:I");
+
+  EXPECT_EQ(session.run_messages(Batch().add_statement("COPY t FROM STDIN").finish_with()),
+            "1|2|G");
+  EXPECT_EQ(session.run_messages(make_data("7\nx\n").finish_with(FrontendType::kCopyDone)),
+            "E:22P02");
+  EXPECT_EQ(session.run_messages(Batch().finish_with()), "Z:I");
+  EXPECT_EQ(session.run_query("SELECT count(*) FROM t"), "T:count|D:6|C:SELECT 1|Z:I");
+}
+
+TEST_P(SessionProtocolTest, CountsAdvisoryLocksAndRemembersSequenceValues) {
+  TestSession other(pair);
+  const auto try_lock = [&] { return other.run_query("SELECT pg_try_advisory_xact_lock(7) AS l"); };
+  session.run_query("SELECT pg_advisory_lock(7), pg_advisory_lock(7)");
+  session.run_query("SELECT pg_advisory_unlock(7)");
+  EXPECT_EQ(try_lock(), "T:l|D:f|C:SELECT 1|Z:I");
+  session.run_query("CREATE SEQUENCE s; SELECT setval('s', 41)");
+  EXPECT_EQ(session.run_query("SELECT currval('s')"), "T:currval|D:41|C:SELECT 1|Z:I");
+  EXPECT_EQ(session.run_query("DISCARD ALL"), "C:DISCARD ALL|Z:I");
+  EXPECT_EQ(try_lock(), "T:l|D:t|C:SELECT 1|Z:I");
+  EXPECT_EQ(session.run_query("SELECT currval('s')"), "E:55000|Z:I");
+}
+
+}  // namespace
+}  // namespace holdfast::testing

@@ -1,0 +1,193 @@
+// What a session keeps when the primary fails, and how commits end.
+
+#include <gtest/gtest.h>
+
+#include "unit/engine/test_session.h"
+
+namespace holdfast::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+class TakeoverTest : public ::testing::Test {
+ protected:
+  TakeoverTest() {
+    EXPECT_EQ(first.run_query("CREATE TABLE seats (id int PRIMARY KEY, owner text NOT NULL);"
+                              "INSERT INTO seats SELECT n, '' FROM generate_series(1, 5) n"),
+              "C:CREATE TABLE|C:INSERT 0 5|Z:I");
+  }
+
+  std::string read_owner() { return reader.run_query("SELECT owner FROM seats WHERE id = 1"); }
+  static std::string make_owner_result(const std::string& owner) {
+    return "T:owner|D:" + owner + "|C:SELECT 1|Z:I";
+  }
+  static std::string make_update(const std::string& name) {
+    return "UPDATE seats SET owner = owner || '" + name + "' WHERE id = 1";
+  }
+
+  EnginePair pair;
+  TestSession first{pair};
+  TestSession second{pair};
+  TestSession third{pair};
+  TestSession reader{pair};
+};
+
+TEST_F(TakeoverTest, KeepsLocksWritesCursorsAndWaiterOrder) {
+  first.run_query("BEGIN; DECLARE map CURSOR FOR SELECT id FROM seats ORDER BY id FOR UPDATE");
+  EXPECT_EQ(first.run_query("FETCH 2 FROM map"), "T:id|D:1|D:2|C:FETCH 2|Z:T");
+  first.run_query(make_update("a"));
+  EXPECT_EQ(third.run_query(make_update("b")), "(waiting)");
+  EXPECT_EQ(second.run_query(make_update("c")), "(waiting)");
+
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_TRUE(pair.are_digests_equal());
+    pair.take_over();
+  }
+  EXPECT_EQ(first.run_query("FETCH 2 FROM map"), "T:id|D:3|D:4|C:FETCH 2|Z:T");
+  EXPECT_EQ(first.run_query("SELECT owner FROM seats WHERE id = 1"), "T:owner|D:a|C:SELECT 1|Z:T");
+  EXPECT_EQ(read_owner(), make_owner_result(""));
+  EXPECT_EQ(first.run_query("COMMIT"), "C:COMMIT|Z:I");
+  EXPECT_EQ(second.wait_for_result(), "C:UPDATE 1|Z:I");
+  EXPECT_EQ(third.wait_for_result(), "C:UPDATE 1|Z:I");
+  EXPECT_EQ(read_owner(), make_owner_result("abc"));
+  EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
+}
+
+TEST_F(TakeoverTest, RunsARepeatedRequestOnce) {
+  const std::string result = first.run_query(make_update("a") + " RETURNING random()");
+  EXPECT_EQ(first.repeat_request(), result);
+  pair.take_over();
+  EXPECT_EQ(first.repeat_request(), result);
+  EXPECT_EQ(first.repeat_request(-1), "E:08P01");
+  EXPECT_EQ(first.repeat_request(2), "E:08P01");
+  EXPECT_EQ(read_owner(), make_owner_result("a"));
+}
+
+TEST_F(TakeoverTest, UndoesThePartialWritesOfAWaitingStatement) {
+  first.run_query("BEGIN; SELECT * FROM seats WHERE id = 3 FOR UPDATE");
+  second.run_query("BEGIN ISOLATION LEVEL READ COMMITTED");
+  EXPECT_EQ(second.run_query("UPDATE seats SET owner = owner || 'x'"), "(waiting)");
+  pair.take_over();
+  first.run_query("COMMIT");
+  EXPECT_EQ(second.wait_for_result(), "C:UPDATE 5|Z:T");
+  EXPECT_EQ(second.run_query("SELECT DISTINCT owner FROM seats"), "T:owner|D:x|C:SELECT 1|Z:T");
+}
+
+TEST_F(TakeoverTest, KeepsTheImplicitLocksOfAnUnfinishedInsert) {
+  third.run_query("BEGIN; INSERT INTO seats VALUES (7, 'c')");
+  EXPECT_EQ(second.run_query("INSERT INTO seats VALUES (6, 'b'), (7, 'b')"), "(waiting)");
+  EXPECT_EQ(first.run_query("INSERT INTO seats VALUES (6, 'a')"), "(waiting)");
+  EXPECT_EQ(reader.run_query("BEGIN; SELECT owner FROM seats WHERE id = 6"), "(waiting)");
+  pair.take_over();
+  pair.take_over();
+  EXPECT_TRUE(pair.are_digests_equal());
+  third.run_query("ROLLBACK");
+  EXPECT_EQ(second.wait_for_result(), "C:INSERT 0 2|Z:I");
+  EXPECT_EQ(first.wait_for_result(), "E:23505|Z:I");
+  EXPECT_EQ(reader.wait_for_result(), "C:BEGIN|T:owner|D:b|C:SELECT 1|Z:T");
+}
+
+TEST_F(TakeoverTest, RefusesACommitAfterFiveSecondsWithoutAStandby) {
+  pair.set_commits_enabled(false);
+  EXPECT_EQ(first.run_query("BEGIN;" + make_update("a")), "C:BEGIN|C:UPDATE 1|Z:T");
+  first.send_query("COMMIT");
+  EXPECT_EQ(first.wait_for_result(3s), "(waiting)");
+  pair.take_over();
+  EXPECT_EQ(first.wait_for_result(1900ms), "(waiting)");
+  EXPECT_EQ(first.wait_for_result(200ms), "E:40000|Z:I");
+  EXPECT_EQ(second.run_query("BEGIN; SELECT owner FROM seats WHERE id = 1 FOR UPDATE; COMMIT"),
+            "C:BEGIN|T:owner|D:|C:SELECT 1|C:COMMIT|Z:I");
+}
+
+TEST_F(TakeoverTest, NeverRollsBackAPendingCommitRecord) {
+  pair.is_publication_enabled = false;
+  first.send_query(make_update("a"));
+  EXPECT_EQ(first.wait_for_result(60s), "(waiting)");
+  first.send_cancel();
+  EXPECT_EQ(first.wait_for_result(), "(waiting)");
+  pair.is_publication_enabled = true;
+  EXPECT_EQ(read_owner(), make_owner_result(""));
+  EXPECT_EQ(first.wait_for_result(), "C:UPDATE 1|Z:I");
+  EXPECT_EQ(read_owner(), make_owner_result("a"));
+}
+
+TEST_F(TakeoverTest, CommitsAgainAfterItsRecordWasVoided) {
+  pair.is_publication_enabled = false;
+  EXPECT_EQ(first.run_query(make_update("a")), "(waiting)");
+  pair.take_over();
+  pair.is_publication_enabled = true;
+  EXPECT_EQ(first.wait_for_result(), "C:UPDATE 1|Z:I");
+  EXPECT_EQ(read_owner(), make_owner_result("a"));
+}
+
+TEST_F(TakeoverTest, EndsAClosedSessionOnceItsCommitIsDecided) {
+  pair.is_publication_enabled = false;
+  EXPECT_EQ(first.run_query(make_update("a")), "(waiting)");
+  first.send_close();
+  pair.loop.run_for(1s);
+  EXPECT_EQ(pair.get_primary().get_statistics().session_count, 4U);
+  pair.take_over();
+  EXPECT_EQ(first.wait_for_result(), "E:08006");
+  EXPECT_EQ(pair.get_primary().get_statistics().session_count, 3U);
+  EXPECT_EQ(read_owner(), make_owner_result(""));
+}
+
+TEST_F(TakeoverTest, TellsARetriedCommitItsOutcomeAfterRecovery) {
+  EXPECT_EQ(first.run_query(make_update("a")), "C:UPDATE 1|Z:I");
+  second.run_query("BEGIN;" + make_update("b"));
+  pair.take_over(EpochKind::kRecovery);
+  EXPECT_EQ(first.repeat_request(), "C:UPDATE 1|Z:I|E:08006");
+  EXPECT_EQ(second.run_query("COMMIT"), "E:08006");
+  EXPECT_EQ(TestSession(pair).run_query("SELECT owner FROM seats WHERE id = 1"),
+            make_owner_result("a"));
+  pair.loop.run_for(21min);
+  EXPECT_EQ(first.repeat_request(), "E:08006");
+  EXPECT_TRUE(pair.are_digests_equal());
+}
+
+TEST_F(TakeoverTest, ContinuesTimeouts) {
+  first.run_query("BEGIN;" + make_update("a"));
+  first.run_query("SET idle_in_transaction_session_timeout = '9s'");
+  second.send_query("SET lock_timeout = '4s';" + make_update("b"));
+  third.send_query("SET statement_timeout = '4s';" + make_update("c"));
+  pair.loop.run_for(3s);
+  pair.take_over();
+  pair.loop.run_for(1100ms);
+  EXPECT_EQ(second.wait_for_result(1ms), "C:SET|E:55P03|Z:I");
+  EXPECT_EQ(third.wait_for_result(1ms), "C:SET|E:57014|Z:I");
+  pair.loop.run_for(5s);
+  ASSERT_EQ(pair.end_notices.size(), 1U);
+  EXPECT_EQ(render_messages(pair.end_notices[0].payload), "E:25P03");
+  EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
+}
+
+TEST_F(TakeoverTest, CancelsALockWait) {
+  first.run_query("BEGIN;" + make_update("a"));
+  EXPECT_EQ(second.run_query(make_update("b")), "(waiting)");
+  pair.take_over();
+  second.send_cancel();
+  EXPECT_EQ(second.wait_for_result(), "E:57014|Z:I");
+  second.send_cancel();
+  EXPECT_EQ(second.run_query("SELECT 1 AS one"), "T:one|D:1|C:SELECT 1|Z:I");
+  EXPECT_EQ(pair.get_primary().get_statistics().waiter_count, 0U);
+}
+
+TEST_F(TakeoverTest, ClosesTheSessionsOfALostClientAfterTheGracePeriod) {
+  first.run_query("BEGIN; SELECT pg_advisory_lock(1);" + make_update("a"));
+  pair.get_primary().set_client_connected(EnginePair::kClientId, false);
+  pair.loop.run_for(9s);
+  EXPECT_EQ(pair.get_primary().get_statistics().session_count, 4U);
+  pair.loop.run_for(3s);
+  EXPECT_EQ(pair.get_primary().get_statistics().session_count, 0U);
+  EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
+  EXPECT_TRUE(pair.are_digests_equal());
+}
+
+TEST_F(TakeoverTest, RefusesAWrongPasswordOrSetting) {
+  EXPECT_EQ(render_messages(pair.open_session({}, "wrong").payload), "E:28P01");
+  EXPECT_EQ(render_messages(pair.open_session({{"options", "-c no_such=1"}}).payload), "E:42704");
+  EXPECT_EQ(pair.get_primary().get_statistics().session_count, 4U);
+}
+
+}  // namespace
+}  // namespace holdfast::testing

@@ -1,0 +1,128 @@
+#include "unit/engine/test_session.h"
+
+#include <fmt/format.h>
+
+namespace holdfast::testing {
+namespace {
+
+using postgres::BackendType;
+
+std::string render_body(const postgres::BackendMessage& message) {
+  std::vector<std::string_view> parts;
+  switch (message.type) {
+    case BackendType::kRowDescription:
+      for (const auto& field : postgres::decode_row_description(message.body)) {
+        parts.push_back(field.name);
+      }
+      break;
+    case BackendType::kDataRow: {
+      std::vector<postgres::FieldValue> fields;
+      postgres::decode_data_row(message.body, fields);
+      for (const postgres::FieldValue& field : fields) parts.push_back(field.value_or("NULL"));
+      break;
+    }
+    case BackendType::kErrorResponse:
+    case BackendType::kNoticeResponse: {
+      const postgres::ErrorFields error = postgres::decode_error(message.body);
+      parts.push_back(error.sqlstate);
+      if (!error.position.empty()) parts.push_back(error.position);
+      break;
+    }
+    case BackendType::kParameterStatus: {
+      const auto [name, value] = postgres::decode_parameter_status(message.body);
+      parts = {name, value};
+      break;
+    }
+    case BackendType::kCommandComplete:
+      parts.push_back(postgres::decode_command_complete(message.body));
+      break;
+    case BackendType::kReadyForQuery:
+    case BackendType::kCopyData:
+      parts.push_back(message.body);
+      break;
+    default:
+      return "";
+  }
+  return fmt::format(":{}", fmt::join(parts, ","));
+}
+
+}  // namespace
+
+std::string render_messages(std::string_view payload) {
+  std::string text;
+  while (!payload.empty()) {
+    const postgres::BackendMessage message = postgres::take_backend_message(payload);
+    if (!text.empty()) text += '|';
+    text += static_cast<char>(message.type) + render_body(message);
+  }
+  return text;
+}
+
+TestSession::TestSession(EnginePair& pair, const std::map<std::string, std::string>& parameters)
+    : pair_(pair) {
+  const OpenReply reply = pair.open_session(parameters);
+  request_.token = reply.token.value();
+  for (std::string_view payload = reply.payload; !payload.empty();) {
+    const postgres::BackendMessage message = postgres::take_backend_message(payload);
+    if (message.type == BackendType::kBackendKeyData) {
+      key_ = postgres::decode_backend_key_data(message.body);
+    }
+  }
+}
+
+std::string TestSession::run_query(std::string_view text) {
+  send_query(text);
+  return wait_for_result();
+}
+
+std::string TestSession::run_messages(std::string payload) {
+  send_messages(std::move(payload));
+  return wait_for_result();
+}
+
+void TestSession::send_query(std::string_view text) {
+  std::string payload;
+  postgres::append_query(payload, text);
+  send_messages(std::move(payload));
+}
+
+void TestSession::send_messages(std::string payload) {
+  request_.acknowledged_number = request_.sequence_number;
+  request_.sequence_number = get_successor(request_.sequence_number);
+  request_.payload = std::move(payload);
+  pair_.send_request(request_);
+}
+
+std::string TestSession::wait_for_result(Duration timeout) {
+  // A new standby reads its disk, which takes virtual time.
+  if (pair_.takeover_probability > 0) timeout += std::chrono::seconds(30);
+  while (true) {
+    std::optional<Reply> reply;
+    const auto has_reply = [&] { return reply || (reply = pair_.take_reply(request_.token)); };
+    if (!pair_.run_with_takeovers(has_reply, timeout)) return "(waiting)";
+    received_payload_ += reply->payload;
+    if (reply->status != ReplyStatus::kPartial) {
+      return render_messages(std::exchange(received_payload_, {}));
+    }
+    ++partial_reply_count;
+    send_messages({});
+  }
+}
+
+std::string TestSession::repeat_request(int offset) {
+  Request request = request_;
+  request.sequence_number = SequenceNumber{to_integer(request.sequence_number) + offset};
+  pair_.send_request(request);
+  return wait_for_result();
+}
+
+void TestSession::send_cancel() {
+  pair_.get_primary().handle_message(
+      EnginePair::kClientId, CancelRequest{{}, SessionId{key_.process_id}, key_.secret_key, {}});
+}
+
+void TestSession::send_close() {
+  pair_.get_primary().handle_message(EnginePair::kClientId, CloseRequest{{}, request_.token});
+}
+
+}  // namespace holdfast::testing

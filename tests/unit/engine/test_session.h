@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/postgres_messages.h"
+#include "unit/engine/engine_pair.h"
+
+namespace holdfast::testing {
+
+// Renders backend messages as one line, such as "T:id|D:1|C:SELECT 1|Z:I". An error is "E:<code>".
+std::string render_messages(std::string_view payload);
+
+// A client session of an EnginePair. Results are rendered by render_messages().
+class TestSession {
+ public:
+  explicit TestSession(EnginePair& pair, const std::map<std::string, std::string>& parameters = {});
+
+  std::string run_query(std::string_view text);
+  std::string run_messages(std::string payload);
+  void send_query(std::string_view text);
+  void send_messages(std::string payload);
+  // Follows partial replies. Returns "(waiting)" if the request is unfinished after `timeout`.
+  std::string wait_for_result(Duration timeout = std::chrono::seconds(1));
+  // Sends the latest request again, under the number `offset` higher.
+  std::string repeat_request(int offset = 0);
+  void send_cancel();
+  void send_close();
+
+  std::size_t partial_reply_count = 0;
+
+ private:
+  EnginePair& pair_;
+  Request request_{};
+  postgres::BackendKeyData key_;
+  std::string received_payload_;
+};
+
+}  // namespace holdfast::testing
