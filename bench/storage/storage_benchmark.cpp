@@ -9,6 +9,7 @@
 #include <random>
 
 #include "common/check.h"
+#include "io/memory_prefaulter.h"
 #include "io/system_disk.h"
 #include "io/system_event_loop.h"
 #include "storage/tree_access.h"
@@ -44,8 +45,8 @@ class StorageBenchmark {
  public:
   StorageBenchmark(Scheduler& scheduler, Disk& disk) : scheduler_(scheduler), disk_(disk) {}
 
-  void measure_store(std::size_t pool_size) {
-    store_.emplace(scheduler_, disk_, PageStoreOptions{pool_size});
+  void measure_store(const PageStoreOptions& options) {
+    store_.emplace(scheduler_, disk_, options);
     measure_operation("ascending insert", kRowCount, 1, [&](std::uint64_t row) { put_row(row); });
     fmt::print("resident pages: {}\n", store_->get_statistics().resident_page_count);
     measure_checkpoint();
@@ -60,7 +61,7 @@ class StorageBenchmark {
       scan_rows(generator_() % (kRowCount - kRangeRowCount), kRangeRowCount);
     });
     measure_operation("full scan", 1, 1, [&](std::uint64_t) { scan_rows(0, kRowCount); });
-    store_.emplace(scheduler_, disk_, PageStoreOptions{pool_size});
+    store_.emplace(scheduler_, disk_, options);
     measure_operation("cold full scan", 1, 1, [&](std::uint64_t) { scan_rows(0, kRowCount); });
   }
 
@@ -151,9 +152,10 @@ int main(int argument_count, char** arguments) {
   SystemEventLoop loop;
   Scheduler scheduler(loop, std::rethrow_exception);
   SystemDisk disk(loop, scheduler, arguments[1]);
+  MemoryPrefaulter prefaulter(loop, scheduler);
   const Task task = scheduler.start_task([&] {
     StorageBenchmark benchmark(scheduler, disk);
-    benchmark.measure_store(pool_size);
+    benchmark.measure_store({pool_size, [&](std::span<std::byte> memory) { prefaulter.prefault_memory(memory); }});
     benchmark.measure_log();
     loop.request_stop();
   });

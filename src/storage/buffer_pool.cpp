@@ -1,6 +1,7 @@
 #include "storage/buffer_pool.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/check.h"
 
@@ -10,6 +11,9 @@ namespace {
 constexpr std::size_t kMaxLoadCount = 64;
 // Bounds the time of one eviction when most frames were recently used.
 constexpr std::size_t kMaxSweepLength = 128;
+constexpr std::size_t kMaxPrefaulterCount = 2;
+constexpr std::size_t kPrefaultStepFrameCount = (std::size_t{2} << 20) / kPageSize;
+constexpr std::size_t kPrefaultDistance = 16 * kPrefaultStepFrameCount;
 
 }  // namespace
 
@@ -24,10 +28,11 @@ void BufferPool::PinSet::unpin_frames() {
 }
 
 BufferPool::BufferPool(Scheduler& scheduler, PageFile& file, PageMap& map, std::size_t capacity,
-                       NodeObserver observer)
+                       Prefaulter prefault_memory, NodeObserver observer)
     : scheduler_(scheduler),
       file_(file),
       map_(map),
+      prefault_memory_(std::move(prefault_memory)),
       observer_(std::move(observer)),
       capacity_(capacity),
       max_load_count_(std::clamp<std::size_t>(capacity / 8, 1, kMaxLoadCount)),
@@ -38,7 +43,8 @@ BufferPool::BufferPool(Scheduler& scheduler, PageFile& file, PageMap& map, std::
       frames_(reinterpret_cast<FrameState*>(frame_memory_.get_data())),
       miss_permits_(scheduler, max_load_count_),
       load_slot_freed_(scheduler),
-      loaders_(scheduler, max_load_count_, [this] { run_loads(); }) {
+      loaders_(scheduler, max_load_count_, [this] { run_loads(); }),
+      prefaulters_(scheduler, kMaxPrefaulterCount, [this] { prefault_frames(); }) {
   while (load_signals_.size() < max_load_count_) load_signals_.emplace_back(scheduler);
 }
 
@@ -82,6 +88,7 @@ FrameIndex BufferPool::assign_frame(PageId page_id, PageKind kind) {
   frame.page_id = page_id;
   frame.kind = kind;
   frame.usage_count = 1;
+  frame.was_prefetched = false;
   map_.set_frame_index(page_id, index);
   return index;
 }
@@ -95,6 +102,9 @@ FrameIndex BufferPool::acquire_frame() {
   const FrameIndex victim = frame_count_ < capacity_ ? kNoFrame : choose_victim();
   if (victim == kNoFrame) {
     HOLDFAST_CHECK(frame_count_ < max_frame_count_);
+    if (prefault_memory_ && frame_count_ % kPrefaultStepFrameCount == 0) {
+      prefaulters_.start_worker();
+    }
     return ++frame_count_;
   }
   if (frames_[victim].dirty_generation != 0) stage_frame(victim);
@@ -107,6 +117,11 @@ void BufferPool::demote_frame(FrameIndex index) {
   frames_[index].usage_count = 0;
   if (demoted_frames_.size() == capacity_) demoted_frames_.pop_front();
   demoted_frames_.push_back(index);
+}
+
+void BufferPool::demote_scanned_frame(FrameIndex index) {
+  FrameState& frame = frames_[index];
+  if (std::exchange(frame.was_prefetched, false) && frame.usage_count <= 1) demote_frame(index);
 }
 
 FrameIndex BufferPool::choose_victim() {
@@ -168,7 +183,7 @@ void BufferPool::load_missing_pages(const std::function<MissingPage()>& attempt)
 
 void BufferPool::prefetch_page(PageId page_id, PageKind kind) {
   if (load_count_ < max_load_count_ && map_.get_frame_index(page_id) == kNoFrame) {
-    start_load(page_id, kind);
+    frames_[start_load(page_id, kind)].was_prefetched = true;
   }
 }
 
@@ -200,6 +215,15 @@ void BufferPool::run_loads() {
     unpin_frame(index);
     get_load_signal(index).notify_all();
     load_slot_freed_.notify_all();
+  }
+}
+
+void BufferPool::prefault_frames() {
+  while (prefaulted_frame_count_ < std::min(frame_count_ + kPrefaultDistance, capacity_)) {
+    const auto start = static_cast<FrameIndex>(prefaulted_frame_count_);
+    const std::size_t count = std::min(kPrefaultStepFrameCount, capacity_ - start);
+    prefaulted_frame_count_ += count;
+    prefault_memory_(std::as_writable_bytes(std::span(get_page(start), count * kPageSize)));
   }
 }
 

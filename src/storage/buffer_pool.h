@@ -37,6 +37,7 @@ struct FrameState {
   std::uint16_t pin_count;
   std::uint8_t usage_count;
   bool is_loading;
+  bool was_prefetched;
   PageKind kind;
 };
 
@@ -47,6 +48,8 @@ struct FrameState {
 class BufferPool {
  public:
   using NodeObserver = std::function<void(ResidencyHint::Kind, FrameIndex)>;
+
+  using Prefaulter = decltype(PageStoreOptions::prefault_memory);
 
   // Keeps frames from being evicted.
   class PinSet {
@@ -67,7 +70,7 @@ class BufferPool {
 
   // `observer` is called after a tree node is loaded and before one is evicted.
   BufferPool(Scheduler& scheduler, PageFile& file, PageMap& map, std::size_t capacity,
-             NodeObserver observer);
+             Prefaulter prefault_memory, NodeObserver observer);
 
   // Returns kNoFrame unless the page is resident.
   [[nodiscard]] FrameIndex find_frame(PageId page_id) const {
@@ -88,6 +91,9 @@ class BufferPool {
   }
   // Makes the frame the next victim, unless it is accessed first.
   void demote_frame(FrameIndex index);
+  // Demotes a frame that a long scan has passed, if only the scan used it. The scan thereby reuses
+  // its own frames instead of displacing other pages.
+  void demote_scanned_frame(FrameIndex index);
   // Must precede every change of a page.
   void mark_dirty(FrameIndex index) {
     if (frames_[index].dirty_generation != map_.get_generation()) begin_modification(index);
@@ -138,11 +144,13 @@ class BufferPool {
   void load_missing_pages(const std::function<MissingPage()>& attempt);
   FrameIndex start_load(PageId page_id, PageKind kind);
   void run_loads();
+  void prefault_frames();
   Signal& get_load_signal(FrameIndex index) { return load_signals_[index % load_signals_.size()]; }
 
   Scheduler& scheduler_;
   PageFile& file_;
   PageMap& map_;
+  Prefaulter prefault_memory_;
   NodeObserver observer_;
   std::size_t capacity_;
   std::size_t max_load_count_;
@@ -163,7 +171,9 @@ class BufferPool {
   std::size_t load_count_ = 0;
   std::deque<Signal> load_signals_;
   Signal load_slot_freed_;
+  std::size_t prefaulted_frame_count_ = 0;
   WorkerGroup loaders_;
+  WorkerGroup prefaulters_;
 };
 
 }  // namespace holdfast::storage

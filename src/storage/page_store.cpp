@@ -11,14 +11,18 @@ namespace {
 constexpr std::size_t kMinPoolCapacity = 16;
 constexpr std::size_t kMinWriteBacklog = 16;
 
+std::size_t get_pool_capacity(const PageStoreOptions& options) {
+  return std::max(options.buffer_pool_size / storage::kPageSize, kMinPoolCapacity);
+}
+
 }  // namespace
 
 storage::StoreComponents::StoreComponents(Scheduler& task_scheduler, Disk& disk,
-                                          std::size_t pool_capacity)
+                                          const PageStoreOptions& options)
     : scheduler(task_scheduler),
-      file(scheduler, open_data_file(disk), std::max(pool_capacity / 8, kMinWriteBacklog)),
+      file(scheduler, open_data_file(disk), std::max(get_pool_capacity(options) / 8, kMinWriteBacklog)),
       map(file),
-      pool(scheduler, file, map, pool_capacity,
+      pool(scheduler, file, map, get_pool_capacity(options), options.prefault_memory,
            [this](ResidencyHint::Kind kind, FrameIndex frame) {
              residency_mirror.report_node(kind, frame);
            }),
@@ -31,8 +35,7 @@ storage::StoreComponents::StoreComponents(Scheduler& task_scheduler, Disk& disk,
 
 PageStore::PageStore(Scheduler& scheduler, Disk& disk, const PageStoreOptions& options)
     : components_(std::make_unique<storage::StoreComponents>(
-          scheduler, disk,
-          std::max(options.buffer_pool_size / storage::kPageSize, kMinPoolCapacity))) {}
+          scheduler, disk, options)) {}
 
 PageStore::~PageStore() = default;
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -23,6 +24,10 @@ inline constexpr std::size_t kMaxValueSize = std::size_t{65} << 20;
 struct PageStoreOptions {
   // The queue of pages that are being written may use another eighth of this size.
   std::size_t buffer_pool_size = std::size_t{1} << 30;
+  // Optional. Called from a task of the store with pool memory that will be used soon, to make it
+  // resident on another thread without changing its content. The first access to a huge page
+  // otherwise stalls the event loop, for milliseconds in a virtual machine. May suspend.
+  std::function<void(std::span<std::byte>)> prefault_memory;
 };
 
 struct PageStoreStatistics {

@@ -15,7 +15,7 @@ namespace holdfast::storage {
 
 // The layers of a PageStore. Each uses only those that are declared before it.
 struct StoreComponents {
-  StoreComponents(Scheduler& task_scheduler, Disk& disk, std::size_t pool_capacity);
+  StoreComponents(Scheduler& task_scheduler, Disk& disk, const PageStoreOptions& options);
 
   Scheduler& scheduler;
   PageFile file;

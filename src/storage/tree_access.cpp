@@ -62,9 +62,13 @@ bool TreeCursor::seek_exact(std::string_view key) {
 bool TreeCursor::move_by_key(SeekMode mode) {
   const storage::TreeNode* const previous_leaf = leaf_;
   if (previous_leaf == nullptr) return false;
+  const storage::FrameIndex previous_frame = entry_.position.frame;
   const bool has_entry = seek_entry({get_key(), mode, crossed_leaf_count_ >= kShortScanLeafCount});
   // A frame may be reused for another leaf, which only delays the start of read-ahead.
-  if (leaf_ != previous_leaf) ++crossed_leaf_count_;
+  if (leaf_ != previous_leaf) {
+    ++crossed_leaf_count_;
+    store_->pool.demote_scanned_frame(previous_frame);
+  }
   return has_entry;
 }
 
