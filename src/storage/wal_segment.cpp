@@ -63,14 +63,20 @@ std::string_view WalSegment::get_buffered_bytes(std::uint64_t offset) const {
 }
 
 // Rewriting a partial block repeats its synced bytes, so a torn write cannot change them.
-std::size_t WalSegment::write_records(const AlignedBuffer& buffer) {
+std::size_t WalSegment::write_records(const AlignedBuffer& buffer, WalWriteMode mode) {
   const std::uint64_t start = align_down(written_size);
   const std::uint64_t end = std::min(size, start + buffer.get_size());
   for (std::uint64_t offset = start; offset < end;) {
     offset += get_buffered_bytes(offset).copy(buffer.get_data() + (offset - start), end - offset);
   }
   std::memset(buffer.get_data() + (end - start), 0, align_up(end) - end);
-  file->write_at(start, buffer.get_bytes(0, align_up(end) - start));
+  const auto bytes = buffer.get_bytes(0, align_up(end) - start);
+  if (mode == WalWriteMode::kSync && end == size) {
+    file->write_and_sync_at(start, bytes);
+    synced_size = end;
+  } else {
+    file->write_at(start, bytes);
+  }
   for (; buffer_offset_ + kChunkSize <= end; buffer_offset_ += kChunkSize) chunks_.pop_front();
   return end - std::exchange(written_size, end);
 }

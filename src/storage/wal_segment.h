@@ -16,6 +16,8 @@ namespace holdfast::storage {
 // Numbers segment files from 1. Never reused, so it also salts the checksums of their records.
 using SegmentNumber = std::uint64_t;
 
+enum class WalWriteMode { kWriteOnly, kSync };
+
 inline constexpr std::uint64_t kFirstRecordOffset = kDiskBlockSize;
 inline constexpr std::uint64_t kRecordAlignment = 8;
 
@@ -47,8 +49,9 @@ class WalSegment {
   // Fills in the checksums, the offset and the sizes of the record.
   void append_record(Position position, std::string_view payload, bool is_marker);
   // Writes up to a `buffer` of records, starting with the block that the last write left partial.
-  // Returns by how much `written_size` grew. Suspends.
-  std::size_t write_records(const AlignedBuffer& buffer);
+  // With kSync, a write that reaches `size` also syncs the file. Returns by how much `written_size`
+  // grew. Suspends.
+  std::size_t write_records(const AlignedBuffer& buffer, WalWriteMode mode);
   // Precondition: everything is written and nothing more will be appended.
   void release_buffers();
   // Appends at least one and at most `max_size` bytes from `offset` to `output`. May suspend.

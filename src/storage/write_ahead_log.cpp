@@ -115,13 +115,13 @@ void WriteAheadLog::run_writer() {
       sync_appended_entries();
       needs_marker = true;
     } else if (has_work()) {
-      write_appended_records();
+      write_appended_records(storage::WalWriteMode::kWriteOnly);
     } else if (!needs_marker) {
       work_added_.wait_until(has_work);
     } else if (!work_added_.wait_until_deadline(scheduler_.get_loop().get_time() + kMarkerDelay) &&
                !has_work()) {
       append_record({end_position_}, true);
-      write_appended_records();
+      write_appended_records(storage::WalWriteMode::kWriteOnly);
       needs_marker = false;
     }
     io_start_time_.reset();
@@ -132,13 +132,13 @@ void WriteAheadLog::run_writer() {
 void WriteAheadLog::begin_io() { io_start_time_ = scheduler_.get_loop().get_time(); }
 
 // Writes at least the records that are appended now.
-void WriteAheadLog::write_appended_records() {
+void WriteAheadLog::write_appended_records(storage::WalWriteMode mode) {
   const std::shared_ptr<WalSegment> last_segment = segments_.back();
   const std::uint64_t last_size = last_segment->size;
   while (write_segment_ != last_segment || write_segment_->written_size < last_size) {
     if (write_segment_->written_size < write_segment_->size) {
       begin_io();
-      unwritten_size_ -= write_segment_->write_records(write_buffer_);
+      unwritten_size_ -= write_segment_->write_records(write_buffer_, mode);
     } else {
       switch_segment();
     }
@@ -167,7 +167,7 @@ void WriteAheadLog::sync_appended_entries() {
   is_sync_requested_ = has_unsynced_changes_ = false;
   ++started_sync_count_;
   const Position position = end_position_;
-  write_appended_records();
+  write_appended_records(storage::WalWriteMode::kSync);
   sync_write_segment();
   ++completed_sync_count_;
 

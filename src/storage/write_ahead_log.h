@@ -79,7 +79,7 @@ class WriteAheadLog {
   void add_segment(storage::SegmentNumber number);
   void run_writer();
   void begin_io();
-  void write_appended_records();
+  void write_appended_records(storage::WalWriteMode mode);
   void sync_write_segment();
   void switch_segment();
   void sync_appended_entries();
