@@ -9,19 +9,22 @@
 
 #include "sql/binder/expression_builder.h"
 #include "sql/types/comparison.h"
+#include "sql/types/interval.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
 namespace {
 
-// Returns nothing if `compute` throws a data exception, SQLSTATE class 22.
+// Returns nothing if `compute` rejects its input with SQLSTATE class 22, or with 0A000, as
+// parse_text_value does for 'now'.
 template <typename Compute>
 std::optional<Value> try_compute(const Compute& compute) {
   try {
     return compute();
   } catch (const SqlException& exception) {
-    if (!exception.get_error().sqlstate.code.starts_with("22")) throw;
+    const SqlState state = exception.get_error().sqlstate;
+    if (!state.code.starts_with("22") && state != sqlstate::kFeatureNotSupported) throw;
   }
   return std::nullopt;
 }
@@ -156,6 +159,16 @@ ExpressionPtr coerce_type(BinderState& state, const ExpressionPtr& expression, T
   return fold_call(state, make_cast_call(*cast->function, expression, target));
 }
 
+// The modifier gives a bare number its unit, as in INTERVAL '1' DAY.
+ExpressionPtr parse_interval_literal(const Expression& literal, TypeModifier modifier) {
+  require_constant_literals(literal);
+  return call_with_location(literal.location, [&] {
+    return make_constant(
+        Value::from_interval(parse_interval(literal.constant.get_string(), modifier)),
+        TypeId::kInterval);
+  });
+}
+
 Expression parse_literal(const ast::Literal& literal) {
   using Kind = ast::Literal::Kind;
   switch (literal.kind) {
@@ -213,7 +226,12 @@ ExpressionPtr bind_parameter(const BinderState& state, int number, ast::Location
 
 ExpressionPtr try_coerce(BinderState& state, const ExpressionPtr& expression, ResolvedType target,
                          CastContext context) {
-  ExpressionPtr result = coerce_type(state, expression, target.type_id, context);
+  const bool is_interval_literal =
+      target.type_id == TypeId::kInterval && target.type_modifier != kNoTypeModifier &&
+      expression->type_id == TypeId::kUnknown && !expression->constant.is_null();
+  ExpressionPtr result = is_interval_literal
+                             ? parse_interval_literal(*expression, target.type_modifier)
+                             : coerce_type(state, expression, target.type_id, context);
   if (result == nullptr || target.type_modifier == kNoTypeModifier ||
       target.type_modifier == result->type_modifier) {
     return result;
