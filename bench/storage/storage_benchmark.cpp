@@ -155,7 +155,8 @@ int main(int argument_count, char** arguments) {
   MemoryPrefaulter prefaulter(loop, scheduler);
   const Task task = scheduler.start_task([&] {
     StorageBenchmark benchmark(scheduler, disk);
-    benchmark.measure_store({pool_size, [&](std::span<std::byte> memory) { prefaulter.prefault_memory(memory); }});
+    benchmark.measure_store(
+        {pool_size, [&](std::span<std::byte> memory) { prefaulter.prefault_memory(memory); }});
     benchmark.measure_log();
     loop.request_stop();
   });

@@ -9,6 +9,7 @@ namespace holdfast::storage {
 namespace {
 
 constexpr std::size_t kMaxLoadCount = 64;
+constexpr std::size_t kMaxReadPageCount = 12;
 // Bounds the time of one eviction when most frames were recently used.
 constexpr std::size_t kMaxSweepLength = 128;
 constexpr std::size_t kMaxPrefaulterCount = 2;
@@ -198,24 +199,37 @@ FrameIndex BufferPool::start_load(PageId page_id, PageKind kind) {
 }
 
 void BufferPool::run_loads() {
+  // A page may be freed, and its block reused, before or during the read.
+  const auto get_next_block = [this]() -> BlockNumber {
+    const PageId page_id = frames_[queued_loads_.front()].page_id;
+    return page_id == kNoPage ? 0 : map_.get_location(page_id).block;
+  };
   while (!queued_loads_.empty()) {
-    const FrameIndex index = queued_loads_.front();
-    queued_loads_.pop_front();
-    FrameState& frame = frames_[index];
-    // The page may be freed, and its block reused, before or during the read.
-    if (frame.page_id != kNoPage) {
-      file_.read_block(map_.get_location(frame.page_id).block, get_page(index));
-    }
-    if (frame.page_id != kNoPage) {
-      verify_page(map_.get_location(frame.page_id), get_page(index));
-      if (frame.kind == PageKind::kTreeNode) observer_(ResidencyHint::Kind::kLoaded, index);
-    }
-    frame.is_loading = false;
-    --load_count_;
-    unpin_frame(index);
-    get_load_signal(index).notify_all();
-    load_slot_freed_.notify_all();
+    const BlockNumber first_block = get_next_block();
+    absl::InlinedVector<FrameIndex, kMaxReadPageCount> indexes;
+    absl::InlinedVector<char*, kMaxReadPageCount> pages;
+    do {
+      indexes.push_back(queued_loads_.front());
+      pages.push_back(get_page(indexes.back()));
+      queued_loads_.pop_front();
+    } while (first_block != 0 && pages.size() < kMaxReadPageCount && !queued_loads_.empty() &&
+             get_next_block() == first_block + pages.size());
+    if (first_block != 0) file_.read_blocks(first_block, pages);
+    for (const FrameIndex index : indexes) finish_load(index);
   }
+}
+
+void BufferPool::finish_load(FrameIndex index) {
+  FrameState& frame = frames_[index];
+  if (frame.page_id != kNoPage) {
+    verify_page(map_.get_location(frame.page_id), get_page(index));
+    if (frame.kind == PageKind::kTreeNode) observer_(ResidencyHint::Kind::kLoaded, index);
+  }
+  frame.is_loading = false;
+  --load_count_;
+  unpin_frame(index);
+  get_load_signal(index).notify_all();
+  load_slot_freed_.notify_all();
 }
 
 void BufferPool::prefault_frames() {

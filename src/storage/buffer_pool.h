@@ -144,6 +144,7 @@ class BufferPool {
   void load_missing_pages(const std::function<MissingPage()>& attempt);
   FrameIndex start_load(PageId page_id, PageKind kind);
   void run_loads();
+  void finish_load(FrameIndex index);
   void prefault_frames();
   Signal& get_load_signal(FrameIndex index) { return load_signals_[index % load_signals_.size()]; }
 

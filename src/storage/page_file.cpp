@@ -96,6 +96,20 @@ void PageFile::read_block(BlockNumber block, char* page) {
   }
 }
 
+void PageFile::read_blocks(BlockNumber first_block, std::span<char* const> pages) {
+  const auto staged = staged_pages_.lower_bound(first_block);
+  if (pages.size() == 1 ||
+      (staged != staged_pages_.end() && staged->first < first_block + pages.size())) {
+    for (char* page : pages) read_block(first_block++, page);
+    return;
+  }
+  const AlignedBuffer buffer(pages.size() * kPageSize);
+  file_->read_at(first_block * kPageSize, buffer.get_bytes());
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    std::memcpy(pages[index], buffer.get_data() + index * kPageSize, kPageSize);
+  }
+}
+
 void PageFile::read_page(PageLocation location, char* page) {
   read_block(location.block, page);
   verify_page(location, page);

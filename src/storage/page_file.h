@@ -35,9 +35,9 @@ class PageFile {
   [[nodiscard]] File& get_file() const { return *file_; }
 
   PageLocation stage_page(const char* page);
-  // Reads a staged or written block into the aligned buffer `page`, unverified. Suspends.
-  void read_block(BlockNumber block, char* page);
-  // Combines read_block and verify_page.
+  // Reads adjacent staged or written blocks into the aligned buffers `pages`, unverified. Suspends.
+  void read_blocks(BlockNumber first_block, std::span<char* const> pages);
+  // Combines read_blocks and verify_page.
   void read_page(PageLocation location, char* page);
 
   void wait_for_capacity() {
@@ -73,6 +73,7 @@ class PageFile {
     bool is_released = false;
   };
 
+  void read_block(BlockNumber block, char* page);
   void add_batch();
   void write_batches();
   void write_batch(const Batch& batch);

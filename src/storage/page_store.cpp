@@ -20,7 +20,8 @@ std::size_t get_pool_capacity(const PageStoreOptions& options) {
 storage::StoreComponents::StoreComponents(Scheduler& task_scheduler, Disk& disk,
                                           const PageStoreOptions& options)
     : scheduler(task_scheduler),
-      file(scheduler, open_data_file(disk), std::max(get_pool_capacity(options) / 8, kMinWriteBacklog)),
+      file(scheduler, open_data_file(disk),
+           std::max(get_pool_capacity(options) / 8, kMinWriteBacklog)),
       map(file),
       pool(scheduler, file, map, get_pool_capacity(options), options.prefault_memory,
            [this](ResidencyHint::Kind kind, FrameIndex frame) {
@@ -34,8 +35,7 @@ storage::StoreComponents::StoreComponents(Scheduler& task_scheduler, Disk& disk,
       opened_metadata(checkpointer.open_checkpoint()) {}
 
 PageStore::PageStore(Scheduler& scheduler, Disk& disk, const PageStoreOptions& options)
-    : components_(std::make_unique<storage::StoreComponents>(
-          scheduler, disk, options)) {}
+    : components_(std::make_unique<storage::StoreComponents>(scheduler, disk, options)) {}
 
 PageStore::~PageStore() = default;
 

@@ -66,6 +66,7 @@ class TreeCursor {
 
  private:
   static constexpr std::size_t kShortKeySize = 32;
+  static constexpr std::size_t kPrefetchDistance = 24;
 
   bool try_move_in_leaf(std::uint32_t index) {
     if (index >= leaf_entry_count_ || *leaf_version_ + *drop_count_ != expected_version_) {
@@ -74,6 +75,7 @@ class TreeCursor {
     const storage::NodeEntry entry = leaf_->get_entry(index);
     if (entry.is_overflow) [[unlikely]]
       return false;
+    leaf_->prefetch_cell(index + kPrefetchDistance);
     entry_.position.index = index;
     entry_.value = entry.value;
     copy_key(entry.key);

@@ -9,8 +9,9 @@ namespace holdfast::storage {
 namespace {
 
 constexpr std::size_t kHeaderSize = kPageSize - TreeNode::kCapacity;
+constexpr std::size_t kWriteAheadSize = 256;
 
-std::size_t get_common_prefix_size(std::string_view left, std::string_view right) {
+inline std::size_t get_common_prefix_size(std::string_view left, std::string_view right) {
   const std::size_t limit = std::min(left.size(), right.size());
   std::size_t size = 0;
   for (; size + sizeof(std::uint64_t) <= limit; size += sizeof(std::uint64_t)) {
@@ -73,6 +74,7 @@ SearchResult TreeNode::search_key(std::string_view key) const {
   }
 
   const std::uint32_t key_head = get_key_head(key);
+  if (slots_[entry_count_ - 1].key_head < key_head) return {entry_count_, false};
   std::uint32_t start = count_heads_below(key_head);
   const auto has_equal_head = [&](std::uint32_t index) {
     return index < entry_count_ && slots_[index].key_head == key_head;
@@ -82,6 +84,8 @@ SearchResult TreeNode::search_key(std::string_view key) const {
       has_equal_head(start + 1) ? count_heads_below(std::uint64_t{key_head} + 1) : start + 1;
   while (start < end) {
     const std::uint32_t middle = (start + end) / 2;
+    prefetch_cell((start + middle) / 2);
+    prefetch_cell((middle + end) / 2);
     const std::string_view middle_key = get_key(middle);
     const std::size_t size = get_common_prefix_size(key, middle_key);
     if (size == key.size() && size == middle_key.size()) return {middle, true};
@@ -161,6 +165,8 @@ void TreeNode::write_cell(std::size_t offset, const NodeEntry& entry) {
   char* cell = reinterpret_cast<char*>(this) + offset;
   store_unaligned(cell, static_cast<std::uint16_t>(entry.value.size() |
                                                    (entry.is_overflow ? kOverflowFlag : 0U)));
+  // The next cells go below this one, in memory that is seldom cached.
+  __builtin_prefetch(cell - std::min<std::size_t>(offset, kWriteAheadSize), 1);
   std::ranges::copy(entry.key, cell + kCellHeaderSize);
   std::ranges::copy(entry.value, cell + kCellHeaderSize + entry.key.size());
 }

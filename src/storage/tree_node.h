@@ -62,6 +62,8 @@ class TreeNode {
     if (child_index == 0) return first_child_;
     return load_unaligned<PageId>(get_entry(child_index - 1).value.data());
   }
+  // `index` may exceed the entry count by up to 200.
+  void prefetch_cell(std::size_t index) const { __builtin_prefetch(get_cell(index)); }
   [[nodiscard]] SearchResult search_key(std::string_view key) const;
 
   // These two return false, and change nothing, if the node lacks space. `entry` must not point

@@ -9,17 +9,19 @@ namespace {
 
 constexpr std::size_t kReadAheadLeafCount = 32;
 constexpr std::size_t kCacheLineSize = 64;
-// The header and the slots of a leaf with 120 entries.
-constexpr std::size_t kSearchedRegionSize = 1024;
+// The header and the slots of a leaf with 136 entries.
+constexpr std::size_t kSearchedRegionSize = 1152;
 
 bool is_forward_mode(SeekMode mode) { return mode != SeekMode::kBefore && mode != SeekMode::kLast; }
 
 // Turns the dependent cache misses of a binary search into parallel ones.
 void prefetch_searched_region(const char* page) {
-#pragma GCC unroll 16
+#pragma GCC unroll 18
   for (std::size_t offset = 0; offset < kSearchedRegionSize; offset += kCacheLineSize) {
     __builtin_prefetch(page + offset);
   }
+  // Starts the address translation for the cells. A hypervisor may map each half separately.
+  __builtin_prefetch(page + kPageSize - kCacheLineSize);
 }
 
 std::uint32_t choose_child(const TreeNode& node, const SeekRequest& request) {

@@ -29,9 +29,8 @@ class StoreSimulation {
     for (int round = 0; round < 30; ++round) {
       for (std::size_t index = 0; index <= kClientCount; ++index) {
         if (round > 0 && !random_.generate_bool(0.1)) continue;
-        process.tasks[index] = process.scheduler.start_task([&, index] {
-          index == 0 ? run_checkpoints(process) : run_client(process);
-        });
+        process.tasks[index] = process.scheduler.start_task(
+            [&, index] { index == 0 ? run_checkpoints(process) : run_client(process); });
       }
       process.loop.run_for(Duration(random_.generate_below(3000)));
     }

@@ -152,7 +152,8 @@ TEST_F(PageStoreTest, RefusesAFileWithBothSuperblocksDamaged) {
 
 TEST_F(PageStoreTest, RefusesAnotherFormatVersion) {
   run_task([&](PageStore&) {
-    storage::write_file_header(*process_->disk.open_file("data"), 0, {storage::kDataFileFormat.magic, 2}, "");
+    storage::write_file_header(*process_->disk.open_file("data"), 0,
+                               {storage::kDataFileFormat.magic, 2}, "");
   });
   EXPECT_THROW(restart_process(), FormatVersionError);
 }

@@ -42,7 +42,8 @@ inline std::string make_key(std::uint64_t number) { return fmt::format("{:010}",
 // Returns `size` bytes that differ between seeds and along the string.
 inline std::string make_value(std::uint64_t seed, std::size_t size) {
   std::string value;
-  while (value.size() < size) value += fmt::format("{}/{:x<100};", seed, std::to_string(value.size()));
+  while (value.size() < size)
+    value += fmt::format("{}/{:x<100};", seed, std::to_string(value.size()));
   value.resize(size);
   return value;
 }

@@ -11,7 +11,8 @@ using LogModel = std::vector<std::pair<Position, std::string>>;
 LogModel read_log(WriteAheadLog& log) {
   LogModel entries;
   WalReader reader(log, log.get_base_position().lsn);
-  while (const auto entry = reader.read_entry()) entries.emplace_back(entry->position, entry->payload);
+  while (const auto entry = reader.read_entry())
+    entries.emplace_back(entry->position, entry->payload);
   return entries;
 }
 
@@ -72,7 +73,8 @@ class LogSimulation {
                                              : random_.generate_below(400000);
       const Position position{Epoch{++append_count_},
                               Lsn{to_integer(end_lsn) + 1 + random_.generate_below(2)}};
-      log.append_entry({position, model_.emplace_back(position, make_value(append_count_, size)).second});
+      log.append_entry(
+          {position, model_.emplace_back(position, make_value(append_count_, size)).second});
     } else if (choice < 75) {
       log.request_sync();
     } else if (choice < 80) {
