@@ -7,6 +7,7 @@
 
 #include "engine/engine.h"
 #include "failover/replica.h"
+#include "io/memory_prefaulter.h"
 #include "io/system_disk.h"
 #include "io/system_event_loop.h"
 #include "io/system_random.h"
@@ -51,6 +52,10 @@ void run_node(NodeOptions options) {
     replica_pointer->handle_task_failure(failure);
   });
   SystemDisk disk(loop, scheduler, options.data_directory);
+  MemoryPrefaulter prefaulter(loop, scheduler);
+  options.replica.prefault_memory = [&](std::span<std::byte> memory) {
+    prefaulter.prefault_memory(memory);
+  };
   TcpNetwork network(loop);
   SystemRandom random;
   EtcdConfigurationStore configuration_store(loop, scheduler, options.etcd_endpoints,

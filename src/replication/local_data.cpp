@@ -16,7 +16,8 @@ constexpr std::size_t kMaxApplyQueueSize = std::size_t{16} << 20;
 std::unique_ptr<PageStore> open_store(NodeContext& context) {
   return std::make_unique<PageStore>(
       context.scheduler, context.disk,
-      PageStoreOptions{.buffer_pool_size = context.options.buffer_pool_size});
+      PageStoreOptions{.buffer_pool_size = context.options.buffer_pool_size,
+                       .prefault_memory = context.options.prefault_memory});
 }
 
 }  // namespace

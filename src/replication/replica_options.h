@@ -5,7 +5,9 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -34,6 +36,7 @@ struct ReplicaOptions {
   Duration store_timeout = std::chrono::milliseconds(250);
 
   std::size_t buffer_pool_size = std::size_t{1} << 30;
+  std::function<void(std::span<std::byte>)> prefault_memory;  // See PageStoreOptions.
   std::size_t wal_segment_size = std::size_t{16} << 20;
   // A checkpoint starts after this many bytes of WAL, or after checkpoint_interval with any WAL.
   std::uint64_t checkpoint_wal_size = std::uint64_t{32} << 20;
