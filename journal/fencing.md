@@ -1,0 +1,40 @@
+# Fencing
+
+## Problem
+
+A primary that stalls for 4 s looks dead. If the standby takes over and the old primary then resumes, two nodes may grant
+the same seat. The stall at takeover must stay under 3 s, and the aim is 500 ms.
+
+## Options
+
+Only the last option was built.
+
+| option | prior art | why not |
+|---|---|---|
+| A lease in etcd | Patroni (30 s, at least 20 s), SQL Server (20 s) | Safety depends on clocks, and a pause between the check and the reply defeats it. etcd rounds a 1 s lease up to 2 s, and an etcd outage stops healthy pairs. |
+| Power off the old primary | STONITH | It needs hardware. In [GitHub's outage](https://postmortems.app/postmortem/0787bc22-cd28-42d0-a0b2-71610a38a78f) both nodes of a pair powered each other off. |
+| Consensus for each frame | Raft | It needs a third full replica on the statement path. |
+| **The standby is the fence** | Vertical Paxos, PacificA | Chosen. |
+
+Every reply, reads included, needs the standby's acknowledgement, and the standby stops acknowledging before it attempts
+its compare-and-swap. A primary without a standby has nobody who may replace it. etcd only orders the changes of
+membership, so no timeout affects safety, and `failure_timeout` can be as short as false suspicion allows.
+
+## Details
+
+- **Incarnations.** A member is a process, not a machine, because a restarted one may have an old or empty disk
+  ([KIP-966](https://cwiki.apache.org/confluence/display/KAFKA/KIP-966%3A+Eligible+Leader+Replicas)). Ending the
+  incarnation is also the only way to give up a role: a deposed primary, a corrupt node and a switchover all look like a
+  restart to the others, and need no protocol of their own.
+- **Epoch history.** Logs are compared by the first frame of each epoch, as in Kafka's KIP-101 and KIP-279.
+- **An unanswered write** may land later, so it is repeated until the record has moved on.
+- **Recovery of both members.** If the longer log led, the leader could change while the other log catches up. Instead
+  the shorter log follows the longer one with the ordinary stream, and the former primary recovers once they are equal.
+- **Known death.** A closed connection is redialled at once, and a refusal ends the wait for `failure_timeout`.
+- **Own pauses.** Silence is measured on a clock that omits gaps between ticks. Otherwise a node would resume from a
+  pause and suspect its partner at once.
+- **Stalled disks.** The first plan was that any node with a stalled disk exits. Nodes that share a disk would then all
+  exit together, and nothing restarts them. A stall now counts only while the other member's disk answers.
+- **Lost etcd data.** A node with data never bootstraps, because `published_lsn` is gone with the record and a refused
+  commit could appear. An empty node bootstraps only if every node that answers is empty. The new pair gets a new data id,
+  so a node with older data stops instead of being overwritten.

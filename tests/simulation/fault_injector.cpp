@@ -1,0 +1,222 @@
+#include "simulation/fault_injector.h"
+
+#include <fmt/core.h>
+
+#include <array>
+
+namespace holdfast::testing {
+
+const char* get_fault_name(Fault fault) {
+  static constexpr std::array<const char*, to_integer(kLastFault) + 1> kNames = {
+      "kill",
+      "power loss",
+      "pause",
+      "isolation",
+      "peer cut",
+      "connection reset",
+      "switchover",
+      "disk stall",
+      "disk errors",
+      "full disk",
+      "empty disk",
+      "old disk",
+      "etcd outage",
+      "client cut",
+      "etcd cut",
+      "unreliable etcd",
+      "slow network",
+      "corruption",
+      "kill all",
+      "power loss of all",
+      "power loss of all with disk loss"};
+  return kNames.at(to_integer(fault));
+}
+
+FaultInjector::FaultInjector(SimulatedWorld& world, SimulatedPair& pair,
+                             std::vector<std::string> client_hosts)
+    : world_(world), pair_(pair), client_hosts_(std::move(client_hosts)) {}
+
+void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duration) {
+  const std::string& host = node.get_name();
+  world_.write_log("faults", fmt::format("{} on {} for {} ms", get_fault_name(fault), host,
+                                         duration.count() / 1000));
+  std::vector<std::string> peer_hosts = get_node_hosts();
+  std::erase(peer_hosts, host);
+  std::vector<std::string> other_hosts = peer_hosts;
+  other_hosts.insert(other_hosts.end(), client_hosts_.begin(), client_hosts_.end());
+  EtcdFaults& etcd_faults = world_.etcd.faults;
+
+  switch (fault) {
+    case Fault::kKill:
+    case Fault::kPowerLoss:
+    case Fault::kEmptyDisk:
+    case Fault::kOldDisk:
+    case Fault::kCorruption:
+    case Fault::kKillAll:
+    case Fault::kPowerLossAll:
+    case Fault::kPowerLossAllWithDiskLoss:
+      stop_nodes(fault, node, duration);
+      break;
+    case Fault::kPause:
+      node.set_paused(true);
+      world_.scheduler.sleep_for(duration);
+      node.set_paused(false);
+      break;
+    case Fault::kIsolation:
+      etcd_faults.unreachable_hosts.insert(host);
+      cut_links(host, other_hosts, false, duration);
+      etcd_faults.unreachable_hosts.extract(host);
+      break;
+    case Fault::kPeerCut:
+      cut_links(host, {choose_element(peer_hosts)}, world_.random.generate_bool(0.5), duration);
+      break;
+    case Fault::kClientCut:
+      cut_links(host, client_hosts_, world_.random.generate_bool(0.3), duration);
+      break;
+    case Fault::kConnectionReset:
+      world_.network.reset_connections(host, choose_element(other_hosts));
+      break;
+    case Fault::kSwitchover:
+      node.start_switchover();
+      world_.scheduler.sleep_for(duration);
+      break;
+    case Fault::kDiskStall:
+      impaired_disk_hosts_.insert(host);
+      node.set_disk_stalled(true);
+      world_.scheduler.sleep_for(duration);
+      node.set_disk_stalled(false);
+      break;
+    case Fault::kDiskErrors:
+      impair_disk(node,
+                  {.read_error_probability = 0.05,
+                   .write_error_probability = 0.05,
+                   .sync_error_probability = 0.05},
+                  duration);
+      break;
+    case Fault::kFullDisk:
+      impair_disk(node, {.capacity = node.disk_content.get_total_size()}, duration);
+      break;
+    case Fault::kEtcdOutage:
+      cut_etcd(get_node_hosts(), duration);
+      break;
+    case Fault::kEtcdCut:
+      cut_etcd({host}, duration);
+      break;
+    case Fault::kUnreliableEtcd:
+      etcd_faults.late_request_probability = etcd_faults.lost_answer_probability = 0.3;
+      etcd_faults.stale_read_probability = 0.7;
+      world_.scheduler.sleep_for(3 * duration);
+      etcd_faults = {.unreachable_hosts = etcd_faults.unreachable_hosts};
+      break;
+    case Fault::kSlowNetwork:
+      world_.network.set_delay({.maximum = world_.generate_duration(
+                                    std::chrono::milliseconds(2), std::chrono::milliseconds(300))});
+      world_.scheduler.sleep_for(duration);
+      world_.network.set_delay({});
+      break;
+  }
+}
+
+void FaultInjector::stop_nodes(Fault fault, SimulatedNode& node, Duration duration) {
+  const bool is_total = fault >= Fault::kKillAll;
+  const bool is_power_loss = fault == Fault::kPowerLoss || fault >= Fault::kPowerLossAll;
+  std::vector<SimulatedNode*> targets;
+  for (const auto& other : pair_.nodes) {
+    if (!is_total && other.get() != &node) continue;
+    targets.insert(targets.begin() + world_.random.generate_between(0, std::ssize(targets)),
+                   other.get());
+    stopped_hosts_.insert(other->get_name());
+  }
+  for (SimulatedNode* target : targets) {
+    is_power_loss ? target->cut_power() : target->kill_process();
+    // A survivor may begin a takeover or an eviction just before it dies.
+    if (fault == Fault::kKillAll) {
+      world_.scheduler.sleep_for(world_.generate_duration(Duration(10), Duration(10'000)));
+    }
+  }
+  damage_disk(fault, node);
+  for (SimulatedNode* target : targets) {
+    world_.scheduler.sleep_for(duration / std::ssize(targets));
+    stopped_hosts_.extract(target->get_name());
+    if (!stopped_hosts_.contains(target->get_name())) target->start_process();
+  }
+}
+
+void FaultInjector::damage_disk(Fault fault, SimulatedNode& node) {
+  if (fault == Fault::kPowerLossAllWithDiskLoss) {
+    fault = world_.random.generate_bool(0.5) ? Fault::kEmptyDisk : Fault::kOldDisk;
+  }
+  if (fault != Fault::kEmptyDisk && fault != Fault::kOldDisk && fault != Fault::kCorruption) return;
+  const bool is_only_member =
+      pair_.find_node(Role::kPrimary) == &node && pair_.find_node(Role::kStandby) == nullptr;
+  if (has_lost_disk_ || has_corrupted_disk_ || is_only_member || world_.etcd.has_pending_write()) {
+    return;
+  }
+  has_lost_disk_ = true;
+  world_.write_log("faults", fmt::format("{} is applied", get_fault_name(fault)));
+  if (fault != Fault::kCorruption) {
+    node.disk_content = fault == Fault::kOldDisk ? old_disks_[node.get_name()] : DiskContent{};
+    return;
+  }
+  has_corrupted_disk_ = true;
+  for (const std::string& name : node.disk_content.list_files()) {
+    const std::uint64_t size = node.disk_content.get_file_size(name);
+    if (size > 0 && world_.random.generate_bool(0.7)) {
+      node.disk_content.corrupt_byte(name, world_.random.generate_below(size));
+    }
+  }
+}
+
+void FaultInjector::cut_links(const std::string& host, const std::vector<std::string>& other_hosts,
+                              bool is_one_way, Duration duration) {
+  const CutMode mode = world_.random.generate_bool(0.5) ? CutMode::kDelay : CutMode::kLoss;
+  const bool is_outbound = world_.random.generate_bool(0.5);
+  for (const std::string& other_host : other_hosts) {
+    if (!is_one_way || is_outbound) world_.network.cut_one_way(host, other_host, mode);
+    if (!is_one_way || !is_outbound) world_.network.cut_one_way(other_host, host, mode);
+  }
+  world_.scheduler.sleep_for(duration);
+  for (const std::string& other_host : other_hosts) world_.network.heal_link(host, other_host);
+}
+
+void FaultInjector::cut_etcd(const std::vector<std::string>& hosts, Duration duration) {
+  world_.etcd.faults.unreachable_hosts.insert(hosts.begin(), hosts.end());
+  world_.scheduler.sleep_for(duration);
+  for (const std::string& host : hosts) world_.etcd.faults.unreachable_hosts.extract(host);
+}
+
+void FaultInjector::impair_disk(SimulatedNode& node, const DiskFaults& faults, Duration duration) {
+  impaired_disk_hosts_.insert(node.get_name());
+  node.set_disk_faults(faults);
+  world_.scheduler.sleep_for(duration);
+  node.set_disk_faults({});
+}
+
+void FaultInjector::restart_exited_nodes() {
+  for (const auto& node : pair_.nodes) {
+    if (!stopped_hosts_.contains(node->get_name())) node->start_process();
+  }
+}
+
+void FaultInjector::observe_pair() {
+  if (pair_.is_healthy()) has_lost_disk_ = false;
+  const auto& node = choose_element(pair_.nodes);
+  if (world_.random.generate_bool(0.2) && !has_corrupted_disk_) {
+    old_disks_[node->get_name()] = node->disk_content;
+  }
+}
+
+bool FaultInjector::is_expected_error(const SimulatedNode& node, const std::string& message) const {
+  if (message.starts_with("the data is corrupt")) return has_corrupted_disk_;
+  return impaired_disk_hosts_.contains(node.get_name()) &&
+         (message.starts_with("the disk has not answered") || message.starts_with("could not "));
+}
+
+std::vector<std::string> FaultInjector::get_node_hosts() const {
+  std::vector<std::string> hosts;
+  hosts.reserve(pair_.nodes.size());
+  for (const auto& node : pair_.nodes) hosts.push_back(node->get_name());
+  return hosts;
+}
+
+}  // namespace holdfast::testing

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "failover/replica.h"
+#include "simulation/simulated_world.h"
+#include "support/simulated_disk.h"
+
+namespace holdfast::testing {
+
+// A machine with a data directory, and the node process on it if one is running.
+class SimulatedNode {
+ public:
+  SimulatedNode(SimulatedWorld& world, ReplicaOptions options);
+  ~SimulatedNode();
+
+  // Each of these has no effect if the process is already in the resulting state.
+  void start_process();
+  void kill_process();
+  void cut_power();
+
+  // These act on the current process, and have no effect without one.
+  void set_paused(bool is_paused);
+  void set_disk_stalled(bool is_stalled);
+  void set_disk_faults(const DiskFaults& faults);
+  bool start_switchover();
+
+  // Suspends. Precondition: the state is loaded and idle, and no fault is injected meanwhile.
+  std::uint64_t compute_digest();
+
+  [[nodiscard]] const std::string& get_name() const { return options_.node_name; }
+  [[nodiscard]] const std::string& get_client_address() const { return options_.client_address; }
+  [[nodiscard]] bool is_running() const { return process_ != nullptr; }
+  [[nodiscard]] std::optional<ReplicaStatus> get_status() const;
+
+  DiskContent disk_content;
+  // The messages with which the process has exited by itself.
+  std::vector<std::string> fatal_errors;
+
+ private:
+  struct Process;
+
+  SimulatedWorld& world_;
+  ReplicaOptions options_;
+  Timer exit_timer_;
+  std::unique_ptr<Process> process_;
+};
+
+// The nodes of one pair, with sizes drawn from the world's seed. They are small, so that
+// checkpoints, WAL recycling, page eviction and data copies all happen within seconds.
+class SimulatedPair {
+ public:
+  SimulatedPair(SimulatedWorld& world, std::size_t node_count);
+
+  // Returns the node that etcd names in `role`, or for kSpare the first that it does not name.
+  [[nodiscard]] SimulatedNode* find_node(Role role) const;
+  // Returns whether the members are in sync and every node has the volatile state.
+  [[nodiscard]] bool is_healthy() const;
+
+  std::vector<std::unique_ptr<SimulatedNode>> nodes;
+
+ private:
+  SimulatedWorld& world_;
+};
+
+}  // namespace holdfast::testing

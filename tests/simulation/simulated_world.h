@@ -1,0 +1,61 @@
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "simulation/process_loop.h"
+#include "simulation/simulated_etcd.h"
+#include "support/simulated_network.h"
+#include "support/virtual_event_loop.h"
+
+namespace holdfast::testing {
+
+inline constexpr const char* kPairName = "main";
+inline constexpr const char* kClusterSecret = "simulated cluster secret";
+inline constexpr const char* kUserName = "agent";
+inline constexpr const char* kPassword = "simulated password";
+
+// What all processes of one simulation share: time, the network, etcd, the log and the verdict.
+struct SimulatedWorld {
+  SimulatedWorld(std::uint64_t seed, bool should_print_log);
+
+  // Returns a logger whose lines go to write_log().
+  std::shared_ptr<spdlog::logger> make_logger(const std::string& host);
+  void write_log(const std::string& host, std::string_view line);
+  void report_violation(const std::string& description);
+
+  std::uint64_t generate_seed() { return random.generate_value<std::uint64_t>(); }
+  // The logarithm of the result is uniform, so that short and long values are both common.
+  std::uint64_t generate_magnitude(std::uint64_t minimum, std::uint64_t maximum);
+  Duration generate_duration(Duration minimum, Duration maximum) {
+    return Duration(generate_magnitude(minimum.count(), maximum.count()));
+  }
+
+  SeededRandom random;
+  VirtualEventLoop clock;
+  Scheduler scheduler;  // For the tasks that drive the simulation.
+  SimulatedNetwork network;
+  SimulatedEtcd etcd;
+  bool is_printing_log;
+  std::function<void(const std::string& host, std::string_view line)> on_log_line;
+  std::vector<std::string> violations;
+  // The number of epochs that began without the volatile state, and so ended every session.
+  std::uint64_t recovery_count = 0;
+};
+
+// The loop, scheduler, network interface and randomness of one process.
+struct SimulatedProcess {
+  SimulatedProcess(SimulatedWorld& world, const std::string& host,
+                   std::function<void(std::exception_ptr)> on_failure);
+
+  ProcessLoop loop;
+  Scheduler scheduler;
+  SeededRandom random;
+  std::unique_ptr<Network> network;
+};
+
+}  // namespace holdfast::testing

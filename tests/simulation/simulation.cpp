@@ -1,0 +1,302 @@
+#include "simulation/simulation.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <list>
+
+#include "common/digest.h"
+#include "simulation/fault_injector.h"
+#include "simulation/workload.h"
+
+namespace holdfast::testing {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kPollInterval = milliseconds(20);
+constexpr Duration kProgressTimeout = seconds(30);
+
+// Log lines that begin a step which a second fault should sometimes interrupt.
+constexpr std::array<std::string_view, 10> kFaultTriggers = {
+    "taking over", "took over",        "evicting",          "admitting",  "admitted node",
+    "recover",     "copying the data", "replaying the WAL", "truncating", "checkpoint at"};
+
+Duration get_stall_limit(Fault fault) {
+  switch (fault) {
+    case Fault::kKill:
+    case Fault::kEmptyDisk:
+    case Fault::kOldDisk:
+    case Fault::kSwitchover:
+    case Fault::kDiskErrors:
+    case Fault::kFullDisk:
+    case Fault::kEtcdOutage:
+    case Fault::kConnectionReset:
+      return milliseconds(150);
+    case Fault::kPowerLoss:
+    case Fault::kPause:
+      return milliseconds(500);
+    default:
+      return seconds(3);
+  }
+}
+
+class Simulation {
+ public:
+  explicit Simulation(const SimulationOptions& options)
+      : scenario_(options.scenario),
+        world_(options.seed, options.should_print_log),
+        pair_(world_, choose_node_count()),
+        workload_(world_, pair_),
+        injector_(world_, pair_, workload_.get_client_hosts()) {
+    world_.on_log_line = [this](const std::string& host, std::string_view line) {
+      handle_log_line(host, line);
+    };
+  }
+  ~Simulation() { world_.on_log_line = nullptr; }
+
+  SimulationResult run_scenario() {
+    const Task task = world_.scheduler.start_task([this] { run_phases(); });
+    world_.clock.run_until([&] { return !task.is_active() || !world_.violations.empty(); });
+    check_fatal_errors();
+    result_.violations = world_.violations;
+    result_.commit_count = workload_.get_commit_count();
+    result_.refusal_count = workload_.statistics.refusal_count;
+    result_.log_hash = log_digest_.get_hash();
+    return result_;
+  }
+
+ private:
+  std::size_t choose_node_count() {
+    if (scenario_ == Scenario::kOverlappingFaults) return world_.random.generate_between(2, 3);
+    return scenario_ == Scenario::kNoStandby ? 2 : 3;
+  }
+
+  void run_phases() {
+    injector_.restart_exited_nodes();
+    if (scenario_ == Scenario::kOverlappingFaults && world_.random.generate_bool(0.2)) {
+      run_overlapping_faults(seconds(1));
+    }
+    if (!wait_until_healthy()) return;
+    workload_.start_sessions();
+    if (!wait_until([&] { return workload_.has_started(); }, "the tables are created")) return;
+    switch (scenario_) {
+      case Scenario::kPrimaryCrash:
+        for (int count = 0; count < 3; ++count) run_single_fault(Fault::kKill, Role::kPrimary);
+        break;
+      case Scenario::kSingleFaults:
+        for (int count = 0; count < 6; ++count) {
+          run_single_fault(choose_fault(kLastSingleFault), choose_role());
+        }
+        break;
+      case Scenario::kNoStandby:
+        run_without_standby();
+        break;
+      case Scenario::kOverlappingFaults:
+        run_overlapping_faults(seconds(15));
+        break;
+    }
+    if (!wait_until_healthy() || !check_digests()) return;
+    const std::size_t commit_count = workload_.get_commit_count();
+    if (!wait_until([&] { return workload_.get_commit_count() > commit_count; },
+                    "commits resume")) {
+      return;
+    }
+    workload_.finish_sessions();
+    wait_until([&] { return workload_.has_finished(); }, "the transactions end");
+  }
+
+  void run_single_fault(Fault fault, Role role) {
+    injector_.observe_pair();
+    world_.scheduler.sleep_for(world_.generate_duration(milliseconds(200), seconds(1)));
+    workload_.statistics.max_commit_latency = {};
+    injector_.run_fault(fault, *pair_.find_node(role), choose_fault_duration());
+    // A lossy cut leaves silent connections, which time out only later.
+    world_.scheduler.sleep_for(milliseconds(1500));
+    wait_until_healthy();
+    const WorkloadStatistics& statistics = workload_.statistics;
+    if (statistics.max_commit_latency > get_stall_limit(fault) || statistics.refusal_count > 0 ||
+        world_.recovery_count > 1) {
+      world_.report_violation(fmt::format(
+          "{} of one node stalled commits for {} ms and caused {} refusals and {} recoveries",
+          get_fault_name(fault), statistics.max_commit_latency.count() / 1000,
+          statistics.refusal_count, world_.recovery_count - 1));
+    }
+  }
+
+  void run_without_standby() {
+    constexpr Duration kMaxRefusalLatency = milliseconds(5200);
+    world_.scheduler.sleep_for(world_.generate_duration(milliseconds(200), seconds(1)));
+    const Fault fault = world_.random.generate_bool(0.5) ? Fault::kKill : Fault::kPause;
+    const Role role = world_.random.generate_bool(0.5) ? Role::kPrimary : Role::kStandby;
+    injector_.run_fault(fault, *pair_.find_node(role), seconds(8));
+    const WorkloadStatistics& statistics = workload_.statistics;
+    if (statistics.refusal_count == 0 || statistics.max_commit_latency > kMaxRefusalLatency) {
+      world_.report_violation(
+          fmt::format("without a standby, {} commits were refused and one waited {} ms",
+                      statistics.refusal_count, statistics.max_commit_latency.count() / 1000));
+    }
+    injector_.run_fault(Fault::kPowerLossAll, *pair_.nodes.front(), choose_fault_duration());
+  }
+
+  void run_overlapping_faults(Duration duration) {
+    // A run that uses only some kinds of fault combines them far more often.
+    enabled_faults_ = {choose_fault(kLastFault)};
+    for (auto count = world_.generate_magnitude(1, 20); count > 0; --count) {
+      enabled_faults_.push_back(choose_fault(kLastFault));
+    }
+    trigger_probability_ = 0.05 * static_cast<double>(world_.random.generate_below(5));
+    const Duration max_gap = world_.generate_duration(seconds(1), seconds(6));
+    const TimePoint end_time = world_.clock.get_time() + duration;
+    while (world_.clock.get_time() < end_time) {
+      SimulatedNode* node = pair_.find_node(choose_role());
+      start_fault(node != nullptr ? *node : choose_node(), Duration{});
+      world_.scheduler.sleep_for(world_.generate_duration(milliseconds(50), max_gap));
+      injector_.restart_exited_nodes();
+      injector_.observe_pair();
+    }
+    trigger_probability_ = 0;
+    while (std::ranges::any_of(fault_tasks_, &Task::is_active)) {
+      world_.scheduler.sleep_for(kPollInterval);
+    }
+    // A write that is still on its way may yet change the roles.
+    world_.scheduler.sleep_for(seconds(3));
+  }
+
+  void start_fault(SimulatedNode& node, Duration delay) {
+    const Fault fault = enabled_faults_[world_.random.generate_below(enabled_faults_.size())];
+    fault_tasks_.push_back(world_.scheduler.start_task([this, &node, fault, delay] {
+      world_.scheduler.sleep_for(delay);
+      injector_.run_fault(fault, node, choose_fault_duration());
+    }));
+  }
+
+  void handle_log_line(const std::string& host, std::string_view line) {
+    const auto node = std::ranges::find(pair_.nodes, host, &SimulatedNode::get_name);
+    if (node == pair_.nodes.end()) return;
+    log_digest_.add_values(world_.clock.get_time(), host, line);
+    const auto is_in_line = [&](std::string_view text) { return line.find(text) != line.npos; };
+    for (std::size_t index = 0; index < kCoveragePoints.size(); ++index) {
+      if (is_in_line(kCoveragePoints.at(index).log_text)) ++result_.coverage_counts.at(index);
+    }
+    if (is_in_line("recovered at")) ++world_.recovery_count;
+    if (is_in_line("the data is corrupt") && !injector_.has_corrupted_disk()) {
+      world_.report_violation(fmt::format("{} without an injected fault: {}", host, line));
+    }
+    if (is_in_line("invalid message")) world_.report_violation(fmt::format("{}: {}", host, line));
+    const double probability = trigger_probability_ * (is_in_line("checkpoint") ? 0.1 : 1);
+    if (std::ranges::any_of(kFaultTriggers, is_in_line) &&
+        world_.random.generate_bool(probability)) {
+      start_fault(world_.random.generate_bool(0.5) ? **node : choose_node(),
+                  world_.generate_duration(Duration(10), milliseconds(20)));
+    }
+  }
+
+  // Compares the nodes while transactions are open and others wait for their locks.
+  bool check_digests() {
+    workload_.set_held(true);
+    world_.scheduler.sleep_for(milliseconds(500));
+    const auto has_equal_positions = [&] {
+      return pair_.is_healthy() && std::ranges::all_of(pair_.nodes, [&](const auto& node) {
+               return node->get_status()->applied_lsn ==
+                      pair_.find_node(Role::kPrimary)->get_status()->end_position.lsn;
+             });
+    };
+    if (!wait_until(has_equal_positions, "all nodes reach the same position")) return false;
+    // Reading every page would expose corruption that has stayed latent so far.
+    if (!injector_.has_corrupted_disk()) {
+      SimulatedNode& primary = *pair_.find_node(Role::kPrimary);
+      const std::uint64_t expected_digest = primary.compute_digest();
+      for (const auto& node : pair_.nodes) {
+        if (node->compute_digest() != expected_digest) {
+          world_.report_violation(fmt::format("the state of {} differs from that of the primary {}",
+                                              node->get_name(), primary.get_name()));
+        }
+      }
+    }
+    workload_.set_held(false);
+    return true;
+  }
+
+  bool wait_until_healthy() {
+    return wait_until([&] { return pair_.is_healthy(); }, "the pair is healthy");
+  }
+
+  // Returns false if the run cannot continue. Corruption that stays latent until its node is the
+  // only member is a double failure, after which the pair may wait for an operator.
+  bool wait_until(const std::function<bool()>& is_done, std::string_view description) {
+    const TimePoint deadline = world_.clock.get_time() + kProgressTimeout;
+    while (!is_done()) {
+      if (has_lost_only_member()) return false;
+      if (world_.clock.get_time() > deadline) {
+        world_.report_violation(
+            fmt::format("no progress: expected that {};{}", description, describe_nodes()));
+        return false;
+      }
+      world_.scheduler.sleep_for(kPollInterval);
+      injector_.restart_exited_nodes();
+    }
+    return true;
+  }
+
+  [[nodiscard]] bool has_lost_only_member() const {
+    const SimulatedNode* primary = pair_.find_node(Role::kPrimary);
+    return injector_.has_corrupted_disk() && pair_.find_node(Role::kStandby) == nullptr &&
+           primary != nullptr && !primary->fatal_errors.empty() &&
+           primary->fatal_errors.back().starts_with("the data is corrupt");
+  }
+
+  [[nodiscard]] std::string describe_nodes() const {
+    std::string description;
+    for (const auto& node : pair_.nodes) {
+      const std::optional<ReplicaStatus> status = node->get_status();
+      description += fmt::format(" {}: {}.", node->get_name(), status ? status->activity : "down");
+    }
+    return description;
+  }
+
+  void check_fatal_errors() {
+    for (const auto& node : pair_.nodes) {
+      for (const std::string& message : node->fatal_errors) {
+        if (injector_.is_expected_error(*node, message)) continue;
+        world_.report_violation(fmt::format("{} exited: {}", node->get_name(), message));
+        return;
+      }
+    }
+  }
+
+  Fault choose_fault(Fault last_fault) {
+    return static_cast<Fault>(world_.random.generate_between(0, to_integer(last_fault)));
+  }
+  Role choose_role() {
+    constexpr std::array kRoles = {Role::kPrimary, Role::kPrimary, Role::kPrimary,
+                                   Role::kStandby, Role::kStandby, Role::kSpare};
+    return kRoles.at(world_.random.generate_below(kRoles.size()));
+  }
+  SimulatedNode& choose_node() {
+    return *pair_.nodes[world_.random.generate_below(pair_.nodes.size())];
+  }
+  Duration choose_fault_duration() {
+    return world_.generate_duration(milliseconds(30), seconds(7));
+  }
+
+  Scenario scenario_;
+  SimulationResult result_;
+  Digest log_digest_;
+  std::vector<Fault> enabled_faults_;
+  double trigger_probability_ = 0;
+  SimulatedWorld world_;
+  SimulatedPair pair_;
+  Workload workload_;
+  FaultInjector injector_;
+  std::list<Task> fault_tasks_;
+};
+
+}  // namespace
+
+SimulationResult run_simulation(const SimulationOptions& options) {
+  return Simulation(options).run_scenario();
+}
+
+}  // namespace holdfast::testing

@@ -1,0 +1,41 @@
+#include "simulation/simulation.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace holdfast::testing {
+namespace {
+
+// `holdfast_simulate --scenario NAME --seed SEED --log` replays a failure.
+void expect_no_violations(Scenario scenario, std::uint64_t seed_count) {
+  for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
+    const SimulationResult result = run_simulation({.seed = seed, .scenario = scenario});
+    EXPECT_THAT(result.violations, ::testing::IsEmpty()) << "seed " << seed;
+    EXPECT_GT(result.commit_count, 0U) << "seed " << seed;
+  }
+}
+
+TEST(SimulationTest, TransactionsContinueThroughPrimaryCrashes) {
+  expect_no_violations(Scenario::kPrimaryCrash, 10);
+}
+
+TEST(SimulationTest, SingleFaultsCostOnlyABoundedStall) {
+  expect_no_violations(Scenario::kSingleFaults, 20);
+}
+
+TEST(SimulationTest, CommitsWithoutAStandbyAreRefusedAndNeverAppear) {
+  expect_no_violations(Scenario::kNoStandby, 10);
+}
+
+TEST(SimulationTest, PromisesHoldUnderOverlappingFaults) {
+  expect_no_violations(Scenario::kOverlappingFaults, 60);
+}
+
+TEST(SimulationTest, SeedDeterminesTheRun) {
+  const std::uint64_t log_hash = run_simulation({.seed = 1}).log_hash;
+  EXPECT_EQ(run_simulation({.seed = 1}).log_hash, log_hash);
+  EXPECT_NE(run_simulation({.seed = 2}).log_hash, log_hash);
+}
+
+}  // namespace
+}  // namespace holdfast::testing

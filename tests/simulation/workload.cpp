@@ -1,0 +1,300 @@
+#include "simulation/workload.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace holdfast::testing {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr const char* kSelectAccounts = "SELECT id, balance, version FROM accounts ORDER BY id";
+constexpr Duration kPollInterval = milliseconds(10);
+// The brief's 5 s, on a clock that may be fast.
+constexpr Duration kMinRefusalLatency = milliseconds(4850);
+
+// Ends a transaction after an expected error, or after a violation has been reported.
+struct TransactionAborted {};
+
+Accounts decode_accounts(const QueryResult& result) {
+  Accounts accounts;
+  for (const auto& row : result.rows) accounts[row.at(0)] = {row.at(1), row.at(2)};
+  return accounts;
+}
+
+}  // namespace
+
+// One session and its transaction in progress.
+class Workload::Agent {
+ public:
+  Agent(Workload& workload, ClientProcess& process, const std::string& name)
+      : workload_(workload),
+        world_(workload.world_),
+        checker_(workload.checker_),
+        process_(process),
+        name_(name),
+        connection_(world_, process, name) {}
+
+  void run_transfer() {
+    entry_id_ = ++workload_.last_entry_id_;
+    locked_accounts_.clear();
+    try {
+      run_transfer_statements();
+    } catch (const TransactionAborted&) {
+      locked_accounts_.clear();
+    }
+    if (connection_.is_open() && is_in_transaction_) connection_.run_query("ROLLBACK");
+    is_in_transaction_ = false;
+  }
+
+  void run_commit_probe() {
+    sleep_between(milliseconds(10), milliseconds(40));
+    entry_id_ = ++workload_.last_entry_id_;
+    const QueryResult result = run_commit(make_insert(), "INSERT 0 1");
+    Duration& max_latency = workload_.statistics.max_commit_latency;
+    max_latency = std::max(max_latency, result.latency);
+  }
+
+  void run_read_probe() {
+    sleep_between(milliseconds(20), milliseconds(200));
+    const std::vector<std::int64_t> known_versions = checker_.get_known_versions();
+    const QueryResult result = connection_.run_query(kSelectAccounts);
+    if (check_result(result, kSelectAccounts)) {
+      checker_.record_snapshot(decode_accounts(result), known_versions);
+    }
+  }
+
+ private:
+  void run_transfer_statements() {
+    SeededRandom& random = process_.random;
+    const std::int64_t source_id = random.generate_between(0, kAccountCount - 1);
+    const std::int64_t target_id =
+        (source_id + random.generate_between(1, kAccountCount - 1)) % kAccountCount;
+    const std::int64_t amount = random.generate_between(1, 1'000'000);
+    is_in_transaction_ = true;
+    run_statement("BEGIN");
+    lock_account(source_id);
+    change_balance(source_id, -amount);
+    const bool has_cursor = random.generate_bool(0.4);
+    if (has_cursor) run_statement("DECLARE page CURSOR FOR SELECT id FROM seats ORDER BY id");
+    next_seat_id_ = 0;
+    if (has_cursor) fetch_seats();
+    if (random.generate_bool(0.2)) {
+      run_statement("SAVEPOINT attempt");
+      run_statement(fmt::format("DELETE FROM accounts WHERE id = {}", source_id));
+      run_statement("ROLLBACK TO SAVEPOINT attempt");
+    }
+    lock_account(target_id);
+    change_balance(target_id, amount);
+    if (has_cursor) fetch_seats();
+    run_statement(make_insert());
+    expect_account(source_id,
+                   run_statement(fmt::format(
+                       "SELECT id, balance, version FROM accounts WHERE id = {}", source_id)));
+    if (random.generate_bool(0.15)) return;
+    sleep_between(Duration(50), milliseconds(100));
+    run_commit("COMMIT", "COMMIT");
+    is_in_transaction_ = false;
+  }
+
+  void lock_account(std::int64_t account_id) {
+    const std::vector<std::int64_t> known_versions = checker_.get_known_versions();
+    const Accounts accounts = decode_accounts(run_statement(fmt::format(
+        "SELECT id, balance, version FROM accounts WHERE id = {} FOR UPDATE", account_id)));
+    if (!accounts.contains(account_id)) abort_with_violation("an account is missing");
+    checker_.record_read(accounts, known_versions);
+    locked_accounts_[account_id] = accounts.at(account_id);
+    if (!connection_.is_superseded()) workload_.lock_holders_.at(account_id) = entry_id_;
+  }
+
+  // A statement that ran twice or was lost shows in the version.
+  void change_balance(std::int64_t account_id, std::int64_t amount) {
+    const QueryResult result = run_statement(
+        fmt::format("UPDATE accounts SET balance = balance + {}, version = version + 1 "
+                    "WHERE id = {} RETURNING id, balance, version",
+                    amount, account_id));
+    locked_accounts_.at(account_id).balance += amount;
+    ++locked_accounts_.at(account_id).version;
+    expect_account(account_id, result);
+  }
+
+  void expect_account(std::int64_t account_id, const QueryResult& result) {
+    if (decode_accounts(result) != Accounts{{account_id, locked_accounts_.at(account_id)}}) {
+      abort_with_violation(fmt::format("account {} lacks the transaction's own write", account_id));
+    }
+  }
+
+  void fetch_seats() {
+    std::vector<std::vector<std::int64_t>> expected_rows(process_.random.generate_between(1, 5));
+    for (auto& row : expected_rows) row = {next_seat_id_++};
+    if (run_statement(fmt::format("FETCH {} FROM page", expected_rows.size())).rows !=
+        expected_rows) {
+      abort_with_violation("the cursor lost its position");
+    }
+  }
+
+  std::string make_insert() {
+    const std::size_t size =
+        process_.random.generate_bool(0.05) ? world_.generate_magnitude(1000, 60'000) : 40;
+    return fmt::format("INSERT INTO ledger VALUES ({}, '{}')", entry_id_, std::string(size, 'x'));
+  }
+
+  QueryResult run_statement(const std::string& text) {
+    sleep_between(Duration(50), milliseconds(100));
+    QueryResult result = connection_.run_query(text);
+    if (result.sqlstate == "40P01") {
+      ++workload_.statistics.deadlock_count;
+      throw TransactionAborted{};
+    }
+    if (!check_result(result, text)) throw TransactionAborted{};
+    for (const auto& [account_id, state] : locked_accounts_) {
+      if (!connection_.is_superseded() && workload_.lock_holders_.at(account_id) != entry_id_) {
+        abort_with_violation(fmt::format("the lock on account {} was granted twice", account_id));
+      }
+    }
+    return result;
+  }
+
+  // The outcome is definite also if the session has ended: the reply then precedes the error.
+  QueryResult run_commit(const std::string& text, std::string_view expected_tag) {
+    QueryResult result = connection_.run_query(text);
+    if (result.sqlstate == "40000") {
+      ++workload_.statistics.refusal_count;
+      if (result.latency < kMinRefusalLatency) {
+        world_.report_violation(fmt::format("{}: commit {} was refused after only {} us", name_,
+                                            entry_id_, result.latency.count()));
+      }
+      return result;
+    }
+    const bool is_successful = check_result(result, text);
+    if (result.command_tag == expected_tag) {
+      checker_.record_commit(entry_id_, locked_accounts_);
+    } else if (is_successful) {
+      world_.report_violation(fmt::format("{}: commit {} completed with the tag \"{}\"", name_,
+                                          entry_id_, result.command_tag));
+    }
+    return result;
+  }
+
+  // Returns whether the statement succeeded. SqlConnection judges the end of a session.
+  bool check_result(const QueryResult& result, const std::string& text) {
+    if (!connection_.is_open()) {
+      ++workload_.statistics.lost_session_count;
+    } else if (!result.sqlstate.empty()) {
+      world_.report_violation(fmt::format("{}: \"{:.100}\" failed with {}: {}", name_, text,
+                                          result.sqlstate, result.error_message));
+    }
+    return result.sqlstate.empty();
+  }
+
+  [[noreturn]] void abort_with_violation(const std::string& description) {
+    world_.report_violation(fmt::format("{} in transaction {}: {}", name_, entry_id_, description));
+    throw TransactionAborted{};
+  }
+
+  void sleep_between(Duration minimum, Duration maximum) {
+    process_.scheduler.sleep_for(world_.generate_duration(minimum, maximum));
+    while (workload_.is_held_) process_.scheduler.sleep_for(kPollInterval);
+  }
+
+  Workload& workload_;
+  SimulatedWorld& world_;
+  HistoryChecker& checker_;
+  ClientProcess& process_;
+  std::string name_;
+  SqlConnection connection_;
+  bool is_in_transaction_ = false;
+  std::int64_t entry_id_ = 0;
+  std::int64_t next_seat_id_ = 0;
+  Accounts locked_accounts_;  // With this transaction's writes.
+};
+
+Workload::Workload(SimulatedWorld& world, const SimulatedPair& pair)
+    : world_(world), checker_(world), lock_holders_(kAccountCount) {
+  std::vector<std::string> addresses;
+  for (const auto& node : pair.nodes) {
+    addresses.push_back(node->get_client_address());
+    pinned_clients_.push_back(std::make_unique<ClientProcess>(
+        world, "probe-" + node->get_name(), std::vector{node->get_client_address()}));
+  }
+  for (const char* host : {"app0", "app1"}) {
+    clients_.push_back(std::make_unique<ClientProcess>(world, host, addresses));
+  }
+}
+
+void Workload::start_sessions() {
+  control_task_ = clients_.front()->scheduler.start_task([this] {
+    create_tables();
+    start_agent(*clients_.front(), session_tasks_, &Agent::run_commit_probe);
+    for (auto count = world_.random.generate_between(3, 8); count > 0; --count) {
+      start_agent(*clients_[count % clients_.size()], session_tasks_, &Agent::run_transfer);
+    }
+    for (const auto& client : pinned_clients_) {
+      start_agent(*client, read_probe_tasks_, &Agent::run_read_probe);
+    }
+  });
+}
+
+void Workload::create_tables() {
+  constexpr std::int64_t kSeatCount = 10;
+  std::vector<std::string> statements = {
+      "BEGIN", "CREATE TABLE accounts (id int PRIMARY KEY, balance bigint, version bigint)",
+      "CREATE TABLE ledger (id bigint PRIMARY KEY, note text)",
+      "CREATE TABLE seats (id int PRIMARY KEY)"};
+  for (std::int64_t id = 0; id < kAccountCount; ++id) {
+    statements.push_back(
+        fmt::format("INSERT INTO accounts VALUES ({}, {}, 0)", id, kInitialBalance));
+  }
+  for (std::int64_t id = 0; id < kSeatCount; ++id) {
+    statements.push_back(fmt::format("INSERT INTO seats VALUES ({})", id));
+  }
+  statements.emplace_back("COMMIT");
+  SqlConnection connection(world_, *clients_.front(), "setup");
+  for (const std::string& text : statements) {
+    if (const QueryResult result = connection.run_query(text); !result.sqlstate.empty()) {
+      world_.report_violation(fmt::format("\"{}\" failed: {}", text, result.error_message));
+    }
+  }
+}
+
+void Workload::start_agent(ClientProcess& process, std::vector<Task>& tasks,
+                           void (Agent::*run_step)()) {
+  const std::string name = fmt::format("agent{}", agent_count_++);
+  tasks.push_back(process.scheduler.start_task([this, &process, name, run_step] {
+    Agent agent(*this, process, name);
+    while (!is_finishing_) (agent.*run_step)();
+  }));
+}
+
+void Workload::set_held(bool is_held) { is_held_ = is_held; }
+
+void Workload::finish_sessions() {
+  is_finishing_ = true;
+  control_task_ = clients_.front()->scheduler.start_task([this] {
+    while (std::ranges::any_of(session_tasks_, &Task::is_active)) {
+      clients_.front()->scheduler.sleep_for(kPollInterval);
+    }
+    check_tables();
+    has_finished_ = true;
+  });
+}
+
+void Workload::check_tables() {
+  SqlConnection connection(world_, *clients_.front(), "checker");
+  const Accounts accounts = decode_accounts(connection.run_query(kSelectAccounts));
+  std::set<std::int64_t> entry_ids;
+  for (const auto& row : connection.run_query("SELECT id FROM ledger").rows) {
+    entry_ids.insert(row.at(0));
+  }
+  checker_.check_final_state(accounts, entry_ids);
+}
+
+std::vector<std::string> Workload::get_client_hosts() const {
+  std::vector<std::string> hosts;
+  hosts.reserve(clients_.size());
+  for (const auto& client : clients_) hosts.push_back(client->host);
+  return hosts;
+}
+
+}  // namespace holdfast::testing

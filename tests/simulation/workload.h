@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "simulation/history_checker.h"
+#include "simulation/simulated_node.h"
+#include "simulation/sql_connection.h"
+
+namespace holdfast::testing {
+
+struct WorkloadStatistics {
+  std::uint64_t refusal_count = 0;
+  std::uint64_t deadlock_count = 0;
+  std::uint64_t lost_session_count = 0;
+  // Of an autocommit insert that waits for no lock. The caller may reset it.
+  Duration max_commit_latency{};
+};
+
+// Clients that run SQL through the client library and check every answer:
+//
+//   transfer sessions   interactive transactions with lock waits, savepoints and cursors
+//   a commit probe      autocommit inserts, which measure the stall
+//   read probes         one per node, connected to that node only, which expose a deposed primary
+class Workload {
+ public:
+  Workload(SimulatedWorld& world, const SimulatedPair& pair);
+
+  // Creates the tables, then starts the sessions.
+  void start_sessions();
+  // While held, sessions stop between statements, also inside their transactions.
+  void set_held(bool is_held);
+  // Lets the transactions end, then checks the content of the tables.
+  void finish_sessions();
+
+  [[nodiscard]] bool has_started() const { return !session_tasks_.empty(); }
+  [[nodiscard]] bool has_finished() const { return has_finished_; }
+  [[nodiscard]] std::size_t get_commit_count() const { return checker_.get_commit_count(); }
+  // Returns the hosts of the clients that use all nodes.
+  [[nodiscard]] std::vector<std::string> get_client_hosts() const;
+
+  WorkloadStatistics statistics;
+
+ private:
+  class Agent;
+
+  void create_tables();
+  void start_agent(ClientProcess& process, std::vector<Task>& tasks, void (Agent::*run_step)());
+  void check_tables();
+
+  SimulatedWorld& world_;
+  HistoryChecker checker_;
+  std::int64_t last_entry_id_ = 0;
+  std::size_t agent_count_ = 0;
+  // For each account, the ledger entry id of the transaction that was last granted its lock.
+  std::vector<std::int64_t> lock_holders_;
+  bool is_held_ = false;
+  bool is_finishing_ = false;
+  bool has_finished_ = false;
+  std::vector<std::unique_ptr<ClientProcess>> clients_;
+  std::vector<std::unique_ptr<ClientProcess>> pinned_clients_;
+  std::vector<Task> session_tasks_;
+  std::vector<Task> read_probe_tasks_;
+  Task control_task_;
+};
+
+}  // namespace holdfast::testing
