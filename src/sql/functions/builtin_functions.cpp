@@ -8,9 +8,17 @@ FunctionTable make_builtin_functions() {
   FunctionBuilder builder;
   add_aggregate_functions(builder);
   add_arithmetic_operators(builder);
+  add_array_functions(builder);
   add_casts(builder);
   add_comparison_operators(builder);
+  add_datetime_functions(builder);
   add_datetime_operators(builder);
+  add_encoding_functions(builder);
+  add_formatting_functions(builder);
+  add_json_constructors(builder);
+  add_json_operators(builder);
+  add_math_functions(builder);
+  add_pattern_functions(builder);
   add_series_functions(builder);
   add_session_functions(builder);
   add_string_functions(builder);

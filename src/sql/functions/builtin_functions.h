@@ -9,9 +9,17 @@ namespace holdfast::sql {
 
 void add_aggregate_functions(FunctionBuilder& builder);
 void add_arithmetic_operators(FunctionBuilder& builder);
+void add_array_functions(FunctionBuilder& builder);
 void add_casts(FunctionBuilder& builder);
 void add_comparison_operators(FunctionBuilder& builder);
+void add_datetime_functions(FunctionBuilder& builder);
 void add_datetime_operators(FunctionBuilder& builder);
+void add_encoding_functions(FunctionBuilder& builder);
+void add_formatting_functions(FunctionBuilder& builder);
+void add_json_constructors(FunctionBuilder& builder);
+void add_json_operators(FunctionBuilder& builder);
+void add_math_functions(FunctionBuilder& builder);
+void add_pattern_functions(FunctionBuilder& builder);
 void add_series_functions(FunctionBuilder& builder);
 void add_session_functions(FunctionBuilder& builder);
 void add_string_functions(FunctionBuilder& builder);

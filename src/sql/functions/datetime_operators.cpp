@@ -10,14 +10,6 @@ namespace {
 using enum TypeId;
 using std::int64_t;
 
-// Calls `kFunction` with its two arguments swapped.
-template <ScalarFunction kFunction>
-Value call_commuted(Arguments arguments, const CallContext& context) {
-  const std::array types = {context.argument_types[1], context.argument_types[0]};
-  return kFunction(std::array{arguments[1], arguments[0]},
-                   {types, context.result_type, context.execution});
-}
-
 template <auto kFunction>
 void add_commutative_operator(FunctionBuilder& builder, std::string_view name, TypeId left_type,
                               TypeId right_type, TypeId result_type) {

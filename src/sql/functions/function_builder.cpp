@@ -9,6 +9,14 @@ Function& FunctionBuilder::add_function(std::string_view name, Types parameter_t
       Function{name, std::move(parameter_types), result_type, implementation.evaluate, volatility});
 }
 
+void FunctionBuilder::add_with_optional_parameter(std::string_view name, Types parameter_types,
+                                                  TypeId result_type, ScalarFunction evaluate,
+                                                  Volatility volatility) {
+  add_function(name, parameter_types, result_type, evaluate, volatility);
+  parameter_types.pop_back();
+  add_function(name, std::move(parameter_types), result_type, evaluate, volatility);
+}
+
 Function& FunctionBuilder::add_variadic_function(std::string_view name, Types parameter_types,
                                                  TypeId result_type, ScalarFunction evaluate,
                                                  Volatility volatility) {

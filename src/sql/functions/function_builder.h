@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <type_traits>
@@ -73,6 +74,14 @@ Value call_adapted(Arguments arguments, const CallContext& context) {
   return builder_detail::call_with_arguments(kFunction, arguments, context);
 }
 
+// Calls `kFunction` with its two arguments swapped.
+template <ScalarFunction kFunction>
+Value call_commuted(Arguments arguments, const CallContext& context) {
+  const std::array types = {context.argument_types[1], context.argument_types[0]};
+  return kFunction(std::array{arguments[1], arguments[0]},
+                   {types, context.result_type, context.execution});
+}
+
 // Converts implicitly from a ScalarFunction or from a lambda without captures.
 struct Implementation {
   template <typename Callable>
@@ -97,6 +106,10 @@ class FunctionBuilder {
   Function& add_function(std::string_view name, Types parameter_types, TypeId result_type,
                          Implementation implementation,
                          Volatility volatility = Volatility::kImmutable);
+  // Adds one overload with all of `parameter_types` and one without the last.
+  void add_with_optional_parameter(std::string_view name, Types parameter_types, TypeId result_type,
+                                   ScalarFunction evaluate,
+                                   Volatility volatility = Volatility::kImmutable);
   // The last parameter repeats, and NULL arguments are passed.
   Function& add_variadic_function(std::string_view name, Types parameter_types, TypeId result_type,
                                   ScalarFunction evaluate, Volatility volatility);

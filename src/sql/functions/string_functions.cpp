@@ -245,26 +245,19 @@ void add_concatenation_functions(FunctionBuilder& builder) {
 }  // namespace
 
 void add_string_functions(FunctionBuilder& builder) {
-  // Adds a function of text whose last parameter is optional.
-  const auto add_with_optional = [&](string_view name, FunctionBuilder::Types types,
-                                     ScalarFunction evaluate) {
-    builder.add_function(name, types, types.front(), evaluate);
-    types.pop_back();
-    builder.add_function(name, types, types.front(), evaluate);
-  };
   add_length_functions(builder);
   add_concatenation_functions(builder);
   for (const TypeId type : {kText, kBytea}) {
-    add_with_optional("substring", {type, kInt4, kInt4}, get_substring);
-    add_with_optional("substr", {type, kInt4, kInt4}, get_substring);
+    builder.add_with_optional_parameter("substring", {type, kInt4, kInt4}, type, get_substring);
+    builder.add_with_optional_parameter("substr", {type, kInt4, kInt4}, type, get_substring);
     builder.add_function("position", {type, type}, kInt4, call_adapted<find_position>);
   }
-  add_with_optional("overlay", {kText, kText, kInt4, kInt4}, overlay_text);
-  add_with_optional("btrim", {kText, kText}, trim_text<true, true>);
-  add_with_optional("ltrim", {kText, kText}, trim_text<true, false>);
-  add_with_optional("rtrim", {kText, kText}, trim_text<false, true>);
-  add_with_optional("lpad", {kText, kInt4, kText}, pad_text<true>);
-  add_with_optional("rpad", {kText, kInt4, kText}, pad_text<false>);
+  builder.add_with_optional_parameter("overlay", {kText, kText, kInt4, kInt4}, kText, overlay_text);
+  builder.add_with_optional_parameter("btrim", {kText, kText}, kText, trim_text<true, true>);
+  builder.add_with_optional_parameter("ltrim", {kText, kText}, kText, trim_text<true, false>);
+  builder.add_with_optional_parameter("rtrim", {kText, kText}, kText, trim_text<false, true>);
+  builder.add_with_optional_parameter("lpad", {kText, kInt4, kText}, kText, pad_text<true>);
+  builder.add_with_optional_parameter("rpad", {kText, kInt4, kText}, kText, pad_text<false>);
   builder.add_function("strpos", {kText, kText}, kInt4, call_adapted<find_position>);
   builder.add_function("left", {kText, kInt4}, kText, [](string_view text, int64_t length) {
     return get_prefix(kText, text, length < 0 ? get_length(text) + length : length);

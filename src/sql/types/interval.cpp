@@ -265,19 +265,21 @@ std::string format_interval_modifier(TypeModifier modifier) {
   return precision == kFullPrecision ? text : fmt::format("{}({})", text, precision);
 }
 
-Interval apply_interval_modifier(Interval interval, TypeModifier modifier) {
-  const TimeUnit unit = get_field_range(modifier).last->unit;
+Interval truncate_interval(Interval interval, TimeUnit unit) {
   if (unit >= TimeUnit::kMonth) {
     return {.months = static_cast<std::int32_t>(interval.months -
                                                 interval.months % get_unit_months(unit))};
   }
-  if (unit == TimeUnit::kDay) {
-    interval.microseconds = 0;
-  } else if (unit == TimeUnit::kSecond) {
-    interval.microseconds = round_microseconds(interval.microseconds, modifier & kFullPrecision);
-  } else {
-    interval.microseconds -= interval.microseconds % get_unit_microseconds(unit);
-  }
+  interval.microseconds -= unit == TimeUnit::kDay
+                               ? interval.microseconds
+                               : interval.microseconds % get_unit_microseconds(unit);
+  return interval;
+}
+
+Interval apply_interval_modifier(Interval interval, TypeModifier modifier) {
+  const TimeUnit unit = get_field_range(modifier).last->unit;
+  if (unit != TimeUnit::kSecond) return truncate_interval(interval, unit);
+  interval.microseconds = round_microseconds(interval.microseconds, modifier & kFullPrecision);
   return interval;
 }
 

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "sql/types/numeric.h"
+#include "sql/types/time_unit.h"
 #include "sql/types/value.h"
 
 // The interval type. Arithmetic throws 22008 on overflow.
@@ -22,6 +23,8 @@ Interval subtract_intervals(const Interval& left, const Interval& right);
 // Fractions of a month become days, and fractions of a day become microseconds.
 Interval multiply_interval(const Interval& interval, double factor);
 Interval divide_interval(const Interval& interval, double divisor);
+// Clears the fields below `unit`, which is at most kMillennium and is not kWeek.
+Interval truncate_interval(Interval interval, TimeUnit unit);
 
 // `field_mask` is the grammar's encoding of a clause such as DAY TO SECOND.
 TypeModifier pack_interval_modifier(std::int32_t field_mask, std::optional<std::int32_t> precision);

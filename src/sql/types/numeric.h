@@ -73,7 +73,7 @@ int select_division_scale(const Value& dividend, const Value& divisor);
 // A negative `scale` rounds to a power of ten.
 Value round_numeric(const Value& value, int scale,
                     RoundingMode mode = RoundingMode::kHalfAwayFromZero);
-// Precondition: `value` is finite and not negative, and 2 * scale is at least its scale.
+// Precondition: `value` is finite and not negative.
 Value get_numeric_square_root(const Value& value, int scale);
 
 }  // namespace holdfast::sql

@@ -222,7 +222,8 @@ Value round_numeric(const Value& value, int scale, RoundingMode mode) {
 
 Value get_numeric_square_root(const Value& value, int scale) {
   // One more digit, truncated, decides the rounding.
-  const BigInteger root = sqrt(rescale_coefficient(convert_to_big_decimal(value), 2 * (scale + 1)));
+  const BigInteger root = sqrt(rescale_coefficient(convert_to_big_decimal(value), 2 * (scale + 1),
+                                                   RoundingMode::kTowardZero));
   return make_result(rescale_coefficient({root, scale + 1}, scale), scale);
 }
 

@@ -1,0 +1,174 @@
+// Digests, binary-to-text encodings, quoting and format().
+#include <openssl/evp.h>
+
+#include "common/check.h"
+#include "sql/functions/builtin_functions.h"
+#include "sql/parser/sql_text.h"
+#include "sql/types/ascii.h"
+#include "sql/types/bytea.h"
+#include "sql/types/utf8.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::sql {
+namespace {
+
+using enum TypeId;
+using std::string_view;
+
+constexpr std::size_t kBase64BytesPerLine = 57;
+
+const unsigned char* get_bytes(string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+unsigned char* get_buffer(std::string& text) {
+  return reinterpret_cast<unsigned char*>(text.data());
+}
+
+std::string compute_digest(string_view bytes, const EVP_MD* algorithm) {
+  std::string digest(EVP_MD_get_size(algorithm), '\0');
+  HOLDFAST_CHECK(
+      EVP_Digest(bytes.data(), bytes.size(), get_buffer(digest), nullptr, algorithm, nullptr) == 1);
+  return digest;
+}
+
+[[noreturn]] void throw_unrecognized_format(string_view format) {
+  throw_formatted_error(sqlstate::kInvalidParameterValue, "unrecognized encoding: {}",
+                        quote_input(format));
+}
+
+std::string encode_bytes(string_view bytes, string_view format) {
+  std::string text;
+  if (ascii::equals_ignoring_case(format, "hex")) {
+    ascii::append_hex(text, bytes);
+  } else if (ascii::equals_ignoring_case(format, "escape")) {
+    append_octal_escapes(text, bytes);
+  } else if (ascii::equals_ignoring_case(format, "base64")) {
+    std::string line(2 * kBase64BytesPerLine, '\0');
+    for (std::size_t offset = 0; offset < bytes.size(); offset += kBase64BytesPerLine) {
+      const string_view part = bytes.substr(offset, kBase64BytesPerLine);
+      text.append(
+          line, 0,
+          EVP_EncodeBlock(get_buffer(line), get_bytes(part), static_cast<int>(part.size())));
+      if (part.size() == kBase64BytesPerLine) text.push_back('\n');
+    }
+  } else {
+    throw_unrecognized_format(format);
+  }
+  return text;
+}
+
+std::string decode_bytes(string_view text, string_view format) {
+  if (ascii::equals_ignoring_case(format, "hex")) return decode_hex(text);
+  if (ascii::equals_ignoring_case(format, "escape")) return decode_octal_escapes(text);
+  if (!ascii::equals_ignoring_case(format, "base64")) throw_unrecognized_format(format);
+  std::string digits(text);
+  std::erase_if(digits, ascii::is_space);
+  std::string bytes(digits.size(), '\0');
+  const int size =
+      EVP_DecodeBlock(get_buffer(bytes), get_bytes(digits), static_cast<int>(digits.size()));
+  const std::size_t padding_size = digits.size() - std::min(digits.find('='), digits.size());
+  if (size < 0 || padding_size > 2) {
+    throw_formatted_error(sqlstate::kInvalidParameterValue, "invalid base64 data {}",
+                          quote_input(text));
+  }
+  bytes.resize(size - padding_size);
+  return bytes;
+}
+
+string_view convert_encoding(string_view bytes, string_view encoding) {
+  if (!ascii::equals_ignoring_case(encoding, "utf8") &&
+      !ascii::equals_ignoring_case(encoding, "utf-8")) {
+    throw_unsupported(fmt::format("encoding {}", quote_input(encoding)));
+  }
+  validate_utf8(bytes);
+  return bytes;
+}
+
+std::string quote_string(string_view text) {
+  std::string literal = text.find('\\') == string_view::npos ? "'" : "E'";
+  for (const char character : text)
+    literal.append(character == '\'' || character == '\\' ? 2 : 1, character);
+  return literal + "'";
+}
+
+// `specifier` is 's', 'I' or 'L'.
+std::string format_specifier(char specifier, Arguments arguments, std::size_t index,
+                             const CallContext& context) {
+  if (index == 0 || index >= arguments.size()) {
+    throw_formatted_error(sqlstate::kInvalidParameterValue, "format() has no argument {}", index);
+  }
+  if (arguments[index].is_null()) {
+    if (specifier != 'I') return specifier == 'L' ? "NULL" : "";
+    throw_sql_error(sqlstate::kNullValueNotAllowed,
+                    "null values cannot be formatted as an SQL identifier");
+  }
+  const std::string text = format_argument(arguments, index, context);
+  if (specifier == 's') return text;
+  return specifier == 'I' ? format_identifier(text) : quote_string(text);
+}
+
+// A specifier is %[position$][-][width]type.
+Value format_string(Arguments arguments, const CallContext& context) {
+  if (arguments[0].is_null()) return {};
+  std::string result;
+  std::size_t index = 0;
+  for (string_view format = arguments[0].get_string();;) {
+    result.append(ascii::consume_while(format, [](char character) { return character != '%'; }));
+    if (!ascii::consume_character(format, '%')) return Value::from_string(result);
+    if (ascii::consume_character(format, '%')) {
+      result.push_back('%');
+      continue;
+    }
+    const auto read_number = [&] {
+      return ascii::parse_number<std::size_t>(ascii::consume_digits(format)).value_or(0);
+    };
+    std::size_t width = read_number();
+    index = ascii::consume_character(format, '$') ? std::exchange(width, 0) : index + 1;
+    const bool is_left_aligned = ascii::consume_character(format, '-');
+    if (width == 0) width = read_number();
+    if (format.find_first_of("sIL") != 0) {
+      throw_formatted_error(sqlstate::kInvalidParameterValue,
+                            "unrecognized format() type specifier {}",
+                            quote_input(get_character_prefix(format, 1)));
+    }
+    const std::string text = format_specifier(format.front(), arguments, index, context);
+    format.remove_prefix(1);
+    check_value_size(width);
+    const std::string padding(width - std::min(width, count_characters(text)), ' ');
+    check_value_size(result.append(is_left_aligned ? text + padding : padding + text).size());
+  }
+}
+
+}  // namespace
+
+void add_encoding_functions(FunctionBuilder& builder) {
+  for (const TypeId type : {kText, kBytea}) {
+    builder.add_function("md5", {type}, kText, [](string_view bytes) {
+      return encode_bytes(compute_digest(bytes, EVP_md5()), "hex");
+    });
+  }
+  builder.add_function("sha256", {kBytea}, kBytea,
+                       [](string_view bytes) { return compute_digest(bytes, EVP_sha256()); });
+  builder.add_function("encode", {kBytea, kText}, kText, call_adapted<encode_bytes>);
+  builder.add_function("decode", {kText, kText}, kBytea, call_adapted<decode_bytes>);
+  builder.add_function("convert_to", {kText, kName}, kBytea, call_adapted<convert_encoding>);
+  builder.add_function("convert_from", {kBytea, kName}, kText, call_adapted<convert_encoding>);
+  builder.add_function("to_hex", {kInt4}, kText, [](std::int64_t number) {
+    return fmt::format("{:x}", static_cast<std::uint32_t>(number));
+  });
+  builder.add_function("to_hex", {kInt8}, kText, [](std::int64_t number) {
+    return fmt::format("{:x}", static_cast<std::uint64_t>(number));
+  });
+  builder.add_function("quote_ident", {kText}, kText, call_adapted<format_identifier>);
+  const auto quote_argument = [](Arguments arguments, const CallContext& context) {
+    return Value::from_string(
+        arguments[0].is_null() ? "NULL" : quote_string(format_argument(arguments, 0, context)));
+  };
+  builder.add_function("quote_literal", {kAny}, kText, quote_argument, Volatility::kStable);
+  builder.add_function("quote_nullable", {kAny}, kText, quote_argument, Volatility::kStable)
+      .is_strict = false;
+  builder.add_function("format", {kText}, kText, format_string);
+  builder.add_variadic_function("format", {kText, kAny}, kText, format_string, Volatility::kStable);
+}
+
+}  // namespace holdfast::sql
