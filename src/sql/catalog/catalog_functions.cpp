@@ -175,7 +175,8 @@ Value get_index_definition(Arguments arguments, const CallContext& context) {
         format_index_definition(*table, *index, get_optional_flag(arguments, 2)));
   }
   if (number <= index->keys.size()) {
-    return Value::from_string(format_index_key(*table, index->keys[number - 1]));
+    return Value::from_string(
+        format_index_key(*table, index->keys[number - 1], get_optional_flag(arguments, 2)));
   }
   const std::size_t included_index = number - 1 - index->keys.size();
   if (included_index >= index->included_columns.size()) return Value::from_string("");

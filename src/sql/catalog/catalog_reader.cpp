@@ -69,9 +69,8 @@ std::optional<RelationEntry> CatalogReader::find_relation(ObjectId id) {
 TablePtr CatalogReader::get_table(const ast::RelationName& name) {
   const std::optional<RelationEntry> entry = find_relation(name.schema, name.name);
   if (!entry) throw_undefined_relation(name);
-  if (entry->kind == RelationKind::kIndex || entry->kind == RelationKind::kSequence) {
-    throw_wrong_kind(name.name, RelationKind::kTable);
-  }
+  if (entry->kind == RelationKind::kIndex) throw_wrong_kind(name.name, RelationKind::kTable);
+  if (entry->kind == RelationKind::kSequence) throw_unsupported("using a sequence as a table");
   // With ReadMode::kLatest, a DROP may have been published since the name was read.
   TablePtr table = find_table(entry->id);
   if (!table) throw_undefined_relation(name);

@@ -57,8 +57,8 @@ class CatalogReader {
   std::optional<RelationEntry> find_relation(std::string_view schema, std::string_view name);
   std::optional<RelationEntry> find_relation(ObjectId id);
 
-  // Returns a table, a view or a virtual table. Throws 42P01 if `name` does not exist, and 42809 if
-  // it is an index or a sequence.
+  // Returns a table, a view or a virtual table. Throws 42P01 if `name` does not exist, 42809 if
+  // it is an index, and 0A000 if it is a sequence.
   TablePtr get_table(const ast::RelationName& name);
   // These return null if `id` is not an object of that kind.
   TablePtr find_table(ObjectId id);

@@ -72,10 +72,11 @@ std::string format_included_columns(const TableDefinition& table, const IndexDef
   return fmt::format(" INCLUDE ({})", format_column_names(table, index.included_columns));
 }
 
-std::string format_index_keys(const TableDefinition& table, const IndexDefinition& index) {
+std::string format_index_keys(const TableDefinition& table, const IndexDefinition& index,
+                              bool is_pretty) {
   std::vector<std::string> texts;
   for (const IndexKey& key : index.keys) {
-    std::string& text = texts.emplace_back(format_index_key(table, key));
+    std::string& text = texts.emplace_back(format_index_key(table, key, is_pretty));
     if (key.is_descending) text += " DESC";
     if (key.is_nulls_first != key.is_descending) {
       text += key.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
@@ -187,11 +188,14 @@ std::string format_column_names(const TableDefinition& table,
   return fmt::to_string(fmt::join(names, ", "));
 }
 
-std::string format_index_key(const TableDefinition& table, const IndexKey& key) {
+std::string format_index_key(const TableDefinition& table, const IndexKey& key, bool is_pretty) {
   if (key.column_number != 0) return format_column_names(table, {key.column_number});
-  const bool is_call =
-      std::holds_alternative<ast::FunctionCall>(parse_expression(key.expression)->node);
-  return is_call ? key.expression : fmt::format("({})", remove_outer_parentheses(key.expression));
+  const ast::ExpressionPtr expression = parse_expression(key.expression);
+  if (std::holds_alternative<ast::FunctionCall>(expression->node) ||
+      std::holds_alternative<ast::ConditionalFunction>(expression->node)) {
+    return key.expression;
+  }
+  return fmt::format("({})", is_pretty ? remove_outer_parentheses(key.expression) : key.expression);
 }
 
 std::string format_index_definition(const TableDefinition& table, const IndexDefinition& index,
@@ -199,7 +203,7 @@ std::string format_index_definition(const TableDefinition& table, const IndexDef
   std::string text =
       fmt::format("CREATE {}INDEX {} ON {}{} USING btree {}", index.is_unique ? "UNIQUE " : "",
                   format_identifier(index.name), is_pretty ? "" : "public.",
-                  format_identifier(table.name), format_index_keys(table, index));
+                  format_identifier(table.name), format_index_keys(table, index, is_pretty));
   if (!index.predicate.empty()) {
     text += " WHERE ";
     text += is_pretty ? remove_outer_parentheses(index.predicate) : index.predicate;
@@ -212,7 +216,8 @@ OptionalText format_constraint_definition(const TableDefinition& table, ObjectId
   if (constraint_id == kNoObject) return std::nullopt;
   for (const IndexDefinition& index : table.indexes) {
     if (index.constraint_id != constraint_id) continue;
-    return (index.is_primary ? "PRIMARY KEY " : "UNIQUE ") + format_index_keys(table, index);
+    return (index.is_primary ? "PRIMARY KEY " : "UNIQUE ") +
+           format_index_keys(table, index, is_pretty);
   }
   for (const CheckDefinition& check : table.checks) {
     if (check.id != constraint_id) continue;

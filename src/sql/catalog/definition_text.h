@@ -31,7 +31,7 @@ std::string format_column_names(const TableDefinition& table,
                                 const std::vector<ColumnNumber>& numbers);
 
 // These return what pg_get_indexdef and pg_get_constraintdef do.
-std::string format_index_key(const TableDefinition& table, const IndexKey& key);
+std::string format_index_key(const TableDefinition& table, const IndexKey& key, bool is_pretty);
 std::string format_index_definition(const TableDefinition& table, const IndexDefinition& index,
                                     bool is_pretty);
 // Returns nothing if `table` has no such constraint.

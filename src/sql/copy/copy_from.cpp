@@ -9,6 +9,7 @@
 #include "sql/copy/copy_reader.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/table_writer.h"
+#include "sql/types/interval.h"
 #include "sql/types/type_modifier.h"
 #include "sql/types/utf8.h"
 #include "sql/types/wire_format.h"
@@ -146,11 +147,18 @@ class PieceLoader {
       return {};
     }
     const ColumnDefinition& column = *target.column;
-    Value value = is_binary_format(options_)
-                      ? parse_binary_value(column.type_id, field.bytes)
-                      : parse_text_value(column.type_id, field.bytes, context_.format_settings);
+    Value value = parse_field(field.bytes, column);
     if (column.type_modifier == kNoTypeModifier) return value;
     return apply_type_modifier(column.type_id, column.type_modifier, value);
+  }
+
+  [[nodiscard]] Value parse_field(std::string_view bytes, const ColumnDefinition& column) const {
+    if (is_binary_format(options_)) return parse_binary_value(column.type_id, bytes);
+    // The modifier gives a bare number its unit.
+    if (column.type_id == TypeId::kInterval) {
+      return Value::from_interval(parse_interval(bytes, column.type_modifier));
+    }
+    return parse_text_value(column.type_id, bytes, context_.format_settings);
   }
 
   void check_field_count(std::span<const CopyField> fields) const {

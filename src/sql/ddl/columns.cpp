@@ -4,6 +4,7 @@
 
 #include "sql/catalog/definition_text.h"
 #include "sql/ddl/sequence_ddl.h"
+#include "sql/executor/evaluator.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
 
@@ -77,16 +78,15 @@ void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
   if (!expression) return;
   const auto* literal = std::get_if<ast::Literal>(&expression->node);
   if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) return;
-  bind_default(editor, column, *expression);
+  const StandaloneExpression bound = bind_default(editor, column, *expression);
   // As in PostgreSQL, an untyped string is read now, with this session's time zone, and keeps its
   // type if that of the column changes.
   if (literal != nullptr && literal->kind == ast::Literal::Kind::kString) {
-    const FormatSettings& settings = editor.get_context().format_settings;
-    const std::string text =
-        is_text_format_session_dependent(column.type_id)
-            ? format_text_value(column.type_id,
-                                parse_text_value(column.type_id, literal->text, settings), settings)
-            : literal->text;
+    std::string text = literal->text;
+    if (is_text_format_session_dependent(column.type_id) || column.type_id == TypeId::kInterval) {
+      const Value value = evaluate_standalone_expression(bound, editor.get_context());
+      text = format_text_value(column.type_id, value, FormatSettings{});
+    }
     const bool is_array = is_array_type(column.type_id);
     const TypeId type = is_array ? get_element_type(column.type_id) : column.type_id;
     const ast::Cast cast{ast::make_expression(ast::Literal{literal->kind, text}),

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/binder/expression_binder.h"
 #include "sql/catalog/definition_text.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/table_data.h"
@@ -61,8 +62,8 @@ std::string choose_index_name(CatalogEditor& editor, const TableDefinition& tabl
       column_names.push_back(table.get_column(key.column_number).name);
     } else {
       const ast::ExpressionPtr expression = parse_expression(key.expression);
-      const auto* call = std::get_if<ast::FunctionCall>(&expression->node);
-      column_names.push_back(call != nullptr ? call->name : "expr");
+      const std::string name = derive_column_name(*expression);
+      column_names.push_back(name == "?column?" ? "expr" : name);
     }
   }
   for (const ColumnNumber number : index.included_columns) {

@@ -1,0 +1,1 @@
+holdfast_add_test(sql_parser holdfast_sql)
