@@ -61,7 +61,7 @@ DataAccess::Resolution DataAccess::resolve_version(TreeId tree_id, std::string_v
       const bool is_current = write_set->id >= write_id_limit_;
       is_visible = !write_set->is_undone() && (!is_current || mode == ReadMode::kCurrent);
       entry.is_from_current_command = is_visible && is_current;
-    } else if (mode == ReadMode::kLocking || mode == ReadMode::kCurrent) {
+    } else if (mode != ReadMode::kSnapshot && mode != ReadMode::kLatest) {
       return {Resolution::Kind::kBlocked, write_set->transaction_id};
     }
     if (is_visible) {
@@ -82,7 +82,7 @@ std::optional<Entry> DataAccess::read_entry(TreeId tree_id, std::string_view key
     const Resolution resolution = resolve_version(tree_id, cursor.get_value(), mode, entry);
     if (resolution.kind == Resolution::Kind::kVisible) return entry;
     if (resolution.kind == Resolution::Kind::kAbsent) return std::nullopt;
-    wait_for_transaction(resolution.blocking_transaction_id);
+    wait_for_transaction(resolution.blocking_transaction_id, mode);
   }
 }
 
@@ -125,7 +125,7 @@ bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view ke
     Entry entry{.key = key};
     const Resolution resolution = resolve_version(tree_id, stored_entry, ReadMode::kCurrent, entry);
     if (resolution.kind == Resolution::Kind::kBlocked) {
-      wait_for_transaction(resolution.blocking_transaction_id);
+      wait_for_transaction(resolution.blocking_transaction_id, ReadMode::kCurrent);
       continue;
     }
     const bool is_present = resolution.kind == Resolution::Kind::kVisible;
@@ -166,7 +166,10 @@ void DataAccess::advance_command() {
   write_id_limit_ = manager_.versions.get_next_write_id();
 }
 
-void DataAccess::wait_for_transaction(WriteId transaction_id) {
+void DataAccess::wait_for_transaction(WriteId transaction_id, ReadMode mode) {
+  if (mode == ReadMode::kLockingNoWait) {
+    throw_sql_error(sqlstate::kLockNotAvailable, "could not obtain lock on row");
+  }
   acquire_lock(make_transaction_lock(encode_value(transaction_id), LockMode::kShare),
                WaitPolicy::kWait);
 }
@@ -306,7 +309,7 @@ const Entry* Scanner::read_next() {
       range_.end = get_next_key(entry_.key);
     }
     is_positioned_ = false;
-    access_.wait_for_transaction(resolution.blocking_transaction_id);
+    access_.wait_for_transaction(resolution.blocking_transaction_id, mode_);
   }
   is_finished_ = true;
   return nullptr;

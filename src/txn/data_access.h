@@ -21,7 +21,8 @@ enum class ReadMode : std::uint8_t {
   // Like kLatest, but first waits for another transaction that has written the entry. Use it under
   // a key or range lock, because inserts hold no lock-table entry.
   kLocking,
-  kCurrent,  // Like kLocking, and sees all of the transaction's own writes.
+  kLockingNoWait,  // Like kLocking, but throws 55P03 instead of waiting.
+  kCurrent,        // Like kLocking, and sees all of the transaction's own writes.
 };
 
 enum class ScanDirection : std::uint8_t { kForward, kBackward };
@@ -130,7 +131,7 @@ class DataAccess {
                              Entry& entry) const;
   bool write_entry(WriteKind kind, TreeId tree_id, std::string_view key, std::string_view value);
   WriteId get_current_write_id();
-  void wait_for_transaction(WriteId transaction_id);
+  void wait_for_transaction(WriteId transaction_id, ReadMode mode);
   bool acquire_lock(const LockRequest& request, WaitPolicy policy);
   void wait_for_grant();
   void account_for_record(std::size_t size);
