@@ -60,6 +60,25 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
   bool read_next() override {
+    try {
+      return find_next_row();
+    } catch (const SqlException& exception) {
+      // The store's error does not name the table.
+      if (read_mode_ == ReadMode::kLockingNoWait &&
+          exception.get_error().sqlstate == sqlstate::kLockNotAvailable) {
+        throw_row_lock_unavailable(table_);
+      }
+      throw;
+    }
+  }
+
+  void finish_execution() override {
+    scanner_.reset();
+    ranges_.clear_values();
+  }
+
+ private:
+  bool find_next_row() {
     while (true) {
       while (scanner_) {
         const Entry* entry = scanner_->read_next();
@@ -78,12 +97,6 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     }
   }
 
-  void finish_execution() override {
-    scanner_.reset();
-    ranges_.clear_values();
-  }
-
- private:
   void choose_locking() {
     range_lock_.reset();
     read_mode_ = ReadMode::kSnapshot;
@@ -93,7 +106,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       if (lock.wait_action == WaitAction::kSkipLocked) {
         read_mode_ = ReadMode::kLatest;
       } else {
-        read_mode_ = ReadMode::kLocking;
+        read_mode_ = lock.wait_action == WaitAction::kWait ? ReadMode::kLocking : ReadMode::kLockingNoWait;
         range_lock_ = RowLock{get_two_phase_mode(lock.mode), lock.wait_action};
       }
     }

@@ -1,0 +1,159 @@
+// The caches, resumption and resource limits of the SQL processor.
+
+#include <fmt/format.h>
+
+#include "sql/cache/literal_scanner.h"
+#include "sql_fixture.h"
+
+namespace holdfast::sql {
+namespace {
+
+class SqlProcessorTest : public SqlTest {
+ protected:
+  void SetUp() override {
+    set_up_database(R"(
+        CREATE TABLE t (id int PRIMARY KEY, n int, v text);
+        INSERT INTO t SELECT i, -i, 'v' || i FROM generate_series(1, 1000) i)");
+  }
+
+  CacheStatistics get_statistics() { return database.processor->get_cache_statistics(); }
+
+  TestSession other{database};
+};
+
+TEST(LiteralScannerTest, GivesEqualShapesOnlyToLiteralsOfOneClass) {
+  const auto get_shape = [](std::string_view text) {
+    ScannedStatement scanned;
+    EXPECT_TRUE(scan_literals(text, scanned)) << text;
+    return scanned.shape;
+  };
+  EXPECT_EQ(get_shape("SELECT 1, 'a', 1.5"), get_shape(" SELECT 22, 'b''; --', 2e-3 ;\n"));
+  EXPECT_NE(get_shape("SELECT 1"), get_shape("SELECT 3000000000"));
+  EXPECT_NE(get_shape("SELECT 3000000000"), get_shape("SELECT 30000000000000000000"));
+  EXPECT_NE(get_shape("SELECT 1"), get_shape("SELECT '1'"));
+  EXPECT_NE(get_shape("SELECT t1"), get_shape("SELECT t2"));
+  EXPECT_NE(get_shape("SELECT $1"), get_shape("SELECT $2"));
+  EXPECT_NE(get_shape("SELECT \"a 1\""), get_shape("SELECT \"a 2\""));
+}
+
+TEST(LiteralScannerTest, DeclinesWhatOnlyTheLexerShouldDecide) {
+  for (const std::string_view text :
+       {"", ";", "SELECT 1; SELECT 2", "SELECT 1 -- 2", "SELECT /* 1 */", "SELECT $$1$$",
+        "SELECT E'\\''", "SELECT U&'a'", "SELECT 'a'\n'b'", "SELECT 'a", "SELECT 1a", "SELECT 1e",
+        "SELECT 1..2", "SELECT 2147483648"}) {
+    ScannedStatement scanned;
+    EXPECT_FALSE(scan_literals(text, scanned)) << text;
+  }
+}
+
+TEST_F(SqlProcessorTest, ParsesAndPlansOnceForAllLiteralsOfAStatement) {
+  const CacheStatistics before = get_statistics();
+  for (int id = 1; id <= 20; ++id) {
+    EXPECT_EQ(run_sql(fmt::format(
+                  "UPDATE t SET n = n + -{0}, v = 'it''s {0}' WHERE id = {0} RETURNING n, v;", id)),
+              fmt::format("{}|it's {}", -2 * id, id));
+  }
+  EXPECT_EQ(get_statistics().parse_count, before.parse_count + 1);
+  EXPECT_EQ(get_statistics().plan_count, before.plan_count + 1);
+}
+
+TEST_F(SqlProcessorTest, SharesAPlanBetweenCursors) {
+  const auto fetch_first_row = [this](int id) {
+    run_sql(fmt::format("BEGIN; DECLARE c CURSOR FOR SELECT v FROM t WHERE id > {}", id));
+    EXPECT_EQ(run_sql("FETCH 1 FROM c"), fmt::format("v{}", id + 1));
+    run_sql("COMMIT");
+  };
+  fetch_first_row(5);
+  const CacheStatistics before = get_statistics();
+  fetch_first_row(700);
+  EXPECT_EQ(get_statistics().plan_count, before.plan_count);
+}
+
+TEST_F(SqlProcessorTest, ReportsErrorPositionsInTheStatementsOwnText) {
+  EXPECT_EQ(run_sql("SELECT 1 FROM t WHERE id = '1'"), "1");
+  EXPECT_EQ(get_sql_error("SELECT 1000 FROM t WHERE id = 'x'").position, 31);
+  EXPECT_EQ(get_sql_error("SELECT 1, absent FROM t").position, 11);
+  EXPECT_EQ(get_sql_error("SELECT 1000, absent FROM t").position, 14);
+}
+
+TEST_F(SqlProcessorTest, CombinesParametersWithLiterals) {
+  session.parameters = {"7", std::nullopt};
+  EXPECT_EQ(run_sql("SELECT id + 1, $2::text FROM t WHERE id = $1"), "8|NULL");
+  session.parameters = {"9", "x"};
+  EXPECT_EQ(run_sql("SELECT id + 2, $2::text FROM t WHERE id = $1"), "11|x");
+}
+
+TEST_F(SqlProcessorTest, PlansAgainAfterATableHasGrown) {
+  const std::string query = "SELECT count(*) FROM t JOIN t u USING (n) WHERE t.id < 5";
+  EXPECT_EQ(run_sql(query), "4");
+  set_up_database("INSERT INTO t SELECT generate_series(2000, 30000)");
+  const CacheStatistics before = get_statistics();
+  EXPECT_EQ(run_sql(query), "4");
+  EXPECT_EQ(run_sql(query), "4");
+  EXPECT_EQ(get_statistics().plan_count, before.plan_count + 1);
+}
+
+TEST_F(SqlProcessorTest, BoundsItsCachesInBytes) {
+  constexpr std::size_t kCapacity = std::size_t{256} << 10;
+  database.processor.emplace(kCapacity);
+  for (int index = 1; index <= 300; ++index) {
+    ASSERT_EQ(run_sql(fmt::format("SELECT id AS c{0} FROM t WHERE id = {0}", index)),
+              std::to_string(index));
+  }
+  EXPECT_LE(get_statistics().size_bytes, kCapacity);
+}
+
+TEST_F(SqlProcessorTest, ResumesOnANewProcessorWithTheOriginalIndex) {
+  run_sql("BEGIN ISOLATION LEVEL READ COMMITTED");
+  run_sql("DECLARE c CURSOR FOR SELECT id FROM t WHERE n > -6 LIMIT 4");
+  EXPECT_EQ(run_sql("FETCH 2 FROM c"), "1\n2");
+  EXPECT_EQ(other.run_sql("CREATE INDEX ON t (n); UPDATE t SET n = -100 WHERE id = 3"), "UPDATE 1");
+  database.processor.emplace();
+  EXPECT_EQ(run_sql("FETCH ALL FROM c"), "3\n4");
+}
+
+TEST_F(SqlProcessorTest, ASnapshotCursorOutlivesItsTable) {
+  run_sql("BEGIN READ ONLY; DECLARE c CURSOR FOR SELECT v FROM t WHERE id > 997");
+  EXPECT_EQ(run_sql("FETCH 1 FROM c"), "v998");
+  EXPECT_EQ(other.run_sql("DROP TABLE t"), "DROP TABLE");
+  EXPECT_EQ(get_sql_error("SELECT * FROM t FOR SHARE").sqlstate, sqlstate::kReadOnlySqlTransaction);
+  EXPECT_EQ(run_sql("FETCH ALL FROM c"), "v999\nv1000");
+}
+
+TEST_F(SqlProcessorTest, AWriteUnderAnOldSnapshotOfTheCatalogFailsSerialization) {
+  run_sql("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+  EXPECT_EQ(other.run_sql("CREATE INDEX ON t (n)"), "CREATE INDEX");
+  EXPECT_EQ(get_sql_error("INSERT INTO t VALUES (0, 0)").sqlstate, sqlstate::kSerializationFailure);
+}
+
+TEST_F(SqlProcessorTest, RefusesBuffersBeyondTheMemoryLimitButStreamsWithoutThem) {
+  session.memory_limit = std::size_t{256} << 10;
+  const std::string rows = " FROM generate_series(1, 100000) i";
+  for (const std::string& query :
+       {"SELECT i" + rows + " ORDER BY -i", "SELECT DISTINCT i + 0" + rows,
+        "SELECT count(*)" + rows + " GROUP BY i + 0", "SELECT string_agg('abcd', '')" + rows,
+        "SELECT 0 NOT IN (SELECT i" + rows + ")", "SELECT sum(i) OVER ()" + rows}) {
+    EXPECT_EQ(get_sql_error(query).sqlstate, sqlstate::kOutOfMemory) << query;
+  }
+  EXPECT_EQ(run_sql("SELECT i" + rows + " ORDER BY -i LIMIT 2"), "100000\n99999");
+  EXPECT_EQ(run_sql("INSERT INTO t SELECT -i" + rows), "INSERT 0 100000");
+}
+
+TEST_F(SqlProcessorTest, ALongStatementYieldsAndCanBeCancelled) {
+  for (const std::string query :
+       {"SELECT count(*) FROM generate_series(1, 10000000000)",
+        "SELECT count(*) FROM t a, t b, t c, t d",
+        "WITH RECURSIVE c AS (SELECT 1 UNION ALL SELECT * FROM c) SELECT count(*) FROM c"}) {
+    QueryResult result;
+    const Task task = database.scheduler.start_task([&] { result = other.execute_script(query); });
+    database.run_task([&] {
+      database.scheduler.yield_now();
+      other.get_interrupts().raise_error({.sqlstate = sqlstate::kQueryCanceled});
+    });
+    ASSERT_TRUE(database.loop.run_until([&] { return !task.is_active(); }));
+    EXPECT_EQ(result.format_outcome(), "ERROR 57014: ") << query;
+  }
+}
+
+}  // namespace
+}  // namespace holdfast::sql
