@@ -1,0 +1,209 @@
+// Measures the booking workload's statements from their text to their rows, on one thread: the SQL
+// layer, transactions and trees, without sessions, replication or a WAL.
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <fstream>
+#include <random>
+#include <sstream>
+
+#include "common/check.h"
+#include "io/system_disk.h"
+#include "io/system_event_loop.h"
+#include "io/system_random.h"
+#include "sql/sql_processor.h"
+#include "sql/types/format_settings.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr SessionId kSessionId{1};
+constexpr ConcurrencyMode kLocking = ConcurrencyMode::kTwoPhaseLocking;
+constexpr ConcurrencyMode kSnapshot = ConcurrencyMode::kTransactionSnapshot;
+
+class StatelessSession final : public SessionServices {
+ public:
+  std::optional<std::string> get_setting(std::string_view) const override { return {}; }
+  void set_setting(std::string_view, std::optional<std::string>, bool) override {}
+  std::optional<std::int64_t> get_sequence_value(std::optional<TreeId>) const override { return {}; }
+  void set_sequence_value(TreeId, std::int64_t) override {}
+  bool acquire_advisory_lock(std::string_view, LockMode, WaitPolicy) override { return false; }
+  bool release_advisory_lock(std::string_view, LockMode) override { return false; }
+  void release_all_advisory_locks() override {}
+  void send_notice(std::string_view, const SqlError&) override {}
+};
+
+struct LastValueSink final : RowSink {
+  void start_result(const std::shared_ptr<const StatementDescription>&) override {}
+  bool write_row(std::span<const Value> row) override {
+    last_value = row.back();
+    return true;
+  }
+
+  Value last_value;
+};
+
+class SqlBenchmark {
+ public:
+  SqlBenchmark(Scheduler& scheduler, Disk& disk, int service_count)
+      : scheduler_(scheduler),
+        service_count_(service_count),
+        pages_(scheduler, disk, {.buffer_pool_size = std::size_t{2} << 30}),
+        transactions_(scheduler, pages_, ""),
+        interrupts_(scheduler) {
+    transactions_.set_record_writer(record_writer_);
+    transactions_.wait_for_stream_capacity = [this] { seal_frame(); };
+  }
+
+  void run_measurements() {
+    run_file("schema.sql", kLocking);
+    run_file("load.sql", kLocking);
+    for (int round = 0; round < 3; ++round) measure_statements();
+    run_file("check.sql", kSnapshot);
+  }
+
+ private:
+  // Nine choices in ten are among one tenth of the values from 1 to `count`.
+  int choose_number(int count) {
+    const int range = generator_() % 10 == 0 ? count : std::max(1, count / 10);
+    return 1 + static_cast<int>(generator_() % static_cast<unsigned>(range));
+  }
+
+  std::string choose_coach() {
+    return fmt::format("service_id = {} AND coach = {}", choose_number(service_count_),
+                       1 + generator_() % 8);
+  }
+
+  void measure_statements() {
+    const auto select_service = [this] {
+      return fmt::format(
+          "SELECT origin, destination, departs_at, base_fare FROM services WHERE service_id = {}",
+          choose_number(service_count_));
+    };
+    measure_statement("point SELECT, snapshot", kSnapshot, 1, select_service);
+    measure_statement("point SELECT, locking", kLocking, 1, select_service);
+    measure_statement("point UPDATE", kLocking, 1, [this] {
+      return fmt::format(
+          "UPDATE seat_legs SET fare_cents = fare_cents + 1 WHERE {} AND seat = {} AND leg = 1",
+          choose_coach(), 1 + generator_() % 100);
+    });
+    measure_statement("250 rows FOR UPDATE", kLocking, 250, [this] {
+      return fmt::format(
+          "SELECT seat, leg, status, fare_cents FROM seat_legs WHERE {} "
+          "AND seat BETWEEN 26 AND 50 ORDER BY seat, leg FOR UPDATE",
+          choose_coach());
+    });
+    measure_statement("search of 1,000 rows", kSnapshot, 1, [this] {
+      return fmt::format("SELECT count(*) FROM seat_legs WHERE {} AND leg = {} AND status = 'free'",
+                         choose_coach(), 1 + generator_() % 10);
+    });
+    measure_statement("lookup join of 4 rows", kSnapshot, 4, [this] {
+      return fmt::format(
+          "SELECT b.booking_id, b.created_at, b.total, t.service_id, t.coach, t.seat, t.passenger "
+          "FROM bookings b JOIN tickets t ON t.booking_id = b.booking_id "
+          "WHERE b.customer_id = {} ORDER BY b.booking_id DESC LIMIT 5",
+          choose_number(100 * service_count_));
+    });
+  }
+
+  // Each statement is a transaction of its own, and its commit is included.
+  template <typename Generator>
+  void measure_statement(std::string_view name, ConcurrencyMode mode,
+                         std::uint64_t expected_row_count, Generator generate_text) {
+    std::vector<std::string> texts(50000);
+    std::ranges::generate(texts, generate_text);
+    const auto measure = [&](auto run_text) {
+      const TimePoint start_time = scheduler_.get_loop().get_time();
+      for (const std::string& text : texts) run_text(text);
+      return static_cast<double>((scheduler_.get_loop().get_time() - start_time).count()) /
+             static_cast<double>(texts.size());
+    };
+    const double parse_time = measure([&](const auto& text) { processor_.parse_script(text); });
+    const double total_time = measure([&](const auto& text) {
+      HOLDFAST_CHECK(run_statement(processor_.parse_script(text)[0], mode) == expected_row_count);
+    });
+    fmt::print("{:<24} {:7.2f} us, of which parse_script {:.2f} us\n", name, total_time, parse_time);
+  }
+
+  void run_file(const std::string& name, ConcurrencyMode mode) {
+    std::ostringstream content;
+    content << std::ifstream(std::filesystem::path(HOLDFAST_WORKLOAD_DIRECTORY) / name).rdbuf();
+    const TimePoint start_time = scheduler_.get_loop().get_time();
+    for (const Statement& statement : processor_.parse_script(absl::StrReplaceAll(
+             content.str(), {{":service_count", std::to_string(service_count_)}}))) {
+      if (statement.get_kind() == StatementKind::kSessionCommand) continue;
+      run_statement(statement, mode);
+      // The queries are those of check.sql, which count violations.
+      HOLDFAST_CHECK(statement.get_kind() != StatementKind::kReadOnlyQuery ||
+                     sink_.last_value.get_integer() == 0);
+    }
+    const std::chrono::duration<double> duration = scheduler_.get_loop().get_time() - start_time;
+    fmt::print("{:<24} {:7.2f} s\n", name, duration.count());
+  }
+
+  std::uint64_t run_statement(const Statement& statement, ConcurrencyMode mode) {
+    DataAccess access(transactions_, kSessionId, interrupts_);
+    ExecutionContext context{.access = access,
+                             .session = session_,
+                             .random = random_,
+                             .loop = scheduler_.get_loop(),
+                             .format_settings = format_settings_,
+                             .concurrency_mode = mode,
+                             .memory_limit = std::size_t{1} << 30};
+    const ExecutionResult result = processor_.execute_statement(statement, {}, {}, {}, context, sink_);
+    if (mode == kLocking) commit_transaction();
+    return result.row_count.value_or(0);
+  }
+
+  void commit_transaction() {
+    if (transactions_.versions.get_table().find_transaction(kSessionId) != nullptr) {
+      const Lsn lsn = record_writer_.get_lsn();
+      transactions_.versions.append_commit(kSessionId);
+      seal_frame();
+      transactions_.versions.publish_commits(lsn);
+    }
+    transactions_.locks.release_transaction_locks(kSessionId);
+    seal_frame();
+  }
+
+  void seal_frame() {
+    transactions_.versions.finish_frame();
+    record_writer_.start_frame(get_successor(record_writer_.get_lsn()));
+  }
+
+  Scheduler& scheduler_;
+  int service_count_;
+  RecordWriter record_writer_{[] {}};
+  PageStore pages_;
+  TransactionManager transactions_;
+  Interrupts interrupts_;
+  SqlProcessor processor_;
+  StatelessSession session_;
+  SystemRandom random_;
+  FormatSettings format_settings_;
+  LastValueSink sink_;
+  std::mt19937_64 generator_{std::random_device{}()};
+};
+
+}  // namespace
+}  // namespace holdfast::sql
+
+int main(int argument_count, char** arguments) {
+  using namespace holdfast;
+  const int service_count = argument_count > 2 ? std::atoi(arguments[2]) : 200;
+  if (argument_count < 2 || !std::filesystem::is_directory(arguments[1]) ||
+      !std::filesystem::is_empty(arguments[1]) || service_count < 1) {
+    fmt::print(stderr, "usage: sql_benchmark EMPTY_DIRECTORY [SERVICE_COUNT]\n");
+    return 2;
+  }
+  SystemEventLoop loop;
+  Scheduler scheduler(loop, std::rethrow_exception);
+  SystemDisk disk(loop, scheduler, arguments[1]);
+  const Task task = scheduler.start_task([&] {
+    sql::SqlBenchmark(scheduler, disk, service_count).run_measurements();
+    loop.request_stop();
+  });
+  loop.run_until_stopped();
+}
