@@ -73,6 +73,7 @@ struct Expression {
   bool has_slot = false;
   bool has_subquery = false;
   std::size_t node_count = 1;
+  std::size_t depth = 1;
 
   [[nodiscard]] bool is_volatile() const { return volatility == Volatility::kVolatile; }
   // Returns whether `function` is an equality that agrees with hash_value and compare_values.

@@ -1,7 +1,11 @@
 #include "sql/binder/expression_builder.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
+
+#include "common/sql_error.h"
 
 namespace holdfast::sql {
 namespace {
@@ -27,6 +31,7 @@ ExpressionPtr make_expression(Expression expression) {
       expression.kind == ExpressionKind::kSlot || expression.kind == ExpressionKind::kLet;
   expression.has_subquery = expression.kind == ExpressionKind::kSubquery;
   expression.node_count = 1;
+  expression.depth = 1;
   if (expression.function != nullptr) {
     expression.volatility = std::max(expression.volatility, expression.function->volatility);
   }
@@ -35,6 +40,12 @@ ExpressionPtr make_expression(Expression expression) {
     expression.has_slot |= argument->has_slot;
     expression.has_subquery |= argument->has_subquery;
     expression.node_count += argument->node_count;
+    expression.depth = std::max(expression.depth, argument->depth + 1);
+  }
+  if (expression.depth > kMaxExpressionDepth) {
+    throw_sql_error(
+        sqlstate::kStatementTooComplex,
+        fmt::format("an expression can be nested at most {} levels deep", kMaxExpressionDepth));
   }
   return std::make_shared<const Expression>(std::move(expression));
 }

@@ -6,7 +6,11 @@
 
 namespace holdfast::sql {
 
-// Completes the tree properties of `expression` from its arguments.
+// Bounds the recursion of the destructor, which cannot check the stack.
+inline constexpr std::size_t kMaxExpressionDepth = 2000;
+
+// Completes the tree properties of `expression` from its arguments. Throws 54001 past
+// kMaxExpressionDepth.
 ExpressionPtr make_expression(Expression expression);
 ExpressionPtr make_expression(ExpressionKind kind, TypeId type_id, ExpressionList arguments);
 

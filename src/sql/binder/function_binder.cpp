@@ -15,6 +15,7 @@ namespace holdfast::sql {
 namespace {
 
 constexpr std::size_t kMaxArgumentCount = 100;
+constexpr std::size_t kMaxWindowCount = 256;  // Each adds levels to the plan.
 
 struct WindowFunction {
   std::string_view name;
@@ -317,6 +318,10 @@ class CallBinder {
           are_orders_equal(other.order_by, window.order_by)) {
         return other;
       }
+    }
+    if (scope_.query->windows.size() == kMaxWindowCount) {
+      throw_error(sqlstate::kStatementTooComplex,
+                  fmt::format("a query can have at most {} different windows", kMaxWindowCount));
     }
     return scope_.query->windows.emplace_back(std::move(window));
   }

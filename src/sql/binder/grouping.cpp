@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 #include "common/fiber.h"
 #include "sql/binder/binder_state.h"
@@ -44,6 +46,35 @@ void collect_determined_slots(const Relation& relation, const BoundQuery& query,
   }
 }
 
+// Checks what the group keys read, and turns their set-returning calls into lateral FROM items.
+void prepare_group_inputs(BoundQuery& query) {
+  SlotSet read_slots;
+  for (const SlotAssignment& key : query.group_keys) collect_slots(*key.value, read_slots);
+  InnerJoin join{.inputs = {query.from}};
+  for (std::vector<GeneratorCall>& calls : std::views::reverse(query.generator_levels)) {
+    GenerateNode node;
+    std::erase_if(calls, [&](const GeneratorCall& call) {
+      if (!read_slots.contains(call.result_slots.front())) return false;
+      collect_slots(*call.call, read_slots);
+      node.calls.push_back(call);
+      return true;
+    });
+    if (!node.calls.empty()) join.inputs.push_back(make_relation(std::move(node)));
+  }
+  // An ordinal or an alias in GROUP BY can name any output.
+  if (std::ranges::any_of(get_aggregate_slots(query),
+                          [&](Slot slot) { return read_slots.contains(slot); })) {
+    throw_sql_error(sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY");
+  }
+  if (std::ranges::any_of(get_window_slots(query),
+                          [&](Slot slot) { return read_slots.contains(slot); })) {
+    throw_sql_error(sqlstate::kWindowingError, "window functions are not allowed in GROUP BY");
+  }
+  if (join.inputs.size() == 1) return;
+  query.from = make_relation(std::move(join));
+  std::erase_if(query.generator_levels, [](const auto& calls) { return calls.empty(); });
+}
+
 }  // namespace
 
 void add_group_key(BoundStatement& statement, BoundQuery& query, const ExpressionPtr& key) {
@@ -52,6 +83,7 @@ void add_group_key(BoundStatement& statement, BoundQuery& query, const Expressio
 }
 
 void apply_grouping(BoundStatement& statement, BoundQuery& query) {
+  prepare_group_inputs(query);
   const SlotSet input_slots = get_assigned_slots(*query.from);
   SlotSet determined_slots;
   collect_determined_slots(*query.from, query, determined_slots);

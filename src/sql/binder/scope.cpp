@@ -95,7 +95,8 @@ ExpressionPtr import_column(Scope& scope, const Scope& owner, const ExpressionPt
 }  // namespace
 
 void record_column_use(const Scope& scope, const Expression& value) {
-  if (scope.view != nullptr || scope.query == nullptr || value.kind != ExpressionKind::kSlot) return;
+  if (scope.view != nullptr || scope.query == nullptr || value.kind != ExpressionKind::kSlot)
+    return;
   BoundStatement& statement = scope.state.statement;
   const SlotDescription& slot = statement.slots[value.index];
   for (ViewDependency& relation : statement.named_relations) {

@@ -114,17 +114,8 @@ void bind_group_by(Scope& scope, const ast::ExpressionList& keys) {
       bind_group_by(scope, row->fields);
       continue;
     }
-    const ExpressionPtr key = bind_key(scope, *node, {"GROUP BY"});
-    // An ordinal or an alias can name any output.
-    const auto reject_calls = [&](const SlotSet& slots, SqlState sqlstate, std::string_view kind) {
-      if (!reads_any_slot(*key, slots)) return;
-      throw_error_at(node->location, sqlstate,
-                     fmt::format("{} functions are not allowed in GROUP BY", kind));
-    };
-    reject_calls(get_aggregate_slots(query), sqlstate::kGroupingError, "aggregate");
-    reject_calls(get_window_slots(query), sqlstate::kWindowingError, "window");
-    reject_calls(get_generator_slots(query), sqlstate::kFeatureNotSupported, "set-returning");
-    add_group_key(scope.state.statement, query, key);
+    add_group_key(scope.state.statement, query,
+                  bind_key(scope, *node, {.name = "GROUP BY", .allows_generators = true}));
   }
 }
 

@@ -48,6 +48,21 @@ bool mark_constant_literals(std::vector<LiteralParameter>& literals) {
   return has_new_constant;
 }
 
+// Returns false if the statement must be bound again, with more literals as constants.
+bool try_bind_statement(BinderState& state, const ast::Query& query) {
+  try {
+    bind_statement(state, query);
+  } catch (const SqlException& exception) {
+    // ON CONFLICT can match an index only after its constants are folded.
+    if (exception.get_error().sqlstate != sqlstate::kInvalidColumnReference ||
+        !mark_constant_literals(state.literals)) {
+      throw;
+    }
+    return false;
+  }
+  return !mark_constant_literals(state.literals);
+}
+
 CommandKind get_command_kind(const BoundQuery& query) {
   if (std::holds_alternative<InsertNode>(query.write)) return CommandKind::kInsert;
   if (std::holds_alternative<UpdateNode>(query.write)) return CommandKind::kUpdate;
@@ -97,8 +112,7 @@ StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& opti
   // Each pass that is repeated has turned at least one more literal into a constant.
   while (true) {
     BinderState binder{context, get_declared_types(options), literals};
-    bind_statement(binder, query);
-    if (!mark_constant_literals(binder.literals)) {
+    if (try_bind_statement(binder, query)) {
       StatementPlanPtr plan = plan_bound_statement(binder, options);
       if (!mark_constant_literals(binder.literals)) {
         if (!options.resumed_tree_id || plan->resumable_scan != nullptr) return plan;

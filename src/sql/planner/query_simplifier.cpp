@@ -11,6 +11,8 @@ namespace {
 
 // Substituting larger outputs through nested queries could grow a tree exponentially.
 constexpr std::size_t kMaxSubstitutedNodeCount = 64;
+// Further subqueries of one WHERE clause remain filters, which keeps the join small.
+constexpr int kMaxConvertedSubqueryCount = 16;
 
 bool is_substitutable(const ExpressionPtr& value) {
   return !value->is_volatile() && value->node_count <= kMaxSubstitutedNodeCount;
@@ -62,6 +64,7 @@ class Simplifier {
  private:
   // Returns false if `condition` must remain a filter.
   bool convert_to_join(const Expression& condition) {
+    if (converted_subquery_count_ == kMaxConvertedSubqueryCount) return false;
     const bool is_negated = condition.kind == ExpressionKind::kNot;
     const Expression& call = is_negated ? *condition.arguments[0] : condition;
     if (call.kind != ExpressionKind::kSubquery || !reads_any_slot(call, local_slots_)) return false;
@@ -101,6 +104,7 @@ class Simplifier {
   }
 
   void add_join(JoinKind kind, RelationPtr right, ExpressionList conditions) {
+    ++converted_subquery_count_;
     query_.from =
         make_relation(OuterJoin{kind, query_.from, std::move(right), std::move(conditions)});
   }
@@ -149,6 +153,7 @@ class Simplifier {
   BoundStatement& statement_;
   BoundQuery& query_;
   SlotSet local_slots_;
+  int converted_subquery_count_ = 0;
 };
 
 // Moves the HAVING conditions that read only group keys to WHERE.
