@@ -55,7 +55,9 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
       clients_(context_.loop, context_.network, context_.random,
                {.listen_address = options_.client_address,
                 .cluster_secret = options_.cluster_secret,
-                .pair_name = options_.pair_name},
+                .pair_name = options_.pair_name,
+                // A client cannot notice that only its own packets are lost, so this is its stall.
+                .silence_timeout = 4 * options_.failure_timeout},
                make_client_handlers()),
       resources_(context_, clients_, std::move(environment.create_state)),
       tracker_(context_, environment.configuration_store) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <spdlog/details/null_mutex.h>
 #include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <bit>
@@ -34,7 +35,12 @@ SimulatedWorld::SimulatedWorld(std::uint64_t seed, bool should_print_log)
       scheduler(clock, std::rethrow_exception),
       network(clock, generate_seed()),
       etcd(clock, generate_seed()),
-      is_printing_log(should_print_log) {}
+      is_printing_log(should_print_log),
+      previous_default_logger_(spdlog::default_logger()) {
+  spdlog::set_default_logger(make_logger("library"));
+}
+
+SimulatedWorld::~SimulatedWorld() { spdlog::set_default_logger(previous_default_logger_); }
 
 std::shared_ptr<spdlog::logger> SimulatedWorld::make_logger(const std::string& host) {
   auto logger = std::make_shared<spdlog::logger>(host, std::make_shared<WorldSink>(*this, host));

@@ -22,6 +22,7 @@ inline constexpr const char* kPassword = "simulated password";
 // What all processes of one simulation share: time, the network, etcd, the log and the verdict.
 struct SimulatedWorld {
   SimulatedWorld(std::uint64_t seed, bool should_print_log);
+  ~SimulatedWorld();
 
   // Returns a logger whose lines go to write_log().
   std::shared_ptr<spdlog::logger> make_logger(const std::string& host);
@@ -45,6 +46,10 @@ struct SimulatedWorld {
   std::vector<std::string> violations;
   // The number of epochs that began without the volatile state, and so ended every session.
   std::uint64_t recovery_count = 0;
+
+ private:
+  // The client library logs through the default logger, which this world replaces while it exists.
+  std::shared_ptr<spdlog::logger> previous_default_logger_;
 };
 
 // The loop, scheduler, network interface and randomness of one process.
