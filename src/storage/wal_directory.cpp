@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 #include <cstring>
 #include <set>
 
@@ -77,20 +78,20 @@ void set_stored_size(WalSegment& segment, std::uint64_t size) {
 SegmentList open_segment_chain(Disk& disk, const std::set<SegmentNumber>& numbers) {
   SegmentList segments;
   SegmentHeader successor{};
-  for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
+  for (const SegmentNumber number : boost::adaptors::reverse(numbers)) {
     // Skip the segments that a truncation left behind, and all before the start of the log.
-    if (!segments.empty() && *number > successor.previous_number) continue;
-    if (!segments.empty() && *number < successor.previous_number) {
+    if (!segments.empty() && number > successor.previous_number) continue;
+    if (!segments.empty() && number < successor.previous_number) {
       throw CorruptionError(fmt::format("log file \"{}\" is missing",
                                         format_segment_name(successor.previous_number)));
     }
-    std::unique_ptr<File> file = disk.open_file(format_segment_name(*number));
-    const SegmentHeader header = read_segment_header(*file, *number);
+    std::unique_ptr<File> file = disk.open_file(format_segment_name(number));
+    const SegmentHeader header = read_segment_header(*file, number);
     if (!header.is_active) {
       if (segments.empty()) continue;
-      throw_damaged_record(*number, 0);
+      throw_damaged_record(number, 0);
     }
-    auto segment = std::make_shared<WalSegment>(*number, header.base_position);
+    auto segment = std::make_shared<WalSegment>(number, header.base_position);
     set_stored_size(*segment, segments.empty() ? file->get_size() : successor.previous_size);
     segment->file = std::move(file);
     segments.push_front(std::move(segment));

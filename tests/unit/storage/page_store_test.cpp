@@ -268,7 +268,9 @@ TEST_F(PageStoreTest, ALongScanReadsAheadAndSparesFrequentlyUsedLeaves) {
     for (std::size_t row = 1; cursor.move_next(); ++row) {
       ASSERT_EQ(row % 20000 == 0 ? read_hot_rows() : 0, 0U);
     }
-    EXPECT_LT(store.get_statistics().miss_count, process_->disk.read_count / 2);
+    constexpr std::size_t kLeafCount = 100000 / (storage::TreeNode::kCapacity / 120);
+    EXPECT_LT(store.get_statistics().miss_count, kLeafCount / 2);
+    EXPECT_LT(process_->disk.read_count, kLeafCount / 2);
   });
 }
 
