@@ -12,7 +12,6 @@
 #include <stdexcept>
 
 #include "cli/text_file.h"
-#include "io/socket_address.h"
 
 namespace holdfast::cli {
 namespace {
@@ -96,16 +95,6 @@ std::string parse_name(const std::string& text) {
   if (text.empty() || text.size() > kMaxNameSize || !std::ranges::all_of(text, is_allowed)) {
     throw_invalid_value("\"{}\" is not a name; expected 1 to {} ASCII letters, digits, '_' or '-'",
                         text, kMaxNameSize);
-  }
-  return text;
-}
-
-std::string parse_loopback_address(const std::string& text) {
-  if (!SocketAddress(text).is_loopback()) {
-    throw_invalid_value(
-        "{} is not a loopback address, and this release has no TLS to protect other connections; "
-        "use 127.0.0.1 or [::1]",
-        text);
   }
   return text;
 }

@@ -26,9 +26,6 @@ std::string format_duration(Duration duration);
 // Accepts 1 to 63 ASCII letters, digits, '_' and '-'.
 std::string parse_name(const std::string& text);
 
-// Accepts a SocketAddress on a loopback interface, because connections are not encrypted.
-std::string parse_loopback_address(const std::string& text);
-
 // Splits "NAME=VALUE". `expected_form` appears in the error message.
 std::pair<std::string, std::string> parse_named_value(const std::string& text,
                                                       const std::string& expected_form);

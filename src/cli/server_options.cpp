@@ -43,8 +43,10 @@ OptionDefinition define_name(const std::string& key, const std::string& descript
 }
 
 OptionDefinition define_address(const std::string& key, const std::string& description,
-                                std::string& target) {
-  return define_scalar(key, "IP:PORT", description, target, parse_loopback_address);
+                                std::string& target, const TrustedNetworks& networks) {
+  return define_scalar(key, "IP:PORT", description, target, [&networks](const std::string& text) {
+    return networks.parse_address(text);
+  });
 }
 
 OptionDefinition define_duration(const std::string& key, const std::string& description,
@@ -90,6 +92,15 @@ OptionDefinition define_list(const std::string& key, const std::string& value_na
           .apply_value = std::move(add_value)};
 }
 
+// Must precede the addresses, because options apply in the order of their definitions.
+OptionDefinition define_trusted_networks(TrustedNetworks& networks) {
+  OptionDefinition definition = define_list(
+      "trusted_networks", "IP/BITS", "Private networks that may carry unencrypted traffic",
+      [&networks](const std::string& text) { networks.add_network(text); });
+  definition.is_required = false;
+  return definition;
+}
+
 spdlog::level::level_enum parse_log_level(const std::string& text) {
   if (text != "debug" && text != "info" && text != "warning" && text != "error") {
     throw std::invalid_argument(
@@ -105,17 +116,17 @@ OptionDefinition define_log_level(spdlog::level::level_enum& target) {
       target, parse_log_level);
 }
 
-void add_peer(ReplicaOptions& options, const std::string& text) {
+void add_peer(ReplicaOptions& options, const TrustedNetworks& networks, const std::string& text) {
   const auto [name, address] = parse_named_value(text, "NAME=IP:PORT");
   if (name == options.node_name ||
       std::ranges::count(options.peers, name, &PeerAddress::node_name) > 0) {
     throw std::invalid_argument(
         fmt::format("node name \"{}\" is used twice; list each other node once", name));
   }
-  options.peers.push_back({name, parse_loopback_address(address)});
+  options.peers.push_back({name, networks.parse_address(address)});
 }
 
-void add_pair(GatewayOptions& options, const std::string& text) {
+void add_pair(GatewayOptions& options, const TrustedNetworks& networks, const std::string& text) {
   const auto [name, address_list] = parse_named_value(text, "NAME=IP:PORT,IP:PORT");
   if (options.pairs.contains(name)) {
     throw std::invalid_argument(
@@ -123,7 +134,7 @@ void add_pair(GatewayOptions& options, const std::string& text) {
   }
   for (const auto address : absl::StrSplit(address_list, ',')) {
     options.pairs[name].push_back(
-        parse_loopback_address(std::string(absl::StripAsciiWhitespace(address))));
+        networks.parse_address(std::string(absl::StripAsciiWhitespace(address))));
   }
 }
 
@@ -132,23 +143,26 @@ void add_pair(GatewayOptions& options, const std::string& text) {
 std::vector<OptionDefinition> define_options(NodeCommand& command) {
   NodeOptions& node = command.options;
   ReplicaOptions& replica = node.replica;
+  TrustedNetworks& networks = command.trusted_networks;
   return {
       mark_required(define_name("pair", "Name of the pair and of its database", replica.pair_name)),
       mark_required(
           define_name("name", "Name of this node, unique in the pair", replica.node_name)),
       mark_required(
           define_path("data_dir", "Data directory; created if missing", node.data_directory)),
-      mark_required(
-          define_address("client_address", "Listen address for gateways", replica.client_address)),
+      define_trusted_networks(networks),
+      mark_required(define_address("client_address", "Listen address for gateways",
+                                   replica.client_address, networks)),
       mark_required(define_address("peer_address", "Listen address for the other nodes",
-                                   replica.peer_address)),
-      define_address("status_address", "Listen address for GET /status", node.status_address),
+                                   replica.peer_address, networks)),
+      define_address("status_address", "Listen address for GET /status", node.status_address,
+                     networks),
       define_list("peers", "NAME=IP:PORT", "Name and peer address of each other node of the pair",
-                  [&replica](const std::string& text) { add_peer(replica, text); }),
+                  [&](const std::string& text) { add_peer(replica, networks, text); }),
       define_list("etcd_endpoints", "IP:PORT", "Client address of each etcd member",
-                  [&node](const std::string& text) {
+                  [&](const std::string& text) {
                     node.etcd_endpoints.push_back(
-                        parse_loopback_address(std::string(absl::StripPrefix(text, "http://"))));
+                        networks.parse_address(std::string(absl::StripPrefix(text, "http://"))));
                   }),
       define_cluster_secret(replica.cluster_secret),
       define_name("user", append_default("Database user", node.user), node.user),
@@ -173,12 +187,14 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
 
 std::vector<OptionDefinition> define_options(GatewayCommand& command) {
   GatewayOptions& gateway = command.options;
+  TrustedNetworks& networks = command.trusted_networks;
   return {
+      define_trusted_networks(networks),
       define_address("listen_address",
                      append_default("Listen address for applications", gateway.listen_address),
-                     gateway.listen_address),
+                     gateway.listen_address, networks),
       define_list("pairs", "NAME=IP:PORT,...", "Name of each pair and its nodes' client addresses",
-                  [&gateway](const std::string& text) { add_pair(gateway, text); }),
+                  [&](const std::string& text) { add_pair(gateway, networks, text); }),
       define_cluster_secret(gateway.cluster_secret),
       define_scalar(
           "threads", "COUNT", append_default("Number of threads", gateway.thread_count),

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cli/option_set.h"
+#include "cli/trusted_networks.h"
 #include "gateway/gateway.h"
 #include "node/node.h"
 
@@ -16,11 +17,13 @@ namespace holdfast::cli {
 
 struct NodeCommand {
   NodeOptions options;
+  TrustedNetworks trusted_networks;
   spdlog::level::level_enum log_level = spdlog::level::info;
 };
 
 struct GatewayCommand {
   GatewayOptions options;
+  TrustedNetworks trusted_networks;
   std::filesystem::path ready_file;  // Empty: none.
   spdlog::level::level_enum log_level = spdlog::level::info;
 };

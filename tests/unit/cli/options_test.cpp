@@ -56,6 +56,13 @@ TEST_F(OptionsTest, ReadsAFileWithAByteOrderMarkAndCrlf) {
   EXPECT_EQ(read_node_options(config).replica.pair_name, "sales");
 }
 
+TEST_F(OptionsTest, AcceptsAnAddressInATrustedNetwork) {
+  const std::string config = absl::StrReplaceAll(
+      kNodeConfig,
+      {{"\"127.0.0.1:7001\"", "\"10.1.2.4:7001\"\ntrusted_networks = [\"10.1.2.0/24\"]"}});
+  EXPECT_EQ(read_node_options(config).replica.client_address, "10.1.2.4:7001");
+}
+
 TEST_F(OptionsTest, NamesTheLineAndTheFixOfAnError) {
   struct TestCase {
     std::string old_text;
@@ -70,6 +77,10 @@ TEST_F(OptionsTest, NamesTheLineAndTheFixOfAnError) {
       {"\"1.5s\"", "1.5s", "node.toml:10: invalid TOML"},
       {"127.0.0.1:7001", "0.0.0.0:7001",
        "node.toml:4: client_address: 0.0.0.0:7001 is not a loopback"},
+      {"\"127.0.0.1:7001\"", "\"10.1.3.4:7001\"\ntrusted_networks = [\"10.1.2.0/24\"]",
+       "node.toml:4: client_address: 10.1.3.4:7001 is not a loopback"},
+      {"\"1.5s\"", "\"1.5s\"\ntrusted_networks = [\"10.1.2.0\"]",
+       "node.toml:11: trusted_networks: \"10.1.2.0\" is not an IPv4 network"},
       {"127.0.0.1:7001", "127.0.0.1:70001",
        "node.toml:4: client_address: \"127.0.0.1:70001\" is not an address"},
       {"b=", "a=", "node.toml:6: peers: node name \"a\" is used twice"},
