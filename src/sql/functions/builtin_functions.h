@@ -31,6 +31,9 @@ Value cast_array_elements(Arguments arguments, const CallContext& context);
 
 // Returns the argument at `index`, which is not NULL, in its text output format.
 std::string format_argument(Arguments arguments, std::size_t index, const CallContext& context);
+// Like format_argument, but as a cast to text: a bool is a word and char(n) loses its padding.
+std::string cast_argument_to_text(Arguments arguments, std::size_t index,
+                                  const CallContext& context);
 
 // Rounds `number` to `type`, which is float4 or float8. Throws 22003 if the result is infinite or
 // zero and the corresponding flag does not allow that.

@@ -11,7 +11,6 @@
 #include "sql/types/json.h"
 #include "sql/types/numeric.h"
 #include "sql/types/type_info.h"
-#include "sql/types/utf8.h"
 #include "sql/types/value_errors.h"
 #include "sql/types/wire_format.h"
 
@@ -118,11 +117,8 @@ void add_string_casts(FunctionBuilder& builder) {
     builder.add_cast(kBpchar, type, kImplicit, call_adapted<ascii::trim_padding>);
     builder.add_cast(kChar, type, type == kText ? kImplicit : kAssignment, cast_via_text);
     builder.add_cast(type, kChar, kAssignment, cast_via_text);
-    builder.add_cast(type, kName, kImplicit, [](std::string_view text, const CallContext& context) {
-      const bool is_padded = context.argument_types[0] == kBpchar;
-      return truncate_utf8(is_padded ? ascii::trim_padding(text) : text, kMaxNameSize);
-    });
-    builder.add_cast(kBool, type, kAssignment, [](bool value) { return value ? "true" : "false"; });
+    builder.add_cast(type, kName, kImplicit, cast_via_text);
+    builder.add_cast(kBool, type, kAssignment, cast_via_text);
   }
   builder.add_cast(kPgNodeTree, kText, kImplicit);
   builder.add_cast(kChar, kInt4, kExplicit, [](std::string_view byte) {
@@ -173,8 +169,16 @@ std::string format_argument(Arguments arguments, std::size_t index, const CallCo
                            context.get_format_settings());
 }
 
+std::string cast_argument_to_text(Arguments arguments, std::size_t index,
+                                  const CallContext& context) {
+  const TypeId type = context.argument_types[index];
+  if (type == kBool) return arguments[index].get_bool() ? "true" : "false";
+  if (type == kBpchar) return std::string(ascii::trim_padding(arguments[index].get_string()));
+  return format_argument(arguments, index, context);
+}
+
 Value cast_via_text(Arguments arguments, const CallContext& context) {
-  const std::string text = format_argument(arguments, 0, context);
+  const std::string text = cast_argument_to_text(arguments, 0, context);
   const FormatSettings& settings = context.get_format_settings();
   if (context.execution == nullptr ||
       get_type_info(context.result_type).category != TypeCategory::kDateTime) {

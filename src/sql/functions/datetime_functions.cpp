@@ -16,8 +16,8 @@ using enum TypeId;
 using enum TimeUnit;
 using std::int64_t;
 
-TimeUnit get_time_unit(std::string_view name) {
-  if (const auto unit = find_time_unit(name)) return *unit;
+TimeUnit get_time_unit(std::string_view name, TimeUnit max_unit = kTimeZoneMinute) {
+  if (const auto unit = find_time_unit(name); unit && *unit <= max_unit) return *unit;
   throw_formatted_error(sqlstate::kInvalidParameterValue, "unit {} not recognized",
                         quote_input(name));
 }
@@ -150,8 +150,7 @@ absl::CivilDay truncate_day(absl::CivilDay day, TimeUnit unit) {
 }
 
 Value truncate_timestamp(Arguments arguments, const CallContext& context) {
-  const TimeUnit unit = get_time_unit(arguments[0].get_string());
-  if (unit > kMillennium) throw_unsupported_unit(arguments[0].get_string(), context.result_type);
+  const TimeUnit unit = get_time_unit(arguments[0].get_string(), kMillennium);
   const int64_t timestamp = arguments[1].get_integer();
   if (!is_finite_timestamp(timestamp)) return arguments[1];
   const absl::TimeZone zone = arguments.size() > 2
@@ -163,8 +162,8 @@ Value truncate_timestamp(Arguments arguments, const CallContext& context) {
 }
 
 Interval truncate_interval_by_name(std::string_view name, Interval interval) {
-  const TimeUnit unit = get_time_unit(name);
-  if (unit == kWeek || unit > kMillennium) throw_unsupported_unit(name, kInterval);
+  const TimeUnit unit = get_time_unit(name, kMillennium);
+  if (unit == kWeek) throw_unsupported_unit(name, kInterval);
   return truncate_interval(interval, unit);
 }
 

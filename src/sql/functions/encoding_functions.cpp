@@ -84,11 +84,11 @@ string_view convert_encoding(string_view bytes, string_view encoding) {
   return bytes;
 }
 
+// The result has the same value whether or not backslashes are escapes in ordinary literals.
 std::string quote_string(string_view text) {
-  std::string literal = text.find('\\') == string_view::npos ? "'" : "E'";
-  for (const char character : text)
-    literal.append(character == '\'' || character == '\\' ? 2 : 1, character);
-  return literal + "'";
+  std::string escaped;
+  for (const char character : text) escaped.append(character == '\\' ? 2 : 1, character);
+  return (escaped.size() > text.size() ? "E" : "") + format_string_literal(escaped);
 }
 
 // `specifier` is 's', 'I' or 'L'.
@@ -161,8 +161,9 @@ void add_encoding_functions(FunctionBuilder& builder) {
   });
   builder.add_function("quote_ident", {kText}, kText, call_adapted<format_identifier>);
   const auto quote_argument = [](Arguments arguments, const CallContext& context) {
-    return Value::from_string(
-        arguments[0].is_null() ? "NULL" : quote_string(format_argument(arguments, 0, context)));
+    return Value::from_string(arguments[0].is_null()
+                                  ? "NULL"
+                                  : quote_string(cast_argument_to_text(arguments, 0, context)));
   };
   builder.add_function("quote_literal", {kAny}, kText, quote_argument, Volatility::kStable);
   builder.add_function("quote_nullable", {kAny}, kText, quote_argument, Volatility::kStable)

@@ -185,6 +185,7 @@ std::string format_number(const Value& value, string_view format_text) {
     fraction = fraction.substr(
         0, std::max(fraction.find_last_not_of('0'), fraction_format.rfind('0') + 1) + 1);
   }
+  if (integer.empty() && fraction == ".") integer = "0";
   std::string result = format.substr(0, point_index);
   const std::size_t first_zero_index = result.find('0');
   std::size_t start = point_index;
@@ -218,7 +219,13 @@ void add_formatting_functions(FunctionBuilder& builder) {
                          });
   }
   builder.add_function("to_char", {kFloat8, kText}, kText, [](double number, string_view format) {
-    return format_number(parse_numeric(fmt::format("{:.40f}", number)), format);
+    // A float rounds half to even, unlike a numeric.
+    const std::size_t point_index = format.find_first_of(".Dd");
+    const std::size_t scale =
+        point_index == string_view::npos ? 0 : format.size() - point_index - 1;
+    return format_number(parse_numeric(fmt::format("{:.{}f}", number,
+                                                   std::min<std::size_t>(scale, kMaxNumericScale))),
+                         format);
   });
 }
 

@@ -18,6 +18,8 @@ using std::string_view;
 constexpr std::size_t kStepsPerInterruptCheck = 1 << 16;
 constexpr std::size_t kMaxCachedRegexCount = 32;
 constexpr std::size_t kMaxRegexSize = 64 << 10;
+// RE2 cannot be interrupted, and its worst case is the text size times the program size.
+constexpr std::size_t kMaxRegexStepCount = std::size_t{1} << 27;
 
 string_view consume_utf8_character(string_view& text) {
   const string_view character = get_character_prefix(text, 1);
@@ -113,6 +115,10 @@ std::string translate_regex(string_view pattern) {
     const string_view character = consume_utf8_character(pattern);
     if (character.find_first_of("123456789") == 0)
       throw_unsupported("a back reference in a regular expression");
+    if (character == "C") {
+      // In RE2 it matches one byte, which could split a character.
+      throw_sql_error(sqlstate::kInvalidRegularExpression, "invalid regular expression escape \\C");
+    }
     if (kEscapes.contains(character)) {
       result.append(kEscapes.at(character));
     } else {
@@ -157,9 +163,22 @@ std::shared_ptr<const RE2> get_regex(string_view pattern, bool ignores_case) {
   return cache.emplace(std::move(key), compile_regex(pattern, ignores_case)).first->second;
 }
 
+std::shared_ptr<const RE2> get_regex_for_text(string_view text, string_view pattern,
+                                              bool ignores_case) {
+  auto regex = get_regex(pattern, ignores_case);
+  const std::size_t max_text_size = kMaxRegexStepCount / std::max(regex->ProgramSize(), 1);
+  if (text.size() > max_text_size) {
+    throw_formatted_error(
+        sqlstate::kProgramLimitExceeded,
+        "text of {} bytes exceeds the maximum of {} bytes for this regular expression", text.size(),
+        max_text_size);
+  }
+  return regex;
+}
+
 template <bool kIgnoresCase>
 bool match_regex(string_view text, string_view pattern, const CallContext&) {
-  return RE2::PartialMatch(text, *get_regex(pattern, kIgnoresCase));
+  return RE2::PartialMatch(text, *get_regex_for_text(text, pattern, kIgnoresCase));
 }
 
 // Iterates over the matches of the second argument in the first: only one without the flag "g".
@@ -173,7 +192,8 @@ class RegexMatcher {
       throw_unsupported(fmt::format("regular expression flags {}", quote_input(flags)));
     }
     is_global_ = is_global || flags.find('g') != string_view::npos;
-    regex_ = get_regex(arguments[1].get_string(), flags.find('i') != string_view::npos);
+    regex_ = get_regex_for_text(text_.get_string(), arguments[1].get_string(),
+                                flags.find('i') != string_view::npos);
     groups_.resize(regex_->NumberOfCapturingGroups() + 1);
   }
 

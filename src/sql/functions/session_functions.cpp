@@ -110,8 +110,16 @@ Value acquire_advisory_lock(Arguments arguments, const CallContext& context) {
 
 template <LockMode kMode>
 Value release_advisory_lock(Arguments arguments, const CallContext& context) {
-  return Value::from_bool(
-      context.execution->session.release_advisory_lock(encode_advisory_key(arguments), kMode));
+  SessionServices& session = context.execution->session;
+  const bool is_released = session.release_advisory_lock(encode_advisory_key(arguments), kMode);
+  if (!is_released) {
+    session.send_notice(
+        "WARNING",
+        {.sqlstate = sqlstate::kWarning,
+         .message = fmt::format("you don't own a lock of type {}",
+                                kMode == LockMode::kShare ? "ShareLock" : "ExclusiveLock")});
+  }
+  return Value::from_bool(is_released);
 }
 
 void add_advisory_lock_functions(FunctionBuilder& builder) {

@@ -21,17 +21,9 @@ std::string concatenate_strings(string_view left, string_view right) {
   return std::string(left).append(right);
 }
 
-// Concatenates text and a value of another type, which is formatted as its cast to text does.
 Value concatenate_with_cast(Arguments arguments, const CallContext& context) {
-  std::string text;
-  for (std::size_t index = 0; index < arguments.size(); ++index) {
-    if (context.argument_types[index] == kBool) {
-      text += arguments[index].get_bool() ? "true" : "false";
-    } else {
-      text += format_argument(arguments, index, context);
-    }
-  }
-  return Value::from_string(text);
+  return Value::from_string(cast_argument_to_text(arguments, 0, context)
+                                .append(cast_argument_to_text(arguments, 1, context)));
 }
 
 Value join_arguments(Arguments arguments, std::size_t first_index, string_view separator,
