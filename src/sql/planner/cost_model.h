@@ -11,6 +11,8 @@ namespace holdfast::sql {
 
 inline constexpr double kIndexSeekCost = 4;
 inline constexpr double kSecondaryIndexRowCost = 3;  // Includes the lookup of the row.
+// Under two-phase locking, a scan for an update excludes other transactions from its whole range.
+inline constexpr double kRowLockCost = 4;
 inline constexpr double kHashProbeCost = 1;
 inline constexpr double kExpressionCost = 0.1;
 inline constexpr double kUnknownRowCount = 100;  // Of a function or a CTE.

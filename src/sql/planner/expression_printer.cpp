@@ -43,7 +43,7 @@ std::string ExpressionPrinter::format_list(const ExpressionList& expressions,
 
 std::string ExpressionPrinter::format_call(const Expression& call) const {
   const std::string_view name = call.function->name;
-  if (name.empty() || call.function == &FunctionRegistry::get_type_modifier_function()) {
+  if (name == "cast" || call.function == &FunctionRegistry::get_type_modifier_function()) {
     return fmt::format("{}::{}", format_expression(*call.arguments[0]),
                        format_type_name(call.type_id, call.type_modifier));
   }

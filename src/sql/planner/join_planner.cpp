@@ -221,15 +221,35 @@ class JoinSearch {
     HashJoinNode join{.kind = item.kind};
     split_hash_conditions(conditions, item.slots, get_slots_of(outer.items), join);
     add_join(make_hash_join(join, outer.path, plans.full_path, rows));
-    // A recheck may set the slots of an outer join's item to NULL, so that item cannot stream.
-    if (item.kind == JoinKind::kInner ||
-        (item.kind == JoinKind::kLeft && std::ranges::none_of(graph_.items, get_locked_table))) {
-      if (item.kind == JoinKind::kLeft) join.kind = JoinKind::kRight;
-      std::swap(join.inner_keys, join.outer_keys);
-      Path path = make_hash_join(std::move(join), plans.full_path, outer.path, rows);
-      path.is_ordered = false;
-      add_join(std::move(path));
+    if (std::optional<Path> path =
+            make_swapped_hash_join(std::move(join), outer.path, plans.full_path, rows)) {
+      add_join(std::move(*path));
     }
+  }
+
+  // Hashes `outer` and probes it with `inner`, if the kind of `join` allows that.
+  [[nodiscard]] std::optional<Path> make_swapped_hash_join(HashJoinNode join, const Path& outer,
+                                                           const Path& inner, double rows) const {
+    const JoinKind kind = join.kind;
+    // A recheck may set the slots of an outer join's item to NULL, so that item cannot stream.
+    if (kind == JoinKind::kSemi ||
+        (kind != JoinKind::kInner && std::ranges::any_of(graph_.items, get_locked_table))) {
+      return std::nullopt;
+    }
+    // An anti-join is an outer join that keeps the rows whose inner key is NULL, as no match's is.
+    ExpressionPtr unmatched_test;
+    if (kind == JoinKind::kAnti) {
+      const auto key = std::ranges::find(join.inner_keys, ExpressionKind::kSlot, &Expression::kind);
+      if (key == join.inner_keys.end()) return std::nullopt;
+      unmatched_test = make_is_null(*key);
+    }
+    if (kind != JoinKind::kInner) join.kind = JoinKind::kRight;
+    std::swap(join.inner_keys, join.outer_keys);
+    Path path = make_hash_join(std::move(join), inner, outer, rows);
+    path.is_ordered = false;
+    if (unmatched_test == nullptr) return path;
+    path.total_cost += inner.rows * kExpressionCost;
+    return attach_plan(path, FilterNode{path.plan, std::move(unmatched_test)});
   }
 
   [[nodiscard]] SlotSet get_slots_of(const ItemSet& items) const {

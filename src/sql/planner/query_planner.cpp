@@ -235,7 +235,7 @@ class QueryPlanner {
       path_ = attach_plan(path_, std::move(locking_scan));
       return;
     }
-    path_.total_cost += path_.rows * kIndexSeekCost;
+    path_.total_cost += path_.rows * kRowLockCost;
     path_ = attach_plan(path_, LockRowsNode{path_.plan, join_.lock_targets, join_.recheck});
   }
 

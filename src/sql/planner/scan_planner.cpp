@@ -67,10 +67,11 @@ class ScanBuilder {
       scanned_rows *= estimate_selectivity(request_.state, *index_->predicate);
     }
     scanned_rows = node_.is_unique_lookup ? seek_count_ : std::max(scanned_rows, kMinRangeRowCount);
+    const double row_cost =
+        (is_secondary() ? kSecondaryIndexRowCost : 1) + (request_.table.lock ? kRowLockCost : 0);
     Path path{.rows = std::min(request_.output_rows, scanned_rows),
               .startup_cost = kIndexSeekCost,
-              .total_cost = std::max(seek_count_, 1.0) * kIndexSeekCost +
-                            scanned_rows * (is_secondary() ? kSecondaryIndexRowCost : 1),
+              .total_cost = std::max(seek_count_, 1.0) * kIndexSeekCost + scanned_rows * row_cost,
               .has_at_most_one_row = node_.is_unique_lookup && !has_list_};
     const std::vector<SortExpression>& keys = request_.order.keys;
     path.is_ordered = path.has_at_most_one_row     ? are_keys_row_local(keys)

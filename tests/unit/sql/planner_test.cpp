@@ -170,6 +170,12 @@ TEST_F(PlannerTest, HashesTheSmallerInputAndDetectsGrowth) {
   set_up_database("INSERT INTO events SELECT i, i FROM generate_series(1, 8000) i");
   EXPECT_TRUE(is_outdated());
   EXPECT_THAT(explain_query(query), HasSubstr("Seq Scan on events\n  ->  Seq Scan on seats"));
+
+  set_up_database("INSERT INTO bookings VALUES (8000, 1), (8001, 1)");
+  const std::string anti_join =
+      "SELECT id FROM bookings b WHERE NOT EXISTS (SELECT FROM events WHERE booking = b.id)";
+  EXPECT_THAT(explain_query(anti_join), HasSubstr("Hash Right Join"));
+  EXPECT_EQ(run_sql(anti_join), "8001");
 }
 
 TEST_F(PlannerTest, InfersParameterTypes) {
