@@ -26,6 +26,7 @@ struct BinderState {
   BoundStatement statement;
   std::size_t volatile_call_count = 0;
   std::size_t relation_count = 0;
+  std::map<ast::Location, std::string> resolved_literals;  // See StandaloneExpression.
 };
 
 // Nested views can multiply the size of a statement, so the total is limited.

@@ -97,6 +97,9 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
     state.context.catalog.find_relation(static_cast<ObjectId>(value.get_integer()));
     return make_constant(std::move(value), target);
   }
+  if (!is_catalog_name && literal->location != ast::kNoLocation) {
+    state.resolved_literals[literal->location] = format_text_value(target, value, {});
+  }
   return make_expression(std::move(call));
 }
 

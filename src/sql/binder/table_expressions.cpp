@@ -50,6 +50,7 @@ StandaloneExpression bind_standalone_expression(const ast::Expression& expressio
   result.expression = coerce_to_target(state, bind_expression(scope, expression), options,
                                        get_start_location(expression));
   result.slot_count = static_cast<Slot>(state.statement.slots.size());
+  result.resolved_literals = std::move(state.resolved_literals);
   result.volatility = result.expression->volatility;
   for (const Slot slot : get_slots(*result.expression)) {
     result.referenced_columns.push_back(static_cast<ColumnNumber>(slot + 1));

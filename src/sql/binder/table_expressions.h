@@ -5,7 +5,9 @@
 // They run on a slot array of their own, in which slot N holds the table's column number N + 1.
 // Slots past the columns are temporaries. They contain no kParameter, kCached or kSubquery.
 
+#include <map>
 #include <memory>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -41,6 +43,9 @@ struct StandaloneExpression {
   Slot slot_count = 0;
   Volatility volatility = Volatility::kImmutable;
   std::vector<ColumnNumber> referenced_columns;  // Sorted, without duplicates.
+  // For each string literal whose value depends on the time zone or the clock: text that has the
+  // present value in every session.
+  std::map<ast::Location, std::string> resolved_literals;
 };
 
 // Rejects subqueries, aggregates, window functions, set-returning functions and parameters.

@@ -108,9 +108,14 @@ OptionalText format_foreign_key(const TableDefinition& table, const ForeignKeyDe
 
 }  // namespace
 
-std::string make_stored_expression(const ast::Expression& expression, CatalogReader& catalog) {
+std::string make_stored_expression(const ast::Expression& expression,
+                                   const std::map<ast::Location, std::string>& resolved_literals,
+                                   CatalogReader& catalog) {
   return format_expression(expression, [&](const ast::Expression& node) -> OptionalText {
     constexpr auto kString = ast::Literal::Kind::kString;
+    if (find_literal(node, kString) != nullptr && resolved_literals.contains(node.location)) {
+      return format_string_literal(resolved_literals.at(node.location));
+    }
     if (const auto* column = std::get_if<ast::ColumnReference>(&node.node)) {
       if (column->is_star) throw_unsupported("a whole-row reference in a stored expression");
       return format_identifier(column->names.back());

@@ -12,8 +12,11 @@
 
 namespace holdfast::sql {
 
-// Precondition: `expression` has been bound without error.
-std::string make_stored_expression(const ast::Expression& expression, CatalogReader& catalog);
+// `resolved_literals` comes from binding `expression`. They replace the string literals at their
+// locations, so that the stored text has the same meaning in every session.
+std::string make_stored_expression(const ast::Expression& expression,
+                                   const std::map<ast::Location, std::string>& resolved_literals,
+                                   CatalogReader& catalog);
 std::string make_nextval_expression(ObjectId sequence_id);
 
 // An empty `stored_text` gives an empty result.

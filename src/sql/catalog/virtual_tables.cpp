@@ -29,6 +29,7 @@ constexpr auto kSources = std::to_array<VirtualTableSource>({
      "atthasdef:bool atthasmissing:bool attidentity:char attgenerated:char attisdropped:bool "
      "attislocal:bool attinhcount:int4 attcollation:oid attacl:_aclitem? attoptions:_text? "
      "attfdwoptions:_text?"},
+    {1261, "pg_auth_members", nullptr, "roleid:oid member:oid grantor:oid admin_option:bool"},
     {1259, "pg_class", generate_pg_class,
      "oid:oid relname:name relnamespace:oid reltype:oid reloftype:oid relowner:oid relam:oid "
      "relfilenode:oid reltablespace:oid relpages:int4 reltuples:float4 reltoastrelid:oid "

@@ -79,22 +79,23 @@ void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
   const auto* literal = std::get_if<ast::Literal>(&expression->node);
   if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) return;
   const StandaloneExpression bound = bind_default(editor, column, *expression);
-  // As in PostgreSQL, an untyped string is read now, with this session's time zone, and keeps its
-  // type if that of the column changes.
+  ast::Expression stored = *expression;
+  // As in PostgreSQL, an untyped string keeps its type if that of the column changes. The fields of
+  // an interval type are part of how it reads the string.
   if (literal != nullptr && literal->kind == ast::Literal::Kind::kString) {
-    std::string text = literal->text;
-    if (is_text_format_session_dependent(column.type_id) || column.type_id == TypeId::kInterval) {
-      const Value value = evaluate_standalone_expression(bound, editor.get_context());
-      text = format_text_value(column.type_id, value, FormatSettings{});
-    }
     const bool is_array = is_array_type(column.type_id);
     const TypeId type = is_array ? get_element_type(column.type_id) : column.type_id;
-    const ast::Cast cast{ast::make_expression(ast::Literal{literal->kind, text}),
-                         {.name = std::string(get_type_info(type).name), .is_array = is_array}};
-    column.default_expression = make_stored_expression({cast}, editor.open_reader());
-  } else {
-    column.default_expression = make_stored_expression(*expression, editor.open_reader());
+    ast::Cast cast{expression,
+                   {.name = std::string(get_type_info(type).name), .is_array = is_array}};
+    if (column.type_id == TypeId::kInterval) {
+      const Value value = evaluate_standalone_expression(bound, editor.get_context());
+      cast.operand =
+          ast::make_expression(ast::Literal{literal->kind, format_text_value(type, value, {})});
+    }
+    stored.node = std::move(cast);
   }
+  column.default_expression =
+      make_stored_expression(stored, bound.resolved_literals, editor.open_reader());
 }
 
 void check_column_name_unused(const TableDefinition& table, std::string_view name) {

@@ -23,13 +23,12 @@ void add_check(CatalogEditor& editor, TableDefinition& table, const ast::Constra
   CheckDefinition check{.id = editor.get_access().allocate_id(),
                         .name = constraint.name,
                         .is_validated = constraint.is_validated};
-  check.referenced_columns =
-      bind_standalone_expression(
-          condition,
-          {.construct = "check constraints", .table = &table, .target_type = TypeId::kBool},
-          editor.open_binding_context())
-          .referenced_columns;
-  check.expression = make_stored_expression(condition, editor.open_reader());
+  const StandaloneExpression bound = bind_standalone_expression(
+      condition, {.construct = "check constraints", .table = &table, .target_type = TypeId::kBool},
+      editor.open_binding_context());
+  check.referenced_columns = bound.referenced_columns;
+  check.expression =
+      make_stored_expression(condition, bound.resolved_literals, editor.open_reader());
   if (check.name.empty()) {
     std::vector<std::string> column_names;
     if (check.referenced_columns.size() == 1) {

@@ -19,18 +19,12 @@ constexpr std::size_t kMaxIndexKeyCount = 32;
 
 StandaloneExpression bind_index_expression(CatalogEditor& editor, const TableDefinition& table,
                                            const ast::Expression& expression, bool is_predicate) {
-  StandaloneExpression bound = bind_standalone_expression(
+  return bind_standalone_expression(
       expression,
       {.construct = is_predicate ? "index predicates" : "index expressions",
        .table = &table,
        .target_type = is_predicate ? TypeId::kBool : TypeId::kUnspecified},
       editor.open_binding_context());
-  if (bound.volatility != Volatility::kImmutable) {
-    throw_sql_error(sqlstate::kInvalidObjectDefinition,
-                    fmt::format("functions in index {} must be marked IMMUTABLE",
-                                is_predicate ? "predicate" : "expression"));
-  }
-  return bound;
 }
 
 ColumnNumber resolve_key_column(const TableDefinition& table, const std::string& name) {
@@ -48,7 +42,8 @@ IndexKey make_index_key(CatalogEditor& editor, const TableDefinition& table,
       bound.referenced_columns.size() == 1) {
     key.column_number = bound.referenced_columns.front();
   } else {
-    key.expression = make_stored_expression(*item.expression, editor.open_reader());
+    key.expression =
+        make_stored_expression(*item.expression, bound.resolved_literals, editor.open_reader());
   }
   return key;
 }
@@ -109,8 +104,10 @@ void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
     index.keys.push_back(make_index_key(editor, table, item));
   }
   if (statement.predicate) {
-    bind_index_expression(editor, table, *statement.predicate, /*is_predicate=*/true);
-    index.predicate = make_stored_expression(*statement.predicate, editor.open_reader());
+    const auto bound =
+        bind_index_expression(editor, table, *statement.predicate, /*is_predicate=*/true);
+    index.predicate =
+        make_stored_expression(*statement.predicate, bound.resolved_literals, editor.open_reader());
   }
   add_index(editor, table, std::move(index), statement.included_column_names);
 }
@@ -143,6 +140,11 @@ void resolve_index_types(CatalogEditor& editor, const TableDefinition& table,
   std::set<ColumnNumber> referenced_columns;
   const auto bind_text = [&](const std::string& text, bool is_predicate) {
     const auto bound = bind_index_expression(editor, table, *parse_expression(text), is_predicate);
+    if (bound.volatility != Volatility::kImmutable) {
+      throw_sql_error(sqlstate::kInvalidObjectDefinition,
+                      fmt::format("functions in index {} must be marked IMMUTABLE",
+                                  is_predicate ? "predicate" : "expression"));
+    }
     referenced_columns.insert(bound.referenced_columns.begin(), bound.referenced_columns.end());
     return bound.expression->type_id;
   };

@@ -65,6 +65,24 @@ TEST_F(DdlTest, RejectsDefaultOfAnotherType) {
   EXPECT_EQ(get_sql_error("CREATE TABLE t (a int DEFAULT true)").sqlstate.code, "42804");
 }
 
+TEST_F(DdlTest, StoredLiteralsKeepTheTimeZoneOfTheirCreation) {
+  session.format_settings.time_zone = find_time_zone("+2")->time_zone;
+  set_up_database(
+      "CREATE TABLE t (a timestamptz DEFAULT '2030-01-01' CHECK (a >= '2030-01-01'),"
+      "                b timestamptz DEFAULT '2030-01-01'::timestamptz);"
+      "CREATE UNIQUE INDEX ON t (a) WHERE a <= '2030-01-01'");
+  session.format_settings = {};
+  EXPECT_EQ(run_sql("INSERT INTO t DEFAULT VALUES RETURNING *"),
+            "2029-12-31 22:00:00+00|2029-12-31 22:00:00+00");
+  EXPECT_EQ(run_sql("INSERT INTO t VALUES ('2030-01-01'), ('2030-01-01')"), "INSERT 0 2");
+}
+
+TEST_F(DdlTest, RecursiveViewFailsAndCanBeDropped) {
+  set_up_database("CREATE VIEW v AS SELECT 1 AS a; CREATE OR REPLACE VIEW v AS SELECT a FROM v");
+  EXPECT_EQ(get_sql_error("SELECT * FROM v").sqlstate.code, "54001");
+  EXPECT_EQ(run_sql("DROP VIEW v"), "DROP VIEW");
+}
+
 TEST_F(DdlTest, RefusesRenamesThatWouldChangeAView) {
   set_up_database(
       "CREATE TABLE t (key int, other int); CREATE TABLE u (key int, fare int);"
