@@ -77,7 +77,8 @@ class TreeCursor {
       return false;
     leaf_->prefetch_cell(index + kPrefetchDistance);
     entry_.position.index = index;
-    entry_.value = entry.value;
+    // A copy of the view as a whole would reload it from the stack, and stall.
+    entry_.value = {entry.value.data(), entry.value.size()};
     copy_key(entry.key);
     return true;
   }

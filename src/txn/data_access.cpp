@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace holdfast {
 namespace {
 
@@ -24,6 +26,14 @@ void check_entry_size(std::string_view key, std::string_view value) {
 
 // No stored key is longer than kMaxKeySize, so one more byte preserves every comparison with one.
 std::string_view truncate_bound(std::string_view key) { return key.substr(0, kMaxKeySize + 1); }
+
+// Keys and range bounds are short and differ early, so this beats a call of memcmp.
+inline bool is_key_less(std::string_view left, std::string_view right) {
+  const auto [left_byte, right_byte] = std::ranges::mismatch(left, right);
+  if (right_byte == right.end()) return false;
+  return left_byte == left.end() ||
+         static_cast<unsigned char>(*left_byte) < static_cast<unsigned char>(*right_byte);
+}
 
 LockRequest make_transaction_lock(const std::string& encoded_id, LockMode mode) {
   return {kTransactionLockSpace, mode, LockScope::kTransaction, LockTarget::make_key(encoded_id)};
@@ -297,8 +307,20 @@ const Entry* Scanner::read_next() {
                                            : cursor_.move_previous();
     if (!has_entry) break;
     entry_.key = cursor_.get_key();
-    if (is_forward ? range_.end && entry_.key >= *range_.end : entry_.key < range_.begin) break;
+    if (is_forward ? range_.end && !is_key_less(entry_.key, *range_.end)
+                   : is_key_less(entry_.key, range_.begin)) {
+      break;
+    }
 
+    // Most entries are older than every write set, and so visible in every mode.
+    const Version version = decode_version(cursor_.get_value());
+    if (access_.manager_.versions.get_table().find_write_set(version.write_id) == nullptr) {
+      if (version.is_tombstone) continue;
+      entry_.value = {version.payload.data(), version.payload.size()};
+      entry_.is_newer_than_snapshot = false;
+      entry_.is_from_current_command = false;
+      return &entry_;
+    }
     const DataAccess::Resolution resolution =
         access_.resolve_version(tree_id_, cursor_.get_value(), mode_, entry_);
     if (resolution.kind == DataAccess::Resolution::Kind::kVisible) return &entry_;

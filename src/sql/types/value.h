@@ -70,7 +70,11 @@ class Value {
   Value(const Value& other) noexcept : data_(other.data_) { acquire_payload(); }
   Value(Value&& other) noexcept : data_(other.data_) { other.data_.kind = Kind::kNull; }
   Value& operator=(const Value& other) noexcept {
-    if (this != &other) *this = Value(other);
+    if (!is_on_heap() && !other.is_on_heap()) {
+      data_ = other.data_;
+    } else if (this != &other) {
+      *this = Value(other);
+    }
     return *this;
   }
   Value& operator=(Value&& other) noexcept {
@@ -83,7 +87,11 @@ class Value {
   ~Value() { release_payload(); }
 
   static Value from_bool(bool value) { return from_integer(value ? 1 : 0); }
-  static Value from_integer(std::int64_t value) { return {Kind::kInteger, value}; }
+  static Value from_integer(std::int64_t value) {
+    Value result;
+    result.set_integer(value);
+    return result;
+  }
   static Value from_float(double value) { return {Kind::kFloat, value}; }
   static Value from_small_numeric(SmallNumeric value) { return {Kind::kSmallNumeric, value}; }
   static Value from_interval(Interval value) { return {Kind::kInterval, value}; }
@@ -125,8 +133,7 @@ class Value {
   // Equivalent to assigning from_integer or from_string, without a temporary.
   void assign_integer(std::int64_t value) {
     release_payload();
-    std::memcpy(data_.bytes.data(), &value, sizeof(value));
-    data_.kind = Kind::kInteger;
+    set_integer(value);
   }
   // Precondition: `bytes` does not point into this value.
   void assign_string(std::string_view bytes) {
@@ -168,6 +175,17 @@ class Value {
   }
   [[nodiscard]] HeapHeader* get_header() const { return load_payload<HeapPointer>().header; }
   [[nodiscard]] bool is_on_heap() const { return data_.kind >= Kind::kHeapString; }
+  // Writes 16 and 8 bytes, as a copy reads them. Narrower stores would not be forwarded to those
+  // loads, which then stall.
+  void set_integer(std::int64_t value) {
+    using WordPair = std::int64_t __attribute__((vector_size(16)));
+    const WordPair head = {value, 0};
+    constexpr auto kTail = std::bit_cast<std::array<std::int64_t, 3>>(
+        Data{.bytes = {}, .inline_size = 0, .kind = Kind::kInteger})[2];
+    auto* bytes = reinterpret_cast<char*>(&data_);
+    std::memcpy(bytes, &head, sizeof(head));
+    std::memcpy(bytes + sizeof(head), &kTail, sizeof(kTail));
+  }
   void set_inline_string(std::string_view bytes) {
     bytes.copy(data_.bytes.data(), bytes.size());
     data_.inline_size = static_cast<std::uint8_t>(bytes.size());
