@@ -27,7 +27,9 @@ class StatelessSession final : public SessionServices {
  public:
   std::optional<std::string> get_setting(std::string_view) const override { return {}; }
   void set_setting(std::string_view, std::optional<std::string>, bool) override {}
-  std::optional<std::int64_t> get_sequence_value(std::optional<TreeId>) const override { return {}; }
+  std::optional<std::int64_t> get_sequence_value(std::optional<TreeId>) const override {
+    return {};
+  }
   void set_sequence_value(TreeId, std::int64_t) override {}
   bool acquire_advisory_lock(std::string_view, LockMode, WaitPolicy) override { return false; }
   bool release_advisory_lock(std::string_view, LockMode) override { return false; }
@@ -124,7 +126,8 @@ class SqlBenchmark {
     const double total_time = measure([&](const auto& text) {
       HOLDFAST_CHECK(run_statement(processor_.parse_script(text)[0], mode) == expected_row_count);
     });
-    fmt::print("{:<24} {:7.2f} us, of which parse_script {:.2f} us\n", name, total_time, parse_time);
+    fmt::print("{:<24} {:7.2f} us, of which parse_script {:.2f} us\n", name, total_time,
+               parse_time);
   }
 
   void run_file(const std::string& name, ConcurrencyMode mode) {
@@ -152,7 +155,8 @@ class SqlBenchmark {
                              .format_settings = format_settings_,
                              .concurrency_mode = mode,
                              .memory_limit = std::size_t{1} << 30};
-    const ExecutionResult result = processor_.execute_statement(statement, {}, {}, {}, context, sink_);
+    const ExecutionResult result =
+        processor_.execute_statement(statement, {}, {}, {}, context, sink_);
     if (mode == kLocking) commit_transaction();
     return result.row_count.value_or(0);
   }

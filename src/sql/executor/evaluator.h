@@ -66,9 +66,16 @@ class Evaluator {
   bool test_condition(const ExpressionPtr& condition) {
     return !condition || evaluate_expression(*condition).is_true();
   }
+  void assign_value(Value& destination, const Expression& expression) {
+    if (const Value* leaf = find_leaf_value(expression)) {
+      destination = *leaf;
+    } else {
+      destination = evaluate_operation(expression);
+    }
+  }
   void assign_slots(std::span<const Slot> slots, const ExpressionList& values) {
     for (std::size_t index = 0; index < slots.size(); ++index) {
-      slots_[slots[index]] = evaluate_expression(*values[index]);
+      assign_value(slots_[slots[index]], *values[index]);
     }
   }
   // Appends the storage encoding of each value.

@@ -90,8 +90,9 @@ std::uint64_t PlanExecutor::execute_plan(ExecutionContext& context, RowSink& sin
 }
 
 bool PlanExecutor::write_output_row(RowSink& sink) {
-  for (std::size_t index = 0; index < output_row_.size(); ++index) {
-    output_row_[index] = evaluator_.evaluate_expression(*plan_->root.outputs[index]);
+  Value* output = output_row_.data();
+  for (const ExpressionPtr& expression : plan_->root.outputs) {
+    evaluator_.assign_value(*output++, *expression);
   }
   return sink.write_row(output_row_);
 }

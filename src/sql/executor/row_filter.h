@@ -21,12 +21,13 @@ class RowFilter {
             const ExpressionPtr& filter, Evaluator& evaluator);
 
   // Returns false if a comparison rejects the row. Otherwise all columns are loaded.
-  bool load_row(std::string_view key, std::string_view value) const {
+  [[gnu::always_inline]] bool load_row(std::string_view key, std::string_view value,
+                                       KnownKeyPrefix prefix = {}) const {
     for (const Comparison& comparison : comparisons_) {
-      comparison.decoder.decode_row(key, value, slots_);
+      comparison.decoder.decode_row(key, value, slots_, prefix);
       if (!comparison.test_operands()) return false;
     }
-    remaining_decoder_.decode_row(key, value, slots_);
+    remaining_decoder_.decode_row(key, value, slots_, prefix);
     return true;
   }
 
@@ -47,7 +48,10 @@ class RowFilter {
     bool is_byte_string;
     unsigned mask;
 
-    [[nodiscard]] bool test_operands() const {
+    [[nodiscard, gnu::always_inline]] bool test_operands() const {
+      if (left->get_kind() == Value::Kind::kInteger && right->get_kind() == Value::Kind::kInteger) {
+        return test_comparison_mask(mask, compare_values(type, *left, *right));
+      }
       if (left->is_null() || right->is_null()) return false;
       return test_comparison_mask(mask, is_byte_string
                                             ? left->get_string().compare(right->get_string())

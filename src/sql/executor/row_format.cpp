@@ -42,6 +42,10 @@ RowDecoder::RowDecoder(const TableDefinition& table, std::span<const Target> tar
                                               : kSkipped});
   }
   while (!key_steps_.empty() && key_steps_.back().output_index == kSkipped) key_steps_.pop_back();
+  while (first_target_step_index_ < key_steps_.size() &&
+         key_steps_[first_target_step_index_].output_index == kSkipped) {
+    ++first_target_step_index_;
+  }
 
   std::uint32_t skip_count = 0;
   for (const ColumnDefinition& column : table.columns) {

@@ -26,6 +26,12 @@ namespace holdfast::sql {
 
 using Row = std::vector<Value>;
 
+// The leading columns of a key whose encoded size is known, so that a decoder can jump over them.
+struct KnownKeyPrefix {
+  std::uint32_t column_count = 0;
+  std::uint32_t size = 0;
+};
+
 // Assigns selected columns of a stored row to selected elements of an array.
 class RowDecoder {
  public:
@@ -38,14 +44,19 @@ class RowDecoder {
   // Precondition: no column appears twice in `targets`.
   RowDecoder(const TableDefinition& table, std::span<const Target> targets);
 
-  // Returns false if the key alone holds all target columns.
-  [[nodiscard]] bool needs_value() const { return !value_steps_.empty(); }
-
-  void decode_row(std::string_view key, std::string_view value, Value* output) const {
-    Value skipped_value;
-    for (const KeyStep& step : key_steps_) {
-      read_key_value(key, step.type, {},
-                     step.output_index == kSkipped ? skipped_value : output[step.output_index]);
+  [[gnu::always_inline]] void decode_row(std::string_view key, std::string_view value,
+                                         Value* output, KnownKeyPrefix prefix = {}) const {
+    auto key_step = key_steps_.begin();
+    if (prefix.column_count <= first_target_step_index_) {
+      key_step += prefix.column_count;
+      key.remove_prefix(prefix.size);
+    }
+    for (; key_step != key_steps_.end(); ++key_step) {
+      if (key_step->output_index == kSkipped) {
+        skip_key_value(key, key_step->type);
+      } else {
+        read_key_value(key, key_step->type, {}, output[key_step->output_index]);
+      }
     }
     for (const ValueStep& step : value_steps_) {
       for (std::uint32_t count = step.skip_count; count > 0 && !value.empty(); --count) {
@@ -73,6 +84,7 @@ class RowDecoder {
   };
 
   std::vector<KeyStep> key_steps_;
+  std::uint32_t first_target_step_index_ = 0;  // Of `key_steps_`.
   std::vector<ValueStep> value_steps_;
 };
 

@@ -36,6 +36,12 @@ std::vector<ColumnSlot> remove_columns(std::vector<ColumnSlot> columns,
   return columns;
 }
 
+// Adjacent keys mostly have one size, and then this avoids the general assignment.
+void copy_key(std::string_view key, std::string& destination) {
+  if (destination.size() != key.size()) destination.resize(key.size());
+  key.copy(destination.data(), key.size());
+}
+
 class ScanOperator final : public NodeOperator<ScanNode> {
  public:
   ScanOperator(const ScanNode& node, PlanExecutor& executor)
@@ -89,6 +95,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         }
       }
       if (!ranges_.advance_range()) return false;
+      key_prefix_ = {static_cast<std::uint32_t>(node_.equalities.size()),
+                     static_cast<std::uint32_t>(ranges_.get_prefix().size())};
       if (!node_.is_unique_lookup) {
         open_range();
       } else if (look_up_key()) {
@@ -106,7 +114,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       if (lock.wait_action == WaitAction::kSkipLocked) {
         read_mode_ = ReadMode::kLatest;
       } else {
-        read_mode_ = lock.wait_action == WaitAction::kWait ? ReadMode::kLocking : ReadMode::kLockingNoWait;
+        read_mode_ =
+            lock.wait_action == WaitAction::kWait ? ReadMode::kLocking : ReadMode::kLockingNoWait;
         range_lock_ = RowLock{get_two_phase_mode(lock.mode), lock.wait_action};
       }
     }
@@ -151,9 +160,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   bool accept_entry(const Entry& entry) {
     if (is_secondary_) return accept_index_entry(entry) && accept_loaded_row();
-    if (!filter_.load_row(entry.key, entry.value)) return false;
-    if (position_ != nullptr) position_->last_key = entry.key;
-    if (node_.lock || node_.target.key_slot) row_key_ = entry.key;
+    if (!filter_.load_row(entry.key, entry.value, key_prefix_)) return false;
+    if (position_ != nullptr) copy_key(entry.key, position_->last_key);
+    if (node_.target.key_slot || (node_.lock && !range_lock_)) copy_key(entry.key, row_key_);
     return accept_loaded_row();
   }
 
@@ -221,6 +230,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   std::optional<RowLock> range_lock_;
   std::optional<std::string> resume_key_;
   std::optional<Scanner> scanner_;
+  KnownKeyPrefix key_prefix_;  // Of the current range.
   std::string row_key_;
   std::string index_entry_key_;
 };

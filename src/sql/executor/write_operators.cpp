@@ -107,7 +107,7 @@ class InsertOperator final : public WriteOperator<InsertNode> {
     const std::span<Value> row = get_row(node_.new_row_slot);
     while (input_.read_next()) {
       for (std::size_t index = 0; index < row.size(); ++index) {
-        row[index] = evaluator_.evaluate_expression(*node_.values[index]);
+        evaluator_.assign_value(row[index], *node_.values[index]);
       }
       if (!node_.on_conflict) {
         writer_.insert_row(row);

@@ -49,8 +49,9 @@ class ConcurrentWorkload {
               std::to_string(committed_increment_count_));
     EXPECT_EQ(run_sql("SELECT count(*) - count(DISTINCT name) FROM counters"), "0");
     EXPECT_EQ(run_sql("SELECT sum(balance) FROM accounts"), "0");
-    EXPECT_EQ(run_sql("SELECT id, balance FROM accounts WHERE balance > -9999 ORDER BY balance, id"),
-              run_sql("SELECT id, balance FROM accounts ORDER BY balance + 0, id"));
+    EXPECT_EQ(
+        run_sql("SELECT id, balance FROM accounts WHERE balance > -9999 ORDER BY balance, id"),
+        run_sql("SELECT id, balance FROM accounts ORDER BY balance + 0, id"));
     EXPECT_EQ(run_sql(kOrphanQuery), "0");
   }
 
@@ -69,9 +70,10 @@ class ConcurrentWorkload {
         return {fmt::format("UPDATE accounts SET balance = balance - 3 WHERE id = {}", first),
                 fmt::format("UPDATE accounts SET balance = balance + 3 WHERE id = {}", second)};
       case 1:
-        return {fmt::format("INSERT INTO counters (name, total) VALUES ({}, 1) ON CONFLICT (name) "
-                            "DO UPDATE SET total = counters.total + 1",
-                            first * 5 + second)};
+        return {
+            fmt::format("INSERT INTO counters (name, total) VALUES ({}, 1) ON CONFLICT (name) "
+                        "DO UPDATE SET total = counters.total + 1",
+                        first * 5 + second)};
       case 2:
         return {fmt::format("INSERT INTO parents VALUES ({}, {}) ON CONFLICT DO NOTHING", first,
                             second)};

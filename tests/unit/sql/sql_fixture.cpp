@@ -87,8 +87,8 @@ QueryResult TestSession::run_script(std::string text) {
 }
 
 void TestSession::start_script(std::string text) {
-  task_ = database_.scheduler.start_task(
-      [this, script = std::move(text)] { execute_script(script); });
+  task_ =
+      database_.scheduler.start_task([this, script = std::move(text)] { execute_script(script); });
   std::ignore = is_waiting();
 }
 

@@ -77,7 +77,8 @@ class TestSession final : public SessionServices {
   // Like run_script, but is called from a task.
   QueryResult execute_script(std::string_view text);
   // Calls `body` as one statement of the session. Called from a task.
-  void run_as_statement(bool is_read_only_query, const std::function<void(ExecutionContext&)>& body);
+  void run_as_statement(bool is_read_only_query,
+                        const std::function<void(ExecutionContext&)>& body);
 
   [[nodiscard]] SessionId get_id() const { return id_; }
   [[nodiscard]] Interrupts& get_interrupts() { return interrupts_; }

@@ -32,7 +32,8 @@ class TwoPhaseLockingTest : public SqlTest {
 };
 
 TEST_F(TwoPhaseLockingTest, ARangeReadLocksItsPredicateAndNoNeighbour) {
-  EXPECT_EQ(run_sql("SELECT count(*) FROM seats WHERE coach = 2 AND seat > 10 AND seat <= 35"), "2");
+  EXPECT_EQ(run_sql("SELECT count(*) FROM seats WHERE coach = 2 AND seat > 10 AND seat <= 35"),
+            "2");
   EXPECT_TRUE(is_blocked("INSERT INTO seats VALUES (2, 11)"));
   EXPECT_TRUE(is_blocked("INSERT INTO seats VALUES (2, 35)"));
   EXPECT_TRUE(is_blocked("UPDATE seats SET note = 'x' WHERE coach = 2 AND seat = 20"));
@@ -64,8 +65,9 @@ TEST_F(TwoPhaseLockingTest, AReadWaitsForAnUncommittedInsertButASnapshotDoesNot)
 }
 
 TEST_F(TwoPhaseLockingTest, ALockingCursorHoldsOneIntervalFromItsFirstFetch) {
-  run_sql("DECLARE c CURSOR FOR SELECT seat FROM seats WHERE coach = 2 AND seat < 2500 "
-          "ORDER BY seat FOR UPDATE");
+  run_sql(
+      "DECLARE c CURSOR FOR SELECT seat FROM seats WHERE coach = 2 AND seat < 2500 "
+      "ORDER BY seat FOR UPDATE");
   EXPECT_EQ(run_sql("FETCH 1 FROM c"), "0");
   const std::size_t memory_size = get_lock_memory_size();
   EXPECT_TRUE(is_blocked("SELECT * FROM seats WHERE coach = 2 AND seat = 2490"));
@@ -106,7 +108,8 @@ TEST_F(TwoPhaseLockingTest, SkipLockedLocksOnlyTheRowsThatItReturns) {
 }
 
 TEST_F(TwoPhaseLockingTest, NoWaitFailsOnALockedRowAndOnAnUncommittedInsert) {
-  const std::string expected_error = "ERROR 55P03: could not obtain lock on row in relation \"seats\"";
+  const std::string expected_error =
+      "ERROR 55P03: could not obtain lock on row in relation \"seats\"";
   run_sql("SELECT * FROM seats WHERE coach = 1 AND seat = 0; INSERT INTO seats VALUES (2, 5)");
   for (const std::string condition : {"coach = 1", "coach = 2", "coach = 2 AND seat = 5"}) {
     other.start_script("SELECT * FROM seats WHERE " + condition + " FOR UPDATE NOWAIT");
