@@ -102,7 +102,7 @@ std::string format_specifier(char specifier, Arguments arguments, std::size_t in
     throw_sql_error(sqlstate::kNullValueNotAllowed,
                     "null values cannot be formatted as an SQL identifier");
   }
-  const std::string text = format_argument(arguments, index, context);
+  std::string text = format_argument(arguments, index, context);
   if (specifier == 's') return text;
   return specifier == 'I' ? format_identifier(text) : quote_string(text);
 }

@@ -38,9 +38,9 @@ decltype(auto) get_argument(Arguments arguments, std::size_t index, const CallCo
 }
 
 template <typename Result>
-Value convert_result(Result result) {
+Value convert_result(Result&& result) {
   if constexpr (std::is_same_v<Result, Value>) {
-    return result;
+    return std::forward<Result>(result);
   } else if constexpr (std::is_same_v<Result, bool>) {
     return Value::from_bool(result);
   } else if constexpr (std::is_integral_v<Result>) {

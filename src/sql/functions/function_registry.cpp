@@ -81,12 +81,12 @@ CommonTypeCandidate select_common_type(const FunctionRegistry& registry,
 
 }  // namespace
 
-FunctionRegistry::FunctionRegistry(std::vector<FunctionTable> extensions) {
+FunctionRegistry::FunctionRegistry(const std::vector<FunctionTable>& extensions) {
   add_table(make_builtin_functions());
-  for (FunctionTable& table : extensions) add_table(std::move(table));
+  for (const FunctionTable& table : extensions) add_table(table);
 }
 
-void FunctionRegistry::add_table(FunctionTable table) {
+void FunctionRegistry::add_table(const FunctionTable& table) {
   for (const Function& function : table.functions)
     add_overload(functions_[function.name], function);
   for (const Function& function : table.operators)

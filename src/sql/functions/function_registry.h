@@ -46,7 +46,7 @@ class FunctionRegistry {
   // Holds the built-in functions and `extensions`. A definition in `extensions` replaces an earlier
   // one with the same signature. The catalog supplies the casts between text and regclass,
   // regnamespace or regproc, which then also serve unknown literals, other string types and output.
-  explicit FunctionRegistry(std::vector<FunctionTable> extensions = {});
+  explicit FunctionRegistry(const std::vector<FunctionTable>& extensions = {});
 
   // These throw 42883 if no overload matches and 42725 if several do.
   [[nodiscard]] ResolvedCall resolve_function(std::string_view name,
@@ -84,7 +84,7 @@ class FunctionRegistry {
     Function function;
   };
 
-  void add_table(FunctionTable table);
+  void add_table(const FunctionTable& table);
   [[nodiscard]] ResolvedCall resolve_operator_call(std::string_view name,
                                                    std::span<const TypeId> operand_types) const;
   [[nodiscard]] const CastEntry* find_cast_entry(TypeId source_type, TypeId target_type) const;

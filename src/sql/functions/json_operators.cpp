@@ -147,7 +147,7 @@ bool has_names(string_view json, const Value& names) {
 
 // Copies `container`, calling `edit` with the writer and each member.
 template <typename Editor>
-std::string edit_members(string_view container, Editor edit) {
+std::string edit_members(string_view container, const Editor& edit) {
   require_kind(container, is_json_container(container), "array or object");
   std::string output;
   JsonWriter writer(output, get_json_kind(container));

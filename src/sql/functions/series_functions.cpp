@@ -15,7 +15,7 @@ using enum TypeId;
 // direction of `step_sign`.
 template <typename Advance>
 std::unique_ptr<RowGenerator> make_series(TypeId type, const Value& start, const Value& stop,
-                                          int step_sign, Advance advance) {
+                                          int step_sign, const Advance& advance) {
   if (step_sign == 0)
     throw_sql_error(sqlstate::kInvalidParameterValue, "step size cannot equal zero");
   return make_row_generator([=, current = start](std::span<Value> row) mutable {
