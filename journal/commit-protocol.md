@@ -36,7 +36,7 @@ One stream for log and volatile state comes from Tandem's 1986 disk process, wit
 
 ## Counterexamples
 
-The first three were found by reasoning during the implementation, the rest by the simulator.
+These were found by reasoning during the implementation; the model does not distinguish these positions.
 
 - **A reused LSN under `published_lsn`.** A marker may name a frame with only volatile records, say 100, while the WAL
   ends at 90. The new primary writes 100 to etcd and crashes. Its recovery continues at 91, so "published up to 100"

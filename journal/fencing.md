@@ -38,3 +38,20 @@ membership, so no timeout affects safety, and `failure_timeout` can be as short 
 - **Lost etcd data.** A node with data never bootstraps, because `published_lsn` is gone with the record and a refused
   commit could appear. An empty node bootstraps only if every node that answers is empty. The new pair gets a new data id,
   so a node with older data stops instead of being overwritten.
+
+## Large values and false suspicion
+
+Two inserts and one update of a 63 MiB value caused four takeovers in 8 s on a loaded 32-core virtual machine. The first
+write to 64 MiB of new memory took 41 to 73 ms there (2 to 3 ms once mapped; huge pages were no faster), and a value is
+copied about ten times between the executor and the socket, mostly within two loop iterations. Removing copies would not
+bring that safely under 250 ms, and a heartbeat thread would also vouch for a stuck engine.
+
+Instead the primary announces a request, a written value or a frame of 4 MiB or more, and all nodes stop their silence
+clocks for 40 ms per MiB, at most 2 s. The same statements, a read of the value and a 60 MB literal then caused no role
+change. A pause that begins in this window is detected up to 2 s later; a refused connection still counts at once.
+
+## One-way loss between a client and the primary
+
+The simulator (single faults, seeds 84 and 325) stalled a client for 4.9 s after a cut of under a second. Only the client's
+packets were lost, so it kept hearing heartbeats, and the node waited 5 s before it closed the connection. The node now
+closes a silent client connection after four times `failure_timeout`.

@@ -31,6 +31,9 @@ class PrimaryHost {
   virtual void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) = 0;
   // Backpressure: suspends the calling task while the WAL or the standby is too far behind.
   virtual void wait_for_stream_capacity() = 0;
+  // Called before a step that copies a value of `size` bytes several times, so that the standby
+  // does not take the delay for a failure. May suspend.
+  virtual void announce_large_value(std::size_t size) = 0;
 };
 
 struct EngineStatistics {

@@ -72,7 +72,7 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
 
 ClientServerHandlers Replica::Implementation::make_client_handlers() {
   const auto handle_message = [this](ClientId client_id, ClientMessage message) {
-    get_state()->handle_message(client_id, std::move(message));
+    resources_.get_primary()->handle_message(client_id, std::move(message));
   };
   const auto handle_connection_change = [this](ClientId client_id, bool is_connected) {
     if (resources_.get_primary() != nullptr)

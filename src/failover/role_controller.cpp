@@ -230,7 +230,7 @@ void RoleController::execute_transition(const transition::Follow& follow) {
                          follow.source.node_name);
     resources_.truncate_log(follow.common_lsn);
   }
-  set_activity("replaying the WAL");
+  if (data.get_state() == nullptr) set_activity("replaying the WAL");
   resources_.start_following(follow.source);
   context_.logger.info("following node {} from {}", follow.source.node_name,
                        format_position(data.get_log().get_end_position()));

@@ -41,7 +41,7 @@ FollowerFeed::FollowerFeed(NodeContext& context, LocalData& data,
       {.on_message = [this](std::string_view message) { handle_acknowledgement(message); },
        .on_closed = [this](CloseReason) { context_.role_event.notify_all(); }});
   // A short first message establishes the connection, however long the first frame takes.
-  send_batch({});
+  send_heartbeat();
   send_frames();
 }
 
@@ -71,7 +71,7 @@ void FollowerFeed::handle_tick() {
     return;
   }
   send_frames();
-  if (!has_sent_since_tick_) send_batch({});
+  if (!has_sent_since_tick_) send_heartbeat();
   has_sent_since_tick_ = false;
 }
 
@@ -153,6 +153,7 @@ void FollowerFeed::send_batch(std::vector<std::string_view> frames) {
   std::string message;
   message.reserve(size + frames.size() * kMaxSizePrefixSize + kMaxBatchHeaderSize);
   append_encoded(message, SourceMessage{FrameBatch{context_.loop.get_time(), data_.get_stable_lsn(),
+                                                   context_.clock.get_remaining_suspension(),
                                                    is_mirror(), std::move(frames)}});
   channel_->send_message(message);
   sent_byte_count_ += size;

@@ -27,6 +27,7 @@ class FollowerFeed {
 
   // Sends the live frames that flow control allows.
   void send_frames();
+  void send_heartbeat() { send_batch({}); }
   void handle_tick();
   void close_connection() { channel_->close_connection(); }
   // Returns true once each time that the follower is on live frames and needs an image round.

@@ -36,6 +36,8 @@ class PrimaryStream final : public PrimaryHost {
   // Stops appending and publishing commits until the next epoch. Returns the published LSN.
   Lsn disable_commits();
 
+  // Passes a client's message to the state.
+  void handle_message(ClientId client_id, ClientMessage message);
   void handle_tick();
   // Sends, seals and publishes nothing from now on. Idempotent.
   void stop_serving();
@@ -45,6 +47,7 @@ class PrimaryStream final : public PrimaryHost {
   RecordWriter& get_record_writer() override { return writer_; }
   void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) override;
   void wait_for_stream_capacity() override;
+  void announce_large_value(std::size_t size) override;
 
  private:
   struct HeldMessage {
@@ -57,6 +60,7 @@ class PrimaryStream final : public PrimaryHost {
     Lsn flushed_lsn;
   };
 
+  bool announce_busy_time(std::size_t size);
   void seal_frame();
   void seal_sync_frame();
   void handle_durability();

@@ -15,6 +15,10 @@ class RunningClock {
 
   // Must be called once per `tick_interval`. A gap of more than two intervals is a pause.
   void record_tick();
+  // Counts the next `duration` as a pause, because a node of the pair has announced a long step.
+  void suspend_for(Duration duration);
+  // Returns the rest of the latest suspend_for().
+  [[nodiscard]] Duration get_remaining_suspension() const;
   // Returns the time since `start_time`, without pauses.
   [[nodiscard]] Duration get_time_since(TimePoint start_time) const;
 
@@ -24,10 +28,12 @@ class RunningClock {
     TimePoint end_time;
   };
 
+  void add_pause(Pause pause);
+
   EventLoop& loop_;
   Duration max_tick_gap_;
   TimePoint last_tick_time_;
-  std::deque<Pause> recent_pauses_;
+  std::deque<Pause> recent_pauses_;  // Disjoint and ascending.
 };
 
 }  // namespace holdfast

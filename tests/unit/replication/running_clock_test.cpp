@@ -27,5 +27,18 @@ TEST(RunningClockTest, CountsAPauseAsTwoTicks) {
   EXPECT_EQ(clock.get_time_since(resume_time), milliseconds(10));
 }
 
+TEST(RunningClockTest, StandsStillWhileSuspended) {
+  testing::VirtualEventLoop loop;
+  RunningClock clock(loop, milliseconds(100));
+  const TimePoint start_time = loop.get_time();
+  loop.run_for(milliseconds(10));
+  clock.suspend_for(milliseconds(50));
+  loop.run_for(milliseconds(20));
+  EXPECT_EQ(clock.get_time_since(start_time), milliseconds(10));
+  EXPECT_EQ(clock.get_remaining_suspension(), milliseconds(30));
+  loop.run_for(milliseconds(35));
+  EXPECT_EQ(clock.get_time_since(start_time), milliseconds(15));
+}
+
 }  // namespace
 }  // namespace holdfast
