@@ -146,13 +146,13 @@ std::string rename_expression_column(const std::string& stored_text, std::string
   });
 }
 
-bool has_relation_reference(const std::string& stored_text, ObjectId relation_id) {
-  bool is_found = false;
+std::set<ObjectId> get_relation_references(const std::string& stored_text) {
+  std::set<ObjectId> ids;
   reformat_expression(stored_text, [&](const ast::Expression& node) -> OptionalText {
-    is_found |= find_relation_reference(node) == relation_id;
+    if (const std::optional<ObjectId> id = find_relation_reference(node)) ids.insert(*id);
     return std::nullopt;
   });
-  return is_found;
+  return ids;
 }
 
 std::string format_stored_expression(const std::string& stored_text, CatalogReader& catalog) {

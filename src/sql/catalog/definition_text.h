@@ -5,6 +5,8 @@
 // A stored expression names columns without a qualifier, and relations by OID (`16390::regclass`),
 // so that only RENAME COLUMN has to rewrite it.
 
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,7 +24,7 @@ std::string make_nextval_expression(ObjectId sequence_id);
 // An empty `stored_text` gives an empty result.
 std::string rename_expression_column(const std::string& stored_text, std::string_view old_name,
                                      std::string_view new_name);
-bool has_relation_reference(const std::string& stored_text, ObjectId relation_id);
+std::set<ObjectId> get_relation_references(const std::string& stored_text);
 // Replaces OIDs with names.
 std::string format_stored_expression(const std::string& stored_text, CatalogReader& catalog);
 

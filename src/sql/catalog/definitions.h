@@ -43,6 +43,7 @@ struct ColumnDefinition {
   IdentityKind identity = IdentityKind::kNone;
   // The value of rows that were stored before the column was added, in binary wire format.
   std::optional<std::string> missing_value;
+  ObjectId default_id = kNoObject;  // The OID of the default in pg_attrdef.
   std::string comment;
 };
 

@@ -15,6 +15,7 @@ constexpr int kHeapAccessMethodOid = 2;
 constexpr int kBtreeAccessMethodOid = 403;
 constexpr int kDefaultCollationOid = 100;
 constexpr int kClassCatalogOid = 1259;
+constexpr int kDefaultCatalogOid = 2604;
 constexpr int kDatabaseOid = 5;
 constexpr int kUtf8Encoding = 6;
 constexpr int kIndexOptionDescending = 1;
@@ -189,12 +190,12 @@ void generate_pg_am(VirtualScan& scan) {
   scan.emit_row({{"oid", kBtreeAccessMethodOid}, {"amname", "btree"}, {"amtype", "i"}});
 }
 
-// A default has no OID of its own.
 void generate_pg_attrdef(VirtualScan& scan) {
   for (const TablePtr& table : scan.catalog.list_tables()) {
     for (const ColumnDefinition& column : table->columns) {
       if (!has_visible_default(column)) continue;
-      scan.emit_row({{"adrelid", table->id},
+      scan.emit_row({{"oid", column.default_id},
+                     {"adrelid", table->id},
                      {"adnum", column.number},
                      {"adbin", format_stored_expression(column.default_expression, scan.catalog)}});
     }
@@ -281,8 +282,20 @@ void generate_pg_database(VirtualScan& scan) {
                  {"datctype", "C"}});
 }
 
-// Lists only the ownership of sequences.
+// Lists only the owners of sequences and the defaults that use them.
 void generate_pg_depend(VirtualScan& scan) {
+  for (const TablePtr& table : scan.catalog.list_tables()) {
+    for (const ColumnDefinition& column : table->columns) {
+      if (!has_visible_default(column)) continue;
+      for (const ObjectId id : get_relation_references(column.default_expression)) {
+        scan.emit_row({{"classid", kDefaultCatalogOid},
+                       {"objid", column.default_id},
+                       {"refclassid", kClassCatalogOid},
+                       {"refobjid", id},
+                       {"deptype", "n"}});
+      }
+    }
+  }
   for (const SequencePtr& sequence : list_sequences(scan)) {
     const TablePtr table = scan.catalog.find_table(sequence->owner_table_id);
     if (!table) continue;

@@ -79,6 +79,7 @@ void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
   const auto* literal = std::get_if<ast::Literal>(&expression->node);
   if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) return;
   const StandaloneExpression bound = bind_default(editor, column, *expression);
+  column.default_id = editor.get_access().allocate_id();
   ast::Expression stored = *expression;
   // As in PostgreSQL, an untyped string keeps its type if that of the column changes. The fields of
   // an interval type are part of how it reads the string.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "sql/catalog/definition_text.h"
 #include "sql/ddl/indexes.h"
@@ -156,12 +157,13 @@ bool has_column(const std::vector<ColumnNumber>& numbers, ColumnNumber number) {
 
 void add_constraints(CatalogEditor& editor, TableDefinition& table,
                      std::span<const ast::Constraint> constraints) {
-  std::vector<const ast::Constraint*> ordered_constraints;
-  for (const ast::Constraint& constraint : constraints) ordered_constraints.push_back(&constraint);
-  std::ranges::stable_sort(ordered_constraints, {}, get_creation_rank);
+  std::multimap<int, const ast::Constraint*> constraints_by_rank;
+  for (const ast::Constraint& constraint : constraints) {
+    constraints_by_rank.emplace(get_creation_rank(&constraint), &constraint);
+  }
 
   std::vector<std::vector<std::string>> added_keys;
-  for (const ast::Constraint* constraint : ordered_constraints) {
+  for (const auto& [rank, constraint] : constraints_by_rank) {
     check_constraint_name_unused(table, constraint->name);
     if (const auto* key = std::get_if<ast::KeyConstraint>(&constraint->node)) {
       const bool is_redundant = !key->is_primary && constraint->name.empty() &&

@@ -78,7 +78,7 @@ class ObjectDropper {
     for (const TablePtr& table : editor_.open_reader().list_tables()) {
       if (named_ids_.contains(table->id)) continue;
       for (const ColumnDefinition& column : table->columns) {
-        if (!has_relation_reference(column.default_expression, id)) continue;
+        if (!get_relation_references(column.default_expression).contains(id)) continue;
         require_cascade("default value for " + describe_column(*table, column.name),
                         describe_relation(RelationKind::kSequence, sequence.name));
         editor_.edit_table(table->id).get_column(column.number).default_expression.clear();

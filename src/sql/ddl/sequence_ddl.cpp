@@ -120,6 +120,7 @@ void create_column_sequence(CatalogEditor& editor, TableDefinition& table, Colum
   set_sequence_owner(sequence, table, number);
   sequence.is_identity = identity != IdentityKind::kNone;
   column.identity = identity;
+  column.default_id = editor.get_access().allocate_id();
   column.default_expression = make_nextval_expression(sequence.id);
 }
 
