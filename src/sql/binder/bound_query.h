@@ -8,6 +8,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -150,6 +151,12 @@ struct BoundSubquery {
   std::vector<SlotAssignment> parameters;  // The values are valid only while it is being bound.
 };
 
+// See subquery_matching.h.
+struct SubqueryClass {
+  std::uint32_t index = 0;  // Of its first member.
+  ExpressionPtr expressions;
+};
+
 struct SlotDescription {
   std::string name;  // Such as "t.a". Empty for an intermediate result.
   std::uint32_t table_oid = 0;
@@ -159,6 +166,7 @@ struct SlotDescription {
 struct BoundStatement {
   BoundQueryPtr query;
   std::deque<BoundSubquery> subqueries;
+  std::map<std::vector<std::uint64_t>, std::vector<SubqueryClass>> subquery_classes;
   std::vector<BoundCtePtr> ctes;
   std::vector<SlotDescription> slots;
   std::vector<TableLock> table_locks;

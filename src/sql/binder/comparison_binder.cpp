@@ -9,6 +9,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/query_binder.h"
+#include "sql/binder/subquery_matching.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -349,6 +350,7 @@ ExpressionPtr bind_subquery(Scope& scope, const ast::Subquery& node, ast::Locati
   Expression result{.kind = ExpressionKind::kSubquery,
                     .type_id = TypeId::kBool,
                     .index = static_cast<std::uint32_t>(subqueries.size())};
+  const auto first_slot = static_cast<Slot>(scope.state.statement.slots.size());
   BoundSubquery& subquery = subqueries.emplace_back();
   Scope boundary = scope.make_child(nullptr);
   boundary.subquery = &subquery;
@@ -368,6 +370,9 @@ ExpressionPtr bind_subquery(Scope& scope, const ast::Subquery& node, ast::Locati
     result.type_id = is_array ? get_array_type(outputs[0]->type_id) : outputs[0]->type_id;
     result.type_modifier = outputs[0]->type_modifier;
   }
+  result.subquery_class = scope.matches_subqueries && subquery.plan.kind != SubqueryKind::kAny
+                              ? classify_subquery(scope.state.statement, result.index, first_slot)
+                              : result.index;
   for (const SlotAssignment& parameter : subquery.parameters) {
     result.arguments.push_back(parameter.value);
   }

@@ -67,6 +67,8 @@ struct Expression {
   std::vector<TypeId> argument_types;  // For the CallContext of `function`.
   int location = -1;                   // An ast::Location, for errors of the binder.
   std::shared_ptr<LiteralUsage> literal_usage;
+  // For kSubquery: the index of the first subquery that is known to compute the same function.
+  std::uint32_t subquery_class = 0;
 
   // Properties of the whole tree, computed by make_expression (expression_builder.h).
   Volatility volatility = Volatility::kImmutable;

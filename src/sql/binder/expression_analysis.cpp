@@ -44,6 +44,8 @@ class ShapeMatcher {
     }
     if (left.kind == ExpressionKind::kLet) {
       let_slots_[left.index] = right.index;
+    } else if (left.kind == ExpressionKind::kSubquery) {
+      if (left.subquery_class != right.subquery_class) return false;
     } else if (left.index != right.index) {
       return false;
     }

@@ -163,6 +163,7 @@ ScopeRelation bind_node(Scope& scope, const ast::FunctionTable& node, const ast:
       values.rows[0].push_back(make_constant(Value::from_integer(1), TypeId::kInt8));
       values.slots.push_back(add_column("ordinality", TypeId::kInt8));
     }
+    result.is_scalar = !node.has_ordinality;
     result.relation = make_relation(std::move(values));
     return result;
   }
@@ -181,6 +182,7 @@ ScopeRelation bind_node(Scope& scope, const ast::FunctionTable& node, const ast:
     add_call(arguments, result.name);
   }
   if (node.has_ordinality) generate.ordinality_slot = add_column("ordinality", TypeId::kInt8);
+  result.is_scalar = result.columns.size() == 1;
   result.relation = make_relation(std::move(generate));
   return result;
 }

@@ -124,7 +124,11 @@ ExpressionPtr resolve_column(Scope& scope, const ast::ColumnReference& reference
     }
     if (value != nullptr) return import_column(scope, *owner, value, location);
   }
-  if (find_relation(scope, {}, name, location).relation != nullptr) {
+  if (const auto [owner, relation] = find_relation(scope, {}, name, location);
+      relation != nullptr) {
+    check_referenceable(*relation, location);
+    if (relation->is_scalar)
+      return import_column(scope, *owner, relation->columns[0].value, location);
     throw_error_at(location, sqlstate::kFeatureNotSupported,
                    fmt::format("whole-row reference \"{}\" is not supported", name));
   }

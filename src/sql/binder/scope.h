@@ -25,6 +25,7 @@ struct ScopeRelation {
   bool has_visible_columns = true;
   // False for the left input of a RIGHT or FULL join while its right input is bound.
   bool is_referenceable = true;
+  bool is_scalar = false;  // A function with one column, for which `name` also stands.
 };
 
 using ScopeRelations = std::vector<ScopeRelation>;
@@ -53,13 +54,19 @@ struct Scope {
   // Set for the empty scope that separates an expression subquery from the enclosing query.
   BoundSubquery* subquery = nullptr;
   const TableDefinition* view = nullptr;  // The view whose definition is being bound.
+  // Whether repeated subqueries must be recognized. That can turn their literals into constants.
+  bool matches_subqueries = false;
   ScopeRelations relations;
   std::vector<std::string> from_names;  // All names in FROM so far, visible or not.
   std::vector<ScopeCte> ctes;
   Clause clause;
 
   [[nodiscard]] Scope make_child(BoundQuery* child_query) {
-    return {.state = state, .parent = this, .query = child_query, .view = view};
+    return {.state = state,
+            .parent = this,
+            .query = child_query,
+            .view = view,
+            .matches_subqueries = matches_subqueries};
   }
   [[nodiscard]] const FunctionRegistry& get_functions() const { return state.context.functions; }
 };

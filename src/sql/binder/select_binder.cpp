@@ -197,6 +197,7 @@ void bind_outputs(Scope& scope, const std::vector<ast::SelectItem>& items, Claus
 
 void bind_select(Scope& scope, const ast::Query& node, const ast::Select& select) {
   BoundQuery& query = *scope.query;
+  scope.matches_subqueries |= select.is_distinct || !select.group_by.empty();
   if (!select.from.empty()) {
     query.from = make_relation(InnerJoin{.inputs = bind_from_items(scope, select.from)});
   }
