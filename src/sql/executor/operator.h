@@ -11,7 +11,7 @@ namespace holdfast::sql {
 class PlanExecutor;
 
 // An iterator that leaves each row in the executor's slots. It is built once and then serves many
-// executions. Every function may suspend. After an exception it is only destroyed.
+// executions. Every function may suspend. After an exception, only finish_execution() may follow.
 class Operator {
  public:
   virtual ~Operator() = default;

@@ -68,6 +68,21 @@ Operator& PlanExecutor::build_operator(const PlanNode& node) {
 std::uint64_t PlanExecutor::execute_plan(ExecutionContext& context, RowSink& sink,
                                          std::optional<ResumePosition>* position) {
   runtime_.set_context(context);
+  std::uint64_t row_count = 0;
+  std::exception_ptr failure;
+  try {
+    row_count = produce_rows(sink, position);
+  } catch (const SqlException&) {
+    failure = std::current_exception();
+  }
+  // After an error too, because the destructor would free large buffers in one long step.
+  release_buffers();
+  if (failure) std::rethrow_exception(failure);
+  foreign_keys_.finish_statement();
+  return row_count;
+}
+
+std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosition>* position) {
   const bool can_pause = position != nullptr && plan_->resumable_scan != nullptr;
   is_resuming_ = can_pause && position->has_value();
   if (is_resuming_) position_ = *std::exchange(*position, std::nullopt);
@@ -85,7 +100,6 @@ std::uint64_t PlanExecutor::execute_plan(ExecutionContext& context, RowSink& sin
   for (std::size_t index = 0; index < ctes_.size(); ++index) {
     if (plan_->ctes[index].is_data_modifying) ctes_[index].drain_source();
   }
-  finish_execution();
   return row_count;
 }
 
@@ -97,7 +111,7 @@ bool PlanExecutor::write_output_row(RowSink& sink) {
   return sink.write_row(output_row_);
 }
 
-void PlanExecutor::finish_execution() {
+void PlanExecutor::release_buffers() {
   for (const OperatorPtr& plan_operator : operators_) plan_operator->finish_execution();
   for (const std::unique_ptr<SubqueryRunner>& subquery : subqueries_) {
     if (subquery) subquery->clear_results();
@@ -106,7 +120,6 @@ void PlanExecutor::finish_execution() {
   for (RowBuffer& work_table : work_tables_) work_table.clear();
   for (Value& value : output_row_) value = Value();
   evaluator_.clear_values();
-  foreign_keys_.finish_statement();
 }
 
 Value PlanExecutor::evaluate_subquery(const Expression& expression) {

@@ -85,8 +85,9 @@ class PlanExecutor final : private SubqueryEvaluator {
 
  private:
   Value evaluate_subquery(const Expression& expression) override;
+  std::uint64_t produce_rows(RowSink& sink, std::optional<ResumePosition>* position);
   bool write_output_row(RowSink& sink);
-  void finish_execution();
+  void release_buffers();
 
   StatementPlanPtr plan_;
   StatementRuntime runtime_;

@@ -2,7 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "common/encoding.h"
+
 namespace holdfast::sql {
+namespace {
+
+std::string make_marker_key(TreeId tree_id, std::string_view row_key) {
+  return encode_value(tree_id).append(row_key).substr(0, kMaxKeySize);
+}
+
+}  // namespace
 
 void throw_row_lock_unavailable(const TableDefinition& table) {
   throw_sql_error(sqlstate::kLockNotAvailable,
@@ -16,7 +25,8 @@ void throw_concurrent_change(bool is_deleted) {
 }
 
 std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string_view key,
-                                     const RowLock& lock, StatementRuntime& runtime) {
+                                     const RowLock& lock, bool is_key_required,
+                                     StatementRuntime& runtime) {
   DataAccess& access = runtime.get_access();
   const ConcurrencyMode concurrency_mode = runtime.get_concurrency_mode();
   const LockMode mode = concurrency_mode == ConcurrencyMode::kTwoPhaseLocking
@@ -26,12 +36,25 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string_v
     if (lock.wait_action == WaitAction::kNoWait) throw_row_lock_unavailable(table);
     return std::nullopt;
   }
-  std::optional<Entry> entry = access.read_entry(table.tree_id, key, ReadMode::kLatest);
-  if (concurrency_mode == ConcurrencyMode::kTransactionSnapshot &&
-      (!entry || entry->is_newer_than_snapshot)) {
-    throw_concurrent_change(!entry);
+  const std::optional<Entry> entry = access.read_entry(table.tree_id, key, ReadMode::kLatest);
+  if ((entry && !entry->is_newer_than_snapshot) ||
+      concurrency_mode == ConcurrencyMode::kTwoPhaseLocking) {
+    return entry;
   }
-  return entry;
+  if (concurrency_mode == ConcurrencyMode::kTransactionSnapshot) throw_concurrent_change(!entry);
+  if (is_key_required || lock.wait_action == WaitAction::kSkipLocked) return entry;
+  if (access.has_changed_since_snapshot(kMovedRowTree, make_marker_key(table.tree_id, key))) {
+    throw_sql_error(sqlstate::kSerializationFailure,
+                    "could not serialize access due to concurrent update of a primary key");
+  }
+  return access.read_entry(table.tree_id, key, ReadMode::kLatest);
+}
+
+// The tombstone lasts exactly as long as a snapshot that precedes it.
+void mark_row_as_moved(TreeId tree_id, std::string_view old_key, DataAccess& access) {
+  const std::string key = make_marker_key(tree_id, old_key);
+  access.put_entry(kMovedRowTree, key, {});
+  access.erase_entry(kMovedRowTree, key);
 }
 
 RowDecoder make_slot_decoder(const TableDefinition& table, std::span<const ColumnSlot> columns) {

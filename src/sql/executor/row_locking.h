@@ -29,8 +29,15 @@ inline WaitPolicy get_wait_policy(const RowLock& lock) {
 // Locks the row `key`, which an earlier read found, and returns its latest version. Returns nothing
 // if the row no longer exists or SKIP LOCKED skips it. Under a transaction snapshot, throws 40001
 // if the row has changed. `key` must not point into an Entry.
+//
+// READ COMMITTED cannot follow a row whose primary key has changed, and throws 40001 rather than
+// miss it. With `is_key_required`, the statement would reject the row under any other key.
 std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string_view key,
-                                     const RowLock& lock, StatementRuntime& runtime);
+                                     const RowLock& lock, bool is_key_required,
+                                     StatementRuntime& runtime);
+
+// Records that an update changes the primary key `old_key`, for statements with older snapshots.
+void mark_row_as_moved(TreeId tree_id, std::string_view old_key, DataAccess& access);
 
 // Returns a decoder that loads `columns` into their slots.
 RowDecoder make_slot_decoder(const TableDefinition& table, std::span<const ColumnSlot> columns);

@@ -203,7 +203,14 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         return false;
       }
     }
-    if (!recheck_row(lock_latest_row(table_, row_key_, *node_.lock, runtime_))) return false;
+    const bool is_key_required =
+        node_.is_unique_lookup && !is_secondary_ &&
+        std::ranges::none_of(node_.equalities, [](const KeyEquality& equality) {
+          return equality.kind == KeyEquality::Kind::kAnyOf;
+        });
+    if (!recheck_row(lock_latest_row(table_, row_key_, *node_.lock, is_key_required, runtime_))) {
+      return false;
+    }
     // Without a snapshot or a range lock, the row may have moved to an entry that is still ahead.
     return !is_secondary_ || read_mode_ != ReadMode::kLatest ||
            access.read_entry(tree_id_, index_entry_key_, ReadMode::kLatest).has_value();

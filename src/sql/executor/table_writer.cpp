@@ -6,6 +6,7 @@
 
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/foreign_key_enforcer.h"
+#include "sql/executor/row_locking.h"
 
 namespace holdfast::sql {
 
@@ -120,6 +121,7 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
     lock_for_key_change();
     access.erase_entry(tree_ids_[0], key);
     insert_new_entry(0, new_row);
+    mark_row_as_moved(tree_ids_[0], key, access);
   }
 
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {

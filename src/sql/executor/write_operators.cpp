@@ -34,8 +34,8 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
       const LockRowsNode::Target& target = node_.targets[index];
       const Value& key = slots_[*target.slots.key_slot];
       if (key.is_null()) continue;
-      const std::optional<Entry> row =
-          lock_latest_row(*target.slots.table, key.get_string(), target.lock, runtime_);
+      const std::optional<Entry> row = lock_latest_row(
+          *target.slots.table, key.get_string(), target.lock, /*is_key_required=*/false, runtime_);
       if (!row) return false;
       if (!row->is_newer_than_snapshot) continue;
       decoders_[index].decode_row(key.get_string(), row->value, slots_);

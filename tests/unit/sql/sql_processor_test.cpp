@@ -126,6 +126,21 @@ TEST_F(SqlProcessorTest, AWriteUnderAnOldSnapshotOfTheCatalogFailsSerialization)
   EXPECT_EQ(get_sql_error("INSERT INTO t VALUES (0, 0)").sqlstate, sqlstate::kSerializationFailure);
 }
 
+TEST_F(SqlProcessorTest, ReadCommittedNeverMissesARowWhosePrimaryKeyChanged) {
+  other.default_isolation_level = IsolationLevel::kReadCommitted;
+  const auto run_behind = [this](const std::string& change, const std::string& condition) {
+    run_sql("BEGIN; " + change);
+    other.start_script("UPDATE t SET n = 0 WHERE " + condition);
+    EXPECT_TRUE(other.is_waiting());
+    run_sql("COMMIT");
+    return other.finish_sql();
+  };
+  EXPECT_EQ(run_behind("UPDATE t SET id = -1 WHERE id = 1", "v = 'v1'"),
+            "ERROR 40001: could not serialize access due to concurrent update of a primary key");
+  EXPECT_EQ(run_behind("UPDATE t SET id = -2 WHERE id = 2", "id = 2"), "UPDATE 0");
+  EXPECT_EQ(run_behind("DELETE FROM t WHERE id = 3", "v = 'v3'"), "UPDATE 0");
+}
+
 TEST_F(SqlProcessorTest, RefusesBuffersBeyondTheMemoryLimitButStreamsWithoutThem) {
   session.memory_limit = std::size_t{256} << 10;
   const std::string rows = " FROM generate_series(1, 100000) i";
