@@ -188,6 +188,8 @@ std::optional<Cast> FunctionRegistry::find_cast(TypeId source_type, TypeId targe
     }
     return make_generic_cast<cast_array_elements>(is_stable);
   }
+  // cast_via_text would print numbers instead of names.
+  if (is_oid_alias_type(get_element_type(source_type))) return std::nullopt;
   if (context >= CastContext::kAssignment && is_string_type(target_type)) {
     return make_generic_cast<cast_via_text>(is_text_format_session_dependent(source_type));
   }

@@ -15,7 +15,7 @@ namespace holdfast::sql {
 // The overload that a call selects.
 struct ResolvedCall {
   const Function* function = nullptr;  // Valid as long as the registry.
-  // The type to which the caller casts each argument (implicitly). None is polymorphic or unknown,
+  // The type to which the caller casts each argument. None is polymorphic or unknown,
   // except that pg_typeof accepts kUnknown.
   std::vector<TypeId> argument_types;
   TypeId result_type = TypeId::kUnspecified;

@@ -14,6 +14,15 @@ TypeId get_parameter_type(const Function& function, std::size_t index) {
   return function.parameter_types[std::min(index, function.parameter_types.size() - 1)];
 }
 
+// A polymorphic function with a text or JSON result prints its arguments. Only a cast can find the
+// name of a reg* value, so the function receives it as text.
+TypeId get_printable_type(const Function& function, TypeId type) {
+  const TypeId result_type = function.result_type;
+  if (result_type != kText && result_type != kJson && result_type != kJsonb) return type;
+  if (is_oid_alias_type(get_element_type(type))) return kTextArray;
+  return is_oid_alias_type(type) ? kText : type;
+}
+
 // The concrete types that a call's arguments give to polymorphic parameters.
 struct TypeBindings {
   TypeId element_type = kUnknown;
@@ -106,7 +115,9 @@ class OverloadSelector {
     for (std::size_t index = 0; index < argument_types_.size(); ++index) {
       TypeId type = get_parameter_type(function, index);
       if (type == kAny) type = argument_types_[index] == kUnknown ? kText : argument_types_[index];
-      call.argument_types.push_back(bindings.substitute_type(type));
+      type = bindings.substitute_type(type);
+      const bool is_polymorphic = type != get_parameter_type(function, index);
+      call.argument_types.push_back(is_polymorphic ? get_printable_type(function, type) : type);
     }
     call.result_type = bindings.substitute_type(function.result_type);
     return call;

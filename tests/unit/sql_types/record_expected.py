@@ -11,12 +11,13 @@ import sys
 from pathlib import Path
 
 import psycopg
+from psycopg.rows import TupleRow
 
 SEPARATOR = " => "
 BINARY_FORMAT = 1
 
 
-def describe_result(connection: psycopg.Connection[tuple[str]], select_list: str) -> str:
+def describe_result(connection: psycopg.Connection[TupleRow], select_list: str) -> str:
     query = f"SELECT {select_list}".encode()
     result = connection.pgconn.exec_(query)
     sqlstate = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
