@@ -108,6 +108,10 @@ void add_oid_casts(FunctionBuilder& builder) {
   });
 }
 
+Value cast_to_string(Arguments arguments, const CallContext& context) {
+  return parse_text_value(context.result_type, cast_argument_to_text(arguments, 0, context), {});
+}
+
 void add_string_casts(FunctionBuilder& builder) {
   for (const TypeId type : {kText, kVarchar, kBpchar}) {
     builder.add_cast(kUnknown, type, kImplicit);
@@ -117,8 +121,8 @@ void add_string_casts(FunctionBuilder& builder) {
     builder.add_cast(kBpchar, type, kImplicit, call_adapted<ascii::trim_padding>);
     builder.add_cast(kChar, type, type == kText ? kImplicit : kAssignment, cast_via_text);
     builder.add_cast(type, kChar, kAssignment, cast_via_text);
-    builder.add_cast(type, kName, kImplicit, cast_via_text);
-    builder.add_cast(kBool, type, kAssignment, cast_via_text);
+    builder.add_cast(type, kName, kImplicit, cast_to_string);
+    builder.add_cast(kBool, type, kAssignment, cast_to_string);
   }
   builder.add_cast(kPgNodeTree, kText, kImplicit);
   builder.add_cast(kChar, kInt4, kExplicit, [](std::string_view byte) {
@@ -178,7 +182,7 @@ std::string cast_argument_to_text(Arguments arguments, std::size_t index,
 }
 
 Value cast_via_text(Arguments arguments, const CallContext& context) {
-  const std::string text = cast_argument_to_text(arguments, 0, context);
+  const std::string text = format_argument(arguments, 0, context);
   const FormatSettings& settings = context.get_format_settings();
   if (context.execution == nullptr ||
       get_type_info(context.result_type).category != TypeCategory::kDateTime) {
