@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <cstdlib>
 #include <limits>
 
@@ -54,6 +55,8 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
 // Log lines are written by another thread, so that a slow disk or pipe never stalls an event loop.
 void start_logging(const std::string& process_name, spdlog::level::level_enum level) {
   block_termination_signals();
+  // A closed log pipe must not stop a server.
+  std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(process_name));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %n %l: %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(level);

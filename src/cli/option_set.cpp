@@ -42,7 +42,10 @@ OptionValue read_value(const OptionDefinition& definition, const toml::node& nod
                                          value.origin, definition.key, definition.value_name));
   }
   if (definition.kind == OptionKind::kPath && !value.text.empty()) {
-    value.text = path.parent_path() / value.text;
+    std::error_code error;
+    const std::filesystem::path joined_path = path.parent_path() / value.text;
+    const std::filesystem::path short_path = std::filesystem::weakly_canonical(joined_path, error);
+    value.text = error ? joined_path : short_path;
   }
   return value;
 }

@@ -42,7 +42,7 @@ TEST_F(OptionsTest, ReadsAFileAndLetsFlagsOverrideIt) {
   const NodeOptions options =
       read_node_options(kNodeConfig, {{"name", {"z"}}, {"buffer_pool", {"2GB"}}});
   EXPECT_EQ(options.replica.node_name, "z");
-  EXPECT_EQ(options.data_directory, directory / "data");
+  EXPECT_EQ(options.data_directory, std::filesystem::canonical(directory) / "data");
   EXPECT_EQ(options.replica.peers.at(1).node_name, "c");
   EXPECT_EQ(options.replica.peers.at(1).address, "127.0.0.1:7004");
   EXPECT_THAT(options.etcd_endpoints, ElementsAre("127.0.0.1:7005"));
