@@ -41,3 +41,21 @@ scan, and the executor joins it like any other relation.
 Each piece of COPY input is a request of its own, and only a small state string connects them. The first version finished the
 foreign key checks with each piece, which would refuse a row that references a later row of the same table. Those checks are now
 stored like deferred ones, and run after the last piece.
+
+## Index builds
+
+Entries are inserted through the ordinary write path, in sorted batches of half the statement's memory limit, so a build is
+mirrored, cancelled and redone after a takeover like any statement. Rows that arrive in key order skip the sort.
+
+CREATE INDEX on 2 million scattered integers, three alternating runs, with a standby, on a 32-core machine at a load
+average near 45:
+
+| Version | Seconds |
+|---|---|
+| Sorted batches | 3.23, 3.25, 2.32 |
+| With a prefetch 8 rows ahead while a batch is inserted | 2.50, 2.42, 2.05 |
+| PostgreSQL 15, default settings, no standby | 1.13, 1.13, 1.13 |
+
+The sort was expected to dominate, but took 12% of the engine thread. 36% went to the loop that reads each sorted row
+back, in random memory order, which the prefetch addresses. The build is still about twice as slow as PostgreSQL's. Not
+tried: filling pages bottom-up, with one stream record for many entries.

@@ -47,6 +47,10 @@ class SortedRowFeed {
   void flush_rows() {
     sorter_.sort_rows();
     for (std::size_t index = 0; index < sorter_.get_row_count(); ++index) {
+      // Sorted order is random in memory, so each row would otherwise be a cache miss.
+      if (index + kPrefetchDistance < sorter_.get_row_count()) {
+        __builtin_prefetch(sorter_.get_row(index + kPrefetchDistance).data());
+      }
       Decoder decoder(sorter_.get_row(index));
       const auto row_key = decoder.read_value<std::string_view>();
       restore_slots(decoder.get_remaining_bytes(), row_.data(), slots_);
@@ -58,6 +62,7 @@ class SortedRowFeed {
 
  private:
   static constexpr std::size_t kRecordOverhead = 32;
+  static constexpr std::size_t kPrefetchDistance = 8;
 
   RowSorter sorter_;
   std::size_t max_batch_size_;
