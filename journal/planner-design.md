@@ -62,9 +62,9 @@ literal and a parameter behave alike, which the plan cache requires.
 
 - `INTERVAL '2' DAY` was first bound as text input followed by the type modifier, which reads the
   number as seconds. The modifier has to reach the parser.
-- ON CONFLICT with an expression key failed on the first pass, before the literals were marked,
-  because the stored key has folded constants and the statement had a cast of a parameter. That error
-  now triggers the second pass too.
+- The second pass first ran only after a successful first one. But ON CONFLICT with an expression
+  key can fail in the first pass, because the stored key has folded constants where the statement has
+  a cast of a parameter. That error now triggers the second pass too.
 - `check_stack_depth()` does not cover destructors. Trees that are built in a loop (shared operands,
   windows, converted subqueries) needed limits of their own.
 - Subqueries were first equal only to themselves, which rejected a subquery that is repeated in the

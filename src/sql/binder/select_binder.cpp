@@ -160,6 +160,7 @@ void bind_distinct_on(Scope& scope, const ast::ExpressionList& keys) {
 // An output that is also a key must have the key's value, so a volatile one is computed once.
 void project_volatile_outputs(BoundStatement& statement, BoundQuery& query) {
   std::vector<ExpressionPtr*> keys;
+  keys.reserve(query.order_by.size() + query.distinct_keys.size());
   for (SortExpression& key : query.order_by) keys.push_back(&key.expression);
   for (ExpressionPtr& key : query.distinct_keys) keys.push_back(&key);
   for (ExpressionPtr& output : query.outputs) {

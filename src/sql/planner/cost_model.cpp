@@ -28,7 +28,6 @@ std::optional<double> find_distinct_count(const PlannerState& state, const Expre
 
 double estimate_comparison(const PlannerState& state, const Expression& comparison) {
   const ComparisonKind kind = comparison.function->comparison_kind;
-  if (kind == ComparisonKind::kNone) return kRangeSelectivity;
   if (kind != ComparisonKind::kEqual && kind != ComparisonKind::kNotEqual) return kRangeSelectivity;
   const double distinct_count = std::max(find_distinct_count(state, comparison.arguments[0]),
                                          find_distinct_count(state, comparison.arguments[1]))

@@ -182,6 +182,7 @@ class PlanDescriber {
                            format_join_kind(node.kind)),
                {node.outer, node.inner});
     std::vector<std::string> conditions;
+    conditions.reserve(node.inner_keys.size());
     for (std::size_t index = 0; index < node.inner_keys.size(); ++index) {
       conditions.push_back(fmt::format(
           "({})", fmt::join(format_all({node.outer_keys[index], node.inner_keys[index]}), " = ")));
@@ -222,6 +223,7 @@ class PlanDescriber {
   }
   void describe_node(const AppendNode& node, NodeText& text) {
     std::vector<PlanPtr> inputs;
+    inputs.reserve(node.inputs.size());
     for (const RowSource& input : node.inputs) inputs.push_back(input.plan);
     start_node(text, "Append", inputs);
   }

@@ -101,13 +101,15 @@ class JoinSearch {
   }
 
   std::vector<PartialJoin> take_best_joins(std::size_t count) {
-    std::vector<PartialJoin> joins;
-    for (auto& [key, path] : std::exchange(candidates_, {})) {
-      joins.push_back({key.first, std::move(path)});
+    std::multimap<double, PartialJoin> joins_by_cost;
+    for (const auto& [key, path] : std::exchange(candidates_, {})) {
+      joins_by_cost.emplace(get_cost(path), PartialJoin{key.first, path});
     }
-    std::ranges::stable_sort(joins, {},
-                             [&](const PartialJoin& join) { return get_cost(join.path); });
-    if (joins.size() > count) joins.resize(count);
+    std::vector<PartialJoin> joins;
+    for (auto& [cost, join] : joins_by_cost) {
+      if (joins.size() == count) break;
+      joins.push_back(std::move(join));
+    }
     return joins;
   }
 

@@ -79,7 +79,8 @@ std::string get_like_prefix(std::string_view pattern) {
   std::string prefix;
   for (std::size_t index = 0; index < pattern.size(); ++index) {
     if (pattern[index] == '%' || pattern[index] == '_') break;
-    if (pattern[index] == '\\' && ++index == pattern.size()) break;
+    if (pattern[index] == '\\') ++index;
+    if (index == pattern.size()) break;
     prefix.push_back(pattern[index]);
   }
   return prefix;

@@ -1,6 +1,8 @@
 #include "sql/planner/path_builder.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <utility>
 
 #include "sql/binder/expression_builder.h"
@@ -21,9 +23,12 @@ Path add_projection(Path input, std::vector<SlotAssignment> assignments) {
 }
 
 ExpressionPtr make_filter_condition(ExpressionList conditions) {
-  std::ranges::stable_sort(conditions, {}, [](const ExpressionPtr& condition) {
-    return std::pair(condition->is_volatile(), condition->has_subquery);
-  });
+  std::multimap<std::pair<bool, bool>, ExpressionPtr> conditions_by_rank;
+  for (const ExpressionPtr& condition : conditions) {
+    conditions_by_rank.emplace(std::pair(condition->is_volatile(), condition->has_subquery),
+                               condition);
+  }
+  std::ranges::copy(std::views::values(conditions_by_rank), conditions.begin());
   return make_condition(conditions);
 }
 

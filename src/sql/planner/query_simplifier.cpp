@@ -98,6 +98,7 @@ class Simplifier {
 
   static void inline_parameters(BoundSubquery& subquery, const Expression& call) {
     std::vector<Slot> slots;
+    slots.reserve(subquery.parameters.size());
     for (const SlotAssignment& parameter : subquery.parameters) slots.push_back(parameter.slot);
     substitute_in_query(*subquery.query,
                         make_substitution(slots, std::span(call.arguments).last(slots.size())));
