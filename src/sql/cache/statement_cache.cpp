@@ -21,8 +21,8 @@ bool can_share_across_literals(const ast::Statement& syntax) {
 }  // namespace
 
 ast::Statement get_own_syntax(const StatementData& statement) {
-  return statement.has_shape_syntax ? statement.shape->syntax
-                                    : std::move(parse_statements(statement.text).at(0).statement);
+  if (statement.has_shape_syntax) return statement.shape->syntax;
+  return std::move(parse_statements(statement.text).at(0).statement);
 }
 
 std::vector<Statement> StatementCache::parse_script(std::string_view text) {

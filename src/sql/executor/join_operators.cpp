@@ -7,7 +7,8 @@ namespace {
 // outer row with start_matches() and read_next_match().
 template <typename Node, typename Derived>
 class JoinOperator : public NodeOperator<Node> {
- protected:
+  friend Derived;
+
   JoinOperator(const Node& node, PlanExecutor& executor)
       : NodeOperator<Node>(node, executor),
         outer_(executor.build_operator(*node.outer)),
@@ -44,8 +45,6 @@ class JoinOperator : public NodeOperator<Node> {
 
   Operator& outer_;
   Operator& inner_;
-
- private:
   bool has_outer_row_ = false;
   bool has_match_ = false;
 };

@@ -34,6 +34,7 @@ class ConcurrentWorkload {
 
   void run_sessions() {
     std::vector<Task> tasks;
+    tasks.reserve(sessions_.size());
     for (TestSession& session : sessions_) {
       tasks.push_back(database_.scheduler.start_task([&] {
         for (int count = 0; count < kTransactionCount; ++count) run_transaction(session);

@@ -314,9 +314,9 @@ void SqlTest::set_up_database(std::string text) {
   ASSERT_FALSE(result.error) << result.format_outcome();
 }
 
-SqlError SqlTest::get_sql_error(std::string text) {
+SqlError SqlTest::get_sql_error(const std::string& text) {
   const QueryResult result = session.run_script(text);
-  EXPECT_TRUE(result.error) << "no error from: " << std::move(text);
+  EXPECT_TRUE(result.error) << "no error from: " << text;
   return result.error.value_or(SqlError{});
 }
 

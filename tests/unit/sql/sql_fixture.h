@@ -142,7 +142,7 @@ class SqlTest : public ::testing::Test {
   // Fails the test if the script fails.
   void set_up_database(std::string text);
   // Fails the test unless the script fails.
-  SqlError get_sql_error(std::string text);
+  SqlError get_sql_error(const std::string& text);
 
   TestDatabase database;
   TestSession session{database};
