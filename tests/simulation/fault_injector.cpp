@@ -25,6 +25,7 @@ const char* get_fault_name(Fault fault) {
       "etcd cut",
       "unreliable etcd",
       "slow network",
+      "cut then kill",
       "corruption",
       "kill all",
       "power loss of all",
@@ -70,6 +71,14 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
     case Fault::kPeerCut:
       cut_links(host, {choose_element(peer_hosts)}, world_.random.generate_bool(0.5), duration);
       break;
+    case Fault::kCutThenKill:
+      for (const std::string& peer_host : peer_hosts) {
+        world_.network.cut_one_way(host, peer_host, CutMode::kLoss);
+      }
+      world_.scheduler.sleep_for(std::chrono::milliseconds(50));
+      for (const std::string& peer_host : peer_hosts) world_.network.heal_link(host, peer_host);
+      stop_nodes(Fault::kKill, node, duration);
+      break;
     case Fault::kClientCut:
       cut_links(host, client_hosts_, world_.random.generate_bool(0.3), duration);
       break;
@@ -112,7 +121,7 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
       world_.network.set_delay({.maximum = world_.generate_duration(
                                     std::chrono::milliseconds(2), std::chrono::milliseconds(300))});
       world_.scheduler.sleep_for(duration);
-      world_.network.set_delay({});
+      world_.network.set_delay(world_.network_delay);
       break;
   }
 }

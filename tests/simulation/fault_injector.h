@@ -29,6 +29,7 @@ enum class Fault : std::uint8_t {
   kEtcdCut,
   kUnreliableEtcd,
   kSlowNetwork,
+  kCutThenKill,  // Clients still hear the node after the other nodes have stopped hearing it.
   kCorruption,
   kKillAll,
   kPowerLossAll,

@@ -37,6 +37,7 @@ void HistoryChecker::record_snapshot(const Accounts& accounts,
 
 void HistoryChecker::record_commit(std::int64_t entry_id, const Accounts& accounts) {
   committed_entry_ids_.insert(entry_id);
+  last_entry_id_ = entry_id;
   for (const auto& [account_id, state] : accounts) {
     if (!committed_versions_.at(account_id).insert(state.version).second) {
       world_.report_violation(fmt::format("lost update: two commits wrote version {} of account {}",

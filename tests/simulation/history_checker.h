@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -41,6 +42,8 @@ class HistoryChecker {
   // Precondition: every transaction has ended.
   void check_final_state(const Accounts& accounts, const std::set<std::int64_t>& entry_ids);
 
+  // Returns the entry of the commit that was acknowledged last, if any.
+  [[nodiscard]] std::optional<std::int64_t> get_last_entry_id() const { return last_entry_id_; }
   [[nodiscard]] std::size_t get_commit_count() const { return committed_entry_ids_.size(); }
 
  private:
@@ -51,6 +54,7 @@ class HistoryChecker {
   std::vector<std::map<std::int64_t, std::int64_t>> balances_by_version_;
   std::vector<std::set<std::int64_t>> committed_versions_;
   std::set<std::int64_t> committed_entry_ids_;
+  std::optional<std::int64_t> last_entry_id_;
 };
 
 }  // namespace holdfast::testing

@@ -41,7 +41,7 @@ struct SimulatedNode::Process : SimulatedProcess {
                  std::move(on_fatal_error)},
                 node.options_) {
     disk.faults.max_latency =
-        node.world_.generate_duration(Duration(100), std::chrono::milliseconds(2));
+        node.world_.generate_duration(Duration(100), node.world_.max_disk_latency);
   }
 
   SimulatedDisk disk;

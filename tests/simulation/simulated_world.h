@@ -42,6 +42,9 @@ struct SimulatedWorld {
   SimulatedNetwork network;
   SimulatedEtcd etcd;
   bool is_printing_log;
+  // Without faults. Long delays widen the windows between the steps of a commit.
+  NetworkDelay network_delay;
+  Duration max_disk_latency = std::chrono::milliseconds(2);
   std::function<void(const std::string& host, std::string_view line)> on_log_line;
   std::vector<std::string> violations;
   // The number of epochs that began without the volatile state, and so ended every session.

@@ -58,6 +58,7 @@ class Simulation {
 
   SimulationResult run_scenario() {
     const Task task = world_.scheduler.start_task([this] { run_phases(); });
+    const Task monitor_task = world_.scheduler.start_task([this] { monitor_durability(); });
     world_.clock.run_until([&] { return !task.is_active() || !world_.violations.empty(); });
     check_fatal_errors();
     result_.violations = world_.violations;
@@ -74,6 +75,11 @@ class Simulation {
   }
 
   void run_phases() {
+    if (scenario_ == Scenario::kOverlappingFaults && world_.random.generate_bool(0.6)) {
+      world_.network_delay.maximum = world_.generate_duration(milliseconds(2), milliseconds(20));
+      world_.network.set_delay(world_.network_delay);
+      world_.max_disk_latency = milliseconds(30);
+    }
     injector_.restart_exited_nodes();
     if (scenario_ == Scenario::kOverlappingFaults && world_.random.generate_bool(0.2)) {
       run_overlapping_faults(seconds(1));
@@ -190,6 +196,29 @@ class Simulation {
         world_.random.generate_bool(probability)) {
       start_fault(world_.random.generate_bool(0.5) ? **node : choose_node(),
                   world_.generate_duration(Duration(10), milliseconds(20)));
+    }
+  }
+
+  // A missing sync loses a commit only under rare combinations of faults, so it is checked
+  // directly.
+  void monitor_durability() {
+    while (true) {
+      world_.scheduler.sleep_for(kPollInterval);
+      std::vector<ReplicaStatus> members;
+      for (const auto& node : pair_.nodes) {
+        const std::optional<ReplicaStatus> status = node->get_status();
+        if (status && status->role != Role::kSpare) members.push_back(*status);
+      }
+      for (const ReplicaStatus& primary : members) {
+        for (const ReplicaStatus& member : members) {
+          if (primary.role == Role::kPrimary && member.epoch == primary.epoch &&
+              member.durable_lsn < primary.published_lsn) {
+            world_.report_violation(
+                fmt::format("LSN {} is published, but a member has synced only {}",
+                            to_integer(primary.published_lsn), to_integer(member.durable_lsn)));
+          }
+        }
+      }
     }
   }
 

@@ -65,6 +65,17 @@ class Workload::Agent {
     }
   }
 
+  void run_visibility_probe() {
+    sleep_between(milliseconds(2), milliseconds(40));
+    const std::optional<std::int64_t> entry_id = checker_.get_last_entry_id();
+    if (!entry_id) return;
+    const std::string text = fmt::format("SELECT id FROM ledger WHERE id = {}", *entry_id);
+    const QueryResult result = connection_.run_query(text);
+    if (check_result(result, text) && result.rows.empty()) {
+      world_.report_violation(fmt::format("acknowledged commit {} is not visible", *entry_id));
+    }
+  }
+
  private:
   void run_transfer_statements() {
     SeededRandom& random = process_.random;
@@ -227,6 +238,7 @@ void Workload::start_sessions() {
   control_task_ = clients_.front()->scheduler.start_task([this] {
     create_tables();
     start_agent(*clients_.front(), session_tasks_, &Agent::run_commit_probe);
+    start_agent(*clients_.back(), session_tasks_, &Agent::run_visibility_probe);
     for (auto count = world_.random.generate_between(3, 8); count > 0; --count) {
       start_agent(*clients_[count % clients_.size()], session_tasks_, &Agent::run_transfer);
     }

@@ -21,6 +21,7 @@ struct WorkloadStatistics {
 //
 //   transfer sessions   interactive transactions with lock waits, savepoints and cursors
 //   a commit probe      autocommit inserts, which measure the stall
+//   a visibility probe  reads of the commit that was acknowledged last
 //   read probes         one per node, connected to that node only, which expose a deposed primary
 class Workload {
  public:
