@@ -170,7 +170,8 @@ ReplicaStatus Replica::Implementation::get_status() const {
     if (standby) status.standby_name = standby->node_name;
   }
   if (standby == context_.self) status.role = Role::kStandby;
-  if (resources_.get_primary() != nullptr) {
+  // A deposed primary may learn of the next epoch some time before it steps down.
+  if (resources_.get_primary() != nullptr && status.primary_name == options_.node_name) {
     status.role = Role::kPrimary;
     for (const auto& [node_name, feed] : resources_.get_source()->get_feeds()) {
       const Acknowledgement& progress = feed->get_progress();
