@@ -53,6 +53,9 @@ of one run differ by up to 2x. Both binaries ran at the same time.
 | lookup join of 4 rows | 5.14, 3.78, 4.16 | 6.41, 7.81, 3.77 |
 | `load.sql`, seconds | 2.20 | 1.61 |
 
+With 2,000 services (16 million `seat_legs` rows), one run took 21.9 s for `load.sql` and 13.7 s for
+`check.sql`, and the search took 49 to 59 µs.
+
 The guess was that decoding would dominate a scan. The profile of the first version gave it 10% of
 the samples, and 37% to the scanner, the version check and `memcmp` together. In three functions the
 hottest instruction was a 16-byte load of a `string_view` or a `Value` that narrower stores had just

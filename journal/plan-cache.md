@@ -48,5 +48,5 @@ three binaries ran at the same time on a 32-core AMD EPYC virtual machine at a l
 | `parse_script` of the point SELECT | 4.78, 2.64, 2.62 | 0.32, 0.19, 0.18 | 0.18, 0.19, 0.44 |
 
 The first two columns come from setting `kMaxCachedTextSize` to 1 and `kMaxIdleExecutorCount` to 0.
-The caches gain 10x or more on the point SELECT and the join. Reusing the executor gains about 0.5 µs on a point SELECT
-and 1.7 µs on a point UPDATE, by the best rounds; on the join it is lost in the noise.
+By the best rounds, the caches gain about 10x or more. Reusing the executor gains about 0.5 µs on a
+point SELECT and 1.7 µs on a point UPDATE; on the join it is lost in the noise.

@@ -59,7 +59,7 @@ std::shared_ptr<const StatementDescription> describe_utility(
 
 // Takes the table locks of `plan`. Returns false if it must be replaced because the catalog
 // changed.
-bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax,
+bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is_resumed,
                  ExecutionContext& context) {
   if (syntax.has_write_or_lock && context.is_read_only) {
     const StatementPlan& statement_plan = plan.get_plan();
@@ -79,6 +79,8 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax,
   for (const TableLock& lock : plan.get_plan().table_locks) {
     lock_table(access, lock.table_id, lock.mode);
   }
+  // Its locks have kept its trees since the first call, and a new index does not concern it.
+  if (is_resumed) return true;
   if (context.concurrency_mode == ConcurrencyMode::kStatementSnapshot) access.refresh_snapshot();
   if (plan.get_read_set().is_current(access, ReadMode::kLatest)) return true;
 
@@ -211,7 +213,7 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
   do {
     bound = bind_plan(*data, parameter_types,
                       position ? std::optional(position->tree_id) : std::nullopt, context);
-  } while (is_executed && !lock_tables(*bound.plan, syntax, context));
+  } while (is_executed && !lock_tables(*bound.plan, syntax, position.has_value(), context));
 
   const StatementPlan& plan = bound.plan->get_plan();
   if (parameters.size() < plan.parameter_types.size()) {
