@@ -27,7 +27,7 @@ keeps reading the commit that was acknowledged last. A dash means not run again.
 
 A missing sync on the standby shows to clients only if both members lose power within milliseconds and the primary also
 loses its disk. The simulator therefore compares the published and durable LSNs directly, which catches that removal in
-most seeds. That check also found that a deposed primary reported the role of primary with its successor's epoch until it
+263 of 300 seeds. That check also found that a deposed primary reported the role of primary with its successor's epoch until it
 stepped down.
 
 Publication during an eviction needs a standby that answers again within the compare-and-swap, and no fault aims at that

@@ -47,7 +47,7 @@ void RoleController::run_transitions() {
     const Observation observation = observe_node();
     detect_unreachable_clients(observation);
     const Transition transition = select_transition(observation, get_timeouts());
-    std::visit([this](const auto& step) { execute_transition(step); }, transition);
+    std::visit([this](const auto& step) { this->execute_transition(step); }, transition);
     if (!std::holds_alternative<transition::Remain>(transition)) peers_.broadcast_status();
   }
 }

@@ -28,14 +28,15 @@ Position EpochHistory::get_position(Lsn lsn) const {
 }
 
 Lsn EpochHistory::find_common_lsn(Lsn end_lsn, const EpochHistory& other) const {
-  for (auto start = epoch_starts.rbegin(); start != epoch_starts.rend(); ++start) {
-    const auto match = std::ranges::find(other.epoch_starts, *start);
+  for (std::size_t count = epoch_starts.size(); count > 0; --count) {
+    const Position start = epoch_starts[count - 1];
+    const auto match = std::ranges::find(other.epoch_starts, start);
     if (match != other.epoch_starts.end()) {
       const auto next = std::next(match);
       if (next == other.epoch_starts.end()) return end_lsn;
       return std::min(end_lsn, get_predecessor(next->lsn));
     }
-    end_lsn = get_predecessor(start->lsn);
+    end_lsn = get_predecessor(start.lsn);
   }
   return Lsn{};
 }

@@ -90,6 +90,7 @@ TEST(ReplicaTest, TransactionStaysOpenThroughManyTakeovers) {
   constexpr std::int64_t kTakeoverCount = 300;
   Cluster cluster(1, 3);
   std::vector<std::string> addresses;
+  addresses.reserve(cluster.pair.nodes.size());
   for (const auto& node : cluster.pair.nodes) addresses.push_back(node->get_client_address());
   ClientProcess process(cluster.world, "app", addresses);
   SqlConnection connection(cluster.world, process, "agent");
