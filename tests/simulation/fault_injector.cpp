@@ -25,6 +25,7 @@ const char* get_fault_name(Fault fault) {
       "etcd cut",
       "unreliable etcd",
       "slow network",
+      "brief cut",
       "cut then kill",
       "corruption",
       "kill all",
@@ -70,6 +71,13 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
       break;
     case Fault::kPeerCut:
       cut_links(host, {choose_element(peer_hosts)}, world_.random.generate_bool(0.5), duration);
+      break;
+    case Fault::kBriefCut:
+      etcd_faults.max_write_latency = std::chrono::milliseconds(200);
+      cut_links(host, {choose_element(peer_hosts)}, true,
+                Duration(world_.random.generate_between(230'000, 400'000)));
+      world_.scheduler.sleep_for(std::chrono::seconds(1));
+      etcd_faults.max_write_latency = {};
       break;
     case Fault::kCutThenKill:
       for (const std::string& peer_host : peer_hosts) {

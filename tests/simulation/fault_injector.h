@@ -29,6 +29,7 @@ enum class Fault : std::uint8_t {
   kEtcdCut,
   kUnreliableEtcd,
   kSlowNetwork,
+  kBriefCut,     // Between the members, and healed while a slow etcd handles the resulting change.
   kCutThenKill,  // Clients still hear the node after the other nodes have stopped hearing it.
   kCorruption,
   kKillAll,

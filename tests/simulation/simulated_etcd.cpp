@@ -54,8 +54,11 @@ void SimulatedEtcd::start_call(const std::string& host, const std::shared_ptr<Ca
                        random_.generate_bool(faults.late_request_probability);
   if (is_late && (!call->write || random_.generate_bool(0.5))) return;
   const bool is_answered = !is_late && !random_.generate_bool(faults.lost_answer_probability);
-  const Duration delay = is_late ? Duration(random_.generate_below(3'000'000)) : generate_latency();
-  if (call->write) pending_revisions_.insert(call->write->revision);
+  Duration delay = is_late ? Duration(random_.generate_below(3'000'000)) : generate_latency();
+  if (call->write) {
+    pending_revisions_.insert(call->write->revision);
+    delay += Duration(random_.generate_between(0, faults.max_write_latency.count()));
+  }
   clock_.start_timer(clock_.get_time() + delay, [this, call, is_answered] {
     const StoredValue answer = execute_call(*call, is_answered);
     if (!is_answered) return;

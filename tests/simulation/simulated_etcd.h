@@ -19,6 +19,7 @@ struct EtcdFaults {
   double late_request_probability = 0;  // As for an unreachable host.
   double lost_answer_probability = 0;
   double stale_read_probability = 0;  // The read returns any earlier value, or none.
+  Duration max_write_latency{};       // In addition to the usual latency.
 };
 
 // One key of etcd, on the simulation's loop.

@@ -7,6 +7,7 @@
 
 #include "common/digest.h"
 #include "simulation/fault_injector.h"
+#include "simulation/invariant_monitor.h"
 #include "simulation/workload.h"
 
 namespace holdfast::testing {
@@ -58,7 +59,7 @@ class Simulation {
 
   SimulationResult run_scenario() {
     const Task task = world_.scheduler.start_task([this] { run_phases(); });
-    const Task monitor_task = world_.scheduler.start_task([this] { monitor_durability(); });
+    const Task monitor_task = world_.scheduler.start_task([this] { monitor_invariants(); });
     world_.clock.run_until([&] { return !task.is_active() || !world_.violations.empty(); });
     check_fatal_errors();
     result_.violations = world_.violations;
@@ -199,26 +200,11 @@ class Simulation {
     }
   }
 
-  // A missing sync loses a commit only under rare combinations of faults, so it is checked
-  // directly.
-  void monitor_durability() {
+  void monitor_invariants() {
+    InvariantMonitor monitor(world_, pair_);
     while (true) {
       world_.scheduler.sleep_for(kPollInterval);
-      std::vector<ReplicaStatus> members;
-      for (const auto& node : pair_.nodes) {
-        const std::optional<ReplicaStatus> status = node->get_status();
-        if (status && status->role != Role::kSpare) members.push_back(*status);
-      }
-      for (const ReplicaStatus& primary : members) {
-        for (const ReplicaStatus& member : members) {
-          if (primary.role == Role::kPrimary && member.epoch == primary.epoch &&
-              member.durable_lsn < primary.published_lsn) {
-            world_.report_violation(
-                fmt::format("LSN {} is published, but a member has synced only {}",
-                            to_integer(primary.published_lsn), to_integer(member.durable_lsn)));
-          }
-        }
-      }
+      monitor.check_invariants();
     }
   }
 

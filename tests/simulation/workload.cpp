@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "simulation/statement_probes.h"
+
 namespace holdfast::testing {
 namespace {
 
@@ -205,8 +207,7 @@ class Workload::Agent {
   }
 
   void sleep_between(Duration minimum, Duration maximum) {
-    process_.scheduler.sleep_for(world_.generate_duration(minimum, maximum));
-    while (workload_.is_held_) process_.scheduler.sleep_for(kPollInterval);
+    workload_.sleep_between(process_, minimum, maximum);
   }
 
   Workload& workload_;
@@ -234,6 +235,20 @@ Workload::Workload(SimulatedWorld& world, const SimulatedPair& pair)
   }
 }
 
+template <typename Probe>
+void Workload::start_probe(ClientProcess& process) {
+  session_tasks_.push_back(process.scheduler.start_task([this, &process] {
+    Probe probe(world_, process,
+                [&] { sleep_between(process, milliseconds(2), milliseconds(200)); });
+    while (!is_finishing_) probe.run_round();
+  }));
+}
+
+void Workload::sleep_between(ClientProcess& process, Duration minimum, Duration maximum) {
+  process.scheduler.sleep_for(world_.generate_duration(minimum, maximum));
+  while (is_held_) process.scheduler.sleep_for(kPollInterval);
+}
+
 void Workload::start_sessions() {
   control_task_ = clients_.front()->scheduler.start_task([this] {
     create_tables();
@@ -242,6 +257,8 @@ void Workload::start_sessions() {
     for (auto count = world_.random.generate_between(3, 8); count > 0; --count) {
       start_agent(*clients_[count % clients_.size()], session_tasks_, &Agent::run_transfer);
     }
+    start_probe<QueueProbe>(*clients_.front());
+    start_probe<BulkProbe>(*clients_.back());
     for (const auto& client : pinned_clients_) {
       start_agent(*client, read_probe_tasks_, &Agent::run_read_probe);
     }
@@ -261,6 +278,7 @@ void Workload::create_tables() {
   for (std::int64_t id = 0; id < kSeatCount; ++id) {
     statements.push_back(fmt::format("INSERT INTO seats VALUES ({})", id));
   }
+  std::ranges::move(make_probe_schema(), std::back_inserter(statements));
   statements.emplace_back("COMMIT");
   SqlConnection connection(world_, *clients_.front(), "setup");
   for (const std::string& text : statements) {

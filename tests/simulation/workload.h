@@ -23,6 +23,7 @@ struct WorkloadStatistics {
 //   a commit probe      autocommit inserts, which measure the stall
 //   a visibility probe  reads of the commit that was acknowledged last
 //   read probes         one per node, connected to that node only, which expose a deposed primary
+//   statement probes    waiter order and long statements; see statement_probes.h
 class Workload {
  public:
   Workload(SimulatedWorld& world, const SimulatedPair& pair);
@@ -47,6 +48,9 @@ class Workload {
 
   void create_tables();
   void start_agent(ClientProcess& process, std::vector<Task>& tasks, void (Agent::*run_step)());
+  template <typename Probe>
+  void start_probe(ClientProcess& process);
+  void sleep_between(ClientProcess& process, Duration minimum, Duration maximum);
   void check_tables();
 
   SimulatedWorld& world_;

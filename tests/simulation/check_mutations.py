@@ -1,0 +1,263 @@
+"""Breaks each safety rule in a copy of the sources, and prints which check catches it.
+
+Usage: /usr/bin/python3 tests/simulation/check_mutations.py WORK_DIRECTORY [RULE_PATTERN]
+
+Exits with 1 if a broken rule passes the simulation and the unit tests.
+"""
+
+import os
+import re
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+JOB_COUNT = os.environ.get("JOBS", str(len(os.sched_getaffinity(0))))
+SEED_COUNTS = (60, 1500)  # The second batch runs only if the first finds nothing.
+UNIT_TESTS = ("unit/engine/engine_test", "unit/failover/failover_test", "unit/client/client_test")
+
+STREAM = "replication/primary_stream.cpp"
+CONTROLLER = "failover/role_controller.cpp"
+RESOURCES = "failover/replica_resources.cpp"
+TRANSITIONS = "failover/transitions.cpp"
+SERVER = "engine/session_server.cpp"
+COMMITS = "engine/commit_coordinator.cpp"
+
+# For each rule: (file, text, replacement). Whitespace in the text matches any whitespace.
+MUTATIONS = {
+    "replies wait for the standby": [
+        (STREAM, "lsn <= mirror_->progress.received_lsn", "lsn >= Lsn{}")
+    ],
+    "replies are held during an admission": [
+        (STREAM, "return !mirror_ || lsn <=", "return !are_commits_enabled_ || lsn <=")
+    ],
+    "publication waits for the standby's sync": [
+        (STREAM, "std::min(received_marker_, progress.durable_lsn)", "received_marker_")
+    ],
+    "the flush marker follows the sync": [
+        (STREAM, ".flushed_lsn = log_.get_durable_lsn()", ".flushed_lsn = log_.get_end_lsn()")
+    ],
+    "publication waits until the standby has the marker": [
+        (STREAM, "std::min(received_marker_,", "std::min(log_.get_durable_lsn(),")
+    ],
+    "a takeover publishes up to the marker": [
+        (CONTROLLER, "data.get_log().get_flush_marker()", "Lsn{}")
+    ],
+    "nothing is published during an eviction": [
+        (STREAM, "if (!are_commits_enabled_) return;", ""),
+    ],
+    "an epoch start voids pending commits": [
+        ("txn/version_store.cpp", "table_.void_pending_commits();", "apply_publication(lsn);")
+    ],
+    "no commit record without a standby": [
+        (COMMITS, "is_enabled_ = is_enabled;", "is_enabled_ |= is_enabled;")
+    ],
+    "a pending commit record is never refused": [
+        (
+            COMMITS,
+            "signal.wait_for_notification();",
+            "if (!signal.wait_until_deadline(deadline)) "
+            "throw SqlException(make_standby_timeout_error(standby_wait_timeout_));",
+        )
+    ],
+    "a commit is refused after 5 s": [
+        (COMMITS, "start_time + standby_wait_timeout_", "start_time + 2 * standby_wait_timeout_")
+    ],
+    "the standby stops acknowledging before it takes over": [
+        (RESOURCES, "prepare_promotion() { receiver_.reset();", "prepare_promotion() {"),
+        (RESOURCES, "if (!primary_) primary_ =", "receiver_.reset(); if (!primary_) primary_ ="),
+    ],
+    "the WAL is synced before a compare-and-swap": [
+        ("replication/local_log.cpp", "!= position) wal_->sync_entries();", "!= position) {}")
+    ],
+    "an unanswered compare-and-swap is repeated": [
+        (
+            "failover/configuration_tracker.cpp",
+            "get_epoch() < next.epoch; ++attempt_count",
+            "get_epoch() < next.epoch && (attempt_count < 1 || !latest_); ++attempt_count",
+        ),
+        (
+            CONTROLLER,
+            "member, barrier))) return;",
+            "member, barrier))) return primary.cancel_admission();",
+        ),
+    ],
+    "members are named by incarnation": [
+        (
+            TRANSITIONS,
+            "configuration.standby == self.member",
+            "configuration.standby && configuration.standby->node_name == self.member.node_name",
+        )
+    ],
+    "an admission waits for its barrier": [
+        (STREAM, "mirror_->progress.durable_lsn) >= barrier.lsn", "barrier.lsn) >= Lsn{}")
+    ],
+    "an admission needs the volatile state": [
+        (STREAM, "feed->is_live() && has_state &&", "(has_state || feed->is_live()) &&")
+    ],
+    "recovery needs the start position": [
+        (TRANSITIONS, "log.contains_position(configuration.start_position)", "&configuration")
+    ],
+    "recovery first equalizes both logs": [
+        (TRANSITIONS, "if (is_behind) return select_catch_up(observation, *peer);", ""),
+        (
+            TRANSITIONS,
+            "was_primary && peer->log.end_position == log.end_position && "
+            "peer->log.durable_lsn >= log.end_position.lsn",
+            "was_primary && reaches_start(log, configuration)",
+        ),
+    ],
+    "recovery compares epochs before LSNs": [
+        (
+            TRANSITIONS,
+            "log.end_position < peer->log.end_position",
+            "log.end_position.lsn < peer->log.end_position.lsn",
+        )
+    ],
+    "recovery keeps the published LSN of etcd": [
+        (TRANSITIONS, "Recover{configuration.published_lsn}", "Recover{log.end_position.lsn}")
+    ],
+    "a node follows no older epoch": [
+        (
+            TRANSITIONS,
+            "primary->log.end_position.epoch < observation.self.log.end_position.epoch",
+            "false",
+        )
+    ],
+    "a returning node truncates its log where it diverges": [
+        (CONTROLLER, "follow.common_lsn < end_position.lsn", "follow.common_lsn < Lsn{}")
+    ],
+    "a checkpoint covers only stable positions": [
+        (
+            "replication/checkpoint_scheduler.cpp",
+            "return stable_lsn_ >= captured_lsn_;",
+            "return true;",
+        )
+    ],
+    "replies need a recent acknowledgement": [
+        (
+            STREAM,
+            "is_mirror_current() const { return !mirror_",
+            "is_mirror_current() const { return true",
+        )
+    ],
+    "clients drop replies of superseded epochs": [
+        ("client/primary_router.cpp", "stamped->epoch >= highest_epoch_", "true")
+    ],
+    "a repeated request does not run again": [
+        (SERVER, "if (is_next) {", "if (is_next || !is_busy) {")
+    ],
+    "an unknown number is rejected": [(SERVER, "== get_successor(last_number)", "!= last_number")],
+    "an unfinished statement is undone": [
+        (
+            "engine/request_runner.cpp",
+            "reserve_writes(session_.id, session_.progress->first_write_id)",
+            "reserve_writes(session_.id, WriteId{~0ULL})",
+        )
+    ],
+    "locks are mirrored": [
+        (
+            "engine/session_mirror.cpp",
+            "sessions_.find_by_id(lock_record.session_id) != nullptr",
+            "false",
+        )
+    ],
+    "a waiter keeps its position": [
+        (
+            "engine/request_runner.cpp",
+            "RequestRunner::inherit_request() {",
+            "RequestRunner::inherit_request() { "
+            "environment_.transactions.locks.cancel_wait(session_.id);",
+        )
+    ],
+    "cursor positions are mirrored": [
+        ("session/session_state.h", "visit(state.portal_positions),", "")
+    ],
+    "timeouts continue across a takeover": [
+        ("engine/session_mirror.cpp", "time - content.elapsed_time", "time + std::chrono::hours(1)")
+    ],
+    "a commit's outcome outlives its session": [
+        (SERVER, "reply.payload = std::move(outcome->reply);", "")
+    ],
+}
+
+
+def apply_edit(path, text, replacement):
+    pattern = r"\s+".join(re.escape(word) for word in text.split())
+    content, count = re.subn(pattern, lambda _: replacement, path.read_text())
+    if count != 1:
+        sys.exit(f"{path} contains {count} matches of {text!r}, expected 1")
+    path.write_text(content)
+
+
+def build_targets(build_directory, targets):
+    command = ["cmake", "--build", build_directory, "--parallel", JOB_COUNT, "--target", *targets]
+    result = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+    if result.returncode != 0:
+        sys.exit(result.stdout)
+
+
+def run_program(*command):
+    return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+def find_simulation_failure(build_directory):
+    build_targets(build_directory, ["holdfast_simulate"])
+    program = build_directory / "tests/simulation/holdfast_simulate"
+    runs = [("overlapping", SEED_COUNTS[0]), ("no-standby", 20), ("overlapping", SEED_COUNTS[1])]
+    for scenario, seed_count in runs:
+        result = run_program(
+            program, f"--scenario={scenario}", f"--count={seed_count}", f"--jobs={JOB_COUNT}"
+        )
+        if result.returncode != 0:
+            messages = re.findall(
+                r"(?:^seed \d+: |invariant violated: )(.{1,70})", result.stdout, re.M
+            )
+            kinds = Counter(re.sub(r"\d+", "N", message) for message in messages)
+            summary = re.search(r"\d+ of \d+ seeds", result.stdout).group()
+            return f"{summary} ({scenario}): {kinds.most_common(1)[0][0]}"
+    return None
+
+
+def find_unit_test_failure(build_directory):
+    for test in UNIT_TESTS:
+        build_targets(build_directory, [Path(test).name])
+        result = run_program(build_directory / "tests" / test, "--gtest_fail_fast")
+        if result.returncode != 0:
+            name = re.search(r"\[  FAILED  \] (\S+)", result.stdout)
+            return f"unit test {name.group(1) if name else test}"
+    return None
+
+
+def main():
+    work_directory = Path(sys.argv[1]).resolve()
+    source_directory, build_directory = work_directory / "source", work_directory / "build"
+    source_directory.mkdir(parents=True, exist_ok=True)
+    entries = ["CMakeLists.txt", "bench", "cmake", "src", "tests"]
+    subprocess.run(["cp", "--recursive", *entries, source_directory], cwd=REPOSITORY, check=True)
+    subprocess.run(
+        ["cmake", "-S", source_directory, "-B", build_directory, "-G", "Ninja", "--log-level=ERROR"]
+        + ["-DCMAKE_CXX_FLAGS=-w"],
+        check=True,
+    )
+    missed_count = 0
+    for rule, edits in MUTATIONS.items():
+        if len(sys.argv) > 2 and not re.search(sys.argv[2], rule):
+            continue
+        paths = [source_directory / "src" / name for name, _, _ in edits]
+        originals = {path: path.read_text() for path in paths}
+        for path, (_, text, replacement) in zip(paths, edits):
+            apply_edit(path, text, replacement)
+        failure = find_simulation_failure(build_directory) or find_unit_test_failure(
+            build_directory
+        )
+        for path, content in originals.items():
+            path.write_text(content)
+        missed_count += failure is None
+        print(f"| {rule} | {failure or 'NOT CAUGHT'} |", flush=True)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

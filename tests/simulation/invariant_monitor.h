@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "simulation/simulated_node.h"
+
+namespace holdfast::testing {
+
+// Checks, from the nodes' status and etcd, the rules whose violation reaches a client only under a
+// rare combination of further faults.
+class InvariantMonitor {
+ public:
+  InvariantMonitor(SimulatedWorld& world, const SimulatedPair& pair) : world_(world), pair_(pair) {}
+
+  void check_invariants();
+
+ private:
+  void check_durability(const ReplicaStatus& primary);
+  void check_solo_primary(const ReplicaStatus& primary, const Configuration& configuration);
+  void check_transition(const Configuration& previous, const Configuration& next);
+
+  SimulatedWorld& world_;
+  const SimulatedPair& pair_;
+  std::optional<Configuration> configuration_;
+};
+
+}  // namespace holdfast::testing
