@@ -34,6 +34,7 @@ class StatelessSession final : public SessionServices {
   bool acquire_advisory_lock(std::string_view, LockMode, WaitPolicy) override { return false; }
   bool release_advisory_lock(std::string_view, LockMode) override { return false; }
   void release_all_advisory_locks() override {}
+  bool signal_session(SessionId, SessionSignal) override { return false; }
   void send_notice(std::string_view, const SqlError&) override {}
 };
 

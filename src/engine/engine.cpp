@@ -16,12 +16,17 @@ class Engine final : public ReplicatedState {
          std::string_view checkpoint)
       : options_(std::move(options)),
         transactions_(scheduler, pages, checkpoint),
-        environment_{.transactions = transactions_,
-                     .sql = sql_,
-                     .random = random,
-                     .database_name = options_.database_name,
-                     .statement_memory_limit = options_.statement_memory_limit,
-                     .mark_changed = [this](Session& session) { mirror_.mark_changed(session); }},
+        environment_{
+            .transactions = transactions_,
+            .sql = sql_,
+            .random = random,
+            .database_name = options_.database_name,
+            .statement_memory_limit = options_.statement_memory_limit,
+            .mark_changed = [this](Session& session) { mirror_.mark_changed(session); },
+            .signal_session =
+                [this](const Session& sender, SessionId session_id, sql::SessionSignal signal) {
+                  return server_->signal_session(sender, session_id, signal);
+                }},
         commits_(transactions_, options_.standby_wait_timeout),
         mirror_(transactions_, sessions_) {
     transactions_.transaction_memory_limit = options_.transaction_memory_limit;

@@ -19,6 +19,10 @@ SqlError make_unknown_session_error() {
           .hint = "Connect again."};
 }
 
+SqlError make_termination_error() {
+  return {sqlstate::kAdminShutdown, "terminating connection due to administrator command"};
+}
+
 SqlError make_closing_error() { return {sqlstate::kAdminShutdown, "session is closing"}; }
 
 }  // namespace
@@ -146,18 +150,49 @@ void SessionServer::handle_request(ClientId client_id, Request request) {
 void SessionServer::handle_cancel(const CancelRequest& request) {
   Session* session = sessions_.find_by_id(request.session_id);
   if (session == nullptr || session->identity->secret_key != request.secret_key) return;
-  const bool is_running = session->reply.get_status() != ReplyStatus::kComplete;
-  if (!is_running && !session->queued_request) return;
-  const SequenceNumber number = session->queued_request ? session->queued_request->sequence_number
-                                                        : session->reply.get_sequence_number();
-  if (request.sequence_number.value_or(number) != number) return;
-  if (session->queued_request && session->is_request_in_progress()) {
-    session->is_queued_request_cancelled = true;
+  cancel_request(*session, request.sequence_number);
+}
+
+void SessionServer::cancel_request(Session& session,
+                                   std::optional<SequenceNumber> expected_number) {
+  const bool is_running = session.reply.get_status() != ReplyStatus::kComplete;
+  if (!is_running && !session.queued_request) return;
+  const SequenceNumber number = session.queued_request ? session.queued_request->sequence_number
+                                                       : session.reply.get_sequence_number();
+  if (expected_number.value_or(number) != number) return;
+  if (session.queued_request && session.is_request_in_progress()) {
+    session.is_queued_request_cancelled = true;
     return;
   }
-  session->progress.edit().is_cancel_requested = true;
-  session->interrupts.raise_error(make_cancel_error());
-  mirror_.mark_changed(*session);
+  session.progress.edit().is_cancel_requested = true;
+  session.interrupts.raise_error(make_cancel_error());
+  mirror_.mark_changed(session);
+}
+
+bool SessionServer::signal_session(const Session& sender, SessionId session_id,
+                                   sql::SessionSignal signal) {
+  Session* session = sessions_.find_by_id(session_id);
+  if (session == nullptr) return false;
+  if (session->identity->user_name != sender.identity->user_name) {
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    fmt::format("process {} belongs to another user", to_integer(session_id)));
+  }
+  if (signal == sql::SessionSignal::kCancel) {
+    cancel_request(*session, std::nullopt);
+    return true;
+  }
+  // The reply to a request in progress must come first, because it may report a commit.
+  if (session == &sender || (!session->queued_request && !session->is_request_in_progress())) {
+    send_message(
+        session->attachment->client_id,
+        SessionEndNotice{session->identity->token, make_fatal_payload(make_termination_error())});
+  }
+  if (session == &sender) {
+    start_closing(*session);
+  } else {
+    close_session(*session, /*is_terminated=*/true);
+  }
+  return true;
 }
 
 void SessionServer::start_session_task(Session& session) {
@@ -240,12 +275,16 @@ void SessionServer::start_idle_timer(Session& session) {
   session.idle_timer->start_at(session.request_start_time + timeout);
 }
 
-void SessionServer::close_session(Session& session) {
+void SessionServer::start_closing(Session& session) {
+  session.attachment.edit().is_closing = true;
+  session.interrupts.raise_error(make_closing_error());
+  mirror_.mark_changed(session);
+}
+
+void SessionServer::close_session(Session& session, bool is_terminated) {
   if (commits_.has_pending_commit(session.id)) {
-    // Only replication decides this transaction. The session's task returns once it has.
-    session.attachment.edit().is_closing = true;
-    session.interrupts.raise_error(make_closing_error());
-    mirror_.mark_changed(session);
+    // Only replication decides this transaction.
+    start_closing(session);
     return;
   }
   const SessionId session_id = session.id;
@@ -256,7 +295,8 @@ void SessionServer::close_session(Session& session) {
   if (session.queued_request || session.is_request_in_progress()) {
     orphan_requests_.push_back({session.attachment->client_id, session.identity->token,
                                 session.queued_request ? session.queued_request->sequence_number
-                                                       : session.reply.get_sequence_number()});
+                                                       : session.reply.get_sequence_number(),
+                                is_terminated});
     orphan_request_queued_.notify_all();
   }
   mirror_.announce_end(session_id);
@@ -280,7 +320,8 @@ void SessionServer::answer_orphan_requests() {
     if (outcome && outcome->sequence_number == request.sequence_number) {
       reply.payload = std::move(outcome->reply);
     }
-    reply.payload += make_fatal_payload(make_unknown_session_error());
+    reply.payload += make_fatal_payload(request.is_terminated ? make_termination_error()
+                                                              : make_unknown_session_error());
     send_message(request.client_id, std::move(reply));
   }
 }

@@ -22,18 +22,22 @@ class SessionServer {
 
   void handle_message(ClientId client_id, ClientMessage message);
   void set_client_connected(ClientId client_id, bool is_connected);
+  // Called from the task of `sender`. See SessionServices::signal_session().
+  bool signal_session(const Session& sender, SessionId session_id, sql::SessionSignal signal);
 
  private:
   struct OrphanRequest {
     ClientId client_id;
     SessionToken token;
     SequenceNumber sequence_number;
+    bool is_terminated = false;  // By pg_terminate_backend().
   };
 
   void handle_open(ClientId client_id, const OpenRequest& request);
   Session& open_session(ClientId client_id, const OpenRequest& request);
   void handle_request(ClientId client_id, Request request);
   void handle_cancel(const CancelRequest& request);
+  void cancel_request(Session& session, std::optional<SequenceNumber> expected_number);
 
   void start_session_task(Session& session);
   void run_requests(Session& session);
@@ -43,7 +47,9 @@ class SessionServer {
   void send_message(ClientId client_id, EngineMessage message);
 
   void start_idle_timer(Session& session);
-  void close_session(Session& session);
+  void close_session(Session& session, bool is_terminated = false);
+  // Makes the session's task return once no commit record is pending, and then closes the session.
+  void start_closing(Session& session);
   void end_closing_sessions();
   void answer_orphan_requests();
   void close_abandoned_sessions();

@@ -23,6 +23,8 @@ struct SessionEnvironment {
   std::size_t statement_memory_limit;
   // Schedules the session's changes for the frame that is being built.
   std::function<void(Session&)> mark_changed;
+  // See SessionServices::signal_session().
+  std::function<bool(const Session& sender, SessionId, sql::SessionSignal)> signal_session;
 };
 
 // The mirrored state of a session, and what this node derives from it.

@@ -50,6 +50,8 @@ struct ReadView {
   sql::ConcurrencyMode mode;
   Lsn snapshot_lsn;
   WriteId write_id_limit;
+  // A cursor's locks last as long as the cursor, whichever savepoint is current when it takes them.
+  SavepointNumber savepoint_number;
 };
 
 // A protocol portal or a SQL cursor. These fields never change after Bind or DECLARE.
@@ -104,6 +106,10 @@ struct TransactionState {
   // The value of SessionCounters::savepoint_count at the start. Portals that are not held, or that
   // have a higher serial, belong to this transaction.
   std::uint64_t first_savepoint_serial = 0;
+
+  [[nodiscard]] SavepointNumber get_savepoint_number(std::uint64_t serial) const {
+    return SavepointNumber{serial - first_savepoint_serial};
+  }
 };
 
 struct Savepoint {

@@ -22,12 +22,23 @@ ConcurrencyMode choose_mode(const TransactionState& transaction, StatementScope:
              : ConcurrencyMode::kTwoPhaseLocking;
 }
 
+SavepointNumber choose_savepoint_number(const Session& session) {
+  const TransactionState& transaction = *session.transaction;
+  // Two-phase locking keeps every lock, because the client has seen what the lock protects.
+  if (transaction.block_state != BlockState::kExplicit ||
+      transaction.isolation_level == sql::IsolationLevel::kSerializable) {
+    return {};
+  }
+  return transaction.get_savepoint_number(session.counters->savepoint_count);
+}
+
 }  // namespace
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session, Purpose purpose)
     : StatementScope(environment, session, choose_mode(*session.transaction, purpose),
                      {.snapshot_lsn = session.transaction->snapshot_lsn,
-                      .lock_timeout = session.get_settings().lock_timeout}) {}
+                      .lock_timeout = session.get_settings().lock_timeout,
+                      .savepoint_number = choose_savepoint_number(session)}) {}
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session,
                                const ReadView& view)
@@ -36,7 +47,8 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
                                           ? std::nullopt
                                           : std::optional(view.snapshot_lsn),
                       .write_id_limit = view.write_id_limit,
-                      .lock_timeout = session.get_settings().lock_timeout}) {}
+                      .lock_timeout = session.get_settings().lock_timeout,
+                      .savepoint_number = view.savepoint_number}) {}
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session,
                                ConcurrencyMode mode, const AccessOptions& options)
@@ -51,6 +63,9 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
                .format_settings = format_settings_,
                .concurrency_mode = mode,
                .is_read_only = session.transaction->is_read_only,
+               .locks_read_tables =
+                   mode == ConcurrencyMode::kTwoPhaseLocking ||
+                   session.transaction->isolation_level != sql::IsolationLevel::kSerializable,
                .transaction_time = session.transaction->start_time,
                .statement_time = session.progress->arrival_time,
                .user_name = session.identity->user_name,
@@ -70,8 +85,8 @@ StatementScope::~StatementScope() {
 }
 
 ReadView StatementScope::get_view() const {
-  return {context_.concurrency_mode, access_.get_snapshot().get_lsn(),
-          access_.get_write_id_limit()};
+  return {context_.concurrency_mode, access_.get_snapshot().get_lsn(), access_.get_write_id_limit(),
+          access_.get_savepoint_number()};
 }
 
 void StatementScope::finish_step() {
@@ -140,6 +155,10 @@ void StatementScope::release_all_advisory_locks() {
     changed_lock_counts_.try_emplace(lock);
   }
   for (auto& [lock, count] : changed_lock_counts_) count = 0;
+}
+
+bool StatementScope::signal_session(SessionId session_id, sql::SessionSignal signal) {
+  return environment_.signal_session(session_, session_id, signal);
 }
 
 void StatementScope::send_notice(std::string_view severity, const SqlError& notice) {

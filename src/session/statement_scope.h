@@ -44,6 +44,7 @@ class StatementScope final : private sql::SessionServices {
   bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) override;
   bool release_advisory_lock(std::string_view key, LockMode mode) override;
   void release_all_advisory_locks() override;
+  bool signal_session(SessionId session_id, sql::SessionSignal signal) override;
   void send_notice(std::string_view severity, const SqlError& notice) override;
 
   std::uint64_t& edit_advisory_lock_count(const AdvisoryLock& lock);

@@ -72,7 +72,7 @@ void TransactionBlock::roll_back_to_savepoint(const std::string& name) {
   require_block("ROLLBACK TO SAVEPOINT", false);
   const std::uint64_t serial = find_savepoint(name);
   const Savepoint& savepoint = *session_.savepoints.find(serial);
-  transactions_.versions.roll_back_writes(session_.id, savepoint.first_write_id);
+  undo_since_savepoint(serial);
   if (session_.transaction->initial_settings) {
     session_.settings.edit().restore_values(savepoint.settings);
   }
@@ -83,6 +83,12 @@ void TransactionBlock::roll_back_to_savepoint(const std::string& name) {
   session_.close_portals_if(
       [&](const Portal& portal) { return portal.savepoint_serial >= serial; });
   session_.update_snapshot_pin(transactions_.versions);
+}
+
+void TransactionBlock::undo_since_savepoint(std::uint64_t serial) {
+  transactions_.roll_back_to_savepoint(session_.id,
+                                       session_.savepoints.find(serial)->first_write_id,
+                                       session_.transaction->get_savepoint_number(serial));
 }
 
 void TransactionBlock::finish_commit(bool is_chained) {
@@ -122,9 +128,14 @@ void TransactionBlock::fail_transaction() {
   if (state == BlockState::kImplicit) roll_back(false);
   if (state != BlockState::kExplicit) return;
   session_.transaction.edit().block_state = BlockState::kFailed;
-  // Without a savepoint nothing can be salvaged, so waiters need not wait for the client's
+  // Nothing after the last savepoint can be kept, so waiters need not wait for the client's
   // ROLLBACK.
-  if (session_.savepoints.get_slots().empty()) transactions_.roll_back_transaction(session_.id);
+  const auto& savepoints = session_.savepoints.get_slots();
+  if (savepoints.empty()) {
+    transactions_.roll_back_transaction(session_.id);
+  } else {
+    undo_since_savepoint(savepoints.rbegin()->first);
+  }
 }
 
 void TransactionBlock::require_block(std::string_view command_name, bool allows_script) const {

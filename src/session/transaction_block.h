@@ -44,6 +44,7 @@ class TransactionBlock {
 
  private:
   [[nodiscard]] std::uint64_t find_savepoint(const std::string& name) const;
+  void undo_since_savepoint(std::uint64_t serial);
   void end_transaction(bool is_chained);
 
   TransactionManager& transactions_;

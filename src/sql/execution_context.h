@@ -24,6 +24,8 @@ enum class ConcurrencyMode : std::uint8_t {
   kTwoPhaseLocking,
 };
 
+enum class SessionSignal : std::uint8_t { kCancel, kTerminate };
+
 // Session state that SQL functions read and change. Changes take effect in the session, and are
 // mirrored, only if the statement completes.
 class SessionServices {
@@ -45,6 +47,10 @@ class SessionServices {
   virtual bool release_advisory_lock(std::string_view key, LockMode mode) = 0;
   virtual void release_all_advisory_locks() = 0;
 
+  // Takes effect at once. Returns false if there is no such session, and throws 42501 if it belongs
+  // to another user.
+  virtual bool signal_session(SessionId session_id, SessionSignal signal) = 0;
+
   // `severity` is "NOTICE" or "WARNING".
   virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;
 };
@@ -60,6 +66,8 @@ struct ExecutionContext {
   const FormatSettings& format_settings;
   ConcurrencyMode concurrency_mode;
   bool is_read_only;  // A statement that writes or locks rows fails with 25006.
+  // Whether a plain query takes table locks. Without them it reads the definitions of its snapshot.
+  bool locks_read_tables = concurrency_mode == ConcurrencyMode::kTwoPhaseLocking;
   WallTime transaction_time;
   WallTime statement_time;
   std::string_view user_name;

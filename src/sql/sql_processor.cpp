@@ -72,9 +72,7 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
             "cannot execute {} in a read-only transaction",
             has_nested_write ? "SELECT" : get_command_names(statement_plan.command).write_name));
   }
-  if (!syntax.has_write_or_lock && context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking) {
-    return true;
-  }
+  if (!syntax.has_write_or_lock && !context.locks_read_tables) return true;
   DataAccess& access = context.access;
   for (const TableLock& lock : plan.get_plan().table_locks) {
     lock_table(access, lock.table_id, lock.mode);
@@ -87,6 +85,8 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
   // The transaction's or the cursor's snapshot still shows the old definition.
   if (context.concurrency_mode == ConcurrencyMode::kStatementSnapshot) access.refresh_snapshot();
   if (plan.get_read_set().is_current(access, get_catalog_read_mode(context.concurrency_mode))) {
+    if (!syntax.has_write_or_lock && context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking)
+      return true;
     throw_sql_error(sqlstate::kSerializationFailure,
                     "could not serialize access due to a concurrent change of a table definition");
   }

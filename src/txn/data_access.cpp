@@ -50,7 +50,8 @@ DataAccess::DataAccess(TransactionManager& manager, SessionId session_id, Interr
           options.snapshot_lsn.value_or(manager.versions.get_published_lsn()))),
       owns_snapshot_(!options.snapshot_lsn),
       write_id_limit_(options.write_id_limit.value_or(manager.versions.get_next_write_id())),
-      lock_timeout_(options.lock_timeout) {}
+      lock_timeout_(options.lock_timeout),
+      savepoint_number_(options.savepoint_number) {}
 
 DataAccess::Resolution DataAccess::resolve_version(TreeId tree_id, std::string_view stored_entry,
                                                    ReadMode mode, Entry& entry) const {
@@ -124,7 +125,7 @@ bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view ke
                            kind == WriteKind::kErase ? std::nullopt : std::optional(value)};
   const LockRequest request{
       tree_id, kind == WriteKind::kPut ? LockMode::kForNoKeyUpdate : LockMode::kForUpdate,
-      LockScope::kTransaction, LockTarget::make_key(key)};
+      LockScope::kTransaction, LockTarget::make_key(key), savepoint_number_};
   const TransactionTable& table = manager_.versions.get_table();
 
   // Nothing suspends between the construction of the slot and the write.
@@ -187,7 +188,9 @@ void DataAccess::wait_for_transaction(WriteId transaction_id, ReadMode mode) {
 bool DataAccess::lock_key(TreeId space, std::string_view key, LockMode mode, WaitPolicy policy,
                           LockScope scope) {
   account_for_record(key.size());
-  return acquire_lock({space, mode, scope, LockTarget::make_key(truncate_bound(key))}, policy);
+  return acquire_lock({space, mode, scope, LockTarget::make_key(truncate_bound(key)),
+                       scope == LockScope::kSession ? SavepointNumber{} : savepoint_number_},
+                      policy);
 }
 
 bool DataAccess::lock_range(TreeId space, const KeyRange& range, LockMode mode, WaitPolicy policy) {
@@ -196,7 +199,7 @@ bool DataAccess::lock_range(TreeId space, const KeyRange& range, LockMode mode, 
   target.end = truncate_bound(target.end);
   if (!target.extends_to(target.begin)) return true;
   account_for_record(target.begin.size() + target.end.size());
-  return acquire_lock({space, mode, LockScope::kTransaction, target}, policy);
+  return acquire_lock({space, mode, LockScope::kTransaction, target, savepoint_number_}, policy);
 }
 
 bool DataAccess::acquire_lock(const LockRequest& request, WaitPolicy policy) {

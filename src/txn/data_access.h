@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "common/event_loop.h"
 #include "storage/tree_access.h"
@@ -42,7 +43,8 @@ struct AccessOptions {
   std::optional<Lsn> snapshot_lsn;
   // A cursor sees the transaction's write sets below this id. Absent: all earlier ones.
   std::optional<WriteId> write_id_limit;
-  Duration lock_timeout{};  // Zero: none.
+  Duration lock_timeout{};             // Zero: none.
+  SavepointNumber savepoint_number{};  // For the statement's transaction-scope locks.
 };
 
 // One statement's view of the transactional key-value store; everything that SQL stores or locks
@@ -105,6 +107,11 @@ class DataAccess {
   // Together these reproduce the statement's view for a cursor.
   [[nodiscard]] const Snapshot& get_snapshot() const { return snapshot_; }
   [[nodiscard]] WriteId get_write_id_limit() const { return write_id_limit_; }
+  [[nodiscard]] SavepointNumber get_savepoint_number() const { return savepoint_number_; }
+  // See LockTable::find_blockers().
+  [[nodiscard]] std::vector<SessionId> find_blockers(SessionId session_id) const {
+    return manager_.locks.find_blockers(session_id);
+  }
 
   // Yields if the time slice is used, and throws on a cancel or a timeout. Reads and writes call
   // it; a loop that does neither calls it in each iteration.
@@ -143,6 +150,7 @@ class DataAccess {
   bool owns_snapshot_;
   WriteId write_id_limit_;
   Duration lock_timeout_;
+  SavepointNumber savepoint_number_;
   std::optional<WriteId> current_write_id_;
   std::size_t unchecked_record_size_ = 0;
   std::optional<TreeCursor> point_cursor_;  // Owns the bytes of the last read_entry() result.

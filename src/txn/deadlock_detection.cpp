@@ -33,9 +33,10 @@ std::optional<std::vector<WaitEdge>> find_wait_cycle(const LockState& state, Ses
     state.find_conflicting_waiters(
         waiter_id, waiter.request, [&](SessionId earlier_id, Ticket ticket) {
           if (ticket > waiter.ticket) return false;
-          const bool is_redundant = earlier_id != start_id &&
-                                    state.find_waiter(earlier_id)->request == waiter.request &&
-                                    !std::exchange(needs_identical_request, false);
+          const bool is_redundant =
+              earlier_id != start_id &&
+              state.find_waiter(earlier_id)->request.has_same_conflicts(waiter.request) &&
+              !std::exchange(needs_identical_request, false);
           return !is_redundant && follow_edge(earlier_id, true);
         });
   }

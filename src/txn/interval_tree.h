@@ -10,7 +10,7 @@
 
 namespace holdfast {
 
-// Identifies the locks of one transaction, or the session-scope locks of one session.
+// Identifies one LockGroup, or the session-scope locks of one session.
 struct LockOwner {
   SessionId session_id;
   std::uint32_t generation;  // 0 for session scope.

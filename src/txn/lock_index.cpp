@@ -91,16 +91,23 @@ void LockIndex::erase_waiter(const LockRequest& request, Ticket ticket) {
   });
 }
 
-bool LockIndex::is_covered(LockOwner owner, const LockRequest& request, unsigned mode_mask) const {
+bool LockIndex::find_covering_locks(SessionId session_id, const LockRequest& request,
+                                    unsigned mode_mask, HolderVisitor visit) const {
   const LockTarget& target = request.target;
   return visit_modes(request.space, mode_mask, [&](const ModeLocks& locks) {
-    if (target.kind == LockTarget::Kind::kKey && !locks.points.empty() &&
-        locks.points.contains(PointLock::make_lock(target.begin, owner))) {
-      return true;
+    if (target.kind == LockTarget::Kind::kKey && !locks.points.empty()) {
+      for (auto lock =
+               locks.points.lower_bound(PointLock::make_lock(target.begin, {session_id, 0}));
+           lock != locks.points.end() && lock->owner.session_id == session_id &&
+           lock->get_key() == target.begin;
+           ++lock) {
+        if (visit(lock->owner)) return true;
+      }
     }
     return locks.ranges.find_overlapping(
         LockTarget::make_key(target.begin), [&](const IntervalTree::Interval& interval) {
-          return interval.owner == owner && interval.target.contains(target);
+          return interval.owner.session_id == session_id && interval.target.contains(target) &&
+                 visit(interval.owner);
         });
   });
 }

@@ -29,10 +29,10 @@ class LockIndex {
   void insert_waiter(SessionId session_id, const LockRequest& request, Ticket ticket);
   void erase_waiter(const LockRequest& request, Ticket ticket);
 
-  // Returns whether one lock of `owner`, in a mode of `mode_mask`, contains the target of
-  // `request`.
-  [[nodiscard]] bool is_covered(LockOwner owner, const LockRequest& request,
-                                unsigned mode_mask) const;
+  // Visits the locks of `session_id`, in a mode of `mode_mask`, that contain the target of
+  // `request`, and returns whether `visit` stopped.
+  bool find_covering_locks(SessionId session_id, const LockRequest& request, unsigned mode_mask,
+                           HolderVisitor visit) const;
   // These visit what overlaps `request` in a conflicting mode, and return whether `visit` stopped.
   bool find_conflicting_holders(const LockRequest& request, HolderVisitor visit) const;
   bool find_conflicting_waiters(const LockRequest& request, WaiterVisitor visit) const;

@@ -41,7 +41,7 @@ constexpr bool is_at_least(LockMode held_mode, LockMode requested_mode) {
 }
 
 enum class LockScope : std::uint8_t {
-  kTransaction,  // Held until the transaction ends, also after ROLLBACK TO SAVEPOINT.
+  kTransaction,  // Held until the transaction ends or rolls back to an earlier savepoint.
   kSession,      // Held until released or until the session ends.
 };
 

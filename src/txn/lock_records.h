@@ -21,7 +21,9 @@ struct EnqueueRecord {
 
 struct DequeueRecord {};
 
-struct ReleaseTransactionLocksRecord {};
+struct ReleaseTransactionLocksRecord {
+  SavepointNumber first_savepoint_number;
+};
 
 struct ReleaseSessionLockRecord {
   LockRequest request;

@@ -43,11 +43,20 @@ struct LockTarget {
   friend bool operator==(const LockTarget&, const LockTarget&) = default;
 };
 
+// Counts the savepoints that a transaction has created. A rollback to savepoint N releases the
+// locks with a number of at least N, so a lock with the number 0 lasts as long as its transaction.
+enum class SavepointNumber : std::uint64_t {};
+
 struct LockRequest {
   TreeId space;
   LockMode mode;
   LockScope scope;
   LockTarget target;
+  SavepointNumber savepoint_number{};  // 0 in session scope.
+
+  [[nodiscard]] bool has_same_conflicts(const LockRequest& other) const {
+    return space == other.space && mode == other.mode && target == other.target;
+  }
 
   friend bool operator==(const LockRequest&, const LockRequest&) = default;
 };

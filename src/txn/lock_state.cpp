@@ -8,7 +8,8 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxImmediateReleaseCount = 64;
-constexpr std::size_t kMaxRequestOverhead = 14;
+constexpr std::size_t kMaxRequestOverhead = 24;
+constexpr std::size_t kIndexBytesPerLock = 36;
 
 constexpr std::array<unsigned, kLockModeCount> kCoveringModeMasks = [] {
   std::array<unsigned, kLockModeCount> masks{};
@@ -19,6 +20,10 @@ constexpr std::array<unsigned, kLockModeCount> kCoveringModeMasks = [] {
   }
   return masks;
 }();
+
+std::size_t get_memory_size(const LockGroup& group) {
+  return group.requests.get_memory_size() + group.requests.get_record_count() * kIndexBytesPerLock;
+}
 
 }  // namespace
 
@@ -36,7 +41,9 @@ void LockState::apply_record(const LockRecord& record) {
                  [&](const GrantRecord& grant) { apply_grant(session_id, locks, grant.request); },
                  [&](const EnqueueRecord& enqueue) { apply_enqueue(session_id, locks, enqueue); },
                  [&](const DequeueRecord&) { apply_dequeue(locks); },
-                 [&](const ReleaseTransactionLocksRecord&) { apply_transaction_release(locks); },
+                 [&](const ReleaseTransactionLocksRecord& release) {
+                   apply_transaction_release(locks, release.first_savepoint_number);
+                 },
                  [&](const ReleaseSessionLockRecord& release) {
                    apply_session_release(session_id, locks, release.request);
                  },
@@ -51,18 +58,25 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
     if (!is_new) return;
     index_.insert_lock({session_id, 0}, decode_value<LockRequest>(*bytes), 0);
   } else {
-    auto& [owner, requests] = locks.transaction_locks;
-    if (owner.generation == 0) {
-      last_generation_ = std::max(1U, last_generation_ + 1);
-      owner = {session_id, last_generation_};
-      ++transaction_count_;
-    } else if (index_.is_covered(owner, request, 1U << to_integer(request.mode))) {
+    if (locks.transaction_locks.empty()) ++transaction_count_;
+    LockGroup& group = locks.transaction_locks[request.savepoint_number];
+    if (group.owner.generation == 0) {
+      do {
+        last_generation_ = std::max(1U, last_generation_ + 1);
+      } while (
+          !savepoint_numbers_by_generation_.try_emplace(last_generation_, request.savepoint_number)
+               .second);
+      group.owner = {session_id, last_generation_};
+    } else if (index_.find_covering_locks(session_id, request, 1U << to_integer(request.mode),
+                                          [&](LockOwner owner) { return owner == group.owner; })) {
       return;
     }
-    const auto ordinal = static_cast<std::uint32_t>(requests.get_record_count());
-    const std::string_view bytes = requests.append_record(
+    const std::size_t old_memory_size = get_memory_size(group);
+    const auto ordinal = static_cast<std::uint32_t>(group.requests.get_record_count());
+    const std::string_view bytes = group.requests.append_record(
         request, request.target.begin.size() + request.target.end.size() + kMaxRequestOverhead);
-    index_.insert_lock(owner, decode_value<LockRequest>(bytes), ordinal);
+    index_.insert_lock(group.owner, decode_value<LockRequest>(bytes), ordinal);
+    locks.transaction_memory_size += get_memory_size(group) - old_memory_size;
   }
   ++lock_count_;
 }
@@ -87,17 +101,24 @@ void LockState::apply_dequeue(SessionLocks& locks) {
   --waiter_count_;
 }
 
-void LockState::apply_transaction_release(SessionLocks& locks) {
-  TransactionLocks released_locks = std::exchange(locks.transaction_locks, {});
-  const std::size_t count = released_locks.requests.get_record_count();
-  if (count > 0) --transaction_count_;
-  lock_count_ -= count;
-  if (count <= kMaxImmediateReleaseCount) {
-    erase_from_index(released_locks, [] {});
-  } else {
-    released_locks_.push_back(std::move(released_locks));
-    released_.notify_all();
+void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber first_number) {
+  auto& groups = locks.transaction_locks;
+  std::size_t released_count = 0;
+  for (auto entry = groups.lower_bound(first_number); entry != groups.end();
+       entry = groups.erase(entry)) {
+    LockGroup& group = entry->second;
+    savepoint_numbers_by_generation_.erase(group.owner.generation);
+    locks.transaction_memory_size -= get_memory_size(group);
+    released_count += group.requests.get_record_count();
+    if (released_count <= kMaxImmediateReleaseCount) {
+      erase_from_index(group, [] {});
+    } else {
+      released_locks_.push_back(std::move(group));
+      released_.notify_all();
+    }
   }
+  lock_count_ -= released_count;
+  if (released_count > 0 && groups.empty()) --transaction_count_;
 }
 
 void LockState::apply_session_release(SessionId session_id, SessionLocks& locks,
@@ -109,12 +130,11 @@ void LockState::apply_session_release(SessionId session_id, SessionLocks& locks,
   --lock_count_;
 }
 
-void LockState::erase_from_index(const TransactionLocks& locks,
-                                 absl::FunctionRef<void()> after_each) {
+void LockState::erase_from_index(const LockGroup& group, absl::FunctionRef<void()> after_each) {
   RecordLog<LockRequest>::Cursor cursor;
-  for (std::uint32_t ordinal = 0; const auto request = locks.requests.read_record(cursor);
+  for (std::uint32_t ordinal = 0; const auto request = group.requests.read_record(cursor);
        ++ordinal) {
-    index_.erase_lock(locks.owner, *request, ordinal);
+    index_.erase_lock(group.owner, *request, ordinal);
     after_each();
   }
 }
@@ -132,6 +152,7 @@ void LockState::clear_locks() {
   cleanup_task_ = scheduler_.start_task([this] { free_released_locks(); });
   index_ = {};
   sessions_.clear();
+  savepoint_numbers_by_generation_.clear();
   released_locks_.clear();
   transaction_count_ = 0;
   lock_count_ = 0;
@@ -155,20 +176,23 @@ bool LockState::is_held(SessionId session_id, const LockRequest& request) const 
   if (request.scope == LockScope::kSession) {
     return locks->session_requests.contains(encode_value(request));
   }
-  const LockOwner owner = locks->transaction_locks.owner;
-  return owner.generation != 0 &&
-         index_.is_covered(owner, request, kCoveringModeMasks[to_integer(request.mode)]);
+  return index_.find_covering_locks(
+      session_id, request, kCoveringModeMasks[to_integer(request.mode)], [&](LockOwner owner) {
+        const auto entry = savepoint_numbers_by_generation_.find(owner.generation);
+        return entry != savepoint_numbers_by_generation_.end() &&
+               entry->second <= request.savepoint_number;
+      });
 }
 
 bool LockState::find_conflicting_holders(SessionId session_id, const LockRequest& request,
                                          absl::FunctionRef<bool(SessionId)> visit) const {
   return index_.find_conflicting_holders(request, [&](LockOwner owner) {
-    if (owner.session_id == session_id) return false;
-    const SessionLocks* locks = find_session(owner.session_id);
-    const bool is_released =
-        locks == nullptr || (owner.generation != 0 && owner != locks->transaction_locks.owner);
-    return !is_released && visit(owner.session_id);
+    return owner.session_id != session_id && !is_released(owner) && visit(owner.session_id);
   });
+}
+
+bool LockState::is_released(LockOwner owner) const {
+  return owner.generation != 0 && !savepoint_numbers_by_generation_.contains(owner.generation);
 }
 
 bool LockState::find_conflicting_waiters(SessionId session_id, const LockRequest& request,
@@ -193,14 +217,18 @@ void LockState::produce_image(SessionId session_id,
     consume({session_id, GrantRecord{decode_value<LockRequest>(last_bytes)}});
   }
 
-  const SessionLocks* locks = find_session(session_id);
-  if (locks == nullptr) return;
-  const LockOwner owner = locks->transaction_locks.owner;
-  RecordLog<LockRequest>::Cursor cursor;
-  for (std::size_t count = locks->transaction_locks.requests.get_record_count();
-       count > 0 && locks != nullptr && locks->transaction_locks.owner == owner;
-       --count, locks = find_session(session_id)) {
-    consume({session_id, GrantRecord{*locks->transaction_locks.requests.read_record(cursor)}});
+  SavepointNumber next_number{};
+  while (const SessionLocks* locks = find_session(session_id)) {
+    const auto entry = locks->transaction_locks.lower_bound(next_number);
+    if (entry == locks->transaction_locks.end()) break;
+    next_number = get_successor(entry->first);
+    const RecordLog<LockRequest>& requests = entry->second.requests;
+    const LockOwner owner = entry->second.owner;
+    RecordLog<LockRequest>::Cursor cursor;
+    for (std::size_t count = requests.get_record_count(); count > 0 && !is_released(owner);
+         --count) {
+      consume({session_id, GrantRecord{*requests.read_record(cursor)}});
+    }
   }
 }
 

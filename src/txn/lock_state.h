@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -28,25 +29,27 @@ struct Waiter {
   bool may_pass_queue = false;
 };
 
-struct TransactionLocks {
+// The locks of one transaction that have the same savepoint number.
+struct LockGroup {
   LockOwner owner{};
   RecordLog<LockRequest> requests;
 };
 
 struct SessionLocks {
-  TransactionLocks transaction_locks;      // Generation 0 while there are none.
+  std::map<SavepointNumber, LockGroup> transaction_locks;
+  std::size_t transaction_memory_size = 0;
   std::set<std::string> session_requests;  // Encoded LockRequests.
   std::unique_ptr<Waiter> waiter;
   // Waiters to reconsider when this session releases a lock or leaves a queue. Not mirrored.
   std::vector<SessionId> dependent_ids;
 
   [[nodiscard]] bool holds_locks() const {
-    return transaction_locks.owner.generation != 0 || !session_requests.empty();
+    return !transaction_locks.empty() || !session_requests.empty();
   }
 };
 
 // Who holds and who waits for what. It changes only by applying lock records and decides nothing.
-// Releasing a transaction's locks takes constant time; a background task frees large sets.
+// Releasing a group of locks takes constant time; a background task frees large sets.
 class LockState {
  public:
   explicit LockState(Scheduler& scheduler);
@@ -58,7 +61,8 @@ class LockState {
   // Returns nullptr if the session neither holds nor awaits a lock.
   [[nodiscard]] SessionLocks* find_session(SessionId session_id) const;
   [[nodiscard]] Waiter* find_waiter(SessionId session_id) const;
-  // Returns whether the session holds the target of `request` in its scope and at least its mode.
+  // Returns whether the session holds the target of `request` in its scope, in at least its mode
+  // and for at least as long.
   [[nodiscard]] bool is_held(SessionId session_id, const LockRequest& request) const;
   // These visit other sessions than `session_id`, and return whether `visit` stopped the search.
   bool find_conflicting_holders(SessionId session_id, const LockRequest& request,
@@ -78,18 +82,21 @@ class LockState {
   [[nodiscard]] std::uint64_t get_waiter_count() const { return waiter_count_; }
 
  private:
+  [[nodiscard]] bool is_released(LockOwner owner) const;
   void apply_grant(SessionId session_id, SessionLocks& locks, const LockRequest& request);
   void apply_enqueue(SessionId session_id, SessionLocks& locks, const EnqueueRecord& record);
   void apply_dequeue(SessionLocks& locks);
-  void apply_transaction_release(SessionLocks& locks);
+  void apply_transaction_release(SessionLocks& locks, SavepointNumber first_number);
   void apply_session_release(SessionId session_id, SessionLocks& locks, const LockRequest& request);
-  void erase_from_index(const TransactionLocks& locks, absl::FunctionRef<void()> after_each);
+  void erase_from_index(const LockGroup& group, absl::FunctionRef<void()> after_each);
   void free_released_locks();
 
   Scheduler& scheduler_;
   LockIndex index_;
   absl::flat_hash_map<SessionId, std::unique_ptr<SessionLocks>> sessions_;
-  std::deque<TransactionLocks> released_locks_;  // Still in the index, but without effect.
+  // The generations of the groups that are held.
+  absl::flat_hash_map<std::uint32_t, SavepointNumber> savepoint_numbers_by_generation_;
+  std::deque<LockGroup> released_locks_;  // Still in the index, but without effect.
   std::uint32_t last_generation_ = 0;
   Ticket next_ticket_{1};
   std::uint64_t transaction_count_ = 0;

@@ -10,8 +10,6 @@
 namespace holdfast {
 namespace {
 
-constexpr std::size_t kIndexBytesPerLock = 36;
-
 SqlError make_deadlock_error(const std::vector<WaitEdge>& cycle) {
   std::string detail;
   for (std::size_t index = 0; index < cycle.size(); ++index) {
@@ -117,10 +115,11 @@ void LockTable::cancel_wait(SessionId session_id) {
   }
 }
 
-void LockTable::release_transaction_locks(SessionId session_id) {
+void LockTable::release_transaction_locks(SessionId session_id, SavepointNumber first_number) {
   const SessionLocks* locks = state_.find_session(session_id);
-  if (locks != nullptr && locks->transaction_locks.owner.generation != 0) {
-    emit_removal({session_id, ReleaseTransactionLocksRecord{}});
+  if (locks != nullptr && !locks->transaction_locks.empty() &&
+      locks->transaction_locks.rbegin()->first >= first_number) {
+    emit_removal({session_id, ReleaseTransactionLocksRecord{first_number}});
   }
 }
 
@@ -139,32 +138,61 @@ void LockTable::release_all_locks(SessionId session_id) {
   }
 }
 
+void LockTable::wake_waiters(SessionId session_id, TreeId space) {
+  const SessionLocks* locks = state_.find_session(session_id);
+  if (locks == nullptr) return;
+  for (const SessionId id : sort_dependents(session_id, locks->dependent_ids)) {
+    const Waiter* waiter = state_.find_waiter(id);
+    if (waiter == nullptr || waiter->request.space != space) continue;
+    if (waiter->grant_signal != nullptr) waiter->grant_signal->notify_all();
+    cancel_wait(id);
+  }
+}
+
+std::vector<SessionId> LockTable::find_blockers(SessionId session_id) const {
+  const Waiter* waiter = state_.find_waiter(session_id);
+  if (waiter == nullptr) return {};
+  std::set<SessionId> blocker_ids;
+  state_.find_conflicting_holders(session_id, waiter->request, [&](SessionId holder_id) {
+    blocker_ids.insert(holder_id);
+    return false;
+  });
+  state_.find_conflicting_waiters(session_id, waiter->request, [&](SessionId id, Ticket ticket) {
+    if (ticket < waiter->ticket && !waiter->may_pass_queue) blocker_ids.insert(id);
+    return false;
+  });
+  return {blocker_ids.begin(), blocker_ids.end()};
+}
+
 void LockTable::emit_record(const LockRecord& record) {
   writer_->append_record(RecordClass::kLock, record);
   state_.apply_record(record);
 }
 
 void LockTable::emit_removal(const LockRecord& record) {
-  const std::vector<SessionId> dependent_ids =
+  std::vector<SessionId> dependent_ids =
       std::exchange(state_.find_session(record.session_id)->dependent_ids, {});
   emit_record(record);
-
-  std::vector<std::pair<Ticket, SessionId>> waiters;
-  for (const SessionId id : dependent_ids) {
-    Waiter* waiter = state_.find_waiter(id);
-    if (waiter == nullptr || waiter->blocker_id != record.session_id) continue;
-    waiter->blocker_id.reset();
-    waiters.emplace_back(waiter->ticket, id);
+  for (const SessionId id : sort_dependents(record.session_id, std::move(dependent_ids))) {
+    reconsider_waiter(id);
   }
-  std::ranges::sort(waiters);
-  for (const auto& [ticket, id] : waiters) reconsider_waiter(id);
+}
+
+std::vector<SessionId> LockTable::sort_dependents(SessionId blocker_id,
+                                                  std::vector<SessionId> dependent_ids) const {
+  std::erase_if(dependent_ids, [&](SessionId id) {
+    const Waiter* waiter = state_.find_waiter(id);
+    return waiter == nullptr || waiter->blocker_id != blocker_id;
+  });
+  std::ranges::sort(dependent_ids, {},
+                    [this](SessionId id) { return state_.find_waiter(id)->ticket; });
+  dependent_ids.erase(std::ranges::unique(dependent_ids).begin(), dependent_ids.end());
+  return dependent_ids;
 }
 
 std::size_t LockTable::get_memory_size(SessionId session_id) const {
   const SessionLocks* locks = state_.find_session(session_id);
-  if (locks == nullptr) return 0;
-  const RecordLog<LockRequest>& requests = locks->transaction_locks.requests;
-  return requests.get_memory_size() + requests.get_record_count() * kIndexBytesPerLock;
+  return locks == nullptr ? 0 : locks->transaction_memory_size;
 }
 
 void LockTable::add_to_digest(SessionId session_id, Digest& digest) const {
@@ -181,13 +209,15 @@ void LockTable::add_to_digest(SessionId session_id, Digest& digest) const {
     }
   });
   std::ranges::sort(requests, [](const LockRequest& left, const LockRequest& right) {
-    const auto order = std::tie(left.space, left.mode, left.target.begin) <=>
-                       std::tie(right.space, right.mode, right.target.begin);
+    const auto order =
+        std::tie(left.savepoint_number, left.space, left.mode, left.target.begin) <=>
+        std::tie(right.savepoint_number, right.space, right.mode, right.target.begin);
     return std::is_eq(order) ? right.target.ends_before(left.target) : std::is_lt(order);
   });
   const LockRequest* widest = nullptr;
   for (const LockRequest& request : requests) {
-    if (widest != nullptr && widest->space == request.space && widest->mode == request.mode &&
+    if (widest != nullptr && widest->savepoint_number == request.savepoint_number &&
+        widest->space == request.space && widest->mode == request.mode &&
         widest->target.contains(request.target)) {
       continue;
     }

@@ -31,10 +31,16 @@ class LockTable {
 
   // These have no effect if there is nothing to remove, and grant what becomes available.
   void cancel_wait(SessionId session_id);
-  void release_transaction_locks(SessionId session_id);
+  void release_transaction_locks(SessionId session_id, SavepointNumber first_number = {});
   void release_session_lock(SessionId session_id, const LockRequest& request);
   void release_all_locks(SessionId session_id);
 
+  // Ends, without a grant, the waits for the locks of `session_id` in `space`.
+  void wake_waiters(SessionId session_id, TreeId space);
+
+  // Returns, in ascending order, the sessions that hold or queued earlier for a lock that conflicts
+  // with the one that `session_id` awaits.
+  [[nodiscard]] std::vector<SessionId> find_blockers(SessionId session_id) const;
   [[nodiscard]] std::size_t get_memory_size(SessionId session_id) const;
   void add_to_digest(SessionId session_id, Digest& digest) const;
   [[nodiscard]] LockState& get_state() { return state_; }
@@ -43,6 +49,9 @@ class LockTable {
  private:
   void emit_record(const LockRecord& record);
   void emit_removal(const LockRecord& record);
+  // Returns those of `dependent_ids` that are still attached to `blocker_id`, in queue order.
+  [[nodiscard]] std::vector<SessionId> sort_dependents(SessionId blocker_id,
+                                                       std::vector<SessionId> dependent_ids) const;
   // Grants the queued request, or attaches the waiter to the session that blocks it.
   void reconsider_waiter(SessionId session_id);
   void resolve_cycles(SessionId session_id);

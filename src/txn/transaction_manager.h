@@ -6,6 +6,7 @@
 #include "common/scheduler.h"
 #include "common/sql_error.h"
 #include "txn/lock_table.h"
+#include "txn/system_trees.h"
 #include "txn/version_store.h"
 
 namespace holdfast {
@@ -27,6 +28,16 @@ struct TransactionManager {
     versions.roll_back_writes(session_id, WriteId{});
     locks.cancel_wait(session_id);
     locks.release_transaction_locks(session_id);
+  }
+
+  // Undoes the writes from `first_write_id` on, and releases the locks from `number` on.
+  void roll_back_to_savepoint(SessionId session_id, WriteId first_write_id,
+                              SavepointNumber number) {
+    versions.roll_back_writes(session_id, first_write_id);
+    locks.cancel_wait(session_id);
+    locks.release_transaction_locks(session_id, number);
+    // Those who wait for a written entry read it again, and wait again if it is still written.
+    locks.wake_waiters(session_id, kTransactionLockSpace);
   }
 
   Scheduler& scheduler;

@@ -155,6 +155,38 @@ void add_advisory_lock_functions(FunctionBuilder& builder) {
   builder.add_function("pg_advisory_unlock_all", {}, kVoid, release_all, kVolatile);
 }
 
+Value list_blocking_processes(std::int64_t process_id, const CallContext& context) {
+  std::vector<Value> process_ids;
+  for (const SessionId id :
+       context.execution->access.find_blockers(static_cast<SessionId>(process_id))) {
+    process_ids.push_back(Value::from_integer(static_cast<std::int32_t>(id)));
+  }
+  return Value::from_array(std::move(process_ids));
+}
+
+template <SessionSignal kSignal>
+bool signal_process(std::int64_t process_id, const CallContext& context) {
+  SessionServices& session = context.execution->session;
+  if (!session.signal_session(static_cast<SessionId>(process_id), kSignal)) {
+    session.send_notice("WARNING", {.sqlstate = sqlstate::kWarning,
+                                    .message = fmt::format(
+                                        "PID {} is not a PostgreSQL backend process", process_id)});
+    return false;
+  }
+  // The session may have signalled itself.
+  context.execution->access.check_interrupts();
+  return true;
+}
+
+void add_process_functions(FunctionBuilder& builder) {
+  builder.add_function("pg_blocking_pids", {kInt4}, kInt4Array,
+                       call_adapted<list_blocking_processes>, kVolatile);
+  builder.add_function("pg_cancel_backend", {kInt4}, kBool,
+                       call_adapted<signal_process<SessionSignal::kCancel>>, kVolatile);
+  builder.add_function("pg_terminate_backend", {kInt4}, kBool,
+                       call_adapted<signal_process<SessionSignal::kTerminate>>, kVolatile);
+}
+
 Value format_type(const Value& oid, const Value& modifier) {
   if (oid.is_null()) return {};
   const auto type = static_cast<TypeId>(oid.get_integer());
@@ -212,6 +244,7 @@ void add_information_functions(FunctionBuilder& builder) {
 void add_session_functions(FunctionBuilder& builder) {
   add_clock_functions(builder);
   add_advisory_lock_functions(builder);
+  add_process_functions(builder);
   add_information_functions(builder);
   builder.add_function("random", {}, kFloat8, call_adapted<generate_fraction>, kVolatile);
   builder.add_function("gen_random_uuid", {}, kUuid, call_adapted<generate_uuid>, kVolatile);

@@ -90,6 +90,7 @@ class TestSession final : public SessionServices {
   bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) override;
   bool release_advisory_lock(std::string_view key, LockMode mode) override;
   void release_all_advisory_locks() override;
+  bool signal_session(SessionId, SessionSignal) override { return false; }
   void send_notice(std::string_view severity, const SqlError& notice) override;
 
   IsolationLevel default_isolation_level = IsolationLevel::kSerializable;
