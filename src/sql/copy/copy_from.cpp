@@ -7,6 +7,7 @@
 #include "common/encoding.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/copy/copy_reader.h"
+#include "sql/copy/input_advice.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/table_writer.h"
 #include "sql/types/interval.h"
@@ -23,6 +24,7 @@ struct CopyState {
   CopyReaderState reader;
   std::uint64_t row_count = 0;
   bool has_header_line = false;
+  bool has_reported_empty_row = false;
 };
 
 // The column that one field of the input is loaded into.
@@ -115,7 +117,9 @@ class PieceLoader {
     try {
       while (reader_.read_row()) load_row();
     } catch (SqlException& exception) {
-      exception.get_error().context = describe_position();
+      SqlError& error = exception.get_error();
+      error.context = describe_position();
+      if (error.hint.empty() && !is_binary_format(options_)) error.hint = make_hint(error);
       throw;
     }
   }
@@ -124,7 +128,11 @@ class PieceLoader {
   void load_row() {
     const std::span<const CopyField> fields = reader_.get_fields();
     if (options_.header != Header::kAbsent && !std::exchange(state_.has_header_line, true)) {
-      if (options_.header == Header::kMatch) check_header(fields);
+      if (options_.header == Header::kMatch) {
+        check_header(fields);
+      } else if (const auto warning = find_header_order_warning(fields, get_column_names())) {
+        context_.session.send_notice("WARNING", *warning);
+      }
       return;
     }
     if (fields.size() != targets_.size()) check_field_count(fields);
@@ -138,6 +146,7 @@ class PieceLoader {
       row_[get_column_index(number)] = writer_.evaluate_default(number);
     }
     writer_.insert_row(row_);
+    warn_if_all_fields_are_empty(fields);
     ++state_.row_count;
   }
 
@@ -162,18 +171,35 @@ class PieceLoader {
   }
 
   void check_field_count(std::span<const CopyField> fields) const {
-    constexpr SqlState kState = sqlstate::kBadCopyFileFormat;
     if (is_binary_format(options_)) {
-      throw_sql_error(kState, fmt::format("row field count is {}, expected {}", fields.size(),
-                                          targets_.size()));
-    }
-    if (fields.size() < targets_.size()) {
-      throw_sql_error(kState, fmt::format("missing data for column \"{}\"",
-                                          targets_[fields.size()].column->name));
+      throw_sql_error(
+          sqlstate::kBadCopyFileFormat,
+          fmt::format("row field count is {}, expected {}", fields.size(), targets_.size()));
     }
     // A row of a table without columns is an empty line.
-    if (!reader_.get_line().empty())
-      throw_sql_error(kState, "extra data after last expected column");
+    if (targets_.empty() && reader_.get_line().empty()) return;
+    throw SqlException(
+        make_field_count_error(options_, reader_.get_line(), fields.size(), get_column_names()));
+  }
+
+  [[nodiscard]] std::vector<std::string_view> get_column_names() const {
+    std::vector<std::string_view> names;
+    names.reserve(targets_.size());
+    for (const FieldTarget& target : targets_) names.emplace_back(target.column->name);
+    return names;
+  }
+
+  // A spreadsheet saves its blank rows in this form.
+  void warn_if_all_fields_are_empty(std::span<const CopyField> fields) {
+    if (fields.size() < 2 || reader_.get_line().size() != fields.size() - 1 ||
+        std::exchange(state_.has_reported_empty_row, true)) {
+      return;
+    }
+    context_.session.send_notice(
+        "WARNING", {.sqlstate = sqlstate::kWarning,
+                    .message = fmt::format("line {} has only empty fields, and is loaded as a row",
+                                           state_.reader.line_number),
+                    .detail = "Further such lines are not reported."});
   }
 
   void check_header(std::span<const CopyField> fields) const {
@@ -190,6 +216,15 @@ class PieceLoader {
           fmt::format("column name mismatch in header line field {}: got \"{}\", expected \"{}\"",
                       index + 1, fields[index].bytes, name));
     }
+  }
+
+  [[nodiscard]] std::string make_hint(const SqlError& error) const {
+    if (error.sqlstate == sqlstate::kCharacterNotInRepertoire) {
+      return "Convert the input to UTF-8. In a spreadsheet, save it as \"CSV UTF-8\".";
+    }
+    if (!converted_field_index_) return "";
+    return make_invalid_field_hint(options_, reader_.get_fields()[*converted_field_index_].bytes,
+                                   targets_[*converted_field_index_].column->name);
   }
 
   [[nodiscard]] std::string describe_position() const {

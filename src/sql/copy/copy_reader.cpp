@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <charconv>
 
@@ -18,10 +19,17 @@ constexpr std::string_view kEndMarker = "\\.";
 // Bounds the memory of the fields of one line. No table has this many columns.
 constexpr std::size_t kMaxFieldCount = 2048;
 
-[[noreturn]] void throw_format_error(std::string message, std::string hint = "") {
+[[noreturn]] void throw_format_error(std::string message, std::string detail = "",
+                                     std::string hint = "") {
   throw SqlException({.sqlstate = sqlstate::kBadCopyFileFormat,
                       .message = std::move(message),
+                      .detail = std::move(detail),
                       .hint = std::move(hint)});
+}
+
+std::string_view get_line_ending_name(std::string_view ending) {
+  if (ending.size() == 2) return "CRLF";
+  return ending == "\n" ? "LF" : "CR";
 }
 
 void check_row_size(std::size_t size) {
@@ -151,13 +159,13 @@ void CopyReader::check_line_ending(std::string_view ending) {
   if (ending.empty() || ending == state_.line_ending) return;
   const bool is_carriage_return = ending.front() == '\r' && state_.line_ending != "\r";
   const std::string_view name = is_carriage_return ? "carriage return" : "newline";
-  if (options_.format == Format::kCsv) {
-    throw_format_error(fmt::format("unquoted {} found in data", name),
-                       fmt::format("Use quoted CSV field to represent {}.", name));
-  }
+  const bool is_csv = options_.format == Format::kCsv;
   throw_format_error(
-      fmt::format("literal {} found in data", name),
-      fmt::format("Use \"\\{}\" to represent {}.", is_carriage_return ? 'r' : 'n', name));
+      fmt::format("{} {} found in data", is_csv ? "unquoted" : "literal", name),
+      fmt::format("This line ends with {}, but the first line ends with {}.",
+                  get_line_ending_name(ending), get_line_ending_name(state_.line_ending)),
+      fmt::format("Use one line ending throughout. Within a field, {}.",
+                  is_csv ? "a line break needs quotes" : R"(write "\r" or "\n")"));
 }
 
 void CopyReader::split_text_line() {
@@ -219,7 +227,12 @@ void CopyReader::split_csv_line() {
         unescaped_bytes_ += line_[end];
       }
     }
-    if (is_in_quotes) throw_format_error("unterminated CSV quoted field");
+    if (is_in_quotes) {
+      const auto later_line_count = std::ranges::count(line_.substr(start), '\n');
+      throw_format_error(
+          "unterminated CSV quoted field",
+          fmt::format("The field starts in line {}.", state_.line_number - later_line_count));
+    }
     fields_.push_back(
         {.bytes = std::string_view(unescaped_bytes_).substr(field_start), .is_quoted = true});
     start = end + 1;
