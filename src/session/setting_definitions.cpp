@@ -80,14 +80,30 @@ OptionalText normalize_client_encoding(std::string_view value) {
   throw_unsupported(fmt::format("client encoding \"{}\"", value));
 }
 
+// Of several field orders, the last applies.
 OptionalText normalize_date_style(std::string_view value) {
   const std::string style = convert_to_lowercase(value);
+  bool is_day_first = false;
   for (const auto part : absl::StrSplit(style, absl::ByAnyChar(", "), absl::SkipEmpty())) {
-    if (part != "iso" && part != "mdy" && part != "us") {
-      throw_unsupported(fmt::format("DateStyle \"{}\"", value));
+    if (part == "iso") continue;
+    is_day_first = part == "dmy" || part == "euro" || part == "european";
+    if (!is_day_first && part != "mdy" && part != "us") {
+      throw_unsupported(fmt::format("DateStyle \"{}\"", std::string(part)));
     }
   }
-  return "ISO, MDY";
+  return is_day_first ? "ISO, DMY" : "ISO, MDY";
+}
+
+// Names always resolve in public, so a path that selects another schema instead is refused.
+OptionalText normalize_search_path(std::string_view value) {
+  const std::string path = convert_to_lowercase(value);
+  bool has_other_schema = false;
+  for (const auto name : absl::StrSplit(path, absl::ByAnyChar(", \""), absl::SkipEmpty())) {
+    if (name == "public") return std::string(value);
+    has_other_schema |= name != "$user" && name != "pg_catalog" && name != "pg_temp";
+  }
+  if (has_other_schema) throw_unsupported(fmt::format("search_path {}, without public,", value));
+  return std::string(value);
 }
 
 // For settings whose other values would change results in a way that is not implemented.
@@ -133,7 +149,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"lock_timeout", "0", normalize_duration},
     {"max_identifier_length", "63", nullptr},
     {"max_index_keys", "32", nullptr},
-    {"search_path", "\"$user\", public", accept_any_text},
+    {"search_path", "\"$user\", public", normalize_search_path},
     {"server_encoding", "UTF8", nullptr, true},
     {"server_version", "15.0 (Holdfast)", nullptr, true},
     {"server_version_num", "150000", nullptr},

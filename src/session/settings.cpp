@@ -98,8 +98,10 @@ void Settings::set_value(std::string_view name, const std::optional<std::string>
                          bool is_local) {
   get_writable_definition(name);
   const std::string key = make_key(name);
-  std::string new_value =
-      value ? normalize_value(name, *value) : find_initial_value(startup_values, key).value_or("");
+  // A DateStyle that names no field order keeps the current one.
+  const std::string prefix = key == "datestyle" ? *find_value(key) + ", " : "";
+  std::string new_value = value ? normalize_value(name, prefix + *value)
+                                : find_initial_value(startup_values, key).value_or("");
   SettingMap& values = is_local ? assigned.local_values : assigned.session_values;
   if (values.size() >= kMaxSettingCount && !values.contains(key)) {
     throw_sql_error(sqlstate::kProgramLimitExceeded,
@@ -132,7 +134,8 @@ const ParsedSettings& Settings::get_parsed_values() const {
         .format = {.time_zone = sql::find_time_zone(get_value("timezone"))
                                     .value_or(sql::NamedTimeZone{})
                                     .time_zone,
-                   .extra_float_digits = std::stoi(get_value("extra_float_digits"))},
+                   .extra_float_digits = std::stoi(get_value("extra_float_digits")),
+                   .is_day_first = get_value("datestyle").ends_with("DMY")},
         .statement_timeout = *parse_duration_setting(get_value("statement_timeout")),
         .lock_timeout = *parse_duration_setting(get_value("lock_timeout")),
         .idle_in_transaction_timeout =

@@ -64,13 +64,14 @@ Expression make_cast_call(const Function& function, const ExpressionPtr& operand
           .argument_types = {operand->type_id}};
 }
 
-// Returns nothing if the text is invalid, or if its value depends on the time zone or the clock.
+// Returns nothing if the text is invalid, or if its value depends on a setting or the clock.
 std::optional<Value> parse_in_any_session(TypeId type_id, std::string_view text) {
   constexpr int kOtherZoneOffsetSeconds = 3600;
-  const FormatSettings other_zone{.time_zone = absl::FixedTimeZone(kOtherZoneOffsetSeconds)};
+  const FormatSettings other_settings{.time_zone = absl::FixedTimeZone(kOtherZoneOffsetSeconds),
+                                      .is_day_first = true};
   std::optional<Value> value = try_compute([&] { return parse_text_value(type_id, text, {}); });
   const std::optional<Value> other_value =
-      try_compute([&] { return parse_text_value(type_id, text, other_zone); });
+      try_compute([&] { return parse_text_value(type_id, text, other_settings); });
   if (!value || !other_value || compare_values(type_id, *value, *other_value) != 0) return {};
   return value;
 }

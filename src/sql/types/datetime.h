@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "common/event_loop.h"
+#include "sql/types/format_settings.h"
 #include "sql/types/value.h"
 
 // Dates count days from 2000-01-01, and timestamps count microseconds from its midnight. A local
@@ -80,7 +81,7 @@ std::int64_t add_interval_to_timestamp(std::int64_t timestamp, const Interval& i
 
 // Text input and output for `type` date, time, timestamp or timestamptz. The inputs "now", "today",
 // "tomorrow" and "yesterday" need `current_timestamp`.
-std::int64_t parse_datetime(TypeId type, std::string_view text, const absl::TimeZone& zone,
+std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatSettings& settings,
                             std::optional<std::int64_t> current_timestamp = std::nullopt);
 enum class DateTimeStyle : std::uint8_t { kIso, kJson };
 void append_datetime(std::string& output, TypeId type, std::int64_t value,

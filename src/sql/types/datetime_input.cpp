@@ -23,15 +23,17 @@ std::optional<int> find_name_index(std::span<const std::string_view> names, std:
   return std::nullopt;
 }
 
-// Accepts ISO 8601, month/day/year and dates with month names, followed by a time and a zone.
+// Accepts ISO 8601, month/day/year or day/month/year, and dates with month names, followed by a
+// time and a zone.
 class DateTimeParser {
  public:
-  DateTimeParser(TypeId type, std::string_view text, const absl::TimeZone& zone,
+  DateTimeParser(TypeId type, std::string_view text, const FormatSettings& settings,
                  std::optional<std::int64_t> current_timestamp)
       : type_(type),
         text_(text),
         input_(ascii::trim_spaces(text)),
-        zone_(zone),
+        zone_(settings.time_zone),
+        is_day_first_(settings.is_day_first),
         current_timestamp_(current_timestamp) {}
 
   std::int64_t parse_value() {
@@ -56,9 +58,10 @@ class DateTimeParser {
   }
 
  private:
-  [[noreturn]] void throw_field_overflow() const {
-    throw_formatted_error(sqlstate::kDatetimeFieldOverflow,
-                          "date/time field value out of range: {}", quote_input(text_));
+  [[noreturn]] void throw_field_overflow(std::string hint = "") const {
+    throw SqlException({.sqlstate = sqlstate::kDatetimeFieldOverflow,
+                        .message = "date/time field value out of range: " + quote_input(text_),
+                        .hint = std::move(hint)});
   }
 
   void require_syntax(bool is_valid) const {
@@ -221,15 +224,24 @@ class DateTimeParser {
     std::int64_t year = convert_digits(year_digits);
     if (year_digits.size() <= 2 && !is_before_common_era_) year += year < 70 ? 2000 : 1900;
     if (year == 0) throw_field_overflow();
-    return make_civil_day(is_before_common_era_ ? 1 - year : year,
-                          month_ ? *month_ : convert_digits(date_numbers_.front()),
-                          convert_digits(date_numbers_.back()));
+    std::int64_t month = month_ ? *month_ : convert_digits(date_numbers_.front());
+    std::int64_t day = convert_digits(date_numbers_.back());
+    if (!month_ && !is_year_first_) {
+      if (is_day_first_) std::swap(month, day);
+      if (month > std::ssize(kMonthNames)) {
+        throw_field_overflow(fmt::format("If the {} comes first, SET DateStyle = 'ISO, {}'.",
+                                         is_day_first_ ? "month" : "day",
+                                         is_day_first_ ? "MDY" : "DMY"));
+      }
+    }
+    return make_civil_day(is_before_common_era_ ? 1 - year : year, month, day);
   }
 
   TypeId type_;
   std::string_view text_;
   std::string_view input_;
   absl::TimeZone zone_;
+  bool is_day_first_;
   std::optional<std::int64_t> current_timestamp_;
 
   std::vector<std::string_view> date_numbers_;
@@ -244,9 +256,9 @@ class DateTimeParser {
 
 }  // namespace
 
-std::int64_t parse_datetime(TypeId type, std::string_view text, const absl::TimeZone& zone,
+std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatSettings& settings,
                             std::optional<std::int64_t> current_timestamp) {
-  return DateTimeParser(type, text, zone, current_timestamp).parse_value();
+  return DateTimeParser(type, text, settings, current_timestamp).parse_value();
 }
 
 }  // namespace holdfast::sql

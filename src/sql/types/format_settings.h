@@ -9,11 +9,12 @@
 
 namespace holdfast::sql {
 
-// The session settings that affect values. DateStyle is always ISO, MDY and IntervalStyle is always
+// The session settings that affect values. Output always has DateStyle ISO and IntervalStyle
 // postgres.
 struct FormatSettings {
   absl::TimeZone time_zone;  // Defaults to UTC.
   int extra_float_digits = 1;
+  bool is_day_first = false;  // DateStyle DMY: the input "01/02/2024" is in February.
 };
 
 struct NamedTimeZone {

@@ -194,7 +194,7 @@ Value parse_text_value(TypeId type, std::string_view text, const FormatSettings&
     case kTime:
     case kTimestamp:
     case kTimestampTz:
-      return Value::from_integer(parse_datetime(type, text, settings.time_zone));
+      return Value::from_integer(parse_datetime(type, text, settings));
     case kInterval:
       return Value::from_interval(parse_interval(text));
     case kJson:

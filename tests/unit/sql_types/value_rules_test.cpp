@@ -55,7 +55,7 @@ TEST(TimeZoneTest, ReturnsCanonicalNamesThatYieldTheSameZone) {
 TEST(TimeZoneTest, AddsDaysInLocalTimeAndHoursInUtc) {
   const absl::TimeZone zone = find_time_zone("Europe/Berlin")->time_zone;
   const auto parse_local = [&](std::string_view text) {
-    return parse_datetime(kTimestampTz, text, zone);
+    return parse_datetime(kTimestampTz, text, {.time_zone = zone});
   };
   const std::int64_t start = parse_local("2030-03-30 12:00");
   EXPECT_EQ(add_interval_to_timestamp(start, {.days = 1}, zone),
