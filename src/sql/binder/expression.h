@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "sql/functions/function.h"
@@ -56,6 +57,11 @@ struct LiteralUsage {
   bool must_be_constant = false;
 };
 
+struct RecordField {
+  std::string name;
+  TypeId type_id = TypeId::kUnspecified;
+};
+
 struct Expression {
   ExpressionKind kind = ExpressionKind::kConstant;
   TypeId type_id = TypeId::kUnknown;
@@ -67,6 +73,8 @@ struct Expression {
   std::vector<TypeId> argument_types;  // For the CallContext of `function`.
   int location = -1;                   // An ast::Location, for errors of the binder.
   std::shared_ptr<LiteralUsage> literal_usage;
+  // Binder state of a record. Null unless its fields are known (record_fields.h).
+  std::shared_ptr<const std::vector<RecordField>> record_fields;
   // For kSubquery: the index of the first subquery that is known to compute the same function.
   std::uint32_t subquery_class = 0;
 

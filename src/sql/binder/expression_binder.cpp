@@ -10,6 +10,7 @@
 #include "sql/binder/comparison_binder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/function_binder.h"
+#include "sql/binder/record_fields.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -167,9 +168,16 @@ class NodeBinder {
   }
 
   ExpressionPtr operator()(const ast::RowConstructor& node) {
-    ExpressionList fields = bind_row_fields(scope_, node);
-    for (ExpressionPtr& field : fields) field = resolve_unknown_type(state_, field);
-    return make_function_call(state_, "row", std::move(fields), location_);
+    std::vector<ScopeColumn> fields;
+    for (const ExpressionPtr& value : bind_row_fields(scope_, node)) {
+      fields.push_back(
+          {fmt::format("f{}", fields.size() + 1), resolve_unknown_type(state_, value)});
+    }
+    return make_record(state_, fields, location_);
+  }
+
+  ExpressionPtr operator()(const ast::FieldSelection& node) {
+    return select_record_field(bind_expression(scope_, *node.operand), node.name, location_);
   }
 
   ExpressionPtr operator()(const ast::Subscript& node) {

@@ -11,6 +11,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/function_binder.h"
 #include "sql/binder/query_binder.h"
+#include "sql/binder/record_fields.h"
 #include "sql/binder/stored_expressions.h"
 #include "sql/parser/parser.h"
 
@@ -47,8 +48,13 @@ void apply_alias(ScopeRelation& relation, const ast::Alias& alias) {
 
 ScopeRelation make_query_relation(Scope& scope, BoundQueryPtr query, std::string_view name) {
   QueryRelation node{.query = std::move(query)};
+  std::vector<ScopeColumn> columns =
+      allocate_columns(scope.state.statement, name, node.query->columns, node.slots);
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    columns[index].value = copy_record_fields(columns[index].value, *node.query->outputs[index]);
+  }
   return {.name = std::string(name),
-          .columns = allocate_columns(scope.state.statement, name, node.query->columns, node.slots),
+          .columns = std::move(columns),
           .relation = make_relation(std::move(node))};
 }
 

@@ -9,6 +9,7 @@
 #include "sql/binder/coercion.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/record_fields.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -345,10 +346,7 @@ class CallBinder {
     if (level == levels.size()) levels.emplace_back();
     std::vector<ScopeColumn> columns;
     levels[level].push_back(make_generator_call(state_.statement, call, node_.name, columns));
-    if (columns.size() == 1) return columns[0].value;
-    ExpressionList fields;
-    for (const ScopeColumn& column : columns) fields.push_back(column.value);
-    return make_function_call(state_, "row", std::move(fields), location_);
+    return columns.size() == 1 ? columns[0].value : make_record(state_, columns, location_);
   }
 
   Scope& scope_;
@@ -386,7 +384,10 @@ GeneratorCall make_generator_call(BoundStatement& statement, const ExpressionPtr
   for (const FunctionColumn& column : output_columns) {
     const std::string name(column.name);
     result.result_slots.push_back(statement.allocate_slot({.name = name}));
-    columns.push_back({name, make_slot(result.result_slots.back(), column.type)});
+    const TypeId type = column.type == TypeId::kAnyElement
+                            ? get_element_type(call->argument_types[0])
+                            : column.type;
+    columns.push_back({name, make_slot(result.result_slots.back(), type)});
   }
   return result;
 }

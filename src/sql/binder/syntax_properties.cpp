@@ -61,6 +61,7 @@ DerivedName derive_name(const ast::Expression& expression) {
           },
           [](const ast::Collate& node) { return derive_name(*node.operand); },
           [](const ast::Subscript& node) { return derive_name(*node.operand); },
+          [](const ast::FieldSelection& node) { return DerivedName{node.name, true}; },
           [](const ast::Subquery& node) { return derive_subquery_name(node); },
           [](const ast::ArrayConstructor&) { return DerivedName{"array", true}; },
           [](const ast::RowConstructor&) { return DerivedName{"row", true}; },

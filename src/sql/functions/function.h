@@ -77,7 +77,7 @@ enum class ComparisonKind : std::uint8_t {
 // A named result column of a set-returning function.
 struct FunctionColumn {
   std::string_view name;
-  TypeId type;
+  TypeId type;  // kAnyElement: the element type of the first argument.
 };
 
 // One overload of a function, operator, aggregate or cast. Exactly one of `evaluate`,

@@ -75,6 +75,15 @@ std::unique_ptr<RowGenerator> generate_subscripts(Arguments arguments, const Cal
   return is_reversed ? make_integer_series(last, first, -1) : make_integer_series(first, last, 1);
 }
 
+std::unique_ptr<RowGenerator> generate_numbered_elements(Arguments arguments, const CallContext&) {
+  return make_row_generator([array = arguments[0], index = 0](std::span<Value> row) mutable {
+    if (index == std::ssize(array.get_elements())) return false;
+    row[0] = array.get_elements()[index];
+    row[1] = Value::from_integer(++index);
+    return true;
+  });
+}
+
 }  // namespace
 
 void add_series_functions(FunctionBuilder& builder) {
@@ -90,6 +99,8 @@ void add_series_functions(FunctionBuilder& builder) {
   builder.add_generator("generate_subscripts", {kAnyArray, kInt4}, kInt4, generate_subscripts);
   builder.add_generator("generate_subscripts", {kAnyArray, kInt4, kBool}, kInt4,
                         generate_subscripts);
+  builder.add_generator("_pg_expandarray", {kAnyArray}, kRecord, generate_numbered_elements)
+      .output_columns = {{"x", kAnyElement}, {"n", kInt4}};
   builder.add_generator(
       "unnest", {kAnyArray}, kAnyElement,
       [](Arguments arguments, const CallContext&) { return make_element_generator(arguments[0]); });

@@ -207,6 +207,12 @@ struct Subscript {
   ExpressionPtr upper;
 };
 
+// `(operand).name`.
+struct FieldSelection {
+  ExpressionPtr operand;
+  std::string name;
+};
+
 // DEFAULT in VALUES or SET.
 struct DefaultValue {};
 
@@ -214,7 +220,7 @@ struct Expression {
   std::variant<Literal, Parameter, ColumnReference, OperatorCall, BooleanOperation, ValueTest,
                DistinctTest, BetweenTest, InList, ArrayComparison, Subquery, FunctionCall,
                KeywordFunction, ConditionalFunction, Case, Cast, Collate, ArrayConstructor,
-               RowConstructor, Subscript, DefaultValue>
+               RowConstructor, Subscript, FieldSelection, DefaultValue>
       node;
   Location location = kNoLocation;
 };

@@ -182,6 +182,11 @@ class ExpressionFormatter {
     return fmt::format("({})[{}{}]", operand, lower, format_child(subscript.upper));
   }
 
+  [[nodiscard]] std::string format_node(const ast::FieldSelection& selection) const {
+    return fmt::format("({}).{}", format_child(selection.operand),
+                       format_identifier(selection.name));
+  }
+
   static std::string format_node(const ast::DefaultValue& /*value*/) { return "DEFAULT"; }
 
   const ExpressionOverride& override_node_;

@@ -14,9 +14,10 @@ constexpr int kMaxParameterNumber = 65535;
 // Returns the name of a built-in function, operator, type or collation without its schema.
 std::string get_builtin_name(const List* list, std::string_view object_kind, SqlState sqlstate) {
   const std::vector<std::string> names = get_strings(list);
-  if (names.size() == 1 || (names.size() == 2 && names.front() == "pg_catalog")) {
-    return names.back();
-  }
+  // The helper functions of information_schema are told apart by their prefix.
+  const std::string_view schema =
+      names.back().starts_with("_pg_") ? "information_schema" : "pg_catalog";
+  if (names.size() == 1 || (names.size() == 2 && names.front() == schema)) return names.back();
   throw_sql_error(sqlstate, std::string(object_kind) + " " + names[names.size() - 2] + "." +
                                 names.back() + " does not exist");
 }
@@ -397,7 +398,12 @@ ast::ExpressionPtr Converter::convert_indirection(const A_Indirection& indirecti
   }
   ast::ExpressionPtr result = convert_expression(indirection.arg);
   for (const Node* step : steps) {
-    reject_feature_if(step->type != T_A_Indices, "field selection from a composite value");
+    reject_feature_if(step->type == T_A_Star, "expanding a composite value with .*");
+    if (step->type == T_String) {
+      result = ast::make_expression(ast::FieldSelection{result, cast_node<String>(step).sval},
+                                    result->location);
+      continue;
+    }
     const auto& indices = cast_node<A_Indices>(step);
     result = ast::make_expression(
         ast::Subscript{result, indices.is_slice, convert_expression(indices.lidx),

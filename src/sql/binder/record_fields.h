@@ -1,0 +1,23 @@
+#pragma once
+
+// The type `record` does not describe its fields, so the binder tracks them in the expression. They
+// are known for ROW(...) and for set-returning functions, also through derived tables and views.
+
+#include <span>
+#include <string_view>
+
+#include "sql/binder/scope.h"
+
+namespace holdfast::sql {
+
+ExpressionPtr make_record(BinderState& state, std::span<const ScopeColumn> fields,
+                          ast::Location location);
+
+// Returns `value`, which holds the result of `source`, with the fields of `source`.
+ExpressionPtr copy_record_fields(const ExpressionPtr& value, const Expression& source);
+
+// Returns `(record).name`. Throws 42809, 42703, or 0A000 if the fields are not known.
+ExpressionPtr select_record_field(const ExpressionPtr& record, std::string_view name,
+                                  ast::Location location);
+
+}  // namespace holdfast::sql
