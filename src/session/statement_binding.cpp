@@ -7,7 +7,9 @@
 #include "session/setting_definitions.h"
 #include "session/statement_scope.h"
 #include "session/transaction_block.h"
+#include "sql/catalog/standard_functions.h"
 #include "sql/types/storage_encoding.h"
+#include "sql/types/type_info.h"
 #include "sql/types/utf8.h"
 #include "sql/types/wire_format.h"
 
@@ -20,14 +22,6 @@ using Purpose = StatementScope::Purpose;
 
 DescriptionPointer make_description(sql::StatementDescription description) {
   return std::make_shared<const sql::StatementDescription>(std::move(description));
-}
-
-sql::Value parse_parameter(sql::TypeId type, postgres::FieldValue bytes, Format format,
-                           const sql::FormatSettings& settings) {
-  if (!bytes) return {};
-  if (format == Format::kBinary) return sql::parse_binary_value(type, *bytes);
-  sql::validate_utf8(*bytes);
-  return sql::parse_text_value(type, *bytes, settings);
 }
 
 }  // namespace
@@ -69,6 +63,18 @@ void StatementBinder::store_statement(const std::string& name, StatementSource s
   session_.statements.edit(name) = std::make_shared<const StatementSource>(std::move(source));
 }
 
+sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldValue bytes,
+                                            Format format) {
+  if (!bytes) return {};
+  if (format == Format::kBinary) return sql::parse_binary_value(type, *bytes);
+  sql::validate_utf8(*bytes);
+  if (!sql::is_oid_alias_type(type)) {
+    return sql::parse_text_value(type, *bytes, session_.get_settings().format);
+  }
+  StatementScope scope(environment_, session_, Purpose::kDescription);
+  return sql::get_function_registry().parse_object_name(type, *bytes, scope.get_context());
+}
+
 void StatementBinder::handle_bind(const postgres::Bind& bind) {
   sql::validate_utf8(bind.portal_name);
   Portal portal{.source = get_prepared_statement(bind.statement_name),
@@ -84,10 +90,9 @@ void StatementBinder::handle_bind(const postgres::Bind& bind) {
   }
   for (std::size_t index = 0; index < types.size(); ++index) {
     try {
-      sql::append_stored_value(portal.parameters,
-                               parse_parameter(types[index], bind.parameters[index],
-                                               postgres::get_format(bind.parameter_formats, index),
-                                               session_.get_settings().format));
+      sql::append_stored_value(
+          portal.parameters, parse_parameter(types[index], bind.parameters[index],
+                                             postgres::get_format(bind.parameter_formats, index)));
     } catch (SqlException& exception) {
       exception.get_error().context = fmt::format("parameter ${}", index + 1);
       throw;
@@ -125,9 +130,8 @@ void StatementBinder::resolve_execute_command(const std::string& portal_name) {
       environment_.sql.evaluate_arguments(statement, source->parameter_types, scope.get_context());
   std::string parameters;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
-    sql::append_stored_value(parameters,
-                             parse_parameter(source->parameter_types[index], arguments[index],
-                                             Format::kBinary, session_.get_settings().format));
+    sql::append_stored_value(parameters, parse_parameter(source->parameter_types[index],
+                                                         arguments[index], Format::kBinary));
   }
   const std::optional<sql::Statement>& target = get_statement(*source);
   if (target && find_command<sql::ExecuteCommand>(*target) != nullptr) {

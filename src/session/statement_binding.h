@@ -41,6 +41,8 @@ class StatementBinder {
   void reject_if_failed(const std::optional<sql::Statement>& statement);
 
  private:
+  // Suspends if it looks up the name of a catalog object.
+  sql::Value parse_parameter(sql::TypeId type, postgres::FieldValue bytes, postgres::Format format);
   void store_statement(const std::string& name, StatementSource source);
   DescriptionPointer describe_command(const sql::Statement& statement,
                                       const std::vector<sql::TypeId>& parameter_types);

@@ -1,6 +1,7 @@
 #include "session/statement_scope.h"
 
 #include "session/reply_writer.h"
+#include "session/setting_definitions.h"
 #include "session/transaction_block.h"
 
 namespace holdfast {
@@ -107,6 +108,14 @@ std::optional<std::string> StatementScope::get_setting(std::string_view name) co
   std::optional<std::string> value;
   if (changed_settings_) value = changed_settings_->find_value(name);
   return value ? value : TransactionBlock(environment_, session_).find_setting(name);
+}
+
+std::vector<std::string_view> StatementScope::list_setting_names() const {
+  std::vector<std::string_view> names;
+  for (const SettingDefinition& definition : get_setting_definitions()) {
+    names.push_back(definition.name);
+  }
+  return names;
 }
 
 void StatementScope::set_setting(std::string_view name, std::optional<std::string> value,

@@ -38,6 +38,7 @@ class StatementScope final : private sql::SessionServices {
                  const AccessOptions& options);
 
   std::optional<std::string> get_setting(std::string_view name) const override;
+  std::vector<std::string_view> list_setting_names() const override;
   void set_setting(std::string_view name, std::optional<std::string> value, bool is_local) override;
   std::optional<std::int64_t> get_sequence_value(std::optional<TreeId> sequence_id) const override;
   void set_sequence_value(TreeId sequence_id, std::int64_t value) override;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/event_loop.h"
 #include "common/random.h"
@@ -34,6 +35,8 @@ class SessionServices {
 
   // Returns nothing for an unknown `name`.
   [[nodiscard]] virtual std::optional<std::string> get_setting(std::string_view name) const = 0;
+  // Returns the names of the built-in settings.
+  [[nodiscard]] virtual std::vector<std::string_view> list_setting_names() const { return {}; }
   virtual void set_setting(std::string_view name, std::optional<std::string> value,
                            bool is_local) = 0;
 

@@ -55,7 +55,7 @@ struct DeclareCursorCommand {
   bool is_binary = false;
   bool is_held = false;
 };
-// Forward only; the parser rejects other directions with 55000.
+// Forward only; the parser rejects other directions with 55000, and jumps with 0A000.
 struct FetchCommand {
   std::string name;
   std::optional<std::uint64_t> row_count;  // Absent for ALL.

@@ -7,6 +7,8 @@
 #include "sql/catalog/definition_text.h"
 #include "sql/catalog/sequences.h"
 #include "sql/catalog/virtual_tables.h"
+#include "sql/functions/function_builder.h"
+#include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
 #include "sql/types/type_info.h"
 
@@ -238,6 +240,15 @@ std::unique_ptr<RowGenerator> list_partition_ancestors(Arguments /*arguments*/,
   return std::make_unique<EmptyGenerator>();
 }
 
+std::unique_ptr<RowGenerator> list_keywords(Arguments /*arguments*/,
+                                            const CallContext& /*context*/) {
+  return make_row_generator([index = 0](std::span<Value> row) mutable {
+    const std::optional<std::string_view> keyword = find_keyword(index++);
+    if (keyword) row[0] = Value::from_string(*keyword);
+    return keyword.has_value();
+  });
+}
+
 }  // namespace
 
 FunctionTable make_catalog_functions() {
@@ -272,6 +283,10 @@ FunctionTable make_catalog_functions() {
               {"pg_get_ruledef", {kOid, kBool}, kText, describe_absent_object, kStable},
               {"pg_get_statisticsobjdef_columns", {kOid}, kText, describe_absent_object, kStable},
               {"pg_relation_is_publishable", {kRegclass}, kBool, is_publishable, kStable},
+              {.name = "pg_get_keywords",
+               .result_type = kText,
+               .create_generator = list_keywords,
+               .output_columns = {{"word", kText}}},
               {.name = "pg_partition_ancestors",
                .parameter_types = {kRegclass},
                .result_type = kRegclass,

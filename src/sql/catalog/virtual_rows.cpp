@@ -391,6 +391,13 @@ void generate_pg_sequence(VirtualScan& scan) {
   }
 }
 
+void generate_pg_settings(VirtualScan& scan) {
+  const SessionServices& session = scan.context.session;
+  for (const std::string_view name : session.list_setting_names()) {
+    scan.emit_row({{"name", name}, {"setting", session.get_setting(name).value_or("")}});
+  }
+}
+
 void generate_pg_tables(VirtualScan& scan) {
   for (const TablePtr& table : list_all_tables(scan)) {
     if (table->kind == RelationKind::kView) continue;

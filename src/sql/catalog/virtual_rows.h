@@ -58,6 +58,7 @@ void generate_pg_indexes(VirtualScan& scan);
 void generate_pg_namespace(VirtualScan& scan);
 void generate_pg_roles(VirtualScan& scan);
 void generate_pg_sequence(VirtualScan& scan);
+void generate_pg_settings(VirtualScan& scan);
 void generate_pg_tables(VirtualScan& scan);
 void generate_pg_type(VirtualScan& scan);
 void generate_pg_views(VirtualScan& scan);

@@ -88,6 +88,7 @@ constexpr auto kSources = std::to_array<VirtualTableSource>({
     {2224, "pg_sequence", generate_pg_sequence,
      "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
      "seqcache:int8 seqcycle:bool"},
+    {12004, "pg_settings", generate_pg_settings, "name:text setting:text"},
     {3381, "pg_statistic_ext", nullptr,
      "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 "
      "stxkeys:int2vector stxkind:_char"},

@@ -85,7 +85,16 @@ std::int64_t parse_regtype(std::string_view text) {
   return static_cast<std::int64_t>(is_array ? get_array_type(type) : type);
 }
 
+Value find_regtype(std::string_view text) {
+  try {
+    return Value::from_integer(parse_regtype(text));
+  } catch (const SqlException&) {
+    return {};
+  }
+}
+
 void add_oid_casts(FunctionBuilder& builder) {
+  builder.add_function("to_regtype", {kText}, kRegtype, call_adapted<find_regtype>);
   for (const TypeId type : kOidTypes) {
     for (const TypeId source_type : {kInt2, kInt4}) {
       builder.add_cast(source_type, type, kImplicit,
@@ -189,7 +198,7 @@ Value cast_via_text(Arguments arguments, const CallContext& context) {
     return parse_text_value(context.result_type, text, settings);
   }
   return Value::from_integer(
-      parse_datetime(context.result_type, text, settings.time_zone,
+      parse_datetime(context.result_type, text, settings,
                      convert_wall_time_to_timestamp(context.execution->transaction_time)));
 }
 

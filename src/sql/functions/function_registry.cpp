@@ -234,6 +234,14 @@ TypeId FunctionRegistry::resolve_common_type(std::span<const TypeId> types,
   return candidate.type;
 }
 
+Value FunctionRegistry::parse_object_name(TypeId type, std::string_view text,
+                                          ExecutionContext& execution) const {
+  const Value name = Value::from_string(text);
+  constexpr TypeId kNameType = kText;
+  return find_cast_entry(kNameType, type)
+      ->function.evaluate({&name, 1}, {{&kNameType, 1}, type, &execution});
+}
+
 void FunctionRegistry::append_output_text(std::string& output, TypeId type, const Value& value,
                                           ExecutionContext& execution) const {
   const bool is_list = value.get_kind() == Value::Kind::kList;

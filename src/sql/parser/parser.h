@@ -5,6 +5,7 @@
 // past kMaxSyntaxDepth. An error position refers to the whole input.
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,5 +35,7 @@ ast::QueryPtr parse_query(std::string_view text);
 
 // Returns whether `word`, in lowercase, is a keyword that some contexts reject as an identifier.
 bool is_restricted_keyword(const std::string& word);
+// Returns the keyword at `index` in alphabetical order, or nothing if `index` is past the last.
+std::optional<std::string_view> find_keyword(int index);
 
 }  // namespace holdfast::sql

@@ -15,6 +15,11 @@ bool is_restricted_keyword(const std::string& word) {
   return index >= 0 && ScanKeywordCategories[index] != UNRESERVED_KEYWORD;
 }
 
+std::optional<std::string_view> find_keyword(int index) {
+  if (index >= ScanKeywords.num_keywords) return std::nullopt;
+  return GetScanKeyword(index, &ScanKeywords);
+}
+
 namespace converter {
 
 std::string get_option_text(const DefElem& option) {

@@ -83,6 +83,9 @@ SessionCommand convert_set_statement(const VariableSetStmt& statement) {
 
 FetchCommand convert_fetch(const FetchStmt& statement) {
   const bool is_next = statement.direction == FETCH_RELATIVE && statement.howMany == 1;
+  const bool is_jump = statement.direction == FETCH_ABSOLUTE ||
+                       (statement.direction == FETCH_RELATIVE && statement.howMany > 1);
+  reject_feature_if(is_jump, "FETCH or MOVE with FIRST, LAST, ABSOLUTE or RELATIVE");
   // FETCH 0 would return the current row again.
   const bool is_forward =
       statement.direction == FETCH_FORWARD && statement.howMany >= (statement.ismove ? 0 : 1);
