@@ -11,13 +11,15 @@ run_python() {
   "$PYTHON" "$@"
 }
 
+# Prints the installed packages and those that they provide, as another vendor's nodejs does npm.
+list_installed_packages() {
+  dpkg-query --show --showformat='${db:Status-Status},${Package},${Provides}\n' |
+    sed --quiet 's/ ([^)]*)//g; s/^installed,//p' | tr --squeeze-repeats ', ' '\n'
+}
+
 list_missing_packages() {
-  local package
-  sed 's/#.*//' scripts/packages.txt | xargs --max-args=1 | while read -r package; do
-    if [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
-      echo "$package"
-    fi
-  done
+  sed 's/#.*//' scripts/packages.txt | xargs --max-args=1 |
+    grep --invert-match --line-regexp --fixed-strings --file=<(list_installed_packages) || true
 }
 
 install_missing_packages() {

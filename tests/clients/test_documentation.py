@@ -1,0 +1,39 @@
+"""Runs what docs/clients.md shows."""
+
+import os
+import re
+import subprocess
+import sys
+
+import pytest
+from holdfast_tools.cluster import REPOSITORY_ROOT
+from postgres_tools import run_psql
+
+DOCUMENT = (REPOSITORY_ROOT / "docs/clients.md").read_text()
+EXAMPLES = re.findall(r"^### (.*?)\n.*?^```(\w+)\n(.*?)^```", DOCUMENT, re.MULTILINE | re.DOTALL)
+
+
+@pytest.mark.parametrize("title, language, code", EXAMPLES, ids=[title for title, *_ in EXAMPLES])
+def test_example_books_a_seat(
+    uri, java_class_path, node_directory, tmp_path, title, language, code
+):
+    environment = os.environ | {"DATABASE_URL": uri}
+    [table_setup] = re.findall(r"^export DATABASE_URL=.*?\n(.*?)^```", DOCUMENT, re.M | re.DOTALL)
+    subprocess.run(["bash", "-ec", table_setup], env=environment, check=True)
+
+    interpreter, file_name = {
+        "sh": (["bash", "-e", "-o", "pipefail"], "example.sh"),
+        "python": ([sys.executable], "example.py"),
+        "java": (["java", "-cp", java_class_path], "BookSeat.java"),
+        "js": (["node"], "example.mjs"),
+    }[language]
+    (tmp_path / file_name).write_text(code)
+    (tmp_path / "node_modules").symlink_to(node_directory / "node_modules")
+    output = subprocess.check_output([*interpreter, file_name], cwd=tmp_path, env=environment)
+    assert output == b"7 Ada\n"
+    assert run_psql(uri, "--command=SELECT * FROM seats WHERE passenger <> ''") == "7|Ada\n"
+
+
+def test_uri_option_selects_read_committed(uri):
+    [option] = re.findall(r"`(\?options=.*?)`", DOCUMENT)
+    assert run_psql(uri + option, "--command=SHOW transaction_isolation") == "read committed\n"
