@@ -179,6 +179,8 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                       replica.checkpoint_interval),
       define_wal_size("checkpoint_wal_size", "WAL size that starts a checkpoint",
                       replica.checkpoint_wal_size),
+      define_duration("verification_interval", "Pause between verifications of the data file",
+                      replica.verification_interval),
       define_wal_size("wal_retention_size", "WAL kept for absent followers",
                       replica.wal_retention_size),
       define_log_level(command.log_level),

@@ -20,6 +20,7 @@ class Replica::Implementation {
   [[nodiscard]] PeerStatus make_peer_status() const;
   void handle_peer_request(const PeerRequest& request, std::unique_ptr<PeerChannel> channel);
   void handle_tick();
+  void handle_verification_failure();
   void start_controller();
   void discard_corrupt_data(const std::string& cause);
   void stop_node(const std::string& message);
@@ -113,6 +114,19 @@ void Replica::Implementation::handle_tick() {
   peers_->handle_tick();
   listener_->handle_tick();
   context_.role_event.notify_all();
+  handle_verification_failure();
+}
+
+// Damage that only the verification has found waits until a peer can replace this node.
+void Replica::Implementation::handle_verification_failure() {
+  const LocalData* data = resources_.get_data();
+  if (data == nullptr || !data->get_verifier().get_failure()) return;
+  const ReplicaStatus status = get_status();
+  const bool is_member =
+      status.primary_name == options_.node_name || status.standby_name == options_.node_name;
+  if (is_member && !status.is_in_sync) return;
+  // The copy outlives the data, which the handler closes.
+  handle_task_failure(std::exception_ptr(data->get_verifier().get_failure()));
 }
 
 void Replica::Implementation::start_controller() {
@@ -188,6 +202,7 @@ ReplicaStatus Replica::Implementation::get_status() const {
     status.durable_lsn = log.durable_lsn;
     status.checkpoint_lsn = log.checkpoint_lsn;
     status.stream_byte_count = data->get_stream_byte_count();
+    status.verification_count = data->get_verifier().get_completed_pass_count();
     status.page_store = data->get_store().get_statistics();
   }
   if (const ReplicatedState* state = get_state()) {

@@ -44,6 +44,8 @@ struct ReplicaStatus {
   std::uint64_t stream_byte_count = 0;  // Frame bytes sealed or received since the data was opened.
   std::vector<FollowerStatus> followers;  // Empty unless the node is primary.
 
+  std::uint64_t verification_count = 0;  // Of the whole data file, since it was opened.
+
   EngineStatistics engine;
   PageStoreStatistics page_store;
 };

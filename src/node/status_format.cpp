@@ -58,6 +58,7 @@ json format_status(const ReplicaOptions& options, const ReplicaStatus& status) {
         {"published_lsn", status.published_lsn},
         {"checkpoint_lsn", status.checkpoint_lsn},
         {"byte_count", status.stream_byte_count}}},
+      {"verification_count", status.verification_count},
       {"engine",
        {{"session_count", status.engine.session_count},
         {"transaction_count", status.engine.transaction_count},

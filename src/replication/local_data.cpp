@@ -61,6 +61,7 @@ LocalData::LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std
   log_ = std::make_unique<LocalLog>(context, checkpoint);
   checkpoints_ = std::make_unique<CheckpointScheduler>(context, *store_, checkpoint.data_id,
                                                        checkpoint.position.lsn);
+  verifier_ = std::make_unique<DataVerifier>(context, *store_);
 }
 
 void LocalData::load_state(const ReplicatedStateFactory& create_state) {

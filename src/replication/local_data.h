@@ -6,6 +6,7 @@
 
 #include "engine/replicated_state.h"
 #include "replication/checkpoint_scheduler.h"
+#include "replication/data_verifier.h"
 #include "replication/local_log.h"
 #include "storage/checkpoint_copy.h"
 
@@ -51,6 +52,7 @@ class LocalData {
   [[nodiscard]] ReplicatedState* get_state() const { return state_.get(); }
   [[nodiscard]] PageStore& get_store() const { return *store_; }
   [[nodiscard]] LocalLog& get_log() const { return *log_; }
+  [[nodiscard]] const DataVerifier& get_verifier() const { return *verifier_; }
   [[nodiscard]] Lsn get_applied_lsn() const { return applied_position_.lsn; }
   [[nodiscard]] Epoch get_applied_epoch() const { return applied_position_.epoch; }
   [[nodiscard]] Lsn get_stable_lsn() const { return stable_lsn_; }
@@ -86,6 +88,7 @@ class LocalData {
   std::unique_ptr<LocalLog> log_;
   std::unique_ptr<ReplicatedState> state_;
   std::unique_ptr<CheckpointScheduler> checkpoints_;
+  std::unique_ptr<DataVerifier> verifier_;
   Task apply_task_;
 };
 

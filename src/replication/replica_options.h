@@ -41,6 +41,8 @@ struct ReplicaOptions {
   // A checkpoint starts after this many bytes of WAL, or after checkpoint_interval with any WAL.
   std::uint64_t checkpoint_wal_size = std::uint64_t{32} << 20;
   Duration checkpoint_interval = std::chrono::seconds(30);
+  // The pause between two background verifications of the data file.
+  Duration verification_interval = std::chrono::minutes(10);
   // WAL kept for absent followers. One that is further behind copies the data file.
   std::uint64_t wal_retention_size = std::uint64_t{512} << 20;
   // Memory for recent frames, from which a follower resumes without an image round.

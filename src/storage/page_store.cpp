@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/data_verification.h"
 #include "storage/store_components.h"
 
 namespace holdfast {
@@ -17,9 +18,10 @@ std::size_t get_pool_capacity(const PageStoreOptions& options) {
 
 }  // namespace
 
-storage::StoreComponents::StoreComponents(Scheduler& task_scheduler, Disk& disk,
+storage::StoreComponents::StoreComponents(Scheduler& task_scheduler, Disk& data_disk,
                                           const PageStoreOptions& options)
     : scheduler(task_scheduler),
+      disk(data_disk),
       file(scheduler, open_data_file(disk),
            std::max(get_pool_capacity(options) / 8, kMinWriteBacklog)),
       map(file),
@@ -56,6 +58,8 @@ void PageStore::write_checkpoint(std::string_view metadata) {
 }
 
 void PageStore::commit_checkpoint() { components_->checkpointer.commit_checkpoint(); }
+
+void PageStore::verify_data_file() { storage::verify_data_file(*components_); }
 
 void PageStore::set_residency_observer(std::function<void(const ResidencyHint&)> observer) {
   components_->residency_mirror.set_observer(std::move(observer));

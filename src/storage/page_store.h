@@ -82,6 +82,10 @@ class PageStore {
   // Atomically makes the written checkpoint the one that a restart opens. Suspends.
   void commit_checkpoint();
 
+  // Reads the committed checkpoint's structure and the stored version of every page, beside traffic
+  // and without using the pool. Throws CorruptionError. Suspends for at least 1 ms per page.
+  void verify_data_file();
+
   // `observer` is told of leaves that enter and leave the pool. It must not call the store.
   void set_residency_observer(std::function<void(const ResidencyHint&)> observer);
   // Loads or demotes the leaf in the background. Hints may be dropped under overload.

@@ -15,9 +15,10 @@ namespace holdfast::storage {
 
 // The layers of a PageStore. Each uses only those that are declared before it.
 struct StoreComponents {
-  StoreComponents(Scheduler& task_scheduler, Disk& disk, const PageStoreOptions& options);
+  StoreComponents(Scheduler& task_scheduler, Disk& data_disk, const PageStoreOptions& options);
 
   Scheduler& scheduler;
+  Disk& disk;
   PageFile file;
   PageMap map;
   BufferPool pool;

@@ -20,6 +20,19 @@ void write_copy(File& file, std::uint64_t offset, const Superblock& superblock) 
   file.sync_data();
 }
 
+// Throws CorruptionError if neither is intact.
+std::array<std::optional<std::string>, 2> read_copies(File& file) {
+  std::array<std::optional<std::string>, 2> bodies;
+  for (std::size_t index = 0; index < bodies.size(); ++index) {
+    bodies[index] = read_file_header(file, kDataFileName, kCopyOffsets[index], kDataFileFormat);
+  }
+  if (!bodies[0] && !bodies[1]) {
+    throw CorruptionError(
+        fmt::format("both superblocks in file \"{}\" at offset 0 are damaged", kDataFileName));
+  }
+  return bodies;
+}
+
 }  // namespace
 
 void write_superblock(File& file, const Superblock& superblock) {
@@ -29,14 +42,7 @@ void write_superblock(File& file, const Superblock& superblock) {
 Superblock recover_superblock(File& file) {
   // A crashed process may have left a copy that is visible but not durable.
   file.sync_data();
-  std::array<std::optional<std::string>, 2> bodies;
-  for (std::size_t index = 0; index < bodies.size(); ++index) {
-    bodies[index] = read_file_header(file, kDataFileName, kCopyOffsets[index], kDataFileFormat);
-  }
-  if (!bodies[0] && !bodies[1]) {
-    throw CorruptionError(
-        fmt::format("both superblocks in file \"{}\" at offset 0 are damaged", kDataFileName));
-  }
+  const auto bodies = read_copies(file);
   const auto get_sequence_number = [](const std::string& body) {
     return decode_value<Superblock>(body).sequence_number;
   };
@@ -46,6 +52,8 @@ Superblock recover_superblock(File& file) {
   if (bodies[0] != bodies[1]) write_copy(file, kCopyOffsets[is_first_newest ? 1 : 0], superblock);
   return superblock;
 }
+
+void verify_superblock(File& file) { read_copies(file); }
 
 std::unique_ptr<File> open_data_file(Disk& disk) {
   const std::vector<std::string> names = disk.list_files();

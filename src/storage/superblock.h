@@ -24,6 +24,8 @@ void write_superblock(File& file, const Superblock& superblock);
 // Returns the newest intact copy, after making it durable in both. Throws CorruptionError if
 // neither is intact. Suspends.
 Superblock recover_superblock(File& file);
+// Throws CorruptionError if neither copy is intact. Suspends.
+void verify_superblock(File& file);
 
 // Opens the data file, after creating an empty store if it is missing. Suspends.
 std::unique_ptr<File> open_data_file(Disk& disk);

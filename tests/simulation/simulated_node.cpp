@@ -23,6 +23,7 @@ ReplicaOptions generate_pair_options(SimulatedWorld& world) {
           .wal_segment_size = 64 * kKibibyte << world.random.generate_below(3),
           .checkpoint_wal_size = world.generate_magnitude(8 * kKibibyte, 1024 * kKibibyte),
           .checkpoint_interval = std::chrono::seconds(world.generate_magnitude(1, 30)),
+          .verification_interval = std::chrono::seconds(3),
           .wal_retention_size = world.generate_magnitude(16 * kKibibyte, 4096 * kKibibyte),
           .frame_buffer_size = world.generate_magnitude(256 * kKibibyte, 4096 * kKibibyte)};
 }

@@ -150,6 +150,34 @@ TEST_F(PageStoreTest, RefusesAFileWithBothSuperblocksDamaged) {
   EXPECT_THROW(restart_process(), CorruptionError);
 }
 
+TEST_F(PageStoreTest, VerificationFindsDamageToEveryBlockOfAResidentStore) {
+  store_rows(1000, 100);
+  const auto verify_data_file = [&] {
+    run_task([](PageStore& store) { store.verify_data_file(); });
+  };
+  for (std::uint64_t offset = storage::kPageSize + 100; offset < content_.get_total_size();
+       offset += storage::kPageSize) {
+    verify_data_file();
+    content_.corrupt_byte("data", offset);
+    EXPECT_THROW(verify_data_file(), CorruptionError) << "offset " << offset;
+    content_.corrupt_byte("data", offset);
+  }
+}
+
+TEST_F(PageStoreTest, VerificationAcceptsPagesThatMoveMeanwhile) {
+  store_rows(5000, 100);
+  run_task([&](PageStore& store) {
+    int pass_count = 0;
+    const Task verification = process_->scheduler.start_task([&] {
+      for (;; ++pass_count) store.verify_data_file();
+    });
+    for (std::uint64_t seed = 1; pass_count < 3; ++seed) {
+      fill_tree(store, 5000, 100, seed % 2);
+      run_checkpoint(store);
+    }
+  });
+}
+
 TEST_F(PageStoreTest, RefusesAnotherFormatVersion) {
   run_task([&](PageStore&) {
     storage::write_file_header(*process_->disk.open_file("data"), 0,

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <exception>
+
+#include "replication/node_context.h"
+#include "storage/page_store.h"
+
+namespace holdfast {
+
+// Verifies the data file in the background, at once and then every verification_interval, so that
+// damage to a cold page is found while a peer still has an intact copy.
+//
+// A failure is recorded and not thrown: nothing has needed the page yet, so a node that no peer can
+// replace keeps serving.
+class DataVerifier {
+ public:
+  DataVerifier(NodeContext& context, PageStore& store);
+
+  // Returns the CorruptionError or DiskError that ended the verification, or null.
+  [[nodiscard]] const std::exception_ptr& get_failure() const { return failure_; }
+  [[nodiscard]] std::uint64_t get_completed_pass_count() const { return completed_pass_count_; }
+
+ private:
+  std::exception_ptr failure_;
+  std::uint64_t completed_pass_count_ = 0;
+  Task task_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "storage/store_components.h"
+
+namespace holdfast::storage {
+
+// Implements PageStore::verify_data_file.
+void verify_data_file(StoreComponents& store);
+
+}  // namespace holdfast::storage
