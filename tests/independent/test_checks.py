@@ -201,6 +201,16 @@ def read_future_write(example: Example) -> None:
     example.add_transaction("early", 3, create_read(1, "10 11"))
 
 
+@register_mutation("check_serializability")
+def see_key_absent_before_savepoint_rollback_and_present_after(example: Example) -> None:
+    savepoint: Step = (Action.SAVEPOINT, [], [])
+    rollback: Step = (Action.ROLLBACK_TO_SAVEPOINT, [], [])
+    steps = (savepoint, create_append(5, "50"), rollback, create_read(5, "51"))
+    example.add_transaction("probing", 60, BEGIN, *steps, COMMIT)
+    example.add_transaction("inserting", 63.5, create_append(5, "51"))
+    example.final_lists[5] = "51"
+
+
 @register_mutation("check_lock_exclusion")
 def grant_held_lock(example: Example) -> None:
     example.get_request("probe").sqlstate = None

@@ -9,6 +9,8 @@ from itertools import pairwise
 from promise_checker.analysis import Analysis, Append, Outcome
 from promise_checker.history import Action
 
+MAXIMUM_CYCLE_COUNT = 20
+
 
 def check_durability(analysis: Analysis) -> Iterator[str]:
     """An acknowledged commit is stored whole, and one of unknown outcome whole or not at all."""
@@ -140,12 +142,12 @@ def build_dependency_graph(analysis: Analysis) -> dict[str, dict[str, str]]:
 def check_serializability(analysis: Analysis) -> Iterator[str]:
     """The dependencies and the real-time order of committed transactions have no cycle."""
     graph = build_dependency_graph(analysis)
-    try:
-        graphlib.TopologicalSorter(graph).prepare()
-    except graphlib.CycleError as error:
-        steps = [
-            f"{source} -({graph[target][source]})->"
-            for source, target in pairwise(error.args[1])
-            if not source.startswith("after")
-        ]
+    for _ in range(MAXIMUM_CYCLE_COUNT):
+        try:
+            graphlib.TopologicalSorter(graph).prepare()
+            return
+        except graphlib.CycleError as error:
+            edges = [edge for edge in pairwise(error.args[1]) if not edge[0].startswith("after")]
+        steps = (f"{source} -({graph[target][source]})->" for source, target in edges)
         yield "dependency cycle: " + " ".join(steps)
+        del graph[edges[0][0]]  # Breaks this cycle, so that it does not hide the next one.
