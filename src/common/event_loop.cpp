@@ -2,6 +2,13 @@
 
 namespace holdfast {
 
+void EventLoop::start_job(std::function<void()> job, std::function<void()> on_finished) {
+  start_timer(TimePoint{}, [job = std::move(job), on_finished = std::move(on_finished)] {
+    job();
+    if (on_finished) on_finished();
+  });
+}
+
 void Timer::start_at(TimePoint deadline) {
   cancel();
   timer_id_ = loop_.start_timer(deadline, [this] {

@@ -31,6 +31,10 @@ class EventLoop {
   virtual TimerId start_timer(TimePoint deadline, std::function<void()> callback) = 0;
   // Has no effect if the timer has run.
   virtual void cancel_timer(TimerId timer_id) = 0;
+
+  // Runs and destroys `job`, possibly on another thread, and then runs `on_finished`, if set, on
+  // the loop. `job` must not throw. By default both run in the next loop iteration.
+  virtual void start_job(std::function<void()> job, std::function<void()> on_finished);
 };
 
 // A restartable timer that is cancelled on destruction. The callback may destroy the timer.

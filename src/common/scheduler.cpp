@@ -1,5 +1,8 @@
 #include "common/scheduler.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
 #include <utility>
 
 #include "common/check.h"
@@ -10,9 +13,25 @@ namespace {
 constexpr Duration kSliceBudget{200};
 constexpr Duration kRoundBudget{400};
 constexpr int kCallsPerClockCheck = 32;
+constexpr Duration kJobInterruptInterval = std::chrono::milliseconds(10);
 
 // Unwinds a cancelled task. Not a std::exception, so that ordinary handlers do not catch it.
 struct TaskCancellation {};
+
+thread_local const TaskLabel* running_task_label = nullptr;
+
+const TaskLabel* get_pointer(const std::optional<TaskLabel>& label) {
+  return label ? &*label : nullptr;
+}
+
+// Shared by a job and the task that waits for it, either of which may end first.
+struct JobState {
+  Signal completion;
+  std::optional<TaskLabel> label;
+  std::exception_ptr failure;
+  std::atomic<bool> is_abandoned = false;
+  bool is_finished = false;  // Used only on the event loop.
+};
 
 }  // namespace
 
@@ -60,6 +79,40 @@ void Scheduler::sleep_for(Duration duration) {
   Signal(*this).wait_until_deadline(loop_.get_time() + duration);
 }
 
+void Scheduler::set_task_label(const std::optional<TaskLabel>& label) {
+  current_task_->label = label;
+  running_task_label = get_pointer(current_task_->label);
+}
+
+void Scheduler::run_job(std::function<void(const std::atomic<bool>&)> job,
+                        const std::function<void()>& check_interrupts) {
+  const auto state = std::make_shared<JobState>(Signal(*this), current_task_->label);
+  const auto abandon_job = absl::MakeCleanup([&] { state->is_abandoned = true; });
+  loop_.start_job(
+      [state, job = std::move(job)] {
+        if (state->is_abandoned) return;
+        running_task_label = get_pointer(state->label);
+        // On a fiber, check_stack_depth() has the same effect as in a task.
+        Fiber([&] {
+          try {
+            job(state->is_abandoned);
+          } catch (const std::exception&) {
+            state->failure = std::current_exception();
+          }
+        }).resume();
+        running_task_label = nullptr;
+      },
+      [state] {
+        state->is_finished = true;
+        state->completion.notify_all();
+      });
+  while (!state->is_finished) {
+    state->completion.wait_until_deadline(loop_.get_time() + kJobInterruptInterval);
+    if (check_interrupts) check_interrupts();
+  }
+  if (state->failure) std::rethrow_exception(std::exchange(state->failure, nullptr));
+}
+
 void Scheduler::suspend_in(TaskList& list) {
   HOLDFAST_CHECK(current_task_ != nullptr && !current_task_->is_cancelled);
   // The C++ runtime keeps one stack of caught exceptions per thread, not per fiber.
@@ -77,8 +130,14 @@ void Scheduler::make_ready(TaskState& task) {
 }
 
 void Scheduler::yield_if_budget_is_used() {
-  calls_until_clock_check_ = kCallsPerClockCheck;
-  if (loop_.has_used_budget(slice_start_time_, kSliceBudget)) yield_now();
+  if (loop_.has_used_budget(slice_start_time_, kSliceBudget)) {
+    yield_now();
+    // The calls of this task may be far apart, such as one per large value.
+    calls_per_clock_check_ = 1;
+  } else {
+    calls_per_clock_check_ = std::min(2 * calls_per_clock_check_, kCallsPerClockCheck);
+  }
+  calls_until_clock_check_ = calls_per_clock_check_;
 }
 
 void Scheduler::run_round() {
@@ -99,7 +158,7 @@ void Scheduler::run_first_task(TaskList& list) {
   TaskState& task = list.front();
   list.pop_front();
   slice_start_time_ = loop_.get_time();
-  calls_until_clock_check_ = kCallsPerClockCheck;
+  calls_until_clock_check_ = calls_per_clock_check_ = kCallsPerClockCheck;
   resume_task(task);
   if (task.failure) on_failure_(std::exchange(task.failure, nullptr));
 }
@@ -107,10 +166,14 @@ void Scheduler::run_first_task(TaskList& list) {
 void Scheduler::resume_task(TaskState& task) {
   TaskState* const caller = std::exchange(current_task_, &task);
   task.is_running = true;
+  const TaskLabel* const caller_label = std::exchange(running_task_label, get_pointer(task.label));
   task.fiber.resume();
+  running_task_label = caller_label;
   task.is_running = false;
   current_task_ = caller;
 }
+
+const TaskLabel* get_running_task_label() { return running_task_label; }
 
 bool Signal::wait_until_deadline(TimePoint deadline) {
   Scheduler::TaskState* const task = scheduler_.current_task_;

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <exception>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "common/event_loop.h"
 #include "common/fiber.h"
+#include "common/process_notice.h"
 
 namespace holdfast {
 
@@ -24,6 +27,7 @@ struct TaskState
   std::function<void()> body;
   Fiber fiber;
   std::exception_ptr failure;
+  std::optional<TaskLabel> label;
   bool is_running = false;
   bool is_cancelled = false;
 };
@@ -65,7 +69,7 @@ class Scheduler {
   // `body` starts in a later loop iteration, after the tasks that are ready now.
   [[nodiscard]] Task start_task(std::function<void()> body);
 
-  // The next three functions must be called from a task.
+  // The next five functions must be called from a task.
 
   // Suspends until I/O and the ready tasks have had a turn.
   void yield_now();
@@ -74,6 +78,11 @@ class Scheduler {
     if (--calls_until_clock_check_ <= 0) yield_if_budget_is_used();
   }
   void sleep_for(Duration duration);
+  // Sets what get_running_task_label() returns while this task or one of its jobs runs.
+  void set_task_label(const std::optional<TaskLabel>& label);
+  // See compute_in_background() in background_job.h.
+  void run_job(std::function<void(const std::atomic<bool>& is_abandoned)> job,
+               const std::function<void()>& check_interrupts);
 
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 
@@ -98,8 +107,12 @@ class Scheduler {
   TaskState* current_task_ = nullptr;
   TimePoint slice_start_time_;
   int calls_until_clock_check_ = 0;
+  int calls_per_clock_check_ = 0;
   Timer round_timer_;
 };
+
+// Returns the label of the task or job that the calling thread runs, or null. Async-signal-safe.
+const TaskLabel* get_running_task_label();
 
 // A condition variable for tasks. Waiters resume in FIFO order and must recheck their condition.
 class Signal {

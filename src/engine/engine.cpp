@@ -78,9 +78,6 @@ class Engine final : public ReplicatedState {
     if (is_recovery) mirror_.discard_state();
     transactions_.set_record_writer(host.get_record_writer());
     transactions_.wait_for_stream_capacity = [&host] { host.wait_for_stream_capacity(); };
-    transactions_.announce_large_value = [&host](std::size_t size) {
-      host.announce_large_value(size);
-    };
     mirror_.set_record_writer(host.get_record_writer());
     transactions_.versions.start_epoch({published_lsn, is_recovery});
     commits_.set_commits_enabled(false);

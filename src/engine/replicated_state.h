@@ -7,6 +7,7 @@
 #include <string>
 
 #include "common/ids.h"
+#include "common/process_notice.h"
 #include "protocol/session_messages.h"
 #include "storage/page_store.h"
 #include "stream/frame.h"
@@ -31,9 +32,8 @@ class PrimaryHost {
   virtual void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) = 0;
   // Backpressure: suspends the calling task while the WAL or the standby is too far behind.
   virtual void wait_for_stream_capacity() = 0;
-  // Called before a step that copies a value of `size` bytes several times, so that the standby
-  // does not take the delay for a failure. May suspend.
-  virtual void announce_large_value(std::size_t size) = 0;
+  // Returns whether another node has reported that it crashed in a task with `label`.
+  [[nodiscard]] virtual bool has_crashed_peer(const TaskLabel& label) const = 0;
 };
 
 struct EngineStatistics {

@@ -2,7 +2,10 @@
 
 #include "engine/request_runner.h"
 
+#include "common/check.h"
+#include "common/disk.h"
 #include "sql/types/utf8.h"
+#include "storage/storage_error.h"
 
 namespace holdfast {
 
@@ -53,6 +56,13 @@ void RequestRunner::run_request() {
       run_step();
     } catch (SqlException& exception) {
       error = std::move(exception.get_error());
+    } catch (const DiskError&) {
+      throw;
+    } catch (const CorruptionError&) {
+      throw;
+    } catch (const std::exception& exception) {
+      // The step may have left a tree or the stream half changed, so the standby's state is better.
+      abort_on_failed_check(exception.what(), __FILE__, __LINE__);
     }
     if (error) handle_error(std::move(*error));
     finish_step();
@@ -113,6 +123,7 @@ void RequestRunner::finish_reply(ReplyStatus status) {
   const RequestProgress& progress = *session_.progress;
   if (progress.is_skipping_to_sync || progress.statement_index) {
     session_.progress.edit() = {.statement_index = progress.statement_index,
+                                .statement_count = progress.statement_count,
                                 .is_skipping_to_sync = progress.is_skipping_to_sync};
   } else {
     session_.progress.reset();
@@ -175,6 +186,15 @@ void RequestRunner::restart_timeout() {
   }
 }
 
+void RequestRunner::throw_if_work_is_refused() const {
+  if (!is_work_refused_) return;
+  throw SqlException(
+      {.sqlstate = sqlstate::kInternalError,
+       .message = "the primary crashed while running this request",
+       .detail = "The new primary did not run the request again, because it might crash too.",
+       .hint = "Do not retry the statement before the log of the former primary is checked."});
+}
+
 const std::vector<sql::Statement>& RequestRunner::get_script() {
   if (session_.script.empty())
     session_.script = environment_.sql.parse_script(*session_.query_text);
@@ -185,9 +205,9 @@ std::string_view RequestRunner::get_unread_input() const {
   return std::string_view(*session_.request).substr(session_.progress->message_offset);
 }
 
-bool RequestRunner::is_before_sync() {
+bool RequestRunner::is_before_sync() const {
   if (const std::optional<std::uint64_t> index = session_.progress->statement_index) {
-    return *index == get_script().size();
+    return *index == session_.progress->statement_count;
   }
   return get_unread_input().starts_with(std::string_view("S\0\0\0\4", postgres::kHeaderSize));
 }

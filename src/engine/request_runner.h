@@ -20,6 +20,9 @@ class RequestRunner {
   void start_request(Request request);
   // Undoes the unfinished step of a request that an earlier primary was running.
   void inherit_request();
+  // For a request that crashed an earlier primary: each step that would parse, plan or execute
+  // fails with XX000. A commit that was already waiting for publication still gets its outcome.
+  void refuse_remaining_work() { is_work_refused_ = true; }
   // Runs the request until its reply is finished or the session is closing. Suspends.
   void run_request();
 
@@ -34,6 +37,7 @@ class RequestRunner {
   void handle_error(SqlError error);
   void convert_error_position(SqlError& error) const;
   void restart_timeout();
+  void throw_if_work_is_refused() const;
 
   // The steps. Those of a commit are in request_runner_commit.cpp.
   void handle_next_message();
@@ -55,8 +59,8 @@ class RequestRunner {
   const std::vector<sql::Statement>& get_script();
   [[nodiscard]] std::string_view get_unread_input() const;
   // Returns whether the next step would be Sync or the end of the simple Query.
-  [[nodiscard]] bool is_before_sync();
-  [[nodiscard]] bool is_commit_last_in_request();
+  [[nodiscard]] bool is_before_sync() const;
+  [[nodiscard]] bool is_commit_last_in_request() const;
 
   SessionEnvironment& environment_;
   CommitCoordinator& commits_;
@@ -71,6 +75,7 @@ class RequestRunner {
   std::optional<postgres::FrontendType> message_type_;
   std::string_view message_text_;
   bool is_reply_implied_by_commit_ = false;
+  bool is_work_refused_ = false;
 };
 
 SqlError make_cancel_error();

@@ -13,7 +13,7 @@ void RequestRunner::end_implicit_transaction() {
   progress.phase = is_implicit ? Phase::kPrepareCommit : Phase::kReadyForQuery;
 }
 
-bool RequestRunner::is_commit_last_in_request() {
+bool RequestRunner::is_commit_last_in_request() const {
   const RequestProgress& progress = *session_.progress;
   if (progress.commit.is_chained) return false;
   if (progress.commit.is_implicit) return get_unread_input().empty();
@@ -22,6 +22,7 @@ bool RequestRunner::is_commit_last_in_request() {
 }
 
 void RequestRunner::prepare_commit() {
+  throw_if_work_is_refused();
   // Each held cursor is a step of its own.
   if (PortalRunner(environment_, session_).materialize_held_cursor()) return;
   statement_timer_.cancel();

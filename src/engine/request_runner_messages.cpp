@@ -27,6 +27,7 @@ void RequestRunner::handle_next_message() {
   message_size_ -= input.size();
   if (session_.progress->is_skipping_to_sync && message.type != FrontendType::kSync) return;
   message_type_ = message.type;
+  if (message.type != FrontendType::kSync) throw_if_work_is_refused();
   dispatch_message(message);
 }
 
@@ -82,6 +83,7 @@ void RequestRunner::start_query(std::string_view text) {
   session_.query_text.edit() = text;
   RequestProgress& progress = session_.progress.edit();
   progress.statement_index = 0;
+  progress.statement_count = session_.script.size();
   progress.phase = Phase::kNextStatement;
 }
 
@@ -90,6 +92,7 @@ void RequestRunner::start_next_statement() {
     end_implicit_transaction();
     return;
   }
+  throw_if_work_is_refused();
   binder_.bind_simple_statement(get_script()[*session_.progress->statement_index]);
   start_execution("", 0);
   ++*session_.progress.edit().statement_index;
@@ -108,6 +111,7 @@ void RequestRunner::start_execution(std::string_view portal_name, std::uint32_t 
 }
 
 void RequestRunner::run_portal() {
+  throw_if_work_is_refused();
   restart_timeout();
   if (session_.progress->statement_index) get_script();
   const std::string name = session_.progress->execution.portal_name;
@@ -174,7 +178,7 @@ void RequestRunner::complete_statement(std::string_view tag,
   statement_timer_.cancel();
   RequestProgress& progress = session_.progress.edit();
   // Like PostgreSQL, report the last statement of a Query only once its transaction has committed.
-  const bool is_deferred = progress.statement_index == session_.script.size() &&
+  const bool is_deferred = progress.statement_index == progress.statement_count &&
                            session_.transaction->block_state == BlockState::kImplicit;
   postgres::append_command_complete(
       is_deferred ? progress.commit.pending_output : session_.reply.get_output(), tag, row_count);
@@ -214,6 +218,7 @@ void RequestRunner::handle_copy_message(std::string_view input) {
     }
   }
   if (data.empty() && !is_last) return;
+  throw_if_work_is_refused();
 
   if (session_.progress->statement_index) get_script();
   CopyInState copy = **session_.copy_in;

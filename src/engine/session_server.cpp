@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include "common/overloaded.h"
 #include "engine/commit_outcomes.h"
 #include "engine/login.h"
@@ -24,6 +26,16 @@ SqlError make_termination_error() {
 }
 
 SqlError make_closing_error() { return {sqlstate::kAdminShutdown, "session is closing"}; }
+
+// Unlike a session id, the token is never reused.
+TaskLabel make_request_label(const Session& session) {
+  TaskLabel label{};
+  const std::size_t hash_size = label.size() - sizeof(SequenceNumber);
+  session.identity->token_hash.copy(label.data(), hash_size);
+  boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(label.data() + hash_size),
+                               to_integer(session.reply.get_sequence_number()));
+  return label;
+}
 
 }  // namespace
 
@@ -215,7 +227,11 @@ void SessionServer::run_requests(Session& session) {
       session.progress.edit().is_cancel_requested |=
           std::exchange(session.is_queued_request_cancelled, false);
     }
+    const TaskLabel label = make_request_label(session);
+    if (host_.has_crashed_peer(label)) runner.refuse_remaining_work();
+    scheduler_.set_task_label(label);
     runner.run_request();
+    scheduler_.set_task_label(std::nullopt);
     if (session.attachment->is_closing) {
       closing_session_ids_.push_back(session.id);
       closing_timer_.start_soon();

@@ -5,10 +5,17 @@
 #include <algorithm>
 #include <limits>
 
+#include "common/overloaded.h"
+
 namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxEndedIncarnationCount = 8;
+constexpr std::size_t kMaxCrashLabelCount = 16;
+// A busy node sends a notice every tick.
+constexpr int kTicksPerBusyNotice = 4;
+
+using WatchMessage = NoticeOrMessage<PeerStatus>;
 
 }  // namespace
 
@@ -18,7 +25,11 @@ PeerMonitor::PeerMonitor(NodeContext& context, ConfigurationTracker& tracker,
   for (const PeerAddress& address : context.options.peers) {
     Peer& peer = peers_[address.node_name];
     const auto handle_message = [this, &address, &peer](std::string_view message) {
-      handle_status(address.node_name, peer, decode_value<PeerStatus>(message));
+      const std::string& name = address.node_name;
+      std::visit(Overloaded{[&](const PeerStatus& status) { handle_status(name, peer, status); },
+                            [&](const BusyNotice&) { handle_busy_notice(name); },
+                            [&](const CrashNotice& notice) { handle_crash_notice(name, notice); }},
+                 decode_value<WatchMessage>(message));
     };
     const auto handle_closure = [this, &peer](CloseReason reason) {
       if (reason == CloseReason::kRefused && !std::exchange(peer.has_refused, true)) {
@@ -42,14 +53,15 @@ void PeerMonitor::accept_watcher(const WatchRequest& request,
     return;
   }
   channel->set_handlers({.on_message = [](std::string_view) {}});
-  channel->send_message(encode_value(make_status_()));
+  channel->send_message(encode_value(WatchMessage(make_status_())));
+  channel->enable_notices();
   entry->second.watcher = std::move(channel);
   entry->second.subscription->connect_soon();
 }
 
 void PeerMonitor::broadcast_status() {
   broadcast_time_ = context_.loop.get_time();
-  const std::string message = encode_value(make_status_());
+  const std::string message = encode_value(WatchMessage(make_status_()));
   for (const auto& [node_name, peer] : peers_) {
     // A peer that does not read needs no queue of old statuses.
     if (peer.watcher && peer.watcher->is_open() &&
@@ -81,6 +93,23 @@ void PeerMonitor::handle_status(const std::string& node_name, Peer& peer, PeerSt
   peer.status = std::move(status);
   peer.has_refused = false;
   context_.role_event.notify_all();
+}
+
+// A busy spare must not delay the detection of a member's failure.
+void PeerMonitor::handle_busy_notice(const std::string& node_name) {
+  if (!tracker_.get_latest()) return;
+  const Configuration& configuration = tracker_.get_latest()->configuration;
+  if (configuration.primary.node_name == node_name ||
+      (configuration.standby && configuration.standby->node_name == node_name)) {
+    context_.clock.suspend_for(kTicksPerBusyNotice * get_tick_interval(context_.options));
+  }
+}
+
+// The notice precedes the closure of its connection, and so the takeover.
+void PeerMonitor::handle_crash_notice(const std::string& node_name, const CrashNotice& notice) {
+  context_.logger.error("node {} crashed while running a request", node_name);
+  context_.crash_labels.push_back(notice.label);
+  if (context_.crash_labels.size() > kMaxCrashLabelCount) context_.crash_labels.pop_front();
 }
 
 std::vector<PeerStatus> PeerMonitor::get_live_statuses() const {

@@ -39,6 +39,8 @@ class PeerMonitor {
   };
 
   void handle_status(const std::string& node_name, Peer& peer, PeerStatus status);
+  void handle_busy_notice(const std::string& node_name);
+  void handle_crash_notice(const std::string& node_name, const CrashNotice& notice);
 
   NodeContext& context_;
   ConfigurationTracker& tracker_;

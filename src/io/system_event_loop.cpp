@@ -3,9 +3,12 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 
 #include "common/check.h"
 #include "common/ids.h"
+#include "io/crash_handler.h"
 
 namespace holdfast {
 
@@ -73,6 +76,12 @@ class SystemEventLoop::CallbackQueue final : public PolledDescriptor {
   std::vector<std::function<void()>> callbacks_;
 };
 
+struct SystemEventLoop::JobThreads {
+  static constexpr std::size_t kThreadCount = 4;
+
+  boost::asio::thread_pool pool{kThreadCount};
+};
+
 SystemEventLoop::SystemEventLoop() : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
   if (!epoll_descriptor_.is_valid()) throw_system_error("cannot create an epoll instance");
   callback_queue_ = std::make_unique<CallbackQueue>(*this);
@@ -127,7 +136,18 @@ void SystemEventLoop::cancel_timer(TimerId timer_id) {
   }
 }
 
+void SystemEventLoop::start_job(std::function<void()> job, std::function<void()> on_finished) {
+  if (!job_threads_) job_threads_ = std::make_unique<JobThreads>();
+  boost::asio::post(job_threads_->pool,
+                    [this, job = std::move(job), on_finished = std::move(on_finished)]() mutable {
+                      install_signal_stack();
+                      std::exchange(job, nullptr)();
+                      if (on_finished) post_callback(std::move(on_finished));
+                    });
+}
+
 void SystemEventLoop::run_iteration() {
+  iteration_count_.store(get_iteration_count() + 1, std::memory_order_relaxed);
   const TimePoint now = get_time();
   if (sweep_event_count_ == 0) sweep_start_time_ = now;
   const int event_count = epoll_wait(epoll_descriptor_.get_value(), events_.data(),

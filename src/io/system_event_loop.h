@@ -5,6 +5,7 @@
 #include <sys/epoll.h>
 
 #include <array>
+#include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <deque>
@@ -60,7 +61,8 @@ class PolledDescriptor : public boost::intrusive::list_base_hook<
 // A timer expires only after every descriptor has been polled since its deadline. So after a
 // process pause, a timeout never precedes input that arrived during the pause.
 //
-// Thread safety: only post_callback and request_stop may be called from another thread.
+// Thread safety: only post_callback, request_stop and get_iteration_count may be called from
+// another thread.
 class SystemEventLoop final : public EventLoop {
  public:
   SystemEventLoop();
@@ -71,16 +73,22 @@ class SystemEventLoop final : public EventLoop {
   void request_stop();
   // Runs `callback` on the loop's thread.
   void post_callback(std::function<void()> callback);
+  // Increases before each poll.
+  [[nodiscard]] std::uint64_t get_iteration_count() const {
+    return iteration_count_.load(std::memory_order_relaxed);
+  }
 
   TimePoint get_time() override;
   WallTime get_wall_time() override;
   bool has_used_budget(TimePoint start_time, Duration budget) override;
   TimerId start_timer(TimePoint deadline, std::function<void()> callback) override;
   void cancel_timer(TimerId timer_id) override;
+  void start_job(std::function<void()> job, std::function<void()> on_finished) override;
 
  private:
   friend class PolledDescriptor;
   class CallbackQueue;
+  struct JobThreads;
 
   struct DueTimer {
     TimerId timer_id;
@@ -115,6 +123,8 @@ class SystemEventLoop final : public EventLoop {
 
   bool is_stopping_ = false;
   std::unique_ptr<CallbackQueue> callback_queue_;
+  std::atomic<std::uint64_t> iteration_count_ = 0;
+  std::unique_ptr<JobThreads> job_threads_;  // Started by the first job.
 };
 
 }  // namespace holdfast

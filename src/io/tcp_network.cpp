@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "common/check.h"
+#include "common/encoding.h"
 #include "io/tcp_acceptor.h"
 #include "io/tcp_socket.h"
 
@@ -55,6 +56,10 @@ class TcpConnection final : public Connection {
   }
 
   [[nodiscard]] TimePoint get_last_receive_time() const override { return last_receive_time_; }
+
+  void enable_notices() override {
+    if (socket_) socket_->enable_notices();
+  }
 
  private:
   // Whole messages are delivered from the shared read buffer; only a split message is copied.
@@ -130,6 +135,12 @@ std::unique_ptr<Listener> TcpNetwork::listen_on(
       [&loop = loop_, on_accept = std::move(on_accept)](std::unique_ptr<TcpSocket> socket) {
         on_accept(std::make_unique<TcpConnection>(loop, std::move(socket)));
       });
+}
+
+std::string encode_notice(const NoticeOrMessage<std::monostate>& notice) {
+  const std::string message = encode_value(notice);
+  const SizePrefix prefix(static_cast<std::uint32_t>(message.size()));
+  return std::string(reinterpret_cast<const char*>(prefix.data()), kPrefixSize) + message;
 }
 
 }  // namespace holdfast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/network.h"
+#include "common/process_notice.h"
 #include "io/system_event_loop.h"
 
 namespace holdfast {
@@ -18,5 +19,8 @@ class TcpNetwork final : public Network {
  private:
   SystemEventLoop& loop_;
 };
+
+// Returns the argument of broadcast_notice() for `notice`.
+std::string encode_notice(const NoticeOrMessage<std::monostate>& notice);
 
 }  // namespace holdfast

@@ -78,6 +78,12 @@ void TcpSocket::resume_reading() {
   update_polled_events();
 }
 
+void TcpSocket::enable_notices() {
+  if (!is_open()) return;
+  notices_ = std::make_unique<NoticeSocket>(get_descriptor());
+  if (get_unsent_size() == 0) notices_->allow_notices();
+}
+
 void TcpSocket::handle_events(std::uint32_t events) {
   if (is_connecting_) {
     finish_connecting();
@@ -149,6 +155,7 @@ void TcpSocket::read_input() {
 }
 
 void TcpSocket::write_output() {
+  if (notices_) notices_->exclude_notices();
   const ssize_t size =
       send(get_descriptor(), output_.data() + sent_size_, get_unsent_size(), MSG_NOSIGNAL);
   if (size >= 0) {
@@ -159,6 +166,7 @@ void TcpSocket::write_output() {
   }
   is_send_buffer_full_ = get_unsent_size() > 0;
   if (!is_send_buffer_full_) {
+    if (notices_) notices_->allow_notices();
     release_output();
   } else if (sent_size_ > get_unsent_size()) {
     output_.erase(0, std::exchange(sent_size_, 0));
@@ -183,6 +191,7 @@ void TcpSocket::update_polled_events() {
 }
 
 void TcpSocket::report_closure(CloseReason reason) {
+  notices_.reset();
   close_descriptor();
   release_output();
   std::shared_ptr(handlers_)->on_closed(reason);

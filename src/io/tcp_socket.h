@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "common/network.h"
+#include "io/notice_socket.h"
 #include "io/socket_address.h"
 #include "io/system_event_loop.h"
 
@@ -48,6 +49,9 @@ class TcpSocket final : private PolledDescriptor {
   void pause_reading();
   void resume_reading();
 
+  // See NoticeSocket. Precondition: each loop iteration queues a whole number of messages.
+  void enable_notices();
+
  private:
   void handle_events(std::uint32_t events) override;
   void flush_output() override;
@@ -66,6 +70,7 @@ class TcpSocket final : private PolledDescriptor {
   std::string output_;
   std::size_t sent_size_ = 0;  // The prefix of output_ that was written.
   std::optional<CloseReason> connect_failure_;
+  std::unique_ptr<NoticeSocket> notices_;
   bool is_connecting_ = false;
   bool is_reading_paused_ = false;
   bool is_send_buffer_full_ = false;

@@ -7,7 +7,9 @@
 
 #include "engine/engine.h"
 #include "failover/replica.h"
+#include "io/crash_handler.h"
 #include "io/memory_prefaulter.h"
+#include "io/step_watchdog.h"
 #include "io/system_disk.h"
 #include "io/system_event_loop.h"
 #include "io/system_random.h"
@@ -17,9 +19,13 @@
 #include "node/status_format.h"
 #include "node/status_server.h"
 #include "protocol/scram.h"
+#include "replication/node_context.h"
 
 namespace holdfast {
 namespace {
+
+// No statement within the limits comes near this; a step that does is taken for an endless loop.
+constexpr Duration kMaxStepCpuTime = std::chrono::seconds(10);
 
 EngineOptions make_engine_options(const NodeOptions& options) {
   // A login may get its salt from one primary and send its proof to the next, so every node derives
@@ -80,6 +86,8 @@ void run_node(NodeOptions options) {
   spdlog::info("node of pair {} started: clients on {}, peers on {}, data in {}",
                options.replica.pair_name, options.replica.client_address,
                options.replica.peer_address, options.data_directory.string());
+  install_crash_handler();
+  const StepWatchdog watchdog(loop, get_tick_interval(options.replica), kMaxStepCpuTime);
   loop.run_until_stopped();
   spdlog::info("stopping on a signal");
 }

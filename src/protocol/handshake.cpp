@@ -107,6 +107,9 @@ class AuthenticatedConnection final : public Connection {
            (handshake_ ? handshake_->held_size : 0);
   }
 
+  // Precondition: a message has been received, so the handshake is complete.
+  void enable_notices() override { transport_->enable_notices(); }
+
   [[nodiscard]] TimePoint get_last_receive_time() const override {
     return transport_ ? transport_->get_last_receive_time() : final_receive_time_;
   }

@@ -153,7 +153,6 @@ void FollowerFeed::send_batch(std::vector<std::string_view> frames) {
   std::string message;
   message.reserve(size + frames.size() * kMaxSizePrefixSize + kMaxBatchHeaderSize);
   append_encoded(message, SourceMessage{FrameBatch{context_.loop.get_time(), data_.get_stable_lsn(),
-                                                   context_.clock.get_remaining_suspension(),
                                                    is_mirror(), std::move(frames)}});
   channel_->send_message(message);
   sent_byte_count_ += size;

@@ -2,6 +2,8 @@
 
 #include <spdlog/logger.h>
 
+#include <deque>
+
 #include "common/network.h"
 #include "common/random.h"
 #include "common/scheduler.h"
@@ -30,6 +32,8 @@ struct NodeContext {
   Member self;
   // Notified of events that may enable a role change, so that it need not wait for the next tick.
   Signal role_event;
+  // From the latest crash notices of the other nodes.
+  std::deque<TaskLabel> crash_labels;
 };
 
 }  // namespace holdfast

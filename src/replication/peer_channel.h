@@ -30,6 +30,7 @@ class PeerChannel {
 
   [[nodiscard]] bool is_open() const { return connection_ != nullptr; }
   // Precondition of these: is_open().
+  void enable_notices() { connection_->enable_notices(); }
   [[nodiscard]] std::size_t get_unsent_size() const { return connection_->get_unsent_size(); }
   [[nodiscard]] TimePoint get_last_receive_time() const {
     return std::max(creation_time_, connection_->get_last_receive_time());

@@ -41,8 +41,6 @@ using PeerRequest = std::variant<WatchRequest, StreamRequest, CopyRequest>;
 struct FrameBatch {
   TimePoint send_time;  // On the source's clock.
   Lsn stable_lsn{};     // No epoch can truncate the log up to here, so a checkpoint may cover it.
-  // For this long the nodes may be busy with a large value, so silence is no sign of failure.
-  Duration busy_time{};
   // Replies and commits wait for this follower, so it syncs without delay.
   bool is_mirror = false;
   std::vector<std::string_view> frames;

@@ -17,11 +17,6 @@ constexpr Duration kThrottlePollInterval = std::chrono::milliseconds(1);
 // requires a sync soon after any durable record, and now and then when it has none.
 constexpr Duration kSyncInterval = std::chrono::milliseconds(100);
 constexpr Duration kIdleSyncInterval = std::chrono::seconds(5);
-// Copying a large value into new memory blocks the loop of each node (journal/fencing.md). The
-// limit keeps a failure meanwhile within the promised stall of 3 s.
-constexpr std::size_t kLargeValueSize = std::size_t{4} << 20;
-constexpr Duration kBusyTimePerMebibyte = std::chrono::milliseconds(40);
-constexpr Duration kMaxBusyTime = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -120,8 +115,6 @@ void PrimaryStream::remove_mirror() {
 }
 
 void PrimaryStream::handle_message(ClientId client_id, ClientMessage message) {
-  if (const auto* request = std::get_if<Request>(&message))
-    announce_busy_time(request->payload.size());
   state_.handle_message(client_id, std::move(message));
 }
 
@@ -167,25 +160,14 @@ void PrimaryStream::wait_for_stream_capacity() {
   }
 }
 
-void PrimaryStream::announce_large_value(std::size_t size) {
-  // The announcement is written to the sockets while the task is suspended.
-  if (announce_busy_time(size)) context_.scheduler.yield_now();
-}
-
-// Returns false if `size` is too small to need an announcement.
-bool PrimaryStream::announce_busy_time(std::size_t size) {
-  if (size < kLargeValueSize || is_stopped_) return false;
-  context_.clock.suspend_for(
-      std::min(kBusyTimePerMebibyte * static_cast<int>(size >> 20), kMaxBusyTime));
-  for (const auto& [node_name, feed] : source_.get_feeds()) feed->send_heartbeat();
-  return true;
+bool PrimaryStream::has_crashed_peer(const TaskLabel& label) const {
+  return std::ranges::count(context_.crash_labels, label) > 0;
 }
 
 void PrimaryStream::seal_frame() {
   if (!writer_.is_pending()) return;
   state_.finish_frame();
   seal_timer_.cancel();
-  announce_busy_time(writer_.get_records().size());
   const FrameHeader header{.position = {epoch_start_.epoch, writer_.get_lsn()},
                            .flushed_lsn = log_.get_durable_lsn(),
                            .requires_sync = writer_.is_sync_required()};

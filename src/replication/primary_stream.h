@@ -47,7 +47,7 @@ class PrimaryStream final : public PrimaryHost {
   RecordWriter& get_record_writer() override { return writer_; }
   void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) override;
   void wait_for_stream_capacity() override;
-  void announce_large_value(std::size_t size) override;
+  [[nodiscard]] bool has_crashed_peer(const TaskLabel& label) const override;
 
  private:
   struct HeldMessage {
@@ -60,7 +60,6 @@ class PrimaryStream final : public PrimaryHost {
     Lsn flushed_lsn;
   };
 
-  bool announce_busy_time(std::size_t size);
   void seal_frame();
   void seal_sync_frame();
   void handle_durability();

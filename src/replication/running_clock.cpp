@@ -20,11 +20,6 @@ void RunningClock::suspend_for(Duration duration) {
   add_pause({last_tick_time_, last_tick_time_ + duration});
 }
 
-Duration RunningClock::get_remaining_suspension() const {
-  if (recent_pauses_.empty()) return {};
-  return std::max(recent_pauses_.back().end_time - loop_.get_time(), Duration::zero());
-}
-
 Duration RunningClock::get_time_since(TimePoint start_time) const {
   const TimePoint end_time = std::min(loop_.get_time(), last_tick_time_ + max_tick_gap_);
   Duration elapsed = end_time - start_time;

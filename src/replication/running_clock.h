@@ -15,10 +15,8 @@ class RunningClock {
 
   // Must be called once per `tick_interval`. A gap of more than two intervals is a pause.
   void record_tick();
-  // Counts the next `duration` as a pause, because a node of the pair has announced a long step.
+  // Counts the next `duration` as a pause, because a member of the pair is in a long step.
   void suspend_for(Duration duration);
-  // Returns the rest of the latest suspend_for().
-  [[nodiscard]] Duration get_remaining_suspension() const;
   // Returns the time since `start_time`, without pauses.
   [[nodiscard]] Duration get_time_since(TimePoint start_time) const;
 

@@ -57,7 +57,6 @@ void StreamReceiver::handle_message(std::string_view message) {
 
 void StreamReceiver::receive_batch(const FrameBatch& batch) {
   is_mirror_ = batch.is_mirror;
-  if (batch.busy_time > Duration::zero()) context_.clock.suspend_for(batch.busy_time);
   for (const std::string_view bytes : batch.frames) {
     if (data_.receive_frame(bytes).requires_sync && is_mirror_) data_.get_log().request_sync();
     acknowledgement_.received_byte_count += bytes.size();

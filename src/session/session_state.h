@@ -157,6 +157,7 @@ struct RequestProgress {
   Phase phase = Phase::kNextMessage;
   std::uint64_t message_offset = 0;              // Of the next message in the request.
   std::optional<std::uint64_t> statement_index;  // Of the next statement, during a simple Query.
+  std::uint64_t statement_count = 0;             // Of that Query.
   Execution execution;
   CommitState commit;
   bool is_skipping_to_sync = false;

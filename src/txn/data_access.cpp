@@ -230,7 +230,6 @@ void DataAccess::account_for_record(std::size_t size) {
   if (unchecked_record_size_ >= kRecordSizePerCheck) {
     unchecked_record_size_ = kRecordOverhead;
     manager_.wait_for_stream_capacity();
-    manager_.announce_large_value(size);
   } else if (!is_first_record) {
     return;
   }

@@ -47,8 +47,6 @@ struct TransactionManager {
   std::size_t transaction_memory_limit = std::size_t{4} << 30;
   // Suspends a statement that produces records faster than the stream accepts them.
   std::function<void()> wait_for_stream_capacity = [] {};
-  // See PrimaryHost::announce_large_value().
-  std::function<void(std::size_t size)> announce_large_value = [](std::size_t) {};
 };
 
 // Lets other tasks and timers stop a running statement.

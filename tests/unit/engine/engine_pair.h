@@ -59,7 +59,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   RecordWriter& get_record_writer() override { return writer_; }
   void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) override;
   void wait_for_stream_capacity() override {}
-  void announce_large_value(std::size_t) override {}
+  [[nodiscard]] bool has_crashed_peer(const TaskLabel&) const override { return false; }
 
   void seal_frame();
   void deliver_message(EngineMessage message);

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <pthread.h>
+
+#include <thread>
+
+#include "io/system_event_loop.h"
+
+namespace holdfast {
+
+// A thread that broadcasts a BusyNotice once per `interval` while one iteration of an event loop
+// keeps using CPU time. A loop that is paused or blocked gets none. Once the iteration has used
+// `max_cpu_time`, the notices end and the loop's thread gets kStuckTaskSignal.
+class StepWatchdog {
+ public:
+  // Must be called on the loop's thread.
+  StepWatchdog(const SystemEventLoop& loop, Duration interval, Duration max_cpu_time);
+
+ private:
+  void watch_loop(const std::stop_token& stop_token) const;
+  [[nodiscard]] Duration get_cpu_time() const;
+
+  const SystemEventLoop& loop_;
+  Duration interval_;
+  Duration max_cpu_time_;
+  pthread_t loop_thread_ = pthread_self();
+  std::jthread thread_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,82 @@
+"""A request that crashed the primary fails on the next primary instead of running again."""
+
+import signal
+import time
+from pathlib import Path
+
+import psycopg
+import pytest
+from holdfast_tools.cluster import wait_until
+from postgres_tools import query_column, start_call
+
+ENDLESS_QUERY = "SELECT count(*) FROM generate_series(1, 1000000000000)"
+LIST_SALES = "SELECT sale_id FROM sales ORDER BY sale_id"
+
+
+def get_cpu_tick_count(node):
+    """Return the user time of the engine thread."""
+    fields = Path(f"/proc/{node.pid}/task/{node.pid}/stat").read_text().rpartition(")")[2].split()
+    return int(fields[11])
+
+
+def crash_primary_during(cluster, connection, statement, signal_number):
+    """Return the Future of the statement, after the primary has crashed while running it.
+
+    A signal that arrives between two time slices finds no running request. The next primary then
+    continues the statement, and gets the next signal.
+    """
+    execution = start_call(connection.execute, statement)
+    for _ in range(10):
+        cluster.start_processes()
+        primary = cluster.find_node("primary")
+        log_path = cluster.directory / "logs" / f"{primary.name}.log"
+        start_tick_count = get_cpu_tick_count(primary)
+        wait_until(lambda: get_cpu_tick_count(primary) > start_tick_count + 20)
+        primary.send_signal(signal_number)
+        wait_until(lambda: cluster.find_node("primary").name != primary.name)
+        if "fatal signal while running a request" in log_path.read_text():
+            return execution
+    raise AssertionError("no signal arrived while the request was running")
+
+
+@pytest.fixture
+def connection(cluster):
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE sales (sale_id int PRIMARY KEY)")
+        yield connection
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSEGV, signal.SIGABRT])
+def test_crashing_statement_fails_and_other_requests_continue(cluster, connection, signal_number):
+    connection.execute("BEGIN; INSERT INTO sales VALUES (1); SAVEPOINT before_crash")
+    waiter = start_call(cluster.open_connection().execute, "INSERT INTO sales VALUES (1), (2)")
+    cluster.wait_for_lock_waiters(1)
+
+    statement = f"INSERT INTO sales VALUES (3); {ENDLESS_QUERY}"
+    execution = crash_primary_during(cluster, connection, statement, signal_number)
+    with pytest.raises(psycopg.errors.InternalError_, match="crashed while running this request"):
+        execution.result(timeout=30)
+
+    assert connection.info.transaction_status == psycopg.pq.TransactionStatus.INERROR
+    connection.execute("ROLLBACK TO before_crash")
+    assert query_column(connection, LIST_SALES) == [1]
+    connection.execute("ROLLBACK")
+    waiter.result(timeout=30)
+    assert query_column(connection, LIST_SALES) == [1, 2]
+
+
+def test_commit_before_the_crashing_statement_is_kept(cluster, connection):
+    script = "BEGIN; INSERT INTO sales VALUES (1); COMMIT; INSERT INTO sales VALUES (2); "
+    execution = crash_primary_during(cluster, connection, script + ENDLESS_QUERY, signal.SIGSEGV)
+    with pytest.raises(psycopg.errors.InternalError_):
+        execution.result(timeout=30)
+    assert query_column(connection, LIST_SALES) == [1]
+
+
+def test_suspended_request_is_not_blamed_for_a_crash(cluster, connection):
+    statement = "INSERT INTO sales SELECT 1 FROM pg_sleep(1)"
+    execution = start_call(connection.execute, statement)
+    time.sleep(0.3)
+    cluster.find_node("primary").send_signal(signal.SIGSEGV)
+    execution.result(timeout=30)
+    assert query_column(connection, LIST_SALES) == [1]
