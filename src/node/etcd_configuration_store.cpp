@@ -13,6 +13,9 @@ namespace {
 
 using nlohmann::json;
 
+// How long a request continues after its caller's timeout.
+constexpr Duration kMaxAnswerLateness = std::chrono::seconds(5);
+
 // The gateway encodes 64-bit integers as strings.
 std::int64_t parse_integer(const json& field) { return std::stoll(field.get<std::string>()); }
 
@@ -34,9 +37,9 @@ EtcdConfigurationStore::EtcdConfigurationStore(SystemEventLoop& loop, Scheduler&
                                                std::vector<std::string> endpoints,
                                                const std::string& key)
     : loop_(loop),
-      scheduler_(scheduler),
       endpoints_(std::move(endpoints)),
-      encoded_key_(absl::Base64Escape(key)) {
+      encoded_key_(absl::Base64Escape(key)),
+      inbox_(std::make_shared<Inbox>(Signal(scheduler))) {
   HOLDFAST_CHECK(!endpoints_.empty());
 }
 
@@ -100,22 +103,35 @@ std::optional<StoredValue> EtcdConfigurationStore::call_etcd(const std::string& 
 }
 
 HttpResult EtcdConfigurationStore::wait_for_result(HttpRequest request) {
-  // Shared with the callback, which still runs if the task is cancelled or times out.
-  struct Exchange {
-    Signal completion;
-    HttpResult result;
+  const Duration timeout = request.timeout;
+  const TimePoint deadline = loop_.get_time() + timeout;
+  const std::string body = request.json_body;
+  auto& late_answers = inbox_->late_answers_by_request_body;
+  std::erase_if(late_answers,
+                [&](const auto& entry) { return entry.second.expiry_time < loop_.get_time(); });
+
+  // The callback's reference expires when this task stops waiting.
+  const auto own_result = std::make_shared<std::optional<HttpResult>>();
+  const auto deliver_result = [&loop = loop_, inbox = inbox_, waiter = std::weak_ptr(own_result),
+                               body, timeout](const HttpResult& result) {
+    if (const auto destination = waiter.lock()) {
+      *destination = result;
+    } else if (result.error.empty()) {
+      inbox->late_answers_by_request_body[body] = {result, loop.get_time() + timeout};
+    }
+    inbox->result_arrived.notify_all();
   };
-  const auto exchange =
-      std::make_shared<Exchange>(Signal(scheduler_), HttpResult{.error = "timed out"});
-  const TimePoint deadline = loop_.get_time() + request.timeout;
-  http_client_.send_request(std::move(request), [&loop = loop_, exchange](HttpResult result) {
-    loop.post_callback([exchange, result = std::move(result)] {
-      exchange->result = result;
-      exchange->completion.notify_all();
-    });
+  request.timeout += kMaxAnswerLateness;
+  http_client_.send_request(std::move(request), [&loop = loop_, deliver_result](HttpResult result) {
+    loop.post_callback([deliver_result, result = std::move(result)] { deliver_result(result); });
   });
-  exchange->completion.wait_until_deadline(deadline);
-  return exchange->result;
+
+  while (!*own_result && !late_answers.contains(body) &&
+         inbox_->result_arrived.wait_until_deadline(deadline)) {
+  }
+  auto late_answer = late_answers.extract(body);
+  if (*own_result && ((*own_result)->error.empty() || !late_answer)) return **own_result;
+  return late_answer ? std::move(late_answer.mapped().result) : HttpResult{.error = "timed out"};
 }
 
 // A member that has missed an election may serve an old value.

@@ -82,6 +82,32 @@ TEST_F(EtcdConfigurationStoreTest, ReturnsNothingWhileEtcdIsPaused) {
   });
 }
 
+TEST_F(EtcdConfigurationStoreTest, UsesLateAnswersWhenEveryRequestTimesOut) {
+  EtcdConfigurationStore single_endpoint_store(loop, scheduler, {client_port.get_address()},
+                                               "late");
+  run_task([&] {
+    // etcd runs only between the calls, so no call gets the answer to its own request.
+    const auto repeat_call = [&](const auto& call) {
+      for (int attempt_count = 0; attempt_count < 100; ++attempt_count) {
+        etcd->send_signal(SIGSTOP);
+        scheduler.sleep_for(std::chrono::milliseconds(20));
+        std::optional<StoredValue> answer = call(std::chrono::milliseconds(200));
+        etcd->send_signal(SIGCONT);
+        if (answer) return *answer;
+        scheduler.sleep_for(std::chrono::milliseconds(50));
+      }
+      return StoredValue{.value = "no answer"};
+    };
+    const StoredValue stored = repeat_call([&](Duration timeout) {
+      return single_endpoint_store.compare_and_swap(0, "slow", timeout);
+    });
+    EXPECT_EQ(stored.value, "slow");
+    expect_value(
+        repeat_call([&](Duration timeout) { return single_endpoint_store.read_value(timeout); }),
+        stored);
+  });
+}
+
 TEST_F(EtcdConfigurationStoreTest, ReplacesAConnectionThatARestartClosed) {
   StoredValue stored;
   run_task([&] { stored = store.compare_and_swap(0, "kept", kTimeout).value(); });
