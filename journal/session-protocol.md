@@ -33,12 +33,22 @@ equivalents over application hosts. Instead the gateway asks for the salt and fo
 proof. The cost is that the node does not choose the nonce, so it trusts its clients for freshness; they
 hold the cluster secret.
 
-**A cancel by key waits 250 ms after a change of primary.** A cancel enters through any gateway thread,
-which does not know the session's sequence number. During a takeover it can reach the new primary
-before the statement that it targets, and do nothing. Sharing a key table between gateway processes, or
-having the engine remember cancels for requests that have not arrived, would each add mirrored or shared
-state. The delay covers the 80 ms reconnect backoff. A cancel is still lost if the session's own gateway
-needs longer to reach the new primary.
+**A cancel by key hits the requests that were sent before it arrived.** A cancel enters through any
+gateway thread, which does not know the session's sequence number. During a takeover it can reach the
+new primary before the statement that it targets. The options:
+
+| option | result |
+|---|---|
+| Delay the cancel by 250 ms after a change of primary | The first design. It covers the 80 ms reconnect backoff, but with the session's gateway cut off for 2.5 s the cancel was lost and the statement waited for its lock indefinitely. |
+| Share a key table between gateways | Needs shared state between processes and hosts. |
+| Forward the cancel to the session's client, which knows the number | Two more messages that every client must implement. |
+| Remember the cancel's arrival time, and compare it with the `age` of a later request | Chosen. It needs no new message, and no delay. Transit time only makes a request look younger, so a later statement is never hit. |
+
+The arrival time is not mirrored: on another node's clock it could be too late, and hit the wrong
+statement. So a cancel is lost if its primary fails too before the request arrives.
+
+The first design also missed that a cancel by key is not idempotent. If its `CallCompletion` was lost,
+the resent copy hit the next statement. The session now mirrors the ids of its last 64 cancels.
 
 **Read-ahead has two limits.** With one small limit, an application that writes a whole pipeline before
 it reads deadlocks: the gateway waits for the output to drain, and the application for its write. So

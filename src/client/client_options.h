@@ -21,9 +21,6 @@ struct ClientOptions {
   // A request fails once it has waited this long with no serving primary. While there is one, a
   // request may take any time.
   Duration unavailable_timeout = std::chrono::seconds(30);
-  // After a change of primary, a cancel by key waits this long, so that the session's own client
-  // has resent the request that it targets.
-  Duration cancel_delay = std::chrono::milliseconds(250);
 };
 
 }  // namespace holdfast

@@ -34,7 +34,6 @@ PairClient::PairClient(EventLoop& loop, Network& network, Random& random, Client
     : loop_(loop),
       random_(random),
       options_(std::move(options)),
-      cancel_delay_timer_(loop, [this] { send_deferred_cancels(); }),
       expiry_timer_(loop, [this] { expire_unanswered(); }),
       router_(loop, network, random, options_,
               {.on_new_route = [this] { resend_unanswered(); },
@@ -120,7 +119,6 @@ const scram::ClientKeys& PairClient::derive_keys(const std::string& password,
 }
 
 void PairClient::send_call(Call& call) {
-  if (is_cancel_by_key(call.message) && cancel_delay_timer_.is_pending()) return;
   if (router_.send_message(call.message)) call.was_sent = true;
 }
 
@@ -134,19 +132,17 @@ void PairClient::send_request(const ClientSession& session, Duration age) {
 }
 
 void PairClient::resend_unanswered() {
-  // Requests go first, because a cancel has no effect on a request that has not arrived.
+  // Requests go first, because a numbered cancel has no effect on one that has not arrived.
   const TimePoint now = loop_.get_time();
   for (const ClientSession& session : requesting_sessions_) {
     send_request(session, now - session.request_start_time_);
   }
-  cancel_delay_timer_.start_after(options_.cancel_delay);
+  absl::erase_if(calls_, [&](const auto& entry) {
+    const Call& call = entry.second;
+    return is_cancel_by_key(call.message) && !call.on_answer &&
+           now - call.start_time >= kCancelTimeout;
+  });
   for (auto& [call_id, call] : calls_) send_call(call);
-}
-
-void PairClient::send_deferred_cancels() {
-  for (auto& [call_id, call] : calls_) {
-    if (is_cancel_by_key(call.message)) send_call(call);
-  }
 }
 
 void PairClient::handle_message(const EngineMessageView& message) {

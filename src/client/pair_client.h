@@ -19,6 +19,10 @@
 
 namespace holdfast {
 
+// An abandoned cancel by key is not resent at this age, because its caller may have moved on to
+// another statement.
+inline constexpr Duration kCancelTimeout = std::chrono::seconds(5);
+
 // The client of one pair, for one thread. It keeps every message until it is answered, and resends
 // it to each new primary and on each new connection. ClientSession runs sessions through it.
 //
@@ -39,7 +43,7 @@ class PairClient {
   // Cancels whichever request of the session is in progress, given its BackendKeyData. The session
   // may belong to another client. The answer is a CallCompletion.
   CallId cancel_by_key(SessionId session_id, std::uint32_t secret_key, CallCallback on_answer);
-  // Drops the callback of a call. A call that has an effect still takes it.
+  // Drops the callback of a call. A call that has an effect still takes it; see kCancelTimeout.
   void abandon_call(CallId call_id);
 
   [[nodiscard]] ClientId get_client_id() const { return router_.get_client_id(); }
@@ -72,7 +76,6 @@ class PairClient {
   void send_call(Call& call);
   void send_request(const ClientSession& session, Duration age);
   void resend_unanswered();
-  void send_deferred_cancels();
   void handle_message(const EngineMessageView& message);
   void complete_call(CallId call_id, const EngineMessageView& answer);
   void expire_unanswered();
@@ -89,7 +92,6 @@ class PairClient {
   std::vector<std::string> free_buffers_;
   std::string cached_password_;
   std::optional<scram::ClientKeys> cached_keys_;
-  Timer cancel_delay_timer_;
   Timer expiry_timer_;
   PrimaryRouter router_;
 };

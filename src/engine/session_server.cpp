@@ -12,6 +12,8 @@
 namespace holdfast {
 namespace {
 
+constexpr std::size_t kMaxCancelCallCount = 64;
+
 SqlError make_unknown_session_error() {
   return {.sqlstate = sqlstate::kConnectionFailure,
           .message = "session does not exist",
@@ -35,6 +37,15 @@ TaskLabel make_request_label(const Session& session) {
   boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(label.data() + hash_size),
                                to_integer(session.reply.get_sequence_number()));
   return label;
+}
+
+// Returns false if the session has had this call before.
+bool record_cancel_call(Session& session, std::pair<ClientId, CallId> call) {
+  if (std::ranges::count(session.attachment->cancel_calls, call) > 0) return false;
+  auto& calls = session.attachment.edit().cancel_calls;
+  if (calls.size() == kMaxCancelCallCount) calls.erase(calls.begin());
+  calls.push_back(call);
+  return true;
 }
 
 }  // namespace
@@ -80,7 +91,7 @@ void SessionServer::handle_message(ClientId client_id, ClientMessage message) {
                  },
                  [&](const OpenRequest& request) { handle_open(client_id, request); },
                  [&](const CancelRequest& request) {
-                   handle_cancel(request);
+                   handle_cancel(client_id, request);
                    send_message(client_id, CallCompletion{request.call_id});
                  },
                  [&](const CloseRequest& request) {
@@ -151,6 +162,10 @@ void SessionServer::handle_request(ClientId client_id, Request request) {
     mirror_.mark_changed(*session);
   }
   if (is_next) {
+    // The transit time makes the request look younger, so one that was sent after the cancel
+    // arrived is never hit.
+    session->is_queued_request_cancelled =
+        session->cancel_time && request.age > loop_.get_time() - *session->cancel_time;
     session->queued_request = std::move(request);
     if (session->idle_timer) session->idle_timer->cancel();
     if (!session->task.is_active()) start_session_task(*session);
@@ -159,9 +174,12 @@ void SessionServer::handle_request(ClientId client_id, Request request) {
   }
 }
 
-void SessionServer::handle_cancel(const CancelRequest& request) {
+void SessionServer::handle_cancel(ClientId client_id, const CancelRequest& request) {
   Session* session = sessions_.find_by_id(request.session_id);
   if (session == nullptr || session->identity->secret_key != request.secret_key) return;
+  if (!record_cancel_call(*session, {client_id, request.call_id})) return;
+  mirror_.mark_changed(*session);
+  if (!request.sequence_number) session->cancel_time = loop_.get_time();
   cancel_request(*session, request.sequence_number);
 }
 

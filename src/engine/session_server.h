@@ -36,7 +36,7 @@ class SessionServer {
   void handle_open(ClientId client_id, const OpenRequest& request);
   Session& open_session(ClientId client_id, const OpenRequest& request);
   void handle_request(ClientId client_id, Request request);
-  void handle_cancel(const CancelRequest& request);
+  void handle_cancel(ClientId client_id, const CancelRequest& request);
   void cancel_request(Session& session, std::optional<SequenceNumber> expected_number);
 
   void start_session_task(Session& session);

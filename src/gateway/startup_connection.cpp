@@ -15,9 +15,6 @@ using postgres::AuthenticationStep;
 
 // A client may try GSSAPI and then TLS.
 constexpr int kMaxEncryptionRequestCount = 2;
-// A driver blocks until its cancel connection closes, which a pair that is down must not delay for
-// long. The cancel itself stays pending.
-constexpr Duration kCancelAnswerTimeout = std::chrono::seconds(5);
 
 // Removes the first message from `input` and returns its body, or nothing if it is incomplete.
 std::optional<std::string_view> take_sasl_message(std::string_view& input) {
@@ -122,7 +119,8 @@ void StartupConnection::start_login(postgres::StartupMessage message) {
 }
 
 // The packet names no database, so every pair gets the key. Closing the socket tells the driver
-// that the cancel can no longer hit its next statement.
+// that the cancel can no longer hit its next statement. The driver blocks until then, so a pair
+// that is down gets only kCancelTimeout.
 void StartupConnection::start_cancel(const postgres::BackendKeyData& key) {
   const auto on_answer = [this](const EngineMessageView*) {
     if (++cancel_answer_count_ == calls_.size()) finish_phase();
@@ -132,7 +130,7 @@ void StartupConnection::start_cancel(const postgres::BackendKeyData& key) {
     calls_.push_back(
         {&client, client.cancel_by_key(SessionId{key.process_id}, key.secret_key, on_answer)});
   }
-  start_timeout(kCancelAnswerTimeout);
+  start_timeout(kCancelTimeout);
   step_ = Step::kPairAnswer;
 }
 

@@ -87,7 +87,7 @@ struct CancelRequest {
   CallId call_id;
   SessionId session_id;
   std::uint32_t secret_key;
-  // Absent: the request that is in progress when this message arrives.
+  // Absent: any unanswered request that was first sent before this call first arrived.
   std::optional<SequenceNumber> sequence_number;
 };
 

@@ -32,6 +32,8 @@ struct SessionIdentity {
 struct Attachment {
   ClientId client_id;       // Sent the latest request, and gets the replies.
   bool is_closing = false;  // The session ends as soon as no commit record is pending.
+  // Identifies the latest CancelRequests, which may be repeated. Oldest first.
+  std::vector<std::pair<ClientId, CallId>> cancel_calls;
 };
 
 // A statement and the types that were resolved for it. Immutable.

@@ -33,6 +33,7 @@ class FakePair {
     std::optional<Reply> reply;  // Absent while a request waits.
     int remaining_chunk_count = 0;
     Duration last_age{};
+    std::optional<TimePoint> cancel_time;
   };
 
   FakePair(EventLoop& loop, SimulatedNetwork& fabric) : loop_(loop), fabric_(fabric) {
@@ -84,6 +85,11 @@ class FakePair {
     return payload;
   }
 
+  static Reply make_cancel_reply(const SessionToken& token, SequenceNumber number) {
+    return {token, number, ReplyStatus::kComplete,
+            make_error(sqlstate::kQueryCanceled, postgres::Severity::kError)};
+  }
+
   void handle_message(ClientServer& node, ClientId client_id, const SaltRequest& request) {
     node.send_message(client_id,
                       SaltReply{request.call_id, verifier_.salt, verifier_.iteration_count});
@@ -124,6 +130,9 @@ class FakePair {
     session.last_age = request.age;
     if (to_integer(request.sequence_number) == session.executed_payloads.size() + 1) {
       execute_request(session, request);
+      if (!session.reply && session.cancel_time > loop_.get_time() - request.age) {
+        session.reply = make_cancel_reply(request.token, request.sequence_number);
+      }
     }
     if (session.reply) node.send_message(client_id, *session.reply);
   }
@@ -147,12 +156,10 @@ class FakePair {
   void handle_message(ClientServer& node, ClientId client_id, const CancelRequest& request) {
     for (auto& [token, session] : sessions) {
       const SequenceNumber number{session.executed_payloads.size()};
-      if (session.id != request.session_id || request.secret_key != kSecretKey || session.reply ||
-          request.sequence_number.value_or(number) != number) {
-        continue;
-      }
-      session.reply = {token, number, ReplyStatus::kComplete,
-                       make_error(sqlstate::kQueryCanceled, postgres::Severity::kError)};
+      if (session.id != request.session_id || request.secret_key != kSecretKey) continue;
+      if (!request.sequence_number) session.cancel_time = loop_.get_time();
+      if (session.reply || request.sequence_number.value_or(number) != number) continue;
+      session.reply = make_cancel_reply(token, number);
       node.send_message(session.client_id, *session.reply);
     }
     node.send_message(client_id, CallCompletion{request.call_id});

@@ -139,18 +139,37 @@ TEST_F(PairClientTest, LongLockWaitSurvivesATakeoverAndCanBeCancelled) {
   EXPECT_THAT(events, ElementsAre("57014"));
 }
 
-TEST_F(PairClientTest, CancelByKeyWaitsForTheRequestToReachTheNewPrimary) {
+TEST_F(PairClientTest, CancelByKeyHitsARequestThatReachesTheNewPrimaryLater) {
   pair.crash_node(0);
   session.send_request("wait");
   bool is_answered = false;
   other_client.cancel_by_key(SessionId{session.get_key().process_id}, FakePair::kSecretKey,
                              [&](const auto* answer) { is_answered = answer != nullptr; });
   fabric.cut_two_way("node1", "client");
-  pair.promote_node(1);
   loop.run_for(100ms);
-  fabric.heal_all();
-  loop.run_for(1s);
+  pair.promote_node(1);
+  loop.run_for(2s);
   EXPECT_TRUE(is_answered);
+  fabric.heal_all();
+  loop.run_for(2s);
+  EXPECT_THAT(events, ElementsAre("57014"));
+}
+
+TEST_F(PairClientTest, ResendsAnAbandonedCancelByKeyOnlyUntilItsTimeout) {
+  const auto abandon_cancel_during_outage = [&](Duration duration) {
+    fabric.isolate_host("other");
+    loop.run_for(2s);
+    other_client.abandon_call(other_client.cancel_by_key(SessionId{session.get_key().process_id},
+                                                         FakePair::kSecretKey, nullptr));
+    loop.run_for(duration);
+    fabric.heal_all();
+    loop.run_for(2s);
+    EXPECT_EQ(other_client.get_pending_call_count(), 0U);
+  };
+  session.send_request("wait");
+  abandon_cancel_during_outage(kCancelTimeout);
+  EXPECT_THAT(events, IsEmpty());
+  abandon_cancel_during_outage(1s);
   EXPECT_THAT(events, ElementsAre("57014"));
 }
 

@@ -172,6 +172,32 @@ TEST_F(TakeoverTest, CancelsALockWait) {
   EXPECT_EQ(pair.get_primary().get_statistics().waiter_count, 0U);
 }
 
+TEST_F(TakeoverTest, RepeatedCancelDoesNotHitTheNextStatement) {
+  first.run_query("BEGIN;" + make_update("a"));
+  EXPECT_EQ(second.run_query(make_update("b")), "(waiting)");
+  second.send_cancel();
+  EXPECT_EQ(second.wait_for_result(), "E:57014|Z:I");
+  EXPECT_EQ(second.run_query(make_update("c")), "(waiting)");
+  second.repeat_cancel();
+  EXPECT_EQ(second.wait_for_result(), "(waiting)");
+  pair.take_over();
+  second.repeat_cancel();
+  EXPECT_EQ(second.wait_for_result(), "(waiting)");
+  first.run_query("COMMIT");
+  EXPECT_EQ(second.wait_for_result(), "C:UPDATE 1|Z:I");
+}
+
+TEST_F(TakeoverTest, CancelHitsALateRequestOnlyIfItWasSentEarlier) {
+  pair.take_over();
+  for (TestSession* session : {&first, &second}) session->send_cancel();
+  pair.loop.run_for(2s);
+  first.send_query(make_update("a"), 2001ms);
+  EXPECT_EQ(first.wait_for_result(), "E:57014|Z:I");
+  second.send_query(make_update("b"), 2s);
+  EXPECT_EQ(second.wait_for_result(), "C:UPDATE 1|Z:I");
+  EXPECT_EQ(first.run_query(make_update("c")), "C:UPDATE 1|Z:I");
+}
+
 TEST_F(TakeoverTest, ClosesTheSessionsOfALostClientAfterTheGracePeriod) {
   first.run_query("BEGIN; SELECT pg_advisory_lock(1);" + make_update("a"));
   pair.get_primary().set_client_connected(EnginePair::kClientId, false);

@@ -80,13 +80,14 @@ std::string TestSession::run_messages(std::string payload) {
   return wait_for_result();
 }
 
-void TestSession::send_query(std::string_view text) {
+void TestSession::send_query(std::string_view text, Duration age) {
   std::string payload;
   postgres::append_query(payload, text);
-  send_messages(std::move(payload));
+  send_messages(std::move(payload), age);
 }
 
-void TestSession::send_messages(std::string payload) {
+void TestSession::send_messages(std::string payload, Duration age) {
+  request_.age = age;
   request_.acknowledged_number = request_.sequence_number;
   request_.sequence_number = get_successor(request_.sequence_number);
   request_.payload = std::move(payload);
@@ -117,8 +118,14 @@ std::string TestSession::repeat_request(int offset) {
 }
 
 void TestSession::send_cancel() {
+  cancel_call_id_ = get_successor(cancel_call_id_);
+  repeat_cancel();
+}
+
+void TestSession::repeat_cancel() {
   pair_.get_primary().handle_message(
-      EnginePair::kClientId, CancelRequest{{}, SessionId{key_.process_id}, key_.secret_key, {}});
+      EnginePair::kClientId,
+      CancelRequest{cancel_call_id_, SessionId{key_.process_id}, key_.secret_key, {}});
 }
 
 void TestSession::send_close() {

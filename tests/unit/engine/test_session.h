@@ -18,13 +18,16 @@ class TestSession {
 
   std::string run_query(std::string_view text);
   std::string run_messages(std::string payload);
-  void send_query(std::string_view text);
-  void send_messages(std::string payload);
+  // `age` is the time since the request was first sent, to a primary that did not get it.
+  void send_query(std::string_view text, Duration age = {});
+  void send_messages(std::string payload, Duration age = {});
   // Follows partial replies. Returns "(waiting)" if the request is unfinished after `timeout`.
   std::string wait_for_result(Duration timeout = std::chrono::seconds(1));
   // Sends the latest request again, under the number `offset` higher.
   std::string repeat_request(int offset = 0);
   void send_cancel();
+  // Sends the latest cancel again, with the same call id.
+  void repeat_cancel();
   void send_close();
 
   std::size_t partial_reply_count = 0;
@@ -33,6 +36,7 @@ class TestSession {
   EnginePair& pair_;
   Request request_{};
   postgres::BackendKeyData key_;
+  CallId cancel_call_id_{};
   std::string received_payload_;
 };
 
