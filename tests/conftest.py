@@ -1,15 +1,25 @@
 """Fixtures for every test that runs real processes."""
 
 import faulthandler
+import functools
+import os
 import shutil
 import signal
 from contextlib import ExitStack
 
 import pytest
 from holdfast_tools.cluster import run_cluster
+from network_namespaces import can_create_namespaces
+from networked_cluster import run_networked_cluster
 
 TEST_TIMEOUT_S = 600
 LOG_TAIL_LINE_COUNT = 40
+CORES_PER_WORKER = 3
+
+
+def pytest_xdist_auto_num_workers():
+    """A test runs a whole cluster and checks time bounds, but spends most of its time waiting."""
+    return max(2, len(os.sched_getaffinity(0)) // CORES_PER_WORKER)
 
 
 @pytest.fixture(autouse=True)
@@ -36,13 +46,13 @@ def remove_cluster_data(directory):
 
 @pytest.fixture
 def create_cluster(tmp_path_factory):
-    """A function that takes the options of run_cluster and returns a running Cluster."""
+    """A function that calls `run` with a new directory and `options`, and returns the Cluster."""
     with ExitStack() as clusters:
 
-        def start_new_cluster(**options):
+        def start_new_cluster(run=run_cluster, **options):
             directory = tmp_path_factory.mktemp("cluster")
             clusters.callback(remove_cluster_data, directory)
-            return clusters.enter_context(run_cluster(directory, **options))
+            return clusters.enter_context(run(directory, **options))
 
         yield start_new_cluster
 
@@ -51,3 +61,16 @@ def create_cluster(tmp_path_factory):
 def cluster(create_cluster):
     """One pair with a spare."""
     return create_cluster()
+
+
+@pytest.fixture
+def create_networked_cluster(create_cluster):
+    """Like create_cluster, for one cluster whose network can be cut."""
+    if not can_create_namespaces():
+        pytest.skip("creating network namespaces requires CAP_SYS_ADMIN; run the tests as root")
+    return functools.partial(create_cluster, run_networked_cluster)
+
+
+@pytest.fixture
+def networked_cluster(create_networked_cluster):
+    return create_networked_cluster()

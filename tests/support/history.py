@@ -100,7 +100,9 @@ class History:
     final_seat_owners: dict[int, int] = field(default_factory=dict)
 
     def get_longest_stall_s(self):
-        return max(statement.duration_s for statement in self.statements)
+        """Lock waits are left out, because they also occur without a fault."""
+        statements = [item for item in self.statements if item.kind != StatementKind.LOCKING]
+        return max(statement.duration_s for statement in statements)
 
     def count_errors(self, sqlstate):
         return sum(statement.sqlstate == sqlstate for statement in self.statements)

@@ -1,0 +1,124 @@
+"""A healthy pair does not need etcd, and a role change needs only a majority of its members."""
+
+import time
+from contextlib import ExitStack
+
+import pytest
+from etcd_proxy import run_etcd_proxy
+from history_checker import Allowances
+from holdfast_tools.cluster import wait_until
+from network_namespaces import list_two_way_links
+from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
+from recorded_workload import run_recorded_workload
+
+# More than the nodes' etcd_timeout of 250 ms.
+SLOW_ETCD_DELAY_S = 0.3
+
+
+@pytest.fixture
+def create_proxied_cluster(create_networked_cluster):
+    """A function that returns a cluster and the proxies of its etcd members."""
+    with ExitStack() as resources:
+
+        def start_proxied_cluster(**options):
+            cluster = create_networked_cluster(is_started=False, **options)
+            proxies = [resources.enter_context(run_etcd_proxy(cluster, m)) for m in ETCD_MEMBERS]
+            cluster.start_processes()
+            return cluster, proxies
+
+        yield start_proxied_cluster
+
+
+def test_healthy_pair_commits_while_etcd_is_electing_paused_or_down(networked_cluster):
+    cluster = networked_cluster
+    epoch = cluster.fetch_pair().epoch
+    with run_recorded_workload(cluster.open_connection) as workload:
+        leader = cluster.find_etcd_leader()
+        with cluster.network.drop_links(cluster.list_isolating_links(leader)):
+            workload.wait_for_progress()
+            wait_until(lambda: cluster.find_etcd_leader() != leader)
+        with cluster.pause_processes(*ETCD_MEMBERS):
+            time.sleep(OBSERVATION_S)
+            workload.wait_for_progress()
+        cluster.kill_processes(*ETCD_MEMBERS)
+        time.sleep(OBSERVATION_S)
+        workload.wait_for_progress()
+        with cluster.open_connection() as connection:
+            connection.execute("CREATE TABLE sales (sale_id int)")
+        cluster.start_processes()
+        cluster.find_etcd_leader()
+        assert cluster.fetch_pair().epoch == epoch
+        cluster.kill_processes(cluster.find_node("primary").name)
+
+
+def test_pair_commits_and_takes_over_while_every_etcd_request_is_slow(create_proxied_cluster):
+    cluster, proxies = create_proxied_cluster()
+    epoch = cluster.fetch_pair().epoch
+    with run_recorded_workload(cluster.open_connection) as workload:
+        for proxy in proxies:
+            proxy.delay_s = SLOW_ETCD_DELAY_S
+        time.sleep(OBSERVATION_S)
+        workload.wait_for_progress()
+        assert cluster.fetch_pair().epoch == epoch
+        cluster.kill_processes(cluster.find_node("primary").name)
+
+
+@pytest.mark.parametrize("member", ["first endpoint", "leader"])
+def test_takeover_succeeds_when_an_etcd_member_is_lost_with_the_primary(networked_cluster, member):
+    cluster = networked_cluster
+    primary = cluster.find_node("primary")
+    with run_recorded_workload(cluster.open_connection):
+        lost_member = cluster.find_etcd_leader() if member == "leader" else ETCD_MEMBERS[0]
+        cluster.network.set_dropped_links(
+            list_two_way_links([primary.name, lost_member], cluster.hosts)
+        )
+
+
+def make_first_member_lag(cluster, proxy):
+    """Return the links that keep the member's record as it is now."""
+    wait_until(lambda: cluster.fetch_etcd_epoch(ETCD_MEMBERS[0]) == cluster.fetch_pair().epoch)
+    links = list_two_way_links(ETCD_MEMBERS[:1], ETCD_MEMBERS[1:])
+    cluster.network.set_dropped_links(links)
+    proxy.is_stale = True
+    wait_until(lambda: cluster.find_etcd_leader() != ETCD_MEMBERS[0])
+    return links
+
+
+def check_stale_reads_cause_no_promotion(cluster, proxy, name):
+    initial_count = proxy.stale_read_count
+    cluster.check_never_primary(name)
+    assert proxy.stale_read_count > initial_count
+    assert cluster.fetch_etcd_epoch(ETCD_MEMBERS[0]) < cluster.fetch_pair().epoch
+
+
+def test_evicted_standby_does_not_take_over_on_a_stale_record(create_proxied_cluster):
+    cluster, [proxy, *_] = create_proxied_cluster()
+    standby, spare = cluster.find_node("standby"), cluster.find_node("spare")
+    links = make_first_member_lag(cluster, proxy)
+    with run_recorded_workload(cluster.open_connection) as workload:
+        cluster.network.set_dropped_links(links + cluster.list_isolating_links(standby.name))
+        wait_until(lambda: cluster.fetch_node_status(spare.name).get("role") == "standby")
+        workload.wait_for_progress()
+        # The stale record still names this node as the standby of a primary that is silent.
+        links += cluster.list_isolating_links(standby.name, [ETCD_MEMBERS[0], *GATEWAYS])
+        with cluster.network.drop_links(links):
+            check_stale_reads_cause_no_promotion(cluster, proxy, standby.name)
+        cluster.wait_until_all_nodes_follow()
+
+
+def test_former_sole_member_does_not_recover_on_a_stale_record(create_proxied_cluster):
+    cluster, [proxy, *_] = create_proxied_cluster(spares=0)
+    primary, standby = cluster.find_node("primary"), cluster.find_node("standby")
+    cluster.kill_processes(standby.name)
+    wait_until(lambda: cluster.fetch_node_status(primary.name).get("standby", "") is None)
+    links = make_first_member_lag(cluster, proxy)
+    cluster.start_processes()
+    with run_recorded_workload(cluster.open_connection, Allowances(missing_standby=True)):
+        cluster.kill_processes(primary.name)
+        # The stale record names this node as the only member, which may recover by itself.
+        links += cluster.list_isolating_links(primary.name, [ETCD_MEMBERS[0], *GATEWAYS])
+        with cluster.network.drop_links(links):
+            cluster.start_process(primary.name)
+            check_stale_reads_cause_no_promotion(cluster, proxy, primary.name)
+        cluster.wait_until_all_nodes_follow()
+        assert cluster.find_node("primary").name == standby.name

@@ -1,0 +1,233 @@
+"""A pair, two gateways and a three-member etcd, with each process on its own Network host."""
+
+import base64
+import http.client
+import json
+import secrets
+import signal
+import subprocess
+import time
+from contextlib import closing, contextmanager, suppress
+
+import psycopg
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, Node, Pair, wait_until
+from network_namespaces import NETWORK, Network, list_two_way_links
+
+ETCD_MEMBERS = ["etcd1", "etcd2", "etcd3"]
+GATEWAYS = ["gateway1", "gateway2"]
+PAIR_NAME = "bookings"
+# Every host has its own ports.
+ETCD_CLIENT_PORT, ETCD_PEER_PORT, GATEWAY_PORT = 2379, 2380, 5432
+CLIENT_PORT, PEER_PORT, STATUS_PORT = 7441, 7442, 7443
+STATUS_TIMEOUT_S = 0.5
+# How long a test observes that something does not happen: eight times failure_timeout.
+OBSERVATION_S = 2
+
+
+def request_json(address, method, path, body=None):
+    """Return None if the server does not answer within STATUS_TIMEOUT_S."""
+    connection = http.client.HTTPConnection(address, timeout=STATUS_TIMEOUT_S)
+    with suppress(OSError), closing(connection):
+        connection.request(method, path, body)
+        return json.load(connection.getresponse())
+
+
+class NetworkedCluster(Cluster):
+    """A process has the name of its host."""
+
+    def __init__(self, directory, spares):
+        super().__init__(directory, GATEWAY_PORT)
+        self.node_names = [f"node{number}" for number in range(1, 3 + spares)]
+        self.hosts = ETCD_MEMBERS + self.node_names + GATEWAYS
+        self.network = Network(self.hosts)
+        self.processes = {}
+        # Read whenever a node starts, so that a test can insert a proxy.
+        self.etcd_endpoints = [self.get_address(name, ETCD_CLIENT_PORT) for name in ETCD_MEMBERS]
+        for name in ["data", "logs", "secrets"]:
+            (directory / name).mkdir(mode=0o700)
+        self.write_secret("cluster_secret")
+        password = self.write_secret("password")
+        self.uris = [f"postgresql://holdfast:{password}@127.0.0.1:{GATEWAY_PORT}/{PAIR_NAME}"]
+
+    def write_secret(self, name):
+        path, secret = self.directory / "secrets" / name, secrets.token_hex(16)
+        path.touch(mode=0o600)
+        path.write_text(secret)
+        return secret
+
+    def get_address(self, host, port):
+        return f"{self.network.get_address(host)}:{port}"
+
+    def build_etcd_command(self, name):
+        client_url = f"http://{self.get_address(name, ETCD_CLIENT_PORT)}"
+        peer_urls = {
+            member: f"http://{self.get_address(member, ETCD_PEER_PORT)}" for member in ETCD_MEMBERS
+        }
+        return [
+            "etcd",
+            f"--name={name}",
+            f"--data-dir=data/{name}",
+            f"--listen-client-urls={client_url}",
+            f"--advertise-client-urls={client_url}",
+            f"--listen-peer-urls={peer_urls[name]}",
+            f"--initial-advertise-peer-urls={peer_urls[name]}",
+            "--initial-cluster=" + ",".join(map("=".join, peer_urls.items())),
+            "--heartbeat-interval=50",
+            "--election-timeout=500",
+            "--logger=zap",
+        ]
+
+    def build_command(self, name):
+        if name in ETCD_MEMBERS:
+            return self.build_etcd_command(name)
+        options = [f"--trusted-networks={NETWORK}", "--cluster-secret-file=secrets/cluster_secret"]
+        if name in GATEWAYS:
+            addresses = ",".join(self.get_address(node, CLIENT_PORT) for node in self.node_names)
+            options += [f"--pairs={PAIR_NAME}={addresses}", f"--ready-file=data/{name}.ready"]
+            return [HOLDFAST_PROGRAM, "gateway", *options]
+        peers = [peer for peer in self.node_names if peer != name]
+        return [
+            HOLDFAST_PROGRAM,
+            "node",
+            *options,
+            f"--pair={PAIR_NAME}",
+            f"--name={name}",
+            f"--data-dir=data/{name}",
+            f"--client-address={self.get_address(name, CLIENT_PORT)}",
+            f"--peer-address={self.get_address(name, PEER_PORT)}",
+            f"--status-address={self.get_address(name, STATUS_PORT)}",
+            *[f"--peers={peer}={self.get_address(peer, PEER_PORT)}" for peer in peers],
+            *[f"--etcd-endpoints={endpoint}" for endpoint in self.etcd_endpoints],
+            "--password-file=secrets/password",
+            "--buffer-pool=32MB",
+        ]
+
+    def is_running(self, name):
+        return name in self.processes and self.processes[name].poll() is None
+
+    def start_process(self, name):
+        ready_path = self.directory / f"data/{name}.ready"
+        ready_path.unlink(missing_ok=True)
+        log_name = "etcd" if name in ETCD_MEMBERS else name
+        with (self.directory / f"logs/{log_name}.log").open("a") as log:
+            with self.network.enter_host(name):
+                self.processes[name] = subprocess.Popen(
+                    self.build_command(name), cwd=self.directory, stdout=log, stderr=log
+                )
+        if name in GATEWAYS:
+            wait_until(ready_path.exists)
+
+    def kill_processes(self, *names):
+        for name in names:
+            self.processes[name].kill()
+        for name in names:
+            self.processes[name].wait()
+
+    @contextmanager
+    def pause_processes(self, *names):
+        for name in names:
+            self.processes[name].send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for name in names:
+                self.processes[name].send_signal(signal.SIGCONT)
+
+    def start_processes(self):
+        for name in self.hosts:
+            if not self.is_running(name):
+                self.start_process(name)
+        self.wait_until_all_nodes_follow()
+
+    def stop_processes(self):
+        self.kill_processes(*self.processes)
+
+    def fetch_node_status(self, name):
+        """Return an empty document if the node does not answer."""
+        return request_json(self.get_address(name, STATUS_PORT), "GET", "/status") or {}
+
+    def fetch_pair(self, pair_index=0):
+        """A node that is cut off may report a role from an old epoch, which counts as spare."""
+        statuses = {name: self.fetch_node_status(name) for name in self.node_names}
+        epoch = max(status.get("epoch", 0) for status in statuses.values())
+        nodes, in_sync_count = [], 0
+        for name, status in statuses.items():
+            pid = self.processes[name].pid if self.is_running(name) else None
+            if not status:
+                role = "unreachable" if pid else "down"
+            elif status["epoch"] < epoch:
+                role = "spare"
+            else:
+                role = status["role"]
+                in_sync_count += status["in_sync"]
+            addresses = [self.get_address(name, port) for port in [CLIENT_PORT, STATUS_PORT]]
+            nodes.append(Node(name, role, pid, str(self.directory / "data" / name), *addresses))
+        return Pair(PAIR_NAME, self.uri, epoch, in_sync_count == 2, nodes)
+
+    def wait_until_all_nodes_follow(self):
+        """Wait until the pair is in sync, and its spare could become the standby at once."""
+
+        def do_all_nodes_follow():
+            followers = self.fetch_node_status(self.find_node("primary").name).get("followers", [])
+            follower_count = sum(follower["has_volatile_state"] for follower in followers)
+            return follower_count == len(self.node_names) - 1 and self.fetch_pair().in_sync
+
+        wait_until(do_all_nodes_follow)
+
+    def check_never_primary(self, name):
+        wait_until(lambda: self.fetch_node_status(name))
+        end_time = time.monotonic() + OBSERVATION_S
+        while time.monotonic() < end_time:
+            assert wait_until(lambda: self.fetch_node_status(name))["role"] != "primary"
+            time.sleep(0.01)
+
+    def promote_node(self, name):
+        """Kill primaries until the node takes over, so that later reads check its data."""
+        self.wait_until_all_nodes_follow()
+        while (primary := self.find_node("primary")).name != name:
+            self.kill_processes(primary.name)
+            self.start_processes()
+
+    def call_etcd(self, name, path, body):
+        address = self.get_address(name, ETCD_CLIENT_PORT)
+        return request_json(address, "POST", path, json.dumps(body)) or {}
+
+    def find_etcd_leader(self):
+        def find_member_that_leads():
+            for name in ETCD_MEMBERS:
+                status = self.call_etcd(name, "/v3/maintenance/status", {})
+                if "leader" in status and status["leader"] == status["header"]["member_id"]:
+                    return name
+
+        return wait_until(find_member_that_leads)
+
+    def fetch_etcd_epoch(self, name):
+        """Return the epoch in the store of one member, which may lag."""
+        key = base64.b64encode(f"/holdfast/pairs/{PAIR_NAME}".encode()).decode()
+        request = {"key": key, "serializable": True}
+        [entry] = wait_until(lambda: self.call_etcd(name, "/v3/kv/range", request).get("kvs"))
+        return json.loads(base64.b64decode(entry["value"]))["epoch"]
+
+    def list_isolating_links(self, name, reachable_hosts=()):
+        return list_two_way_links([name], set(self.hosts) - set(reachable_hosts))
+
+    def open_connection(self, gateway=GATEWAYS[0], **parameters):
+        with self.network.enter_host(gateway):
+            return psycopg.connect(self.uri, autocommit=True, **parameters)
+
+    def cancel_statement(self, connection, gateway=GATEWAYS[0]):
+        """The gateways have equal loopback addresses, so any of them can take the cancel."""
+        with self.network.enter_host(gateway):
+            connection.cancel()
+
+
+@contextmanager
+def run_networked_cluster(directory, spares=1, is_started=True):
+    cluster = NetworkedCluster(directory, spares)
+    with cluster.network:
+        try:
+            if is_started:
+                cluster.start_processes()
+            yield cluster
+        finally:
+            cluster.stop_processes()
