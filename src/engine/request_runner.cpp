@@ -54,6 +54,10 @@ void RequestRunner::run_request() {
     std::optional<SqlError> error;
     try {
       run_step();
+    } catch (const sql::StaleSnapshotException&) {
+      session_.reply.discard_unaccepted_output();
+      inherit_request();
+      continue;
     } catch (SqlException& exception) {
       error = std::move(exception.get_error());
     } catch (const DiskError&) {

@@ -99,7 +99,8 @@ void RequestRunner::start_next_statement() {
 }
 
 void RequestRunner::start_execution(std::string_view portal_name, std::uint32_t max_row_count) {
-  binder_.reject_if_failed(binder_.get_statement(*binder_.get_portal(portal_name).source));
+  binder_.reject_if_failed(
+      binder_.get_statement(*binder_.get_portal(portal_name, "portal").source));
   session_.interrupts.throw_if_raised();
   block_.start_if_idle();
   RequestProgress& progress = session_.progress.edit();

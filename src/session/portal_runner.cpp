@@ -188,6 +188,8 @@ void PortalRunner::declare_cursor(const sql::DeclareCursorCommand& command,
     throw_unsupported("DECLARE CURSOR WITH HOLD ... FOR UPDATE");
 
   StatementScope scope(environment_, session_, Purpose::kQuery);
+  environment_.sql.lock_query_tables(*source.statement.value, source.parameter_types,
+                                     scope.get_context());
   const DescriptionPointer description = environment_.sql.describe_statement(
       *source.statement.value, source.parameter_types, scope.get_context());
   if (description->parameter_types.size() > source.parameter_types.size()) {

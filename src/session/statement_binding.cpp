@@ -146,7 +146,7 @@ void StatementBinder::handle_describe(const postgres::ObjectReference& object) {
   std::string& output = session_.reply.get_output();
   const bool is_portal = object.kind == postgres::ObjectKind::kPortal;
   const StatementSource& source =
-      is_portal ? *get_portal(object.name).source : *get_prepared_statement(object.name);
+      is_portal ? *get_portal(object.name, "portal").source : *get_prepared_statement(object.name);
   reject_if_failed(get_statement(source));
   if (is_portal) {
     append_result_description(output, *describe_portal(object.name),
@@ -240,10 +240,11 @@ const StatementPointer& StatementBinder::get_prepared_statement(std::string_view
                                : fmt::format("prepared statement \"{}\" does not exist", name));
 }
 
-const Portal& StatementBinder::get_portal(std::string_view name) const {
+const Portal& StatementBinder::get_portal(std::string_view name, std::string_view noun) const {
   if (const Portal* portal = session_.portals.find(name)) return *portal;
   sql::validate_utf8(name);
-  throw_sql_error(sqlstate::kInvalidCursorName, fmt::format("cursor \"{}\" does not exist", name));
+  throw_sql_error(sqlstate::kInvalidCursorName,
+                  fmt::format("{} \"{}\" does not exist", noun, name));
 }
 
 void StatementBinder::reject_if_failed(const std::optional<sql::Statement>& statement) {

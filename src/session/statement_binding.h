@@ -35,7 +35,8 @@ class StatementBinder {
   [[nodiscard]] DescriptionPointer describe_portal(std::string_view name);
   // These throw 26000 and 34000.
   [[nodiscard]] const StatementPointer& get_prepared_statement(std::string_view name) const;
-  [[nodiscard]] const Portal& get_portal(std::string_view name) const;
+  [[nodiscard]] const Portal& get_portal(std::string_view name,
+                                         std::string_view noun = "cursor") const;
 
   // Throws 25P02 in a failed block, unless `statement` can end the failure.
   void reject_if_failed(const std::optional<sql::Statement>& statement);

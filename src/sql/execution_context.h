@@ -25,6 +25,13 @@ enum class ConcurrencyMode : std::uint8_t {
   kTwoPhaseLocking,
 };
 
+// A statement that has its own snapshot cannot finish with it. The session undoes the statement's
+// writes, keeps its locks, and runs it again.
+class StaleSnapshotException : public SqlException {
+ public:
+  using SqlException::SqlException;
+};
+
 enum class SessionSignal : std::uint8_t { kCancel, kTerminate };
 
 // Session state that SQL functions read and change. Changes take effect in the session, and are

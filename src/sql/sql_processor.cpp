@@ -189,6 +189,16 @@ std::shared_ptr<const StatementDescription> SqlProcessor::describe_statement(
   return bound.plan->get_description();
 }
 
+void SqlProcessor::lock_query_tables(const Statement& query,
+                                     std::span<const TypeId> parameter_types,
+                                     ExecutionContext& context) {
+  const std::shared_ptr<const StatementData> data = query.data_;
+  PreparedPlanPtr plan;
+  do {
+    plan = plans_->get_plan(*data, parameter_types, context);
+  } while (!lock_tables(*plan, data->shape->syntax, /*is_resumed=*/false, context));
+}
+
 ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
                                                 std::span<const TypeId> parameter_types,
                                                 std::span<const Value> parameters,

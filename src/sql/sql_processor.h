@@ -118,6 +118,10 @@ class SqlProcessor {
       const Statement& statement, std::span<const TypeId> parameter_types,
       ExecutionContext& context);
 
+  // Takes the table locks that executing `query` would take. For DECLARE.
+  void lock_query_tables(const Statement& query, std::span<const TypeId> parameter_types,
+                         ExecutionContext& context);
+
   // Takes table locks, plans or reuses a plan, and runs it. `parameter_types` are those of the
   // description. `resume_position` is empty, or comes from a call with the same statement,
   // parameters and snapshot. Precondition: the kind is kReadOnlyQuery or kOther.

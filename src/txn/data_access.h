@@ -84,6 +84,7 @@ class DataAccess {
   // wait for a table lock under READ COMMITTED. Has no effect on a transaction's or a cursor's
   // snapshot.
   void refresh_snapshot();
+  [[nodiscard]] bool owns_snapshot() const { return owns_snapshot_; }
 
   // Returns a new id for a tree, a counter or a catalog object. A rollback drops its data.
   TreeId allocate_id();

@@ -78,8 +78,8 @@ std::vector<ColumnAssignment> bind_assignments(Scope& scope, const TableDefiniti
   return assignments;
 }
 
-// Changing a column that a foreign key could reference needs the stronger lock.
-LockMode get_update_lock_mode(const TableDefinition& table,
+// Assigning a column that a foreign key could reference needs the stronger lock.
+LockMode get_upsert_lock_mode(const TableDefinition& table,
                               const std::vector<ColumnAssignment>& assignments) {
   for (const IndexDefinition& index : table.indexes) {
     if (!index.is_unique || !index.predicate.empty()) continue;
@@ -297,7 +297,7 @@ class InsertBinder {
     scope_.relations.push_back(make_table_scope(*table_, "excluded", action.excluded_row_slot));
     scope_.from_names.emplace_back("excluded");
     action.assignments = bind_assignments(scope_, *table_, node.assignments);
-    action.lock_mode = get_update_lock_mode(*table_, action.assignments);
+    action.lock_mode = get_upsert_lock_mode(*table_, action.assignments);
     ExpressionList conditions;
     bind_conjuncts(scope_, node.where, {"WHERE"}, conditions);
     action.condition = make_condition(conditions);
@@ -323,7 +323,9 @@ void bind_write(Scope& scope, const ast::Update& node) {
                     .old_row_slot = target.first_slot,
                     .new_row_slot = allocate_row_slots(scope.state.statement, table, node.alias),
                     .assignments = bind_assignments(scope, table, node.assignments)};
-  target.lock = RowLock{get_update_lock_mode(table, update.assignments)};
+  // TableWriter takes the stronger lock only if a key really changes, since ORMs assign every
+  // column.
+  target.lock = RowLock{LockMode::kForNoKeyUpdate};
   scope.relations.front() = make_table_scope(table, node.alias, update.new_row_slot);
   bind_outputs(scope, node.returning, {"RETURNING"});
   scope.query->write = std::move(update);

@@ -30,6 +30,8 @@ std::int64_t compute_successor(const SequenceDefinition& sequence, std::int64_t 
 }  // namespace
 
 SequenceDefinition read_sequence(ObjectId id, DataAccess& access) {
+  // Waits for an uncommitted ALTER SEQUENCE. While the catalog is stable there is none.
+  if (!access.get_stable_catalog_version()) lock_table(access, id, LockMode::kRowExclusive);
   if (const auto entry =
           access.read_entry(kCatalogTree, make_definition_key(id), ReadMode::kLatest)) {
     auto stored = decode_value<StoredDefinition>(entry->value);

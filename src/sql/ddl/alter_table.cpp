@@ -225,10 +225,27 @@ class ActionRunner {
   TableDefinition& table_;
 };
 
+// As in PostgreSQL, the two steps that add a foreign key to a table in use let its readers
+// continue.
+LockMode get_lock_mode(const std::vector<ast::AlterTableAction>& actions) {
+  LockMode mode = LockMode::kShareUpdateExclusive;
+  for (const ast::AlterTableAction& action : actions) {
+    if (std::holds_alternative<ast::ValidateConstraint>(action)) continue;
+    const auto* addition = std::get_if<ast::AddConstraint>(&action);
+    if (addition == nullptr ||
+        !std::holds_alternative<ast::ForeignKeyConstraint>(addition->constraint.node)) {
+      return LockMode::kAccessExclusive;
+    }
+    mode = LockMode::kShareRowExclusive;
+  }
+  return mode;
+}
+
 // ALTER TABLE accepts any relation, as in PostgreSQL.
 std::optional<RelationEntry> lock_altered_relation(CatalogEditor& editor, RelationKind kind,
-                                                   const ast::RelationName& name, bool if_exists) {
-  auto entry = editor.lock_existing_relation(name, LockMode::kAccessExclusive, if_exists);
+                                                   const ast::RelationName& name, bool if_exists,
+                                                   LockMode mode = LockMode::kAccessExclusive) {
+  auto entry = editor.lock_existing_relation(name, mode, if_exists);
   if (entry && kind != RelationKind::kTable && entry->kind != kind) {
     throw_wrong_kind(entry->name, kind);
   }
@@ -299,11 +316,12 @@ TableDefinition& edit_table_or_view(CatalogEditor& editor, const RelationEntry& 
 }  // namespace
 
 void alter_table(CatalogEditor& editor, const ast::AlterTable& statement) {
+  const LockMode mode = get_lock_mode(statement.actions);
   const auto entry =
-      lock_altered_relation(editor, statement.kind, statement.name, statement.if_exists);
+      lock_altered_relation(editor, statement.kind, statement.name, statement.if_exists, mode);
   if (!entry || statement.actions.empty()) return;
   if (entry->kind != RelationKind::kTable) throw_wrong_kind(entry->name, RelationKind::kTable);
-  ActionRunner runner(editor, editor.edit_table(entry->id));
+  ActionRunner runner(editor, editor.edit_table(entry->id, mode));
   for (const ast::AlterTableAction& action : statement.actions) std::visit(runner, action);
 }
 

@@ -3,12 +3,34 @@
 #include <fmt/format.h>
 
 #include "common/encoding.h"
+#include "sql/types/key_encoding.h"
 
 namespace holdfast::sql {
 namespace {
 
 std::string make_marker_key(TreeId tree_id, std::string_view row_key) {
   return encode_value(tree_id).append(row_key).substr(0, kMaxKeySize);
+}
+
+// Returns whether the row still has its snapshot's values in all columns that can be referenced.
+bool has_unchanged_keys(const TableDefinition& table, std::string_view key, DataAccess& access) {
+  const RowFormat format(table);
+  const auto encode_keys = [&](ReadMode mode) -> std::optional<std::string> {
+    const std::optional<Entry> entry = access.read_entry(table.tree_id, key, mode);
+    if (!entry) return std::nullopt;
+    Row row(table.columns.size());
+    format.decode_row(key, entry->value, row);
+    std::string keys;
+    for (const IndexDefinition& index : table.indexes) {
+      if (!index.is_unique || !index.predicate.empty()) continue;
+      for (const IndexKey& index_key : index.keys) {
+        if (index_key.column_number == 0) continue;
+        append_key_value(keys, index_key.type_id, row[get_column_index(index_key.column_number)]);
+      }
+    }
+    return keys;
+  };
+  return encode_keys(ReadMode::kSnapshot) == encode_keys(ReadMode::kLatest);
 }
 
 }  // namespace
@@ -36,6 +58,10 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string_v
     if (lock.wait_action == WaitAction::kNoWait) throw_row_lock_unavailable(table);
     return std::nullopt;
   }
+  if (mode == LockMode::kForKeyShare && access.has_changed_since_snapshot(table.tree_id, key) &&
+      has_unchanged_keys(table, key, access)) {
+    return access.read_entry(table.tree_id, key, ReadMode::kSnapshot);
+  }
   const std::optional<Entry> entry = access.read_entry(table.tree_id, key, ReadMode::kLatest);
   if ((entry && !entry->is_newer_than_snapshot) ||
       concurrency_mode == ConcurrencyMode::kTwoPhaseLocking) {
@@ -44,8 +70,10 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string_v
   if (concurrency_mode == ConcurrencyMode::kTransactionSnapshot) throw_concurrent_change(!entry);
   if (is_key_required || lock.wait_action == WaitAction::kSkipLocked) return entry;
   if (access.has_changed_since_snapshot(kMovedRowTree, make_marker_key(table.tree_id, key))) {
-    throw_sql_error(sqlstate::kSerializationFailure,
-                    "could not serialize access due to concurrent update of a primary key");
+    SqlError error{sqlstate::kSerializationFailure,
+                   "could not serialize access due to concurrent update of a primary key"};
+    if (access.owns_snapshot()) throw StaleSnapshotException(std::move(error));
+    throw SqlException(std::move(error));
   }
   return access.read_entry(table.tree_id, key, ReadMode::kLatest);
 }

@@ -30,8 +30,12 @@ inline WaitPolicy get_wait_policy(const RowLock& lock) {
 // if the row no longer exists or SKIP LOCKED skips it. Under a transaction snapshot, throws 40001
 // if the row has changed. `key` must not point into an Entry.
 //
-// READ COMMITTED cannot follow a row whose primary key has changed, and throws 40001 rather than
-// miss it. With `is_key_required`, the statement would reject the row under any other key.
+// As in PostgreSQL, kForKeyShare ignores a change of other columns, and returns the snapshot's
+// version.
+//
+// READ COMMITTED cannot follow a row whose primary key has changed. Rather than miss it, it throws
+// StaleSnapshotException, or 40001 in a cursor. With `is_key_required`, the statement would reject
+// the row under any other key.
 std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string_view key,
                                      const RowLock& lock, bool is_key_required,
                                      StatementRuntime& runtime);

@@ -59,6 +59,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   void start_rows() override {
     scanner_.reset();
+    unlocked_range_.reset();
+    segment_entry_count_ = 0;
     choose_locking();
     resume_key_.reset();
     if (position_ != nullptr && executor_.is_resuming()) resume_key_ = position_->last_key;
@@ -90,6 +92,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         const Entry* entry = scanner_->read_next();
         if (entry == nullptr) {
           scanner_.reset();
+          if (unlocked_range_) open_next_segment();
         } else if (accept_entry(*entry)) {
           return true;
         }
@@ -124,18 +127,51 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   void open_range() {
     KeyRange range = ranges_.make_range();
     const bool is_forward = node_.direction == ScanDirection::kForward;
+    const bool is_segmented = range_lock_ && node_.is_limited;
     // A resumed scan requests the same range again, which finds the lock that it already holds.
-    if (range_lock_ && !runtime_.get_access().lock_range(tree_id_, range, range_lock_->mode,
-                                                         get_wait_policy(*range_lock_))) {
-      throw_row_lock_unavailable(table_);
-    }
+    if (range_lock_ && !is_segmented) lock_range(range);
     if (resume_key_ && is_forward) range.begin = std::max(range.begin, get_next_key(*resume_key_));
     if (resume_key_ && !is_forward && (!range.end || *resume_key_ < *range.end)) {
       range.end = resume_key_;
     }
     runtime_.check_interrupts();
-    scanner_.emplace(runtime_.get_access(), tree_id_, std::move(range), node_.direction,
-                     read_mode_);
+    if (is_segmented) {
+      unlocked_range_ = std::move(range);
+      open_next_segment();
+    } else {
+      scanner_.emplace(runtime_.get_access(), tree_id_, std::move(range), node_.direction,
+                       read_mode_);
+    }
+  }
+
+  // Locks and opens the start of `unlocked_range_`. Segments grow geometrically, which bounds both
+  // the number of locks and the share of locked entries that the scan never reads.
+  void open_next_segment() {
+    constexpr std::size_t kEntriesPerExtraEntry = 8;
+    DataAccess& access = runtime_.get_access();
+    KeyRange segment = *unlocked_range_;
+    const std::size_t entry_count = 1 + segment_entry_count_ / kEntriesPerExtraEntry;
+    segment_entry_count_ += entry_count;
+    Scanner preview(access, tree_id_, segment, node_.direction, ReadMode::kLatest);
+    const Entry* last_entry = nullptr;
+    for (std::size_t count = 0; count < entry_count; ++count) last_entry = preview.read_next();
+    if (last_entry == nullptr) {
+      unlocked_range_.reset();
+    } else if (node_.direction == ScanDirection::kForward) {
+      segment.end = unlocked_range_->begin = get_next_key(last_entry->key);
+    } else {
+      unlocked_range_->end = segment.begin = last_entry->key;
+    }
+    lock_range(segment);
+    scanner_.emplace(access, tree_id_, std::move(segment), node_.direction, read_mode_);
+  }
+
+  // Precondition: `range_lock_` is set.
+  void lock_range(const KeyRange& range) {
+    if (!runtime_.get_access().lock_range(tree_id_, range, range_lock_->mode,
+                                          get_wait_policy(*range_lock_))) {
+      throw_row_lock_unavailable(table_);
+    }
   }
 
   bool look_up_key() {
@@ -237,6 +273,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   std::optional<RowLock> range_lock_;
   std::optional<std::string> resume_key_;
   std::optional<Scanner> scanner_;
+  // Of a limited scan: the rest of the current range, and the entries in the segments so far.
+  std::optional<KeyRange> unlocked_range_;
+  std::size_t segment_entry_count_ = 0;
   KnownKeyPrefix key_prefix_;  // Of the current range.
   std::string row_key_;
   std::string index_entry_key_;

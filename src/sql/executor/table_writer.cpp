@@ -133,7 +133,12 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
           old_entry_.value == new_entry.value) {
         continue;
       }
-      if (old_entry_.is_unique) lock_for_key_change();
+      // No foreign key references a partial index, but a serializable ON CONFLICT relies on it.
+      if (old_entry_.is_unique &&
+          (get_table().indexes[get_index_of_tree(tree_index)].predicate.empty() ||
+           runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking)) {
+        lock_for_key_change();
+      }
       access.erase_entry(tree_ids_[tree_index], old_entry_.key);
     }
     insert_new_entry(tree_index, new_row);

@@ -95,6 +95,8 @@ struct ScanNode {
   // Set if a LockRowsNode above locks some of these rows. Two-phase locking can take this lock
   // instead of a shared one, which avoids upgrade deadlocks.
   std::optional<RowLock> later_lock;
+  // A LimitNode may end the scan early, so two-phase locking locks a range as the scan advances.
+  bool is_limited = false;
 };
 
 // Reads a relation of pg_catalog. It may be restarted often.

@@ -245,6 +245,11 @@ class QueryPlanner {
     path_.total_cost = get_request_cost(path_, {.row_goal = row_goal_});
     path_.rows = std::min(path_.rows, limit);
     path_.has_at_most_one_row |= limit <= 1;
+    if (const auto* scan = std::get_if<ScanNode>(&path_.plan->operation)) {
+      ScanNode limited_scan = *scan;
+      limited_scan.is_limited = true;
+      path_ = attach_plan(path_, std::move(limited_scan));
+    }
     path_ = attach_plan(path_, LimitNode{path_.plan, query_.limit, query_.offset});
   }
 

@@ -105,7 +105,7 @@ TEST_F(SqlProcessorTest, BoundsItsCachesInBytes) {
 
 TEST_F(SqlProcessorTest, ResumesOnANewProcessorWithTheOriginalIndex) {
   run_sql("BEGIN ISOLATION LEVEL READ COMMITTED");
-  run_sql("DECLARE c CURSOR FOR SELECT id FROM t WHERE n > -6 LIMIT 4 FOR KEY SHARE");
+  run_sql("DECLARE c CURSOR FOR SELECT id FROM t WHERE n > -6 LIMIT 4 FOR SHARE");
   EXPECT_EQ(run_sql("FETCH 2 FROM c"), "1\n2");
   EXPECT_EQ(other.run_sql("CREATE INDEX ON t (n); UPDATE t SET n = -100 WHERE id = 3"), "UPDATE 1");
   database.processor.emplace();
