@@ -97,14 +97,17 @@ void TestSession::send_messages(std::string payload, Duration age) {
 std::string TestSession::wait_for_result(Duration timeout) {
   // A new standby reads its disk, which takes virtual time.
   if (pair_.takeover_probability > 0) timeout += std::chrono::seconds(30);
+  const std::optional<std::string> payload = wait_for_payload(timeout);
+  return payload ? render_messages(*payload) : "(waiting)";
+}
+
+std::optional<std::string> TestSession::wait_for_payload(Duration timeout) {
   while (true) {
     std::optional<Reply> reply;
     const auto has_reply = [&] { return reply || (reply = pair_.take_reply(request_.token)); };
-    if (!pair_.run_with_takeovers(has_reply, timeout)) return "(waiting)";
+    if (!pair_.run_with_takeovers(has_reply, timeout)) return std::nullopt;
     received_payload_ += reply->payload;
-    if (reply->status != ReplyStatus::kPartial) {
-      return render_messages(std::exchange(received_payload_, {}));
-    }
+    if (reply->status != ReplyStatus::kPartial) return std::exchange(received_payload_, {});
     ++partial_reply_count;
     send_messages({});
   }

@@ -23,6 +23,8 @@ class TestSession {
   void send_messages(std::string payload, Duration age = {});
   // Follows partial replies. Returns "(waiting)" if the request is unfinished after `timeout`.
   std::string wait_for_result(Duration timeout = std::chrono::seconds(1));
+  // Like wait_for_result(), but returns the backend messages, or nothing.
+  std::optional<std::string> wait_for_payload(Duration timeout);
   // Sends the latest request again, under the number `offset` higher.
   std::string repeat_request(int offset = 0);
   void send_cancel();

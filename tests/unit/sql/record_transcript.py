@@ -3,66 +3,116 @@
 
 Usage: record_transcript.py URI scripts/NAME.txt...
 
-Each transcript runs in a temporary database. script_test.cpp describes the format.
+Each transcript runs in a temporary database. tests/support/transcript.h describes the
+format.
 """
 
 import re
 import select
+import socket
+import struct
 import sys
 import uuid
 from pathlib import Path
 
 import psycopg
-from psycopg import pq
-from psycopg.pq.abc import PGresult
 
 PROMPT = re.compile(r"([a-z]*)> (.*)")
 POLL_INTERVAL_SECONDS = 0.05
 Connection = psycopg.Connection[tuple[object, ...]]
 
 
-def get_error_field(result: PGresult, field: pq.DiagnosticField) -> str:
-    return (result.error_field(field) or b"").decode()
+def encode_message(message_type: bytes, *texts: str, suffix: bytes = b"") -> bytes:
+    body = b"".join(text.encode() + b"\0" for text in texts) + suffix
+    return message_type + struct.pack("!i", len(body) + 4) + body
 
 
-def format_result(result: PGresult) -> list[str]:
-    if result.status != pq.ExecStatus.FATAL_ERROR:
-        lines = []
-        for row in range(result.ntuples):
-            values = [result.get_value(row, column) for column in range(result.nfields)]
-            texts = ["NULL" if value is None else value.decode() for value in values]
-            lines.append(f"  [{'|'.join(texts)}]")
-        return lines + [f"  {(result.command_status or b'').decode()}"]
+def encode_input(text: str) -> tuple[bytes, bytes]:
+    """Returns the messages of a step, and the types of the messages that can end its reply."""
+    command, *words = text.split(" ")
+    flush = encode_message(b"H")
+    if command == "\\parse":
+        return encode_message(b"P", words[0], " ".join(words[1:]), suffix=bytes(2)) + flush, b"1E"
+    if command == "\\bind":
+        values = [struct.pack("!i", len(word.encode())) + word.encode() for word in words[2:]]
+        suffix = struct.pack("!hh", 0, len(values)) + b"".join(values) + bytes(2)
+        return encode_message(b"B", *words[:2], suffix=suffix) + flush, b"2E"
+    if command == "\\execute":
+        row_count = struct.pack("!i", int(words[1]))
+        return encode_message(b"E", words[0], suffix=row_count) + flush, b"CsE"
+    if command == "\\copydata":
+        return encode_message(b"d", suffix=" ".join(words).replace("|", "\n").encode()), b""
+    messages = {
+        "\\sync": encode_message(b"S"),
+        "\\copydone": encode_message(b"c"),
+        "\\copyfail": encode_message(b"f", "aborted"),
+    }
+    return messages.get(command, encode_message(b"Q", text)), b"ZG"
 
-    fields = {field.name: get_error_field(result, field) for field in pq.DiagnosticField}
-    lines = ["  ERROR {SQLSTATE}: {MESSAGE_PRIMARY}".format(**fields)]
-    if fields["SQLSTATE"].startswith("23"):
-        lines.append(
-            "  {MESSAGE_DETAIL} (table={TABLE_NAME} column={COLUMN_NAME} "
-            "constraint={CONSTRAINT_NAME})".format(**fields)
-        )
+
+def format_row(body: bytes) -> str:
+    texts = []
+    offset = 2
+    while offset < len(body):
+        (size,) = struct.unpack_from("!i", body, offset)
+        start, offset = offset + 4, offset + 4 + max(size, 0)
+        texts.append("NULL" if size < 0 else body[start:offset].decode())
+    return f"  [{'|'.join(texts)}]"
+
+
+def format_error(body: bytes) -> list[str]:
+    fields = dict.fromkeys("Dtcn", "") | {item[:1]: item[1:] for item in body.decode().split("\0")}
+    lines = ["  ERROR {C}: {M}".format(**fields)]
+    if fields["C"].startswith("23"):
+        lines.append("  {D} (table={t} column={c} constraint={n})".format(**fields))
     return lines
 
 
-def read_output(session: Connection, monitor: Connection) -> list[str] | None:
-    """Returns the output of the session's last statement, or None if it waits for a lock."""
-    lines: list[str] = []
-    while True:
-        session.pgconn.consume_input()
-        while not session.pgconn.is_busy():
-            result = session.pgconn.get_result()
-            if result is None:
-                return lines
-            lines = format_result(result)
-        if select.select([session.pgconn.socket], [], [], POLL_INTERVAL_SECONDS)[0]:
-            continue
+class Session:
+    """Logs in with libpq, which cannot send single messages, and then uses the socket directly."""
+
+    def __init__(self, uri: str, database: str) -> None:
+        options = r"-c TimeZone=UTC -c default_transaction_isolation=read\ committed"
+        self.connection = psycopg.connect(uri, dbname=database, options=options, sslmode="disable")
+        self.socket = socket.fromfd(self.connection.fileno(), socket.AF_INET, socket.SOCK_STREAM)
+        self.socket.setblocking(True)
+        self.final_types = b""
+        self.rows: list[str] = []
+        self.lines: list[str] = []
+
+    def start_step(self, text: str) -> None:
+        messages, self.final_types = encode_input(text)
+        self.rows, self.lines = [], []
+        self.socket.sendall(messages)
+
+    def read_output(self, monitor: Connection) -> list[str] | None:
+        """Returns the last result of the step, or None if it waits for a lock."""
         query = "SELECT 1 WHERE cardinality(pg_blocking_pids(%s)) > 0"
-        if monitor.execute(query, [session.pgconn.backend_pid]).fetchone():
-            return None
+        while self.final_types:
+            if select.select([self.socket], [], [], POLL_INTERVAL_SECONDS)[0]:
+                self.read_message()
+            elif monitor.execute(query, [self.connection.info.backend_pid]).fetchone():
+                return None
+        return self.lines
+
+    def read_message(self) -> None:
+        message_type, size = struct.unpack("!ci", self.socket.recv(5, socket.MSG_WAITALL))
+        body = self.socket.recv(size - 4, socket.MSG_WAITALL)
+        if message_type == b"D":
+            self.rows.append(format_row(body))
+        elif message_type == b"d":
+            self.rows.append(f"  [{body[:-1].decode()}]")
+        elif message_type == b"E":
+            self.lines = format_error(body)
+        elif message_type in b"CsG":
+            tag = {b"s": "suspended", b"G": "copying"}.get(message_type, body[:-1].decode())
+            self.lines, self.rows = self.rows + [f"  {tag}"], []
+        if message_type in self.final_types:
+            self.final_types = b""
 
 
 def record_transcript(uri: str, database: str, monitor: Connection, path: Path) -> None:
-    sessions: dict[str, Connection] = {}
+    sessions: dict[str, Session] = {}
     waiting_names: set[str] = set()
     lines = []
     for line in path.read_text().splitlines():
@@ -71,14 +121,14 @@ def record_transcript(uri: str, database: str, monitor: Connection, path: Path) 
         match = PROMPT.match(line)
         if not match:
             continue
-        name, sql = match.groups()
+        name, text = match.groups()
         if name not in sessions:
-            sessions[name] = psycopg.connect(uri, dbname=database, options="-c TimeZone=UTC")
-        sessions[name].pgconn.send_query(sql.encode())
-        output = read_output(sessions[name], monitor)
-        lines += output or ["  waiting"]
+            sessions[name] = Session(uri, database)
+        sessions[name].start_step(text)
+        output = sessions[name].read_output(monitor)
+        lines += ["  waiting"] if output is None else output
         for waiting_name in sorted(waiting_names):
-            if late_output := read_output(sessions[waiting_name], monitor):
+            if (late_output := sessions[waiting_name].read_output(monitor)) is not None:
                 lines += [f"  {waiting_name} continues:"] + late_output
                 waiting_names.remove(waiting_name)
         if output is None:
