@@ -18,8 +18,8 @@ Lists give the order of writes, as in Elle's list-append test. They cannot show 
 row, so half of the keys are ranges with one row per element. Real-time order has a quadratic number of edges; a
 chain with one vertex per acknowledgement makes it linear.
 
-Waiter order needs proof that a request is queued, and the status endpoint has only a total. Each waiter therefore
-takes an advisory lock in the same request, just before it queues, and an observer polls that lock.
+Waiter order needs proof that a request is queued, because a resend does not preserve the order of sending among
+gateways. An observer polls `pg_blocking_pids` for each waiter before the next one starts.
 
 ## What the suite found
 

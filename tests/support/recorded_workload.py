@@ -234,28 +234,20 @@ class Client:
     def start_waiter(self, waiter, observer):
         """Return the Future of the waiter's grant rank, once its request is in the lock queue.
 
-        The request takes an advisory lock just before it queues for the row. The observer's
-        replies are mirrored after that, so a takeover preserves the position.
+        The reply that reports the wait is mirrored, so a takeover must preserve the position.
         """
-        marker = next(self.workload.transaction_ids)
-        waiter.run_statement(StatementKind.NONBLOCKING, "BEGIN")
 
         def wait_for_grant():
             with suppress(psycopg.Error):
-                text = f"SELECT pg_advisory_xact_lock({marker}); {INCREMENT_GRANT_COUNT}"
-                waiter.run_statement(StatementKind.LOCKING, text)
-                [(rank,)] = waiter.run_statement(
-                    StatementKind.LOCKING, "SELECT grant_count FROM recorded_queue WHERE key = 1"
-                )
-                waiter.run_statement(StatementKind.COMMIT, "COMMIT")
+                [(rank,)] = waiter.run_statement(StatementKind.LOCKING, INCREMENT_GRANT_COUNT)
                 return rank
 
+        waiter_pid = waiter.connection.info.backend_pid
         grant = start_call(wait_for_grant)
-        probe = StatementKind.NONBLOCKING, "SELECT pg_try_advisory_xact_lock(%s)", [marker]
-        while not grant.done() and observer.run_statement(*probe) == [(True,)]:
+        probe = StatementKind.NONBLOCKING, "SELECT pg_blocking_pids(%s::int)", [waiter_pid]
+        while not grant.done() and observer.run_statement(*probe) == [([],)]:
             self.sleep_think_time()
         self.sleep_think_time()
-        observer.run_statement(*probe)
         return grant
 
     def queue_waiters(self):
