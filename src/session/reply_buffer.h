@@ -17,6 +17,7 @@ class ReplyBuffer {
     constexpr std::size_t kMaxRetainedCapacity = 8192;
     if (bytes_.capacity() > kMaxRetainedCapacity) std::string().swap(bytes_);
     bytes_.clear();
+    unaccepted_notices_.clear();
     header_ = {sequence_number, std::nullopt};
     accepted_size_ = 0;
     sent_size_ = 0;
@@ -28,8 +29,17 @@ class ReplyBuffer {
   void accept_output() {
     is_changed_ |= accepted_size_ != bytes_.size();
     accepted_size_ = bytes_.size();
+    unaccepted_notices_.clear();
   }
-  void discard_unaccepted_output() { bytes_.resize(accepted_size_); }
+  void append_notice(std::string_view message) {
+    bytes_ += message;
+    unaccepted_notices_ += message;
+  }
+  // Keeps the notices, because they may explain the error that follows.
+  void discard_unaccepted_output() {
+    bytes_.resize(accepted_size_);
+    bytes_ += std::exchange(unaccepted_notices_, {});
+  }
   void finish_reply(ReplyStatus status) {
     accept_output();
     header_.status = status;
@@ -71,6 +81,7 @@ class ReplyBuffer {
 
   Header header_;
   std::string bytes_;
+  std::string unaccepted_notices_;
   std::size_t accepted_size_ = 0;
   std::size_t sent_size_ = 0;
   bool is_changed_ = false;

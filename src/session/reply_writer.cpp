@@ -24,8 +24,10 @@ void append_notice(Session& session, postgres::Severity severity, const SqlError
   const std::string level = *session.settings->find_value("client_min_messages");
   if (level == "error" || (level == "warning" && severity == postgres::Severity::kNotice)) return;
   // A function can raise a notice for each row, and a step cannot pause for them.
-  std::string& output = session.reply.get_output();
-  if (output.size() < 2 * kChunkSize) postgres::append_error(output, notice, severity);
+  if (session.reply.get_output().size() >= 2 * kChunkSize) return;
+  std::string message;
+  postgres::append_error(message, notice, severity);
+  session.reply.append_notice(message);
 }
 
 void append_result_description(std::string& output, const sql::StatementDescription& description,

@@ -57,6 +57,7 @@ def test_rejection_names_the_line_and_the_cause(load_file):
         (CSV_TEXT.encode("cp1252"), "csv header", 2, "Convert the input to UTF-8."),
         (CSV_TEXT.encode("utf-16"), "csv header", 1, "Convert the input to UTF-8."),
         (CSV_TEXT.replace("2024-11-23", "23.11.2024"), "csv header", 3, "DateStyle = 'ISO, DMY'"),
+        ("fare,day,destination,origin\n1,2,3,4\n", "csv header", 2, 'header field 1 is "fare"'),
         (TAB_TEXT.replace("89.90", ""), "", 2, "specify NULL ''"),
         (TAB_TEXT.replace("89.90", '"89.90"'), "", 2, "If fields are quoted, specify FORMAT csv."),
     ]:

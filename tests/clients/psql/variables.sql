@@ -23,6 +23,8 @@ SELECT absent_column FROM seats;
 DELETE FROM bookings;
 COMMIT;
 
+ALTER TABLE seats DROP IF EXISTS absent_column, ADD passenger text;
+
 \set AUTOCOMMIT off
 DELETE FROM bookings;
 \echo :ROW_COUNT
