@@ -1,5 +1,6 @@
 """psql: describe commands, \\copy, and the variables that change what it sends."""
 
+import re
 import subprocess
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -31,6 +32,11 @@ def test_database_list_has_the_current_database(uri):
     name = parts.path.lstrip("/")
     assert run_psql(uri, f"--command=\\l {name}") == f"{name}|{parts.username}|UTF8|C|C||libc|\n"
     assert f"{name}|" in run_psql(uri, "--list")
+
+
+def test_verbose_lists_have_sizes(booking_uri):
+    for command in [r"\dt+ seats", r"\di+ seats_passenger_key"]:
+        assert re.search(r"\|[1-9]\d* (bytes|kB)\|", run_psql(booking_uri, f"--command={command}"))
 
 
 def test_transaction_survives_takeover(booking_uri, takeover, tmp_path):

@@ -74,6 +74,7 @@ constexpr auto kSources = std::to_array<VirtualTableSource>({
     {3256, "pg_policy", nullptr,
      "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
      "polqual:pg_node_tree? polwithcheck:pg_node_tree?"},
+    {1255, "pg_proc", nullptr, "oid:oid proname:name pronamespace:oid proowner:oid prokind:char"},
     {6104, "pg_publication", nullptr, "oid:oid pubname:name pubowner:oid puballtables:bool"},
     {6237, "pg_publication_namespace", nullptr, "oid:oid pnpubid:oid pnnspid:oid"},
     {6106, "pg_publication_rel", nullptr,

@@ -25,6 +25,7 @@ COMMENT ON COLUMN tickets.legs IS 'Numbered from 1';
 \d tickets_pkey
 \d tickets_ticket_id_seq
 \d absent_table
+\df
 \dT
 \dp
 \dv
