@@ -250,3 +250,18 @@ def test_transaction_survives_takeover(connection, takeover):
     connection.execute(update, ["Grace", 1], prepare=True)
     connection.commit()
     takeover.check_commit()
+
+
+def test_copy_survives_takeover(connection, takeover):
+    connection.execute("UPDATE seats SET passenger = 'Grace' WHERE seat = 1")
+    connection.execute("UPDATE seats SET passenger = 'Ada' WHERE seat = 2")
+    # Each half spans several requests, and the takeover falls within a row.
+    data = "".join(f"50\t{index:0100}\n" for index in range(10_001))
+    with connection.cursor().copy("COPY bookings (seat, note) FROM STDIN") as copy:
+        copy.write(data[: len(data) // 2])
+        takeover.kill_primary()
+        copy.write(data[len(data) // 2 :])
+    connection.commit()
+    takeover.check_commit()
+    notes = query_column(connection, "SELECT note::int FROM bookings ORDER BY booking_id")
+    assert notes == list(range(10_001))
