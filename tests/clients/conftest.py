@@ -5,6 +5,7 @@ server instead, which verifies that the tests expect PostgreSQL's behaviour.
 """
 
 import os
+import shutil
 import subprocess
 import uuid
 from pathlib import Path
@@ -105,9 +106,9 @@ def java_class_path():
 
 
 @pytest.fixture(scope="session")
-def node_directory():
-    """The directory in which `import "pg"` finds the locked version of node-postgres."""
-    directory = DIRECTORY / "node"
+def node_directory(tmp_path_factory):
+    """A copy of node/ with its packages installed. Each pytest worker has its own."""
+    directory = shutil.copytree(DIRECTORY / "node", tmp_path_factory.mktemp("npm") / "node")
     command = ["npm", "ci", "--prefer-offline", "--ignore-scripts", "--no-audit", "--no-fund"]
     subprocess.run(command, cwd=directory, check=True)
     return directory

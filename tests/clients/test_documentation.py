@@ -14,9 +14,7 @@ EXAMPLES = re.findall(r"^### (.*?)\n.*?^```(\w+)\n(.*?)^```", DOCUMENT, re.MULTI
 
 
 @pytest.mark.parametrize("title, language, code", EXAMPLES, ids=[title for title, *_ in EXAMPLES])
-def test_example_books_a_seat(
-    uri, java_class_path, node_directory, tmp_path, title, language, code
-):
+def test_example_books_a_seat(uri, java_class_path, request, tmp_path, title, language, code):
     environment = os.environ | {"DATABASE_URL": uri}
     [table_setup] = re.findall(r"^export DATABASE_URL=.*?\n(.*?)^```", DOCUMENT, re.M | re.DOTALL)
     subprocess.run(["bash", "-ec", table_setup], env=environment, check=True)
@@ -28,7 +26,9 @@ def test_example_books_a_seat(
         "js": (["node"], "example.mjs"),
     }[language]
     (tmp_path / file_name).write_text(code)
-    (tmp_path / "node_modules").symlink_to(node_directory / "node_modules")
+    if language == "js":
+        node_directory = request.getfixturevalue("node_directory")
+        (tmp_path / "node_modules").symlink_to(node_directory / "node_modules")
     output = subprocess.check_output([*interpreter, file_name], cwd=tmp_path, env=environment)
     assert output == b"7 Ada\n"
     assert run_psql(uri, "--command=SELECT * FROM seats WHERE passenger <> ''") == "7|Ada\n"
