@@ -86,6 +86,11 @@ struct Expression {
   std::size_t depth = 1;
 
   [[nodiscard]] bool is_volatile() const { return volatility == Volatility::kVolatile; }
+  // Returns whether the evaluation depends on `type_id`. Any other node can be relabeled in place.
+  [[nodiscard]] bool is_type_dependent() const {
+    return kind == ExpressionKind::kCall || kind == ExpressionKind::kGreatest ||
+           kind == ExpressionKind::kLeast || kind == ExpressionKind::kSubquery;
+  }
   // Returns whether `function` is an equality that agrees with hash_value and compare_values.
   [[nodiscard]] bool is_hashable_equality() const {
     return function != nullptr && function->comparison_kind == ComparisonKind::kEqual &&

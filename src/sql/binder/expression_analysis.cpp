@@ -49,8 +49,8 @@ class ShapeMatcher {
     } else if (left.index != right.index) {
       return false;
     }
-    return left.type_id == right.type_id && left.function == right.function &&
-           left.argument_types == right.argument_types &&
+    return (left.type_id == right.type_id || !left.is_type_dependent()) &&
+           left.function == right.function && left.argument_types == right.argument_types &&
            std::ranges::equal(left.arguments, right.arguments,
                               [&](const ExpressionPtr& first, const ExpressionPtr& second) {
                                 return match_trees(*first, *second);

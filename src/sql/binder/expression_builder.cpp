@@ -117,11 +117,7 @@ ExpressionPtr make_array(TypeId array_type, ExpressionList elements) {
 ExpressionPtr relabel_expression(const ExpressionPtr& expression, TypeId type_id,
                                  TypeModifier modifier) {
   if (expression->type_id == type_id && expression->type_modifier == modifier) return expression;
-  // The evaluation of these kinds depends on their own type, so they need a wrapper.
-  const bool is_type_dependent =
-      expression->kind == ExpressionKind::kCall || expression->kind == ExpressionKind::kGreatest ||
-      expression->kind == ExpressionKind::kLeast || expression->kind == ExpressionKind::kSubquery;
-  Expression result = is_type_dependent && expression->type_id != type_id
+  Expression result = expression->is_type_dependent() && expression->type_id != type_id
                           ? Expression{.kind = ExpressionKind::kCoalesce, .arguments = {expression}}
                           : *expression;
   result.type_id = type_id;
