@@ -96,6 +96,8 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
 
   void finish_execution() override {
     is_built_ = false;
+    probe_count_ = 0;
+    trim_scratch_string(inner_key_);
     keys_.clear();
     chains_.clear();
     rows_.clear();
@@ -104,21 +106,29 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   void start_matches() {
-    if (!is_built_) build_table();
+    if (!is_built_ && ++probe_count_ > node_.unbuffered_probe_count) build_table();
     next_row_index_ = kNoRow;
     scratch_.clear();
-    if (!evaluator_.append_key_values(scratch_, node_.outer_keys)) return;
+    const bool has_key = evaluator_.append_key_values(scratch_, node_.outer_keys);
+    is_reading_inner_ = has_key && !is_built_;
+    if (is_reading_inner_) inner_.start_rows();
+    if (!has_key || !is_built_) return;
     if (const std::optional<std::size_t> index = keys_.find_key(scratch_)) {
       next_row_index_ = chains_[*index].first_row_index;
     }
   }
 
   bool read_next_match() {
+    if (is_reading_inner_) return read_unbuffered_match();
     while (next_row_index_ != kNoRow) {
       runtime_.check_interrupts();
-      restore_slots(rows_.get_row(next_row_index_), slots_, node_.inner_slots);
       RowLink& link = links_[next_row_index_];
-      next_row_index_ = link.next_row_index;
+      const std::size_t row_index = std::exchange(next_row_index_, link.next_row_index);
+      if (node_.kind == JoinKind::kRightSemi && link.matched_start_number == start_number_) {
+        if (node_.condition == nullptr) return false;  // The whole chain matched together.
+        continue;
+      }
+      restore_slots(rows_.get_row(row_index), slots_, node_.inner_slots);
       if (evaluator_.test_condition(node_.condition)) {
         link.matched_start_number = start_number_;
         return true;
@@ -139,6 +149,17 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     std::size_t next_row_index;
     std::uint64_t matched_start_number;  // The last start in which the row had a match.
   };
+
+  bool read_unbuffered_match() {
+    while (inner_.read_next()) {
+      inner_key_.clear();
+      if (evaluator_.append_key_values(inner_key_, node_.inner_keys) && inner_key_ == scratch_ &&
+          evaluator_.test_condition(node_.condition)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   void build_table() {
     inner_.start_rows();
@@ -182,6 +203,9 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
 
   const bool keeps_unmatched_inner_;
   bool is_built_ = false;
+  std::uint32_t probe_count_ = 0;
+  bool is_reading_inner_ = false;  // The current outer row's key is in `scratch_`.
+  std::string inner_key_;
   KeyTable keys_;
   ChunkedVector<Chain> chains_;  // Parallel to `keys_`.
   RowBuffer rows_;

@@ -84,6 +84,13 @@ bool KeyRangeIterator::apply_bounds(const std::vector<KeyBound>& bounds, bool is
     if (value.is_null()) return false;
     std::string suffix;
     append_key_value(suffix, bounded_column_->type, value, bounded_column_->order);
+    std::size_t position = equality_columns_.size();
+    for (const ExpressionPtr& expression : bound.later_values) {
+      const Value& later_value = evaluator_.evaluate_expression(*expression, temporary);
+      if (later_value.is_null()) break;
+      const IndexKey& key = get_scan_key(scan_, ++position);
+      append_key_value(suffix, key.type_id, later_value, get_key_order(key));
+    }
     // The first byte of a value is below kKeyNullLast, so its prefix has an end.
     if (bound.is_inclusive != is_begin) suffix = *get_prefix_end(suffix);
     if (is_begin ? suffix > begin_suffix_ : suffix < end_suffix_) {

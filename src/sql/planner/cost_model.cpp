@@ -13,6 +13,7 @@ constexpr double kDefaultDistinctCount = 100;
 constexpr double kDefaultArrayLength = 10;
 constexpr double kDefaultSelectivity = 0.5;
 constexpr double kRangeSelectivity = 0.25;
+constexpr double kLikeSelectivity = 0.005;
 constexpr double kNullSelectivity = 0.05;
 // Larger hash tables miss the CPU caches and approach the statement's memory limit.
 constexpr double kLargeHashTableRowCount = 1e6;
@@ -27,6 +28,7 @@ std::optional<double> find_distinct_count(const PlannerState& state, const Expre
 }
 
 double estimate_comparison(const PlannerState& state, const Expression& comparison) {
+  if (comparison.function->name == "~~") return kLikeSelectivity;
   const ComparisonKind kind = comparison.function->comparison_kind;
   if (kind != ComparisonKind::kEqual && kind != ComparisonKind::kNotEqual) return kRangeSelectivity;
   const double distinct_count = std::max(find_distinct_count(state, comparison.arguments[0]),

@@ -31,7 +31,7 @@ std::string format_lock(const RowLock& lock) {
 }
 
 std::string_view format_join_kind(JoinKind kind) {
-  constexpr std::array kNames = {"", "Left ", "Semi ", "Anti ", "Right ", "Full "};
+  constexpr std::array kNames = {"", "Left ", "Semi ", "Anti ", "Right ", "Full ", "Right Semi "};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
@@ -128,9 +128,17 @@ class PlanDescriber {
     }
     const auto add_bounds = [&](const std::vector<KeyBound>& bounds, char sign) {
       for (const KeyBound& bound : bounds) {
+        std::size_t position = node.equalities.size();
+        std::string columns = format_key_column(node, position);
+        std::string values = printer_.format_expression(*bound.value);
+        for (const ExpressionPtr& value : bound.later_values) {
+          columns += ", " + format_key_column(node, ++position);
+          values += ", " + printer_.format_expression(*value);
+        }
         conditions.push_back(
-            fmt::format("({} {}{} {})", format_key_column(node, node.equalities.size()), sign,
-                        bound.is_inclusive ? "=" : "", printer_.format_expression(*bound.value)));
+            bound.later_values.empty()
+                ? fmt::format("({} {}{} {})", columns, sign, bound.is_inclusive ? "=" : "", values)
+                : fmt::format("(({}) {}= ({}))", columns, sign, values));
       }
     };
     add_bounds(node.lower_bounds, '>');

@@ -162,6 +162,8 @@ class JoinSearch {
     split_hash_conditions(conditions, slots, subtract_slots(graph_.slots, slots), join);
     if (join.inner_keys.empty() || join.condition != nullptr) return;
     Path path = add_distinct(state_, item_plans_[index].full_path, join.inner_keys, false);
+    // Without statistics, every key may be distinct and stay in memory.
+    path.total_cost += get_hash_build_cost(item_plans_[index].full_path.rows);
     path.is_ordered = false;
     add_candidate(items, std::move(path));
   }
@@ -234,8 +236,8 @@ class JoinSearch {
                                                            const Path& inner, double rows) const {
     const JoinKind kind = join.kind;
     // A recheck may set the slots of an outer join's item to NULL, so that item cannot stream.
-    if (kind == JoinKind::kSemi ||
-        (kind != JoinKind::kInner && std::ranges::any_of(graph_.items, get_locked_table))) {
+    if (kind != JoinKind::kInner && kind != JoinKind::kSemi &&
+        std::ranges::any_of(graph_.items, get_locked_table)) {
       return std::nullopt;
     }
     // An anti-join is an outer join that keeps the rows whose inner key is NULL, as no match's is.
@@ -245,7 +247,9 @@ class JoinSearch {
       if (key == join.inner_keys.end()) return std::nullopt;
       unmatched_test = make_is_null(*key);
     }
-    if (kind != JoinKind::kInner) join.kind = JoinKind::kRight;
+    if (kind != JoinKind::kInner) {
+      join.kind = kind == JoinKind::kSemi ? JoinKind::kRightSemi : JoinKind::kRight;
+    }
     std::swap(join.inner_keys, join.outer_keys);
     Path path = make_hash_join(std::move(join), inner, outer, rows);
     path.is_ordered = false;

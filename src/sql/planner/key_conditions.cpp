@@ -1,10 +1,10 @@
 #include "sql/planner/key_conditions.h"
 
 #include <algorithm>
-#include <string>
 #include <utility>
 
 #include "sql/binder/expression_builder.h"
+#include "sql/planner/implied_bounds.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -31,76 +31,105 @@ std::vector<KeyComparison> find_comparisons(const ExpressionPtr& condition,
   return comparisons;
 }
 
-// Returns the equalities with one value among the conjuncts of `condition`.
-std::vector<KeyComparison> find_value_equalities(const ExpressionPtr& condition,
-                                                 const SlotSet& table_slots) {
+// Returns the comparisons with one value among the conjuncts of `condition`.
+std::vector<KeyComparison> find_value_comparisons(const ExpressionPtr& condition,
+                                                  const SlotSet& table_slots) {
   ExpressionList conjuncts;
   append_conjuncts(condition, conjuncts);
-  std::vector<KeyComparison> equalities;
+  std::vector<KeyComparison> comparisons;
   for (const ExpressionPtr& conjunct : conjuncts) {
     for (KeyComparison& comparison : find_comparisons(conjunct, table_slots)) {
-      if (comparison.kind == ComparisonKind::kEqual && comparison.value != nullptr &&
-          !comparison.is_any) {
-        equalities.push_back(std::move(comparison));
+      if (comparison.value != nullptr && !comparison.is_any) {
+        comparisons.push_back(std::move(comparison));
       }
     }
   }
-  return equalities;
+  return comparisons;
 }
 
-// `a = 1 AND b = 2 OR a = 3` implies `a = ANY (ARRAY[1, 3])`.
-std::vector<KeyComparison> find_implied_lists(const Expression& disjunction,
-                                              const SlotSet& table_slots) {
+// Returns one value from each branch that compares the operand of `candidate` in an accepted way,
+// or nothing if a branch has none.
+ExpressionList find_branch_values(const std::vector<std::vector<KeyComparison>>& branches,
+                                  const KeyComparison& candidate,
+                                  bool (*is_accepted)(ComparisonKind)) {
+  ExpressionList values;
+  for (const std::vector<KeyComparison>& branch : branches) {
+    const auto match = std::ranges::find_if(branch, [&](const KeyComparison& other) {
+      return is_accepted(other.kind) &&
+             have_same_family(other.operand_type, candidate.operand_type) &&
+             are_expressions_equal(other.operand, candidate.operand);
+    });
+    if (match == branch.end()) return {};
+    values.push_back(match->value);
+  }
+  return values;
+}
+
+// `a = 1 AND b = 2 OR a = 3` implies `a = ANY (ARRAY[1, 3])`, and `a > 1 OR a = 3 AND b > 2`
+// implies `a >= least(1, 3)`.
+std::vector<KeyComparison> find_disjunction_bounds(const Expression& disjunction,
+                                                   const SlotSet& table_slots) {
+  using enum ComparisonKind;
   std::vector<std::vector<KeyComparison>> branches;
   for (const ExpressionPtr& branch : disjunction.arguments) {
-    branches.push_back(find_value_equalities(branch, table_slots));
+    branches.push_back(find_value_comparisons(branch, table_slots));
     if (branches.back().empty()) return {};
   }
-  std::vector<KeyComparison> lists;
+  std::vector<KeyComparison> result;
   for (const KeyComparison& candidate : branches.front()) {
-    ExpressionList values;
-    for (const std::vector<KeyComparison>& branch : branches) {
-      const auto match = std::ranges::find_if(branch, [&](const KeyComparison& other) {
-        return have_same_family(other.operand_type, candidate.operand_type) &&
-               are_expressions_equal(other.operand, candidate.operand);
-      });
-      if (match == branch.end()) break;
-      values.push_back(match->value);
+    const TypeId type = candidate.operand_type;
+    const TypeId array_type = get_type_info(type).array_type;
+    ExpressionList values =
+        find_branch_values(branches, candidate, [](ComparisonKind kind) { return kind == kEqual; });
+    if (!values.empty() && array_type != TypeId::kUnspecified) {
+      result.push_back({kEqual, candidate.operand, make_array(array_type, values), type, true});
+      continue;
     }
-    const TypeId array_type = get_type_info(candidate.operand_type).array_type;
-    if (values.size() < branches.size() || array_type == TypeId::kUnspecified) continue;
-    lists.push_back({ComparisonKind::kEqual, candidate.operand,
-                     make_array(array_type, std::move(values)), candidate.operand_type, true});
+    values = find_branch_values(branches, candidate,
+                                [](ComparisonKind kind) { return !is_upper_bound(kind); });
+    if (!values.empty()) {
+      result.push_back({kGreaterOrEqual, candidate.operand,
+                        make_expression(ExpressionKind::kLeast, type, values), type});
+    }
+    values = find_branch_values(branches, candidate,
+                                [](ComparisonKind kind) { return !is_lower_bound(kind); });
+    if (!values.empty()) {
+      result.push_back({kLessOrEqual, candidate.operand,
+                        make_expression(ExpressionKind::kGreatest, type, values), type});
+    }
   }
-  return lists;
+  return result;
 }
 
-std::string get_like_prefix(std::string_view pattern) {
-  std::string prefix;
-  for (std::size_t index = 0; index < pattern.size(); ++index) {
-    if (pattern[index] == '%' || pattern[index] == '_') break;
-    if (pattern[index] == '\\') ++index;
-    if (index == pattern.size()) break;
-    prefix.push_back(pattern[index]);
-  }
-  return prefix;
+// Returns whether `test` is `coalesce(left <> right, true)` for the operands of `comparison`.
+bool is_tie_test(const Expression& test, const Expression& comparison) {
+  if (test.kind != ExpressionKind::kCoalesce || test.arguments.size() != 2) return false;
+  const Expression& inequality = *test.arguments[0];
+  const Expression& fallback = *test.arguments[1];
+  return fallback.kind == ExpressionKind::kConstant && fallback.constant.is_true() &&
+         inequality.kind == ExpressionKind::kCall &&
+         inequality.function->comparison_kind == ComparisonKind::kNotEqual &&
+         inequality.argument_types == comparison.argument_types &&
+         std::ranges::equal(inequality.arguments, comparison.arguments, are_expressions_equal);
 }
 
-// Returns a valid UTF-8 string above all that start with `prefix`, or "" if it finds none.
-std::string get_prefix_successor(std::string prefix) {
-  constexpr unsigned char kLastAscii = 0x7F;
-  constexpr unsigned char kLastContinuationByte = 0xBF;
-  while (!prefix.empty()) {
-    const auto last_byte = static_cast<unsigned char>(prefix.back());
-    if (last_byte != kLastAscii && last_byte != kLastContinuationByte) {
-      ++prefix.back();
+// Returns the leading fields of `(a, b) > (1, 2)`, which the binder has turned into a CASE.
+std::vector<KeyComparison> find_row_comparison_fields(const Expression& condition,
+                                                      const SlotSet& table_slots) {
+  std::vector<KeyComparison> fields;
+  const ExpressionList& arguments = condition.arguments;
+  for (std::size_t index = 0; index < arguments.size(); index += 2) {
+    const bool is_last = index + 1 == arguments.size();
+    const ExpressionPtr& field = arguments[is_last ? index : index + 1];
+    const std::vector<KeyComparison> matches = find_comparisons(field, table_slots);
+    if (matches.empty() || matches[0].kind == ComparisonKind::kEqual ||
+        (!fields.empty() && matches[0].kind != fields[0].kind) ||
+        (!is_last && !is_tie_test(*arguments[index], *field))) {
       break;
     }
-    // Removes the last character, whose leading byte is not a continuation byte.
-    while ((static_cast<unsigned char>(prefix.back()) & 0xC0) == 0x80) prefix.pop_back();
-    prefix.pop_back();
+    fields.push_back(matches[0]);
   }
-  return prefix;
+  return fields;
 }
 
 }  // namespace
@@ -111,9 +140,21 @@ std::vector<KeyCondition> find_key_conditions(const ExpressionList& conditions,
   for (std::size_t index = 0; index < conditions.size(); ++index) {
     const ExpressionPtr& condition = conditions[index];
     if (condition->is_volatile()) continue;
+    if (condition->kind == ExpressionKind::kCase) {
+      const std::vector<KeyComparison> fields = find_row_comparison_fields(*condition, table_slots);
+      if (fields.size() < 2) continue;
+      KeyCondition& bound = result.emplace_back(
+          KeyCondition{fields[0], index, false, {fields.begin() + 1, fields.end()}});
+      bound.comparison.kind = is_lower_bound(fields[0].kind) ? ComparisonKind::kGreaterOrEqual
+                                                             : ComparisonKind::kLessOrEqual;
+      continue;
+    }
     const bool is_exact = condition->kind != ExpressionKind::kOr;
     for (KeyComparison& comparison : is_exact ? find_comparisons(condition, table_slots)
-                                              : find_implied_lists(*condition, table_slots)) {
+                                              : find_disjunction_bounds(*condition, table_slots)) {
+      for (KeyComparison& bound : find_time_cast_bounds(comparison)) {
+        result.push_back({std::move(bound), index, false});
+      }
       result.push_back({std::move(comparison), index, is_exact});
     }
   }
@@ -121,25 +162,19 @@ std::vector<KeyCondition> find_key_conditions(const ExpressionList& conditions,
 }
 
 std::vector<KeyCondition> find_prefix_range(const Expression& condition,
-                                            std::size_t condition_index, const ExpressionPtr& key) {
+                                            std::size_t condition_index, const ExpressionPtr& key,
+                                            const SlotSet& table_slots) {
   if (condition.kind != ExpressionKind::kCall || condition.function->name != "~~" ||
       condition.argument_types[0] != TypeId::kText ||
       !have_same_family(key->type_id, TypeId::kText) ||
       !are_expressions_equal(strip_relabeling(condition.arguments[0]), strip_relabeling(key))) {
     return {};
   }
-  const Expression& pattern = *condition.arguments[1];
-  require_constant_literals(pattern);
-  if (pattern.kind != ExpressionKind::kConstant || pattern.constant.is_null()) return {};
+  if (reads_any_slot(*condition.arguments[1], table_slots) || condition.is_volatile()) return {};
   std::vector<KeyCondition> range;
-  const auto add_bound = [&](ComparisonKind kind, const std::string& text) {
-    if (text.empty()) return;
-    const ExpressionPtr value = make_constant(Value::from_string(text), TypeId::kText);
-    range.push_back({{kind, key, value, TypeId::kText}, condition_index, false});
-  };
-  const std::string prefix = get_like_prefix(pattern.constant.get_string());
-  add_bound(ComparisonKind::kGreaterOrEqual, prefix);
-  add_bound(ComparisonKind::kLess, get_prefix_successor(prefix));
+  for (KeyComparison& bound : find_pattern_bounds(key, condition.arguments[1])) {
+    range.push_back({std::move(bound), condition_index, false});
+  }
   return range;
 }
 

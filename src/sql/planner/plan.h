@@ -67,6 +67,9 @@ struct KeyEquality {
 struct KeyBound {
   ExpressionPtr value;  // NULL matches nothing.
   bool is_inclusive = false;
+  // Inclusive bounds of the following key columns, which have this column's direction. Each applies
+  // only where all previous columns equal their bounds. A NULL ends the list.
+  ExpressionList later_values;
 };
 
 // Reads a table in the order of one of its trees.
@@ -134,11 +137,12 @@ struct ProjectNode {
 
 enum class JoinKind : std::uint8_t {
   kInner,
-  kLeft,   // An outer row without a match is returned with `inner_slots` set to NULL.
-  kSemi,   // An outer row is returned once, with its first match in the inner slots.
-  kAnti,   // Only outer rows without a match are returned.
-  kRight,  // Hash join only. Inner rows without a match follow, with `outer_slots` set to NULL.
-  kFull,   // Hash join only. Both kLeft and kRight.
+  kLeft,       // An outer row without a match is returned with `inner_slots` set to NULL.
+  kSemi,       // An outer row is returned once, with its first match in the inner slots.
+  kAnti,       // Only outer rows without a match are returned.
+  kRight,      // Hash join only. Inner rows without a match follow, with `outer_slots` set to NULL.
+  kFull,       // Hash join only. Both kLeft and kRight.
+  kRightSemi,  // Hash join only. An inner row is returned once, with its first match.
 };
 
 // Restarts `inner`, which may read the outer row's slots, for each outer row. Keeps outer order.
@@ -163,6 +167,9 @@ struct HashJoinNode {
   std::vector<Slot> outer_slots;
   // `inner` reads no slot of an enclosing node, so a restart keeps the hash table.
   bool is_inner_reusable = false;
+  // kInner only. This many outer rows each read `inner` again before it is buffered, so that a few
+  // probes of a large input need no memory.
+  std::uint32_t unbuffered_probe_count = 0;
 };
 
 // Produces one row for each group, in the slots of `group_keys` and `calls`, which no input node

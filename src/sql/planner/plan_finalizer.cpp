@@ -184,8 +184,12 @@ class Finalizer {
 
   void finalize_node(ScanNode& node) {
     for (KeyEquality& equality : node.equalities) finalize_uncached(equality.value);
-    for (KeyBound& bound : node.lower_bounds) finalize_uncached(bound.value);
-    for (KeyBound& bound : node.upper_bounds) finalize_uncached(bound.value);
+    for (std::vector<KeyBound>* bounds : {&node.lower_bounds, &node.upper_bounds}) {
+      for (KeyBound& bound : *bounds) {
+        finalize_uncached(bound.value);
+        for (ExpressionPtr& value : bound.later_values) finalize_uncached(value);
+      }
+    }
     finalize_expression(node.filter);
     finalize_uncached(node.recheck);
     finalize_target(node.target);

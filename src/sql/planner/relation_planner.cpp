@@ -16,7 +16,8 @@ namespace holdfast::sql {
 namespace {
 
 constexpr double kAssumedRepetitionCount = 10;  // Of a correlated query or a recursive term.
-constexpr double kMaxCorrelatedHashRowCount = 500'000;
+// Building a hash table costs about as much as this many scans of its input.
+constexpr std::uint32_t kUnbufferedProbeCount = 4;
 
 const TableRelation* get_stored_table(const Relation& relation) {
   const auto* table = std::get_if<TableRelation>(&relation.node);
@@ -173,7 +174,8 @@ class RelationPlanner {
 };
 
 // A correlated query that compares an unindexed column with an outer value would read the whole
-// relation for each outer row. This plan hashes the relation once and probes it at each restart.
+// relation for each outer row. After the first few restarts, this plan hashes the relation once and
+// probes it at each later one.
 std::optional<Path> plan_correlated_hash(PlannerState& state, const JoinItem& item) {
   const SlotSet input_slots = get_input_slots(item, item.local_conditions);
   JoinItem uncorrelated_item{.relation = item.relation, .slots = item.slots};
@@ -183,12 +185,12 @@ std::optional<Path> plan_correlated_hash(PlannerState& state, const JoinItem& it
     (is_correlated ? correlated_conditions : uncorrelated_item.local_conditions)
         .push_back(condition);
   }
-  HashJoinNode join;
+  HashJoinNode join{.unbuffered_probe_count = kUnbufferedProbeCount};
   split_hash_conditions(correlated_conditions, item.slots, input_slots, join);
   if (join.inner_keys.empty()) return std::nullopt;
   const Path inner =
       std::ranges::min(plan_item(state, uncorrelated_item, {}), {}, &Path::total_cost);
-  if (inner.rows > kMaxCorrelatedHashRowCount || inner.has_at_most_one_row) return std::nullopt;
+  if (inner.has_at_most_one_row) return std::nullopt;
 
   join.outer = attach_plan({}, std::get<ValuesNode>(make_single_row_relation()->node)).plan;
   join.inner = inner.plan;
@@ -217,12 +219,11 @@ std::vector<Path> plan_item(PlannerState& state, const JoinItem& item, const Ord
     is_hash_useful &= std::holds_alternative<TableRelation>(item.relation->node) ||
                       (cte != nullptr && cte->dependency == nullptr);
   }
-  if (std::optional<Path> path =
-          is_hash_useful ? plan_correlated_hash(state, item) : std::nullopt) {
-    path->is_ordered = order.keys.empty();
-    paths.push_back(std::move(*path));
-  }
-  return paths;
+  std::optional<Path> path = is_hash_useful ? plan_correlated_hash(state, item) : std::nullopt;
+  if (!path) return paths;
+  // The other plans are quadratic, however cheap an early match under a LIMIT makes them look.
+  path->is_ordered = order.keys.empty();
+  return {std::move(*path)};
 }
 
 std::optional<Path> plan_item_lookup(PlannerState& state, const JoinItem& item,

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "sql/binder/expression_builder.h"
 #include "sql/binder/implication.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/key_conditions.h"
@@ -15,6 +16,8 @@ namespace {
 
 // Past this many combinations of list elements, later key columns are filtered instead.
 constexpr double kMaxKeyCombinationCount = 10'000;
+// The most OR branches of one table that are considered for scans of their own.
+constexpr std::size_t kMaxBranchCount = 32;
 
 struct KeyColumn {
   ExpressionPtr expression;
@@ -102,7 +105,8 @@ class ScanBuilder {
       }
     }
     for (std::size_t index = 0; index < request_.conditions.size(); ++index) {
-      std::ranges::move(find_prefix_range(*request_.conditions[index], index, column.expression),
+      std::ranges::move(find_prefix_range(*request_.conditions[index], index, column.expression,
+                                          request_.table_slots),
                         std::back_inserter(matches));
     }
     return matches;
@@ -146,14 +150,27 @@ class ScanBuilder {
     return true;
   }
 
-  void add_bounds(const std::vector<KeyCondition>& conditions) {
+  // `later_columns` are the key columns after `column`.
+  void add_bounds(const KeyColumn& column, std::span<const KeyColumn> later_columns,
+                  const std::vector<KeyCondition>& conditions) {
     using enum ComparisonKind;
     for (const KeyCondition& condition : conditions) {
       const ComparisonKind kind = condition.comparison.kind;
       if (kind == kEqual) continue;
-      const bool is_lower = kind == kGreater || kind == kGreaterOrEqual;
-      (is_lower ? node_.lower_bounds : node_.upper_bounds)
-          .push_back({condition.comparison.value, kind == kGreaterOrEqual || kind == kLessOrEqual});
+      KeyBound bound{condition.comparison.value, kind == kGreaterOrEqual || kind == kLessOrEqual};
+      for (const KeyComparison& field : condition.later_comparisons) {
+        const std::size_t index = bound.later_values.size();
+        if (index == later_columns.size() ||
+            !is_key_match(later_columns[index], field.operand, field.operand_type) ||
+            later_columns[index].definition->is_descending != column.definition->is_descending) {
+          break;
+        }
+        bound.later_values.push_back(field.value);
+        collect_slots(*field.value, key_input_slots_);
+      }
+      // The binder has added a separate bound on the first field of a row comparison.
+      if (bound.later_values.empty() && !condition.later_comparisons.empty()) continue;
+      (is_lower_bound(kind) ? node_.lower_bounds : node_.upper_bounds).push_back(std::move(bound));
       use_condition(condition);
     }
   }
@@ -166,7 +183,9 @@ class ScanBuilder {
     for (KeyColumn& column : std::span(columns_).first(column_count)) {
       const std::vector<KeyCondition> conditions = find_conditions(column);
       if (add_equality(column, conditions)) continue;
-      add_bounds(conditions);
+      add_bounds(column,
+                 std::span(columns_).first(column_count).subspan(node_.equalities.size() + 1),
+                 conditions);
       return;
     }
     node_.is_unique_lookup =
@@ -244,10 +263,8 @@ class ScanBuilder {
   bool has_list_ = false;
 };
 
-}  // namespace
-
-std::vector<ScanPath> plan_scans(PlannerState& state, const TableRelation& table,
-                                 const ExpressionList& conditions, const OrderRequest& order) {
+std::vector<ScanPath> plan_tree_scans(PlannerState& state, const TableRelation& table,
+                                      const ExpressionList& conditions, const OrderRequest& order) {
   ScanRequest request{state, table, conditions, order};
   for (Slot slot = table.first_slot; slot < table.get_key_slot(); ++slot) {
     request.table_slots.insert(slot);
@@ -270,6 +287,62 @@ std::vector<ScanPath> plan_scans(PlannerState& state, const TableRelation& table
   if (scans.empty()) {
     throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
                     "the index that the query was scanning no longer exists");
+  }
+  return scans;
+}
+
+double get_scan_cost(const ScanPath& scan) { return scan.path.total_cost; }
+
+// Concatenates one scan for each branch of the OR at `condition_index`. Each scan filters out the
+// rows of the earlier branches, so no row is repeated. Returns nothing unless it beats
+// `alternative`.
+std::optional<ScanPath> plan_branch_scans(PlannerState& state, const TableRelation& table,
+                                          ExpressionList conditions, std::size_t condition_index,
+                                          const Path& alternative) {
+  const ExpressionList branches = conditions[condition_index]->arguments;
+  conditions.erase(conditions.begin() + static_cast<std::ptrdiff_t>(condition_index));
+  ScanPath result{.path = {.rows = alternative.rows, .startup_cost = kIndexSeekCost}};
+  AppendNode node;
+  for (const ExpressionPtr& branch : branches) {
+    state.access.check_interrupts();
+    ExpressionList branch_conditions = conditions;
+    append_conjuncts(branch, branch_conditions);
+    ScanPath scan =
+        std::ranges::min(plan_tree_scans(state, table, branch_conditions, {}), {}, get_scan_cost);
+    result.path.total_cost += scan.path.total_cost;
+    if (result.path.total_cost >= alternative.total_cost) return std::nullopt;
+    result.key_input_slots.merge(scan.key_input_slots);
+    node.inputs.push_back({scan.path.plan});
+    conditions.push_back(make_not(
+        make_expression(ExpressionKind::kCoalesce, TypeId::kBool, {branch, make_boolean(false)})));
+  }
+  result.path = attach_plan(result.path, std::move(node));
+  return result;
+}
+
+}  // namespace
+
+std::vector<ScanPath> plan_scans(PlannerState& state, const TableRelation& table,
+                                 const ExpressionList& conditions, const OrderRequest& order) {
+  std::vector<ScanPath> scans = plan_tree_scans(state, table, conditions, order);
+  // SKIP LOCKED may read without a snapshot, and then a row could move from one branch to another.
+  if (state.resumed_tree_id ||
+      (table.lock && table.lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked)) {
+    return scans;
+  }
+  std::size_t remaining_branch_count = kMaxBranchCount;
+  for (std::size_t index = 0; index < conditions.size(); ++index) {
+    const Expression& condition = *conditions[index];
+    if (condition.kind != ExpressionKind::kOr || condition.is_volatile() ||
+        condition.arguments.size() > remaining_branch_count) {
+      continue;
+    }
+    remaining_branch_count -= condition.arguments.size();
+    const Path cheapest = std::ranges::min(scans, {}, get_scan_cost).path;
+    if (auto scan = plan_branch_scans(state, table, conditions, index, cheapest)) {
+      scan->path.is_ordered = order.keys.empty();
+      scans.push_back(std::move(*scan));
+    }
   }
   return scans;
 }

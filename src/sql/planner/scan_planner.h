@@ -11,8 +11,9 @@ struct ScanPath {
   SlotSet key_input_slots;  // The slots that its key conditions read.
 };
 
-// Returns a scan that applies all of `conditions` for each usable tree of the table. There is at
-// least one. Precondition: the table is not virtual.
+// Returns a scan that applies all of `conditions` for each usable tree of the table, and any
+// cheaper union of scans for the branches of an OR. There is at least one. Precondition: the table
+// is not virtual.
 std::vector<ScanPath> plan_scans(PlannerState& state, const TableRelation& table,
                                  const ExpressionList& conditions, const OrderRequest& order);
 

@@ -31,6 +31,7 @@ class PlannerTest : public SqlTest {
         CREATE INDEX open_by_total ON bookings (total) WHERE state = 'open';
         CREATE TABLE tickets (booking bigint, number int, passenger text,
                               PRIMARY KEY (booking, number));
+        CREATE TABLE departures (day date UNIQUE, time timestamp UNIQUE, platform int);
         CREATE TABLE events (kind int, booking bigint))");
   }
 
@@ -121,7 +122,17 @@ TEST_F(PlannerTest, ChoosesExpectedOperators) {
       {"SELECT * FROM bookings WHERE state = 'paid' AND total = 1", "Seq Scan", "open_by_total"},
       {"SELECT id FROM bookings WHERE customer = 1 AND id > 5", "Index Only Scan", "Filter"},
       {"SELECT * FROM tickets WHERE (booking, number) > (5, 1) ORDER BY 1, 2 LIMIT 9",
-       "Index Cond: (booking >= 5)", "Sort"},
+       "((booking, number) >= (5, 1))", "Sort"},
+      {"SELECT * FROM tickets WHERE booking > 5 OR booking = 5 AND number > 1 ORDER BY 1, 2 LIMIT "
+       "9",
+       "Index Cond: (booking >= ", "Sort"},
+      {"SELECT * FROM bookings WHERE id = 1 OR customer = 2", "Append", "Seq Scan"},
+      {"SELECT * FROM bookings WHERE id = 1 OR state = 'paid'", "Seq Scan", "Append"},
+      {"SELECT * FROM bookings WHERE name LIKE current_user || '%' ORDER BY id", "by_name", "Seq"},
+      {"SELECT * FROM departures WHERE day < now()", "(day <= upper_bound(", "Seq Scan"},
+      {"SELECT * FROM departures WHERE time > now()", "(time >= lower_bound(", "Seq Scan"},
+      {"SELECT * FROM bookings WHERE customer = 1 AND total IN (SELECT kind FROM events)",
+       "Hash Right Semi Join", "Unique"},
       {"SELECT * FROM events ORDER BY kind LIMIT 3", "Top-N Sort", "Index"},
       {"SELECT min(id), max(customer) FROM bookings", "Backward using by_customer", "Sort"},
       {"SELECT count(*) FROM seats GROUP BY coach, service, seat", "GroupAggregate", "Sort"},
@@ -201,7 +212,7 @@ TEST_F(PlannerTest, KeepsOnlyShapeDeterminingLiteralsConstant) {
       make_plan("SELECT id FROM bookings WHERE state = @'paid' AND customer = @3")->literal_types,
       ElementsAre(kUnspecified, kInt4));
   EXPECT_THAT(make_plan("SELECT date @'today', date @'2030-01-01'")->literal_types,
-              ElementsAre(kUnspecified, kDate));
+              ElementsAre(kDate, kDate));
 }
 
 TEST_F(PlannerTest, DescribesResultColumns) {
