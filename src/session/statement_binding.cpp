@@ -69,7 +69,10 @@ sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldVal
   if (format == Format::kBinary) return sql::parse_binary_value(type, *bytes);
   sql::validate_utf8(*bytes);
   if (!sql::is_oid_alias_type(type)) {
-    return sql::parse_text_value(type, *bytes, session_.get_settings().format);
+    const WallTime time = session_.transaction->block_state == BlockState::kIdle
+                              ? session_.progress->arrival_time
+                              : session_.transaction->start_time;
+    return sql::parse_text_value(type, *bytes, session_.get_settings().format.copy_with_time(time));
   }
   StatementScope scope(environment_, session_, Purpose::kDescription);
   return sql::get_function_registry().parse_object_name(type, *bytes, scope.get_context());

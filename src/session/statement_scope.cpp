@@ -56,7 +56,8 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
     : environment_(environment),
       session_(session),
       access_(environment.transactions, session.id, session.interrupts, options),
-      format_settings_(session.get_settings().format),
+      format_settings_(
+          session.get_settings().format.copy_with_time(session.transaction->start_time)),
       context_{.access = access_,
                .session = *this,
                .random = environment.random,
@@ -122,7 +123,8 @@ void StatementScope::set_setting(std::string_view name, std::optional<std::strin
                                  bool is_local) {
   if (!changed_settings_) changed_settings_ = std::make_unique<Settings>(*session_.settings);
   changed_settings_->set_value(name, value, is_local);
-  format_settings_ = changed_settings_->get_parsed_values().format;
+  format_settings_ =
+      changed_settings_->get_parsed_values().format.copy_with_time(context_.transaction_time);
 }
 
 std::optional<std::int64_t> StatementScope::get_sequence_value(

@@ -250,7 +250,10 @@ ExpressionPtr bind_value_test(Scope& scope, const ast::ValueTest& node) {
   if (node.kind == Kind::kNull) {
     ExpressionList tests;
     for (const ExpressionPtr& field : bind_fields(scope, *node.operand, is_row(node.operand))) {
-      if (field->type_id == TypeId::kRecord) throw_unsupported("IS NULL on a record value");
+      if (field->type_id == TypeId::kRecord && !is_row(node.operand)) {
+        return make_function_call(scope.state, node.is_negated ? "is_complete_row" : "is_null_row",
+                                  {field}, node.operand->location);
+      }
       // Unlike other contexts, IS NULL does not determine the type of a parameter.
       const bool is_parameter =
           field->kind == ExpressionKind::kParameter && field->literal_usage == nullptr;

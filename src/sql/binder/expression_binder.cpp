@@ -57,10 +57,6 @@ class NodeBinder {
   }
 
   ExpressionPtr operator()(const ast::ColumnReference& node) {
-    if (node.is_star) {
-      throw_error_at(location_, sqlstate::kFeatureNotSupported,
-                     "whole-row reference is not supported");
-    }
     if (scope_.query == nullptr && scope_.relations.empty() &&
         scope_.clause.name.starts_with("DEFAULT")) {
       throw_error_at(location_, sqlstate::kFeatureNotSupported,

@@ -265,6 +265,7 @@ RelationPtr make_join(ast::Join::Kind kind, const RelationPtr& left, const Relat
 ScopeRelations bind_join(Scope& scope, const ast::Join& join, const ast::Alias& alias) {
   ScopeRelations relations = bind_from_item(scope, *join.left);
   const ScopeRelation left = relations.back();
+  const std::size_t left_count = relations.size();
   {
     ScopeRelations lateral_relations = scope.relations;
     for (const ScopeRelation& relation : relations) {
@@ -285,6 +286,14 @@ ScopeRelations bind_join(Scope& scope, const ast::Join& join, const ast::Alias& 
     bind_conjuncts(scope, join.condition, {"JOIN conditions"}, conditions);
   }
   result.relation = make_join(join.kind, left.relation, right.relation, std::move(conditions));
+
+  for (std::size_t index = 0; index < relations.size(); ++index) {
+    const auto nulling_kind = index < left_count ? ast::Join::Kind::kRight : ast::Join::Kind::kLeft;
+    if ((join.kind == nulling_kind || join.kind == ast::Join::Kind::kFull) &&
+        relations[index].row_marker == nullptr) {
+      relations[index].row_marker = std::make_shared<ExpressionPtr>();
+    }
+  }
 
   // An alias hides the inputs. Otherwise only those with a name remain useful.
   std::erase_if(relations, [&](const ScopeRelation& relation) {

@@ -25,13 +25,16 @@ ExpressionPtr attach_fields(Expression record,
 
 ExpressionPtr make_record(BinderState& state, std::span<const ScopeColumn> fields,
                           ast::Location location) {
-  ExpressionList values;
+  std::vector<Value> names;
+  ExpressionList values(1);
   auto descriptions = std::make_shared<std::vector<RecordField>>();
   for (const ScopeColumn& field : fields) {
+    names.push_back(Value::from_string(field.name));
     values.push_back(field.value);
     descriptions->push_back({field.name, field.value->type_id});
   }
-  return attach_fields(*make_function_call(state, "row", std::move(values), location),
+  values[0] = make_constant(Value::from_array(std::move(names)), TypeId::kTextArray);
+  return attach_fields(*make_function_call(state, "named_row", std::move(values), location),
                        std::move(descriptions));
 }
 

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/record_fields.h"
 
 namespace holdfast::sql {
 namespace {
@@ -92,6 +93,51 @@ ExpressionPtr import_column(Scope& scope, const Scope& owner, const ExpressionPt
   return import_outer_value(scope, owner, make_expression(std::move(located)));
 }
 
+std::vector<ScopeColumn> import_columns(Scope& scope, const Scope& owner,
+                                        const ScopeRelation& relation, ast::Location location) {
+  std::vector<ScopeColumn> columns = relation.columns;
+  for (ScopeColumn& column : columns) {
+    column.value = import_column(scope, owner, column.value, location);
+  }
+  return columns;
+}
+
+// Returns a value that is not NULL in any row of `relation`. It may add that value to the relation.
+ExpressionPtr make_row_marker(BoundStatement& statement, Relation& relation) {
+  const auto* table = std::get_if<TableRelation>(&relation.node);
+  if (table != nullptr && table->table->kind != RelationKind::kVirtualTable) {
+    return make_slot(table->get_key_slot(), TypeId::kBytea);
+  }
+  const Slot slot = statement.allocate_slot();
+  relation.node = InnerJoin{{make_relation(std::move(relation.node)),
+                             make_relation(ValuesNode{{{make_boolean(true)}}, {slot}})}};
+  return make_slot(slot, TypeId::kBool);
+}
+
+ExpressionPtr bind_whole_row(Scope& scope, RelationMatch match, ast::Location location) {
+  const auto [owner, relation] = match;
+  if (relation->is_scalar)
+    return import_column(scope, *owner, relation->columns[0].value, location);
+  if (scope.query == nullptr) throw_unsupported("a whole-row reference in a stored expression");
+  std::vector<ScopeColumn> fields = import_columns(scope, *owner, *relation, location);
+  // Column aliases do not rename the fields of a table's row.
+  if (const auto* table =
+          relation->relation ? std::get_if<TableRelation>(&relation->relation->node) : nullptr) {
+    const ScopeRelation original = make_table_scope(*table->table, {}, table->first_slot);
+    for (std::size_t index = 0; index < fields.size(); ++index)
+      fields[index].name = original.columns[index].name;
+  }
+  ExpressionPtr record = make_record(scope.state, fields, location);
+  if (relation->row_marker == nullptr) return record;
+  ExpressionPtr& marker = *relation->row_marker;
+  if (marker == nullptr) marker = make_row_marker(scope.state.statement, *relation->relation);
+  return copy_record_fields(
+      make_expression(ExpressionKind::kCase, TypeId::kRecord,
+                      {make_is_null(import_outer_value(scope, *owner, marker)),
+                       make_constant({}, TypeId::kRecord), record}),
+      *record);
+}
+
 }  // namespace
 
 void record_column_use(const Scope& scope, const Expression& value) {
@@ -108,6 +154,12 @@ void record_column_use(const Scope& scope, const Expression& value) {
 
 ExpressionPtr resolve_column(Scope& scope, const ast::ColumnReference& reference,
                              ast::Location location) {
+  if (reference.is_star) {
+    if (reference.names.empty()) {
+      throw_error_at(location, sqlstate::kSyntaxError, "* is not allowed in this context");
+    }
+    return bind_whole_row(scope, resolve_relation(scope, reference.names, location), location);
+  }
   const std::string& name = reference.names.back();
   ExpressionPtr value;
   if (reference.names.size() > 1) {
@@ -124,13 +176,10 @@ ExpressionPtr resolve_column(Scope& scope, const ast::ColumnReference& reference
     }
     if (value != nullptr) return import_column(scope, *owner, value, location);
   }
-  if (const auto [owner, relation] = find_relation(scope, {}, name, location);
-      relation != nullptr) {
-    check_referenceable(*relation, location);
-    if (relation->is_scalar)
-      return import_column(scope, *owner, relation->columns[0].value, location);
-    throw_error_at(location, sqlstate::kFeatureNotSupported,
-                   fmt::format("whole-row reference \"{}\" is not supported", name));
+  if (const RelationMatch match = find_relation(scope, {}, name, location);
+      match.relation != nullptr) {
+    check_referenceable(*match.relation, location);
+    return bind_whole_row(scope, match, location);
   }
   throw_error_at(location, sqlstate::kUndefinedColumn,
                  fmt::format("column \"{}\" does not exist", name));
@@ -138,23 +187,19 @@ ExpressionPtr resolve_column(Scope& scope, const ast::ColumnReference& reference
 
 std::vector<ScopeColumn> expand_star(Scope& scope, const ast::ColumnReference& reference,
                                      ast::Location location) {
-  std::vector<ScopeColumn> columns;
-  const auto append_columns = [&](const Scope& owner, const ScopeRelation& relation) {
-    for (const ScopeColumn& column : relation.columns) {
-      columns.push_back({column.name, import_column(scope, owner, column.value, location)});
-    }
-  };
   if (!reference.names.empty()) {
     const auto [owner, relation] = resolve_relation(scope, reference.names, location);
-    append_columns(*owner, *relation);
-    return columns;
+    return import_columns(scope, *owner, *relation, location);
   }
   if (scope.relations.empty()) {
     throw_error_at(location, sqlstate::kSyntaxError,
                    "SELECT * with no tables specified is not valid");
   }
+  std::vector<ScopeColumn> columns;
   for (const ScopeRelation& relation : scope.relations) {
-    if (relation.has_visible_columns) append_columns(scope, relation);
+    if (!relation.has_visible_columns) continue;
+    std::ranges::move(import_columns(scope, scope, relation, location),
+                      std::back_inserter(columns));
   }
   return columns;
 }

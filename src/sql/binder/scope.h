@@ -26,6 +26,9 @@ struct ScopeRelation {
   // False for the left input of a RIGHT or FULL join while its right input is bound.
   bool is_referenceable = true;
   bool is_scalar = false;  // A function with one column, for which `name` also stands.
+  // Set if an outer join may replace the row with NULLs. The first whole-row reference stores a
+  // value here that is NULL only in that case, and all copies of this entry share it.
+  std::shared_ptr<ExpressionPtr> row_marker;
 };
 
 using ScopeRelations = std::vector<ScopeRelation>;
@@ -86,7 +89,7 @@ class ScopedAssignment {
   Type previous_value_;
 };
 
-// Throws 42703, 42702 or 42P01. Precondition: `reference` is not a star.
+// Returns a column, or the record that `t` or `t.*` stands for. Throws 42703, 42702 or 42P01.
 ExpressionPtr resolve_column(Scope& scope, const ast::ColumnReference& reference,
                              ast::Location location);
 // Returns the columns of `*` or `t.*`.

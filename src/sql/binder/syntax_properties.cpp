@@ -47,7 +47,7 @@ DerivedName derive_name(const ast::Expression& expression) {
   return std::visit(
       Overloaded{
           [](const ast::ColumnReference& node) {
-            return node.is_star ? DerivedName{} : DerivedName{node.names.back(), true};
+            return node.names.empty() ? DerivedName{} : DerivedName{node.names.back(), true};
           },
           [](const ast::FunctionCall& node) { return DerivedName{node.name, true}; },
           [](const ast::KeywordFunction& node) { return DerivedName{node.name, true}; },

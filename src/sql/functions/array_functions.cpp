@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "common/sql_error.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/functions/string_search.h"
 #include "sql/types/comparison.h"
@@ -156,6 +157,26 @@ Value make_record(Arguments arguments, const CallContext& context) {
                             {context.argument_types.begin(), context.argument_types.end()});
 }
 
+// The first argument is the array of the names.
+Value make_named_record(Arguments arguments, const CallContext& context) {
+  if (context.argument_types[0] != kTextArray || arguments[0].is_null() ||
+      arguments[0].get_elements().size() != arguments.size() - 1 ||
+      std::ranges::any_of(arguments[0].get_elements(), &Value::is_null)) {
+    throw_sql_error(sqlstate::kInvalidParameterValue, "named_row needs one name for each field");
+  }
+  return Value::from_record({arguments.begin() + 1, arguments.end()},
+                            {context.argument_types.begin() + 1, context.argument_types.end()},
+                            arguments[0]);
+}
+
+// A record IS NULL if all of its fields are, and IS NOT NULL if none is.
+template <bool kIsNull>
+bool test_record_fields(const Value& record) {
+  if (record.is_null()) return kIsNull;
+  return std::ranges::all_of(record.get_elements(),
+                             [](const Value& field) { return field.is_null() == kIsNull; });
+}
+
 }  // namespace
 
 void add_array_functions(FunctionBuilder& builder) {
@@ -197,6 +218,12 @@ void add_array_functions(FunctionBuilder& builder) {
   }
   builder.add_function("row", {}, kRecord, make_record);
   builder.add_variadic_function("row", {kAny}, kRecord, make_record, Volatility::kImmutable);
+  builder.add_variadic_function("named_row", {kAny}, kRecord, make_named_record,
+                                Volatility::kImmutable);
+  builder.add_function("is_null_row", {kRecord}, kBool, call_adapted<test_record_fields<true>>)
+      .is_strict = false;
+  builder.add_function("is_complete_row", {kRecord}, kBool, call_adapted<test_record_fields<false>>)
+      .is_strict = false;
 }
 
 }  // namespace holdfast::sql

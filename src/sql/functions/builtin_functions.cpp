@@ -13,6 +13,7 @@ FunctionTable make_builtin_functions() {
   add_comparison_operators(builder);
   add_datetime_functions(builder);
   add_datetime_operators(builder);
+  add_datetime_parsing_functions(builder);
   add_encoding_functions(builder);
   add_formatting_functions(builder);
   add_json_constructors(builder);

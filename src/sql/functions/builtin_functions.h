@@ -14,6 +14,7 @@ void add_casts(FunctionBuilder& builder);
 void add_comparison_operators(FunctionBuilder& builder);
 void add_datetime_functions(FunctionBuilder& builder);
 void add_datetime_operators(FunctionBuilder& builder);
+void add_datetime_parsing_functions(FunctionBuilder& builder);
 void add_encoding_functions(FunctionBuilder& builder);
 void add_formatting_functions(FunctionBuilder& builder);
 void add_json_constructors(FunctionBuilder& builder);

@@ -191,15 +191,8 @@ std::string cast_argument_to_text(Arguments arguments, std::size_t index,
 }
 
 Value cast_via_text(Arguments arguments, const CallContext& context) {
-  const std::string text = format_argument(arguments, 0, context);
-  const FormatSettings& settings = context.get_format_settings();
-  if (context.execution == nullptr ||
-      get_type_info(context.result_type).category != TypeCategory::kDateTime) {
-    return parse_text_value(context.result_type, text, settings);
-  }
-  return Value::from_integer(
-      parse_datetime(context.result_type, text, settings,
-                     convert_wall_time_to_timestamp(context.execution->transaction_time)));
+  return parse_text_value(context.result_type, format_argument(arguments, 0, context),
+                          context.get_format_settings());
 }
 
 Value cast_array_elements(Arguments arguments, const CallContext& context) {

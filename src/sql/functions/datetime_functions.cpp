@@ -121,13 +121,15 @@ Value extract_field(std::string_view name, const Value& value, const CallContext
     field = extract_interval_field(unit, value.get_interval());
   } else if (type == kTime) {
     field = extract_time_field(unit, value.get_integer());
+  } else if (type == kDate && unit <= kHour && context.result_type == kNumeric) {
+    throw_unsupported_unit(name, type);
   } else if (type == kDate ? !is_finite_date(value.get_integer())
                            : !is_finite_timestamp(value.get_integer())) {
     field = extract_infinite_field(unit, value.get_integer() < 0);
   } else if (type != kDate) {
     field =
         extract_timestamp_field(unit, value.get_integer(), type, get_zone_of_type(type, context));
-  } else if (unit <= kHour && context.result_type == kFloat8) {
+  } else if (unit <= kHour) {
     field = make_numeric(0);  // Unlike extract, date_part treats a date as a timestamp.
   } else {
     field = extract_day_field(unit, convert_date_to_civil_day(value.get_integer()));

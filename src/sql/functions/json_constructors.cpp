@@ -21,7 +21,9 @@ void append_list_as_json(std::string& output, TypeId type, const Value& list,
   JsonWriter writer(output, is_record ? JsonKind::kObject : JsonKind::kArray, ",", ":");
   for (std::size_t index = 0; index < list.get_elements().size(); ++index) {
     if (is_record) {
-      writer.begin_field(fmt::format("f{}", index + 1));
+      const Value& names = list.get_field_names();
+      writer.begin_field(names.is_null() ? fmt::format("f{}", index + 1)
+                                         : std::string(names.get_elements()[index].get_string()));
     } else {
       writer.begin_element();
     }
@@ -85,14 +87,17 @@ Value convert_to_json(Arguments arguments, const CallContext& context) {
 }
 
 // Appends one element for each argument, or one field for each pair of arguments.
+// `list_prefix` precedes each later element that is an array or a record.
 template <JsonKind kKind>
 void append_members(std::string& json, JsonWriter& writer, Arguments arguments,
-                    const CallContext& context) {
+                    const CallContext& context, std::string_view list_prefix = {}) {
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     if (kKind == JsonKind::kObject) {
       writer.begin_field(format_key(arguments, index++, context));
     } else {
+      const bool is_first = json.size() == 1;
       writer.begin_element();
+      if (!is_first && arguments[index].get_kind() == Value::Kind::kList) json += list_prefix;
     }
     append_argument(json, arguments, index, context);
   }
@@ -116,7 +121,7 @@ class JsonAccumulator final : public Accumulator {
  public:
   void add_row(Arguments arguments, const CallContext& context) override {
     if (kKind == JsonKind::kObject && json_.size() == 1) json_.push_back(' ');
-    append_members<kKind>(json_, writer_, arguments, context);
+    append_members<kKind>(json_, writer_, arguments, context, "\n ");
   }
   [[nodiscard]] Value get_result(const CallContext& context) const override {
     if (json_.size() == 1) return {};
@@ -155,6 +160,7 @@ void add_json_constructors(FunctionBuilder& builder) {
         .is_strict = false;
   }
   builder.add_function("array_to_json", {kAnyArray}, kJson, convert_to_json, kStable);
+  builder.add_function("row_to_json", {kRecord}, kJson, convert_to_json, kStable);
 }
 
 }  // namespace holdfast::sql

@@ -200,14 +200,32 @@ std::string edit_path(string_view json, Arguments path, OptionalJson replacement
                                                  : concatenate_documents(json, addition);
 }
 
+void append_indented(std::string& output, string_view json, std::size_t depth) {
+  if (!is_json_container(json)) {
+    output += json;
+    return;
+  }
+  constexpr std::size_t kIndentationSize = 4;
+  output += json.front();
+  string_view separator = "\n";
+  for (JsonIterator iterator(json); const auto member = iterator.read_next(); separator = ",\n") {
+    output.append(separator).append((depth + 1) * kIndentationSize, ' ');
+    if (!member->key.empty()) output.append(member->key).append(": ");
+    append_indented(output, member->value, depth + 1);
+    check_value_size(output.size());
+  }
+  output.append("\n").append(depth * kIndentationSize, ' ').push_back(json.back());
+}
+
 // The arguments are the document, the path and, for jsonb_set, the value and create_if_missing.
 Value edit_document(Arguments arguments, const CallContext&) {
   const string_view json = arguments[0].get_string();
   require_kind(json, is_json_container(json), "array or object");
-  if (arguments[1].get_elements().empty()) return arguments[0];
   const OptionalJson replacement =
       arguments.size() > 2 ? OptionalJson(arguments[2].get_string()) : std::nullopt;
   const bool creates_missing = replacement && (arguments.size() < 4 || arguments[3].get_bool());
+  const bool is_empty = json.size() == 2;
+  if (arguments[1].get_elements().empty() || (is_empty && !creates_missing)) return arguments[0];
   // Normalizing enforces kMaxJsonDepth.
   return Value::from_string(
       normalize_jsonb(edit_path(json, arguments[1].get_elements(), replacement, creates_missing)));
@@ -331,6 +349,11 @@ void add_json_operators(FunctionBuilder& builder) {
   builder.add_with_optional_parameter("jsonb_set", {kJsonb, kTextArray, kJsonb, kBool}, kJsonb,
                                       edit_document);
   builder.add_function("jsonb_strip_nulls", {kJsonb}, kJsonb, call_adapted<strip_nulls>);
+  builder.add_function("jsonb_pretty", {kJsonb}, kText, [](string_view json) {
+    std::string output;
+    append_indented(output, json, 0);
+    return output;
+  });
 }
 
 }  // namespace holdfast::sql

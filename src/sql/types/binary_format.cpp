@@ -20,6 +20,7 @@ constexpr std::uint16_t kNumericNegative = 0x4000;
 constexpr std::uint16_t kNumericNaN = 0xC000;
 constexpr std::uint16_t kNumericPositiveInfinity = 0xD000;
 constexpr std::uint16_t kNumericNegativeInfinity = 0xF000;
+constexpr int kInfinityScale = 32;  // It has no meaning, but PostgreSQL sends it.
 
 void append_big_endian(std::string& output, std::int64_t number, int size) {
   const std::uint64_t bytes = __builtin_bswap64(number);
@@ -186,9 +187,9 @@ void append_binary_numeric(std::string& output, const Value& value) {
     case NumericClass::kNaN:
       return append_header(0, 0, kNumericNaN, 0);
     case NumericClass::kPositiveInfinity:
-      return append_header(0, 0, kNumericPositiveInfinity, 0);
+      return append_header(0, 0, kNumericPositiveInfinity, kInfinityScale);
     case NumericClass::kNegativeInfinity:
-      return append_header(0, 0, kNumericNegativeInfinity, 0);
+      return append_header(0, 0, kNumericNegativeInfinity, kInfinityScale);
     case NumericClass::kFinite:
       break;
   }

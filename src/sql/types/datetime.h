@@ -80,9 +80,8 @@ std::int64_t add_interval_to_timestamp(std::int64_t timestamp, const Interval& i
                                        const absl::TimeZone& zone = {});
 
 // Text input and output for `type` date, time, timestamp or timestamptz. The inputs "now", "today",
-// "tomorrow" and "yesterday" need `current_timestamp`.
-std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatSettings& settings,
-                            std::optional<std::int64_t> current_timestamp = std::nullopt);
+// "tomorrow" and "yesterday" need FormatSettings::transaction_time.
+std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatSettings& settings);
 enum class DateTimeStyle : std::uint8_t { kIso, kJson };
 void append_datetime(std::string& output, TypeId type, std::int64_t value,
                      const absl::TimeZone& zone, DateTimeStyle style = DateTimeStyle::kIso);

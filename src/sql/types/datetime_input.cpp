@@ -27,14 +27,13 @@ std::optional<int> find_name_index(std::span<const std::string_view> names, std:
 // time and a zone.
 class DateTimeParser {
  public:
-  DateTimeParser(TypeId type, std::string_view text, const FormatSettings& settings,
-                 std::optional<std::int64_t> current_timestamp)
+  DateTimeParser(TypeId type, std::string_view text, const FormatSettings& settings)
       : type_(type),
         text_(text),
         input_(ascii::trim_spaces(text)),
         zone_(settings.time_zone),
         is_day_first_(settings.is_day_first),
-        current_timestamp_(current_timestamp) {}
+        current_time_(settings.transaction_time) {}
 
   std::int64_t parse_value() {
     if (const auto timestamp = parse_special_value()) {
@@ -78,11 +77,11 @@ class DateTimeParser {
   std::int64_t read_number() { return convert_digits(ascii::consume_digits(input_)); }
 
   [[nodiscard]] std::int64_t get_current_timestamp() const {
-    if (!current_timestamp_) {
+    if (!current_time_) {
       throw_unsupported(
-          fmt::format("date/time value {} in a parameter or COPY", quote_input(text_)));
+          fmt::format("date/time value {} outside a transaction", quote_input(text_)));
     }
-    return *current_timestamp_;
+    return convert_wall_time_to_timestamp(*current_time_);
   }
 
   std::optional<std::int64_t> parse_special_value() {
@@ -242,7 +241,7 @@ class DateTimeParser {
   std::string_view input_;
   absl::TimeZone zone_;
   bool is_day_first_;
-  std::optional<std::int64_t> current_timestamp_;
+  std::optional<WallTime> current_time_;
 
   std::vector<std::string_view> date_numbers_;
   std::optional<int> month_;  // From a month name.
@@ -256,9 +255,8 @@ class DateTimeParser {
 
 }  // namespace
 
-std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatSettings& settings,
-                            std::optional<std::int64_t> current_timestamp) {
-  return DateTimeParser(type, text, settings, current_timestamp).parse_value();
+std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatSettings& settings) {
+  return DateTimeParser(type, text, settings).parse_value();
 }
 
 }  // namespace holdfast::sql

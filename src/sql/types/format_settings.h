@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "common/event_loop.h"
+
 namespace holdfast::sql {
 
 // The session settings that affect values. Output always has DateStyle ISO and IntervalStyle
@@ -15,6 +17,14 @@ struct FormatSettings {
   absl::TimeZone time_zone;  // Defaults to UTC.
   int extra_float_digits = 1;
   bool is_day_first = false;  // DateStyle DMY: the input "01/02/2024" is in February.
+  // The start of the transaction. Without it, inputs such as 'now' and 'today' fail with 0A000.
+  std::optional<WallTime> transaction_time;
+
+  [[nodiscard]] FormatSettings copy_with_time(WallTime time) const {
+    FormatSettings copy = *this;
+    copy.transaction_time = time;
+    return copy;
+  }
 };
 
 struct NamedTimeZone {

@@ -159,6 +159,7 @@ class IntervalParser {
     if (ascii::consume_character(input_, ':')) return parse_clock_time(number);
     if (ascii::consume_character(input_, '-')) {
       const Number months = read_unsigned_number(number.is_negative);
+      require_syntax(!input_.starts_with('-'));
       if (months.integer > 11) throw_field_overflow();
       add_quantity(number, TimeUnit::kYear);
       return add_quantity(months, TimeUnit::kMonth);

@@ -8,10 +8,10 @@ namespace holdfast::sql::storage_detail {
 namespace {
 
 // After each of these tags follow stored integers, then the bytes or the elements.
-constexpr std::uint8_t kFloatTag = kNullTag + 1;         // Bits.
-constexpr std::uint8_t kLongStringTag = kNullTag + 2;    // Size.
-constexpr std::uint8_t kIntervalTag = kNullTag + 3;      // Microseconds, days, months.
-constexpr std::uint8_t kListTag = kNullTag + 4;          // Type count, types, element count.
+constexpr std::uint8_t kFloatTag = kNullTag + 1;       // Bits.
+constexpr std::uint8_t kLongStringTag = kNullTag + 2;  // Size.
+constexpr std::uint8_t kIntervalTag = kNullTag + 3;    // Microseconds, days, months.
+constexpr std::uint8_t kListTag = kNullTag + 4;  // Type count, types, a record's names, count.
 constexpr std::uint8_t kSmallNumericTag = kNullTag + 8;  // Plus the scale. Coefficient.
 
 void append_tag(std::string& output, std::size_t tag) { output.push_back(static_cast<char>(tag)); }
@@ -42,9 +42,10 @@ std::string_view read_long_string(std::string_view& input) {
 Value read_list(std::string_view& input) {
   std::vector<TypeId> types(read_integer(input));
   for (TypeId& type : types) type = static_cast<TypeId>(read_integer(input));
+  Value names = types.empty() ? Value() : read_stored_value(input);
   std::vector<Value> elements(read_integer(input));
   for (Value& element : elements) read_stored_value(input, element);
-  return Value::from_record(std::move(elements), std::move(types));
+  return Value::from_record(std::move(elements), std::move(types), std::move(names));
 }
 
 }  // namespace
@@ -84,6 +85,7 @@ void append_general_value(std::string& output, const Value& value) {
       for (const TypeId type : value.get_field_types()) {
         append_integer(output, static_cast<std::int64_t>(type));
       }
+      if (!value.get_field_types().empty()) append_stored_value(output, value.get_field_names());
       append_integer(output, std::ssize(value.get_elements()));
       for (const Value& element : value.get_elements()) append_stored_value(output, element);
       return;

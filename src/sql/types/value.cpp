@@ -17,6 +17,7 @@ constexpr int kMaxListDepth = 32;
 struct Value::HeapList : HeapHeader {
   std::vector<Value> elements;
   std::vector<TypeId> field_types;
+  Value field_names;
   int depth;
 };
 
@@ -35,8 +36,9 @@ Value Value::from_long_string(std::string_view bytes) {
   return {Kind::kHeapString, HeapPointer{header}};
 }
 
-Value Value::from_record(std::vector<Value> fields, std::vector<TypeId> field_types) {
-  std::size_t size = fields.size() * sizeof(Value);
+Value Value::from_record(std::vector<Value> fields, std::vector<TypeId> field_types,
+                         Value field_names) {
+  std::size_t size = fields.size() * sizeof(Value) + field_names.get_heap_size();
   int depth = 1;
   for (const Value& field : fields) {
     size += field.get_heap_size();
@@ -49,8 +51,11 @@ Value Value::from_record(std::vector<Value> fields, std::vector<TypeId> field_ty
     throw_sql_error(sqlstate::kProgramLimitExceeded,
                     fmt::format("record nesting exceeds the maximum depth of {}", kMaxListDepth));
   }
-  auto* list = new HeapList{
-      {.reference_count = 1, .size = size}, std::move(fields), std::move(field_types), depth};
+  auto* list = new HeapList{{.reference_count = 1, .size = size},
+                            std::move(fields),
+                            std::move(field_types),
+                            std::move(field_names),
+                            depth};
   return {Kind::kList, HeapPointer{list}};
 }
 
@@ -60,6 +65,10 @@ std::span<const Value> Value::get_elements() const {
 
 std::span<const TypeId> Value::get_field_types() const {
   return static_cast<const HeapList*>(get_header())->field_types;
+}
+
+const Value& Value::get_field_names() const {
+  return static_cast<const HeapList*>(get_header())->field_names;
 }
 
 void Value::release_heap_payload(HeapHeader* header, Kind kind) noexcept {

@@ -104,7 +104,11 @@ class Value {
   static Value from_array(std::vector<Value> elements) {
     return from_record(std::move(elements), {});
   }
-  static Value from_record(std::vector<Value> fields, std::vector<TypeId> field_types);
+  static Value from_record(std::vector<Value> fields, std::vector<TypeId> field_types) {
+    return from_record(std::move(fields), std::move(field_types), Value());
+  }
+  static Value from_record(std::vector<Value> fields, std::vector<TypeId> field_types,
+                           Value field_names);
 
   [[nodiscard]] Kind get_kind() const { return data_.kind; }
   [[nodiscard]] bool is_null() const { return data_.kind == Kind::kNull; }
@@ -126,6 +130,8 @@ class Value {
   // The elements of an array or the fields of a record.
   [[nodiscard]] std::span<const Value> get_elements() const;
   [[nodiscard]] std::span<const TypeId> get_field_types() const;
+  // An array of strings, or NULL if the record's fields have no names. Comparisons ignore it.
+  [[nodiscard]] const Value& get_field_names() const;
 
   // The bytes that this value references beyond sizeof(Value), for memory accounting.
   [[nodiscard]] std::size_t get_heap_size() const { return is_on_heap() ? get_header()->size : 0; }

@@ -232,6 +232,7 @@ void TestSession::run_in_view(bool is_read_only_query, AccessOptions options,
   try {
     DataAccess access(transactions, id_, interrupts_, options);
     const WallTime time = database_.loop.get_wall_time();
+    format_settings.transaction_time = time;
     ExecutionContext context{.access = access,
                              .session = *this,
                              .random = database_.random,
