@@ -1,0 +1,25 @@
+CREATE TABLE sales (id int PRIMARY KEY, region text, amount numeric(8,2), sold timestamp);
+CREATE INDEX ON sales (sold);
+INSERT INTO sales SELECT n, chr(97 + n % 3), n * 1.25, timestamp '2024-03-31' + n * interval '20 min' FROM generate_series(1, 30) n;
+-- The local times from 02:00 to 03:00 do not exist in the session's zone.
+SELECT id FROM sales WHERE sold >= timestamptz '2024-03-31 03:20' ORDER BY id LIMIT 5;
+SELECT id FROM sales WHERE sold = timestamptz '2024-03-31 03:20' ORDER BY id;
+SELECT id FROM sales WHERE sold < timestamptz '2024-03-31 03:20' ORDER BY id;
+SELECT count(*) FROM sales WHERE sold BETWEEN timestamptz '-infinity' AND timestamptz '294276-12-31 23:00Z';
+SELECT count(*) FROM sales WHERE sold < now();
+SELECT DISTINCT ON (region) region, id FROM sales ORDER BY region, amount DESC;
+SELECT region, avg(amount), avg(id), stddev(amount), string_agg(id::text, ',' ORDER BY id) FROM sales GROUP BY 1 ORDER BY sum(amount);
+SELECT id, row_number() OVER w, lag(amount) OVER w, ntile(4) OVER w, sum(id) OVER (w ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM sales WINDOW w AS (PARTITION BY region ORDER BY id) ORDER BY id;
+SELECT * FROM sales a NATURAL JOIN (VALUES (1, 'b'), (2, 'b')) v (id, region);
+SELECT * FROM (VALUES (1), (2)) a (k) FULL JOIN (VALUES (2.0), (3)) b (k) USING (k) ORDER BY k;
+SELECT id FROM sales ORDER BY id OFFSET 3 ROWS FETCH FIRST 2 ROWS ONLY;
+SELECT id FROM sales WHERE (id, region) IN ((1, 'b'), (2, 'b'), (3, 'a')) ORDER BY id;
+SELECT ARRAY(SELECT id FROM sales WHERE id < 4 ORDER BY id DESC);
+SELECT (SELECT id FROM sales);
+SELECT * FROM unnest(ARRAY[1, 2], ARRAY['a']) WITH ORDINALITY;
+UPDATE sales SET (region, amount) = ('z', DEFAULT) WHERE id = 1 RETURNING *;
+UPDATE sales SET id = id + 100, sold = sold + interval '1 year' WHERE id < 3 OR id > 100 OR sold > '2024-03-31 09:30';
+WITH moved AS (DELETE FROM sales WHERE id > 100 RETURNING *) INSERT INTO sales SELECT -id, region FROM moved;
+SELECT * FROM sales ORDER BY id;
+SELECT jsonb_pretty('{"a": [], "b": {}, "c": [1, {"d": null}]}');
+SELECT to_timestamp('2024-03-05T10:11:12.5', 'YYYY-MM-DD"T"HH24:MI:SS.US'), to_date('Tue, 5 Mar 2024', 'Dy, FMDD Mon YYYY');

@@ -1,0 +1,21 @@
+"""PostgreSQL is the oracle for generated SQL. ORACLE_SEEDS=100:500 selects other seeds."""
+
+import os
+
+import pytest
+from sql_oracle.scenario import Scenario
+
+SEEDS = range(*map(int, os.environ.get("ORACLE_SEEDS", "0:12").split(":")))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_scalar_expressions_match_postgres(servers, seed):
+    Scenario(servers, seed).run_scalar_steps(step_count=200)
+    assert not servers.differences, "\n".join(servers.differences)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_queries_writes_and_ddl_match_postgres(servers, seed):
+    scenario = Scenario(servers, seed)
+    scenario.run_table_steps(step_count=100)
+    assert not servers.differences, ";\n".join(scenario.ddl_statements + servers.differences[:1])

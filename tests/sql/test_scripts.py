@@ -1,0 +1,56 @@
+"""PostgreSQL is the oracle for the statements in scripts/, one on each line."""
+
+from pathlib import Path
+
+import psycopg
+import pytest
+from sql_oracle.comparison import EXACT_ORDER
+
+SCRIPT_PATHS = sorted(Path(__file__).with_name("scripts").glob("*.sql"))
+
+
+@pytest.mark.parametrize("path", SCRIPT_PATHS, ids=lambda path: path.stem)
+def test_script_matches_postgres(servers, path):
+    for line in path.read_text().splitlines():
+        if line and not line.startswith("--"):
+            servers.compare_statement(line, EXACT_ORDER)
+    assert not servers.differences, "\n".join(servers.differences)
+
+
+@pytest.mark.parametrize("value", [b"now", b"today", b"tomorrow"])
+def test_relative_time_parameter_uses_the_transaction_time(servers, value):
+    statement = b"SELECT $1::timestamptz = '%s'::text::timestamptz" % value
+    outcome = servers.compare_request(
+        statement.decode(), lambda connection: connection.exec_params(statement, [value])
+    )
+    assert (outcome.rows, servers.differences) == (((b"t",),), [])
+
+
+def test_now_in_copy_is_the_transaction_time(server_uris):
+    with psycopg.connect(server_uris[1]) as connection:
+        connection.execute("CREATE TABLE copied_times (time timestamptz)")
+        with connection.cursor().copy("COPY copied_times FROM STDIN") as copy:
+            copy.write("now\n")
+        assert connection.execute("SELECT time = now() FROM copied_times").fetchall() == [(True,)]
+
+
+@pytest.mark.parametrize(
+    "action",
+    [
+        "ADD PRIMARY KEY (id)",
+        "DROP COLUMN note",
+        "RENAME TO renamed_children",
+    ],
+)
+def test_ddl_keeps_a_deferred_check(server_uris, action):
+    """PostgreSQL refuses such DDL, so it cannot be the oracle here."""
+    with psycopg.connect(server_uris[1]) as connection:
+        connection.execute(
+            """CREATE TABLE parents (id int PRIMARY KEY);
+            CREATE TABLE children (id int, note text,
+                parent_id int REFERENCES parents DEFERRABLE INITIALLY DEFERRED);
+            INSERT INTO parents VALUES (7);
+            INSERT INTO children VALUES (1, 'a', 5)"""
+        )
+        with pytest.raises(psycopg.errors.ForeignKeyViolation):
+            connection.execute(f"ALTER TABLE children {action}; COMMIT")

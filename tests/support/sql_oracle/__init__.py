@@ -1,0 +1,1 @@
+"""Generates SQL from a seed, and compares Holdfast's answers with PostgreSQL's."""

@@ -1,0 +1,157 @@
+"""Runs the statements of one seed in each protocol."""
+
+from random import Random
+
+from .comparison import ANY_ORDER, EXACT_ORDER, read_outcome
+from .expressions import Column
+from .statements import StatementGenerator
+from .values import draw_literals, get_domain_type, get_type_oid, insert_literals, insert_parameters
+
+TABLE_NAMES = ["t0", "t1", "t2"]
+ISOLATION_LEVELS = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"]
+COLUMN_QUERY = """
+    SELECT attname, replace(typname, '_int4', 'int4[]'), EXISTS (
+        SELECT FROM pg_index WHERE indrelid = attrelid AND indisunique
+        AND pg_get_indexdef(indexrelid) ~ ('\\m' || attname || '\\M'))
+    FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
+    WHERE attrelid = '{}'::regclass AND attnum > 0 ORDER BY attnum"""
+
+
+class Scenario:
+    def __init__(self, servers, seed):
+        self.servers = servers
+        self.random = Random(seed)
+        self.generator = StatementGenerator(self.random)
+        self.ddl_statements = []
+
+    def encode_parameter(self, domain, value, is_binary):
+        if value is None or not is_binary:
+            return None if value is None else value.encode()
+        type_oids = [get_type_oid(get_domain_type(domain))]
+        result = self.servers.postgres.exec_params(
+            b"SELECT $1", [value.encode()], type_oids, [0], 1
+        )
+        return result.get_value(0, 0)
+
+    def run_prepared(self, shape, executions, tolerance):
+        text = insert_parameters(shape)
+        is_binary = self.generator.draw_flag(0.5)
+        type_oids = [
+            get_type_oid(get_domain_type(domain)) if is_typed or is_binary else 0
+            for domain, _, is_typed in executions[0].values()
+        ]
+        outcome = self.servers.compare_request(
+            text, lambda connection: connection.prepare(b"", text.encode(), type_oids)
+        )
+        for literals in [] if outcome.sqlstate else executions:
+            values = [self.encode_parameter(*item[:2], is_binary) for item in literals.values()]
+            formats = [int(is_binary)] * len(values)
+
+            def execute_statement(connection):
+                # Encoding the parameters has replaced PostgreSQL's unnamed statement.
+                if connection is self.servers.postgres and is_binary:
+                    result = connection.exec_params(text.encode(), values, type_oids, formats, 1)
+                else:
+                    result = connection.exec_prepared(b"", values, formats, int(is_binary))
+                return read_outcome(connection, result)
+
+            description = f"{insert_literals(shape, literals)} -- parameters, {is_binary=}"
+            outcome = self.servers.compare_outcomes(description, execute_statement, tolerance)
+            if outcome.sqlstate and outcome.transaction_status:
+                return
+
+    def run_shape(self, shape, tolerance, has_edge_values=False):
+        """Execute `shape` with several sets of literals, which share a cached plan."""
+        executions = [draw_literals(self.random, shape, has_edge_values) for _ in range(3)]
+        if self.generator.draw_flag(0.4):
+            self.run_prepared(shape, executions, tolerance)
+            return
+        for literals in executions:
+            self.servers.compare_statement(insert_literals(shape, literals), tolerance)
+
+    def run_cursor(self, is_in_transaction):
+        shape, tolerance = self.generator.make_statement_query()
+        if " FOR SHARE" in shape or " FOR UPDATE" in shape:
+            return  # Such a cursor skips the rows that its own transaction changes.
+        hold = "" if is_in_transaction else "WITH HOLD "
+        text = f"DECLARE c NO SCROLL CURSOR {hold}FOR {self.generator.fix_literals(shape)}"
+        if self.servers.compare_statement(text).sqlstate:
+            return
+        self.run_shape(*self.generator.make_write())
+        self.servers.compare_cursor(text, self.random.choice([1, 3, 50]), tolerance)
+        self.servers.compare_statement("CLOSE c")
+
+    def run_ddl(self, statement):
+        if not self.servers.compare_statement(statement).sqlstate:
+            self.ddl_statements.append(statement)
+
+    def run_step(self, is_in_transaction):
+        choice = self.random.random()
+        if choice < 0.55:
+            self.run_shape(*self.generator.make_statement_query())
+        elif choice < 0.65:
+            self.run_cursor(is_in_transaction)
+        elif choice < 0.95:
+            self.run_shape(*self.generator.make_write())
+        # PostgreSQL refuses DDL on a table with deferred checks, which Holdfast does not.
+        elif not self.servers.compare_statement("SET CONSTRAINTS ALL IMMEDIATE").sqlstate:
+            self.run_ddl(self.generator.make_ddl())
+
+    def run_transaction(self):
+        compare = self.servers.compare_statement
+        compare(f"BEGIN ISOLATION LEVEL {self.random.choice(ISOLATION_LEVELS)}")
+        compare("SAVEPOINT s")
+        for _ in range(self.random.randint(1, 8)):
+            self.run_step(is_in_transaction=True)
+            command = self.random.choice(
+                ["SAVEPOINT s"] * 4
+                + ["RELEASE s; SAVEPOINT s", "ROLLBACK TO s", "SET CONSTRAINTS ALL DEFERRED"]
+                + ["SET CONSTRAINTS ALL IMMEDIATE"]
+            )
+            if compare(command).sqlstate:
+                compare("ROLLBACK TO s")
+            if self.servers.differences:
+                break
+            self.load_schema()
+        compare(self.random.choice(["COMMIT", "COMMIT", "ROLLBACK"]))
+
+    def load_schema(self, table_names=TABLE_NAMES):
+        self.generator.tables = {
+            table_name: [
+                Column(name.decode(), type_name.decode(), is_unique_key == b"t")
+                for name, type_name, is_unique_key in self.servers.query_postgres(
+                    COLUMN_QUERY.format(table_name)
+                )
+            ]
+            for table_name in table_names
+        }
+
+    def create_tables(self):
+        self.servers.compare_statement(f"DROP TABLE IF EXISTS {', '.join(TABLE_NAMES)}")
+        for index, name in enumerate(TABLE_NAMES):
+            parent_name = self.random.choice(TABLE_NAMES[: index + 1])
+            self.run_ddl(self.generator.make_create_table(name, parent_name))
+        self.load_schema()
+        for _ in range(self.random.randint(0, 10)):
+            self.run_ddl(self.generator.make_create_index())
+        for name, columns in self.generator.tables.items():
+            for _ in range(15):
+                self.run_shape(self.generator.make_insert(name, columns, 1), ANY_ORDER)
+
+    def run_table_steps(self, step_count):
+        """Stop at the first difference, after which the databases may differ."""
+        self.create_tables()
+        for _ in range(step_count):
+            if self.servers.differences:
+                return
+            self.load_schema()
+            if self.generator.draw_flag(0.15):
+                self.run_transaction()
+            else:
+                self.run_step(is_in_transaction=False)
+        for name in TABLE_NAMES:
+            self.servers.compare_statement(f"SELECT * FROM {name} ORDER BY id", EXACT_ORDER)
+
+    def run_scalar_steps(self, step_count):
+        for _ in range(step_count):
+            self.run_shape(self.generator.make_scalar_query(), EXACT_ORDER, has_edge_values=True)
