@@ -109,8 +109,7 @@ OptionalText normalize_search_path(std::string_view value) {
 // For settings whose other values would change results in a way that is not implemented.
 template <const std::string_view& kOnlyValue>
 OptionalText require_value(std::string_view value) {
-  const std::string canonical_value =
-      normalize_boolean(value).value_or(convert_to_lowercase(value));
+  std::string canonical_value = normalize_boolean(value).value_or(convert_to_lowercase(value));
   if (canonical_value != kOnlyValue) {
     throw_unsupported(fmt::format("the value \"{}\" (only \"{}\" is)", value, kOnlyValue));
   }
