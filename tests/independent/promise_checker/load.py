@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import itertools
 import multiprocessing
 from collections.abc import Awaitable, Callable, Iterator
@@ -29,7 +30,8 @@ WORKLOAD_MIX: list[tuple[Iteration, int, int]] = [
     (workloads.run_infrequent_statements, 5, 1),
     (workloads.run_long_transaction, 2, 1),
     (workloads.run_booking, 2, 1),
-    (workloads.run_lock_queue, 1, 6),
+    (workloads.run_slow_lock_queue, 1, 6),
+    (workloads.run_fast_lock_queue, 1, 10),
 ]
 
 
@@ -98,6 +100,8 @@ def run_load(
     end_time = get_time() + duration
 
     def run_process(index: int) -> None:
+        # A full collection scans the whole history, and would be recorded as a stall of seconds.
+        gc.set_threshold(*gc.get_threshold()[:2], 2**31 - 1)
         asyncio.run(run_worker(address, seed, end_time, index, output_directory))
 
     context = multiprocessing.get_context("fork")

@@ -65,7 +65,8 @@ class Recorder:
         self.random = random.Random(f"{seed}/{index}")
         self.session = session
         self.transactions: list[Transaction] = []
-        self._transport = transport
+        self.transport = transport
+        self.request_count = 0
         self._id_count = 0
 
     def create_unique_id(self) -> int:
@@ -77,7 +78,7 @@ class Recorder:
         """Records the requests of the body as one transaction, and rolls back if one fails."""
         await self._ensure_session()
         name = f"{self.index}/{len(self.transactions)}"
-        transaction = Transaction(name, workload, self._transport)
+        transaction = Transaction(name, workload, self.transport)
         self.transactions.append(transaction)
         try:
             yield transaction
@@ -96,6 +97,7 @@ class Recorder:
         template = TEMPLATES[action]
         request = Request(action, list(arguments), template % arguments, get_time())
         self.transactions[-1].requests.append(request)
+        self.request_count += 1
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT):
                 await self.session.execute_request(request, template)

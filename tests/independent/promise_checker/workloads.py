@@ -7,7 +7,7 @@ race with inserts.
 
 import asyncio
 
-from promise_checker.history import Action, Workload, get_time
+from promise_checker.history import Action, Transport, Workload, get_time
 from promise_checker.recorder import Recorder
 
 KEYS_PER_SECOND = 24
@@ -16,6 +16,7 @@ ZIPF_WEIGHTS = [1 / rank for rank in range(1, KEYS_PER_SECOND + 1)]
 FIRST_PRIVATE_KEY = 10**12
 # The time for a request to pass from its socket to the gateway's connection to the primary.
 FORWARDING_DELAY = 0.05
+POLL_INTERVAL = 0.001
 
 
 def choose_contended_key(client: Recorder) -> int:
@@ -120,12 +121,9 @@ async def run_booking(client: Recorder) -> None:
         await client.run_action(Action.COMMIT)
 
 
-async def wait_for_lock(client: Recorder, key: int, is_sending: asyncio.Event) -> None:
+async def wait_for_lock(client: Recorder, key: int) -> None:
     async with client.record_transaction(Workload.LOCK_QUEUE):
-        try:
-            await client.run_action(Action.BEGIN)
-        finally:
-            is_sending.set()
+        await client.run_action(Action.BEGIN)
         await client.append_element(key)
         await client.run_action(Action.COMMIT)
 
@@ -136,23 +134,22 @@ async def enqueue_waiter(observer: Recorder, waiter: Recorder, key: int) -> asyn
     Both sessions share one connection to the primary. So the reply to a later request of
     `observer` shows that the primary has received and mirrored the request of `waiter`.
     """
-    is_sending = asyncio.Event()
-    task = asyncio.create_task(wait_for_lock(waiter, key, is_sending))
-    await asyncio.wait(
-        (task, asyncio.create_task(is_sending.wait())), return_when="FIRST_COMPLETED"
-    )
-    transaction = waiter.transactions[-1]
-    while len(transaction.requests) == 1 and not task.done():
+    append_number = waiter.request_count + 2
+    task = asyncio.create_task(wait_for_lock(waiter, key))
+    while waiter.request_count < append_number and not task.done():
+        await asyncio.sleep(POLL_INTERVAL)
+    if waiter.transport == Transport.GATEWAY:
         await asyncio.sleep(FORWARDING_DELAY)
-    await asyncio.sleep(FORWARDING_DELAY)
     async with observer.record_transaction(Workload.PRIVATE):
         await observer.run_action(Action.PING)
-        transaction.enqueue_time = get_time()
+        waiter.transactions[-1].enqueue_time = get_time()
     return task
 
 
-async def run_lock_queue(holder: Recorder, observer: Recorder, *waiters: Recorder) -> None:
-    """Holds a lock for about 2 s, while `waiters` queue for it and `observer` tries to take it."""
+async def run_lock_queue(
+    probe_count: int, holder: Recorder, observer: Recorder, *waiters: Recorder
+) -> None:
+    """Holds a lock while `waiters` queue for it and `observer` tries `probe_count` times."""
     key = create_private_key(holder)
     tasks = []
     async with holder.record_transaction(Workload.PRIVATE):
@@ -162,9 +159,19 @@ async def run_lock_queue(holder: Recorder, observer: Recorder, *waiters: Recorde
         await holder.append_element(key)
         for waiter in holder.random.sample(waiters, len(waiters)):
             tasks.append(await enqueue_waiter(observer, waiter, key))
-        for _ in range(holder.random.randint(5, 30)):
+        for _ in range(probe_count):
             await asyncio.sleep(0.1)
             async with observer.record_transaction(Workload.LOCK_QUEUE):
                 await observer.run_action(Action.LOCK_NOWAIT, key)
         await holder.run_action(Action.COMMIT)
     await asyncio.gather(*tasks)
+
+
+async def run_slow_lock_queue(*clients: Recorder) -> None:
+    """Mostly waits, so that a takeover meets a full queue."""
+    await run_lock_queue(clients[0].random.randint(5, 30), *clients)
+
+
+async def run_fast_lock_queue(*clients: Recorder) -> None:
+    """Never idles, so that a takeover meets a lock that is passing to the next waiter."""
+    await run_lock_queue(0, *clients)
