@@ -129,6 +129,39 @@ TEST_F(LockTableTest, ReleasesManyLocksAtOnce) {
   EXPECT_EQ(acquire_lock(3, kShared, make_key("5")), kQueued);
 }
 
+TEST_F(LockTableTest, ReleasesBySavepointNumberOnANodeThatJoinedByImage) {
+  const auto acquire_numbered = [&](std::string_view key, std::uint64_t number) {
+    return table->acquire_lock(
+        SessionId{1},
+        {kTree, kExclusive, LockScope::kTransaction, make_key(key), SavepointNumber{number}},
+        WaitPolicy::kWait, signal);
+  };
+  EXPECT_EQ(acquire_numbered("a", 0), kGranted);
+  EXPECT_EQ(acquire_numbered("a", 2), kGranted);
+  EXPECT_EQ(acquire_numbered("b", 2), kGranted);
+  EXPECT_EQ(acquire_numbered("c", 3), kGranted);
+  // As for a cursor from before the savepoint.
+  EXPECT_EQ(acquire_numbered("b", 1), kGranted);
+  EXPECT_EQ(table->get_state().get_lock_count(), 4U);
+
+  auto follower = std::make_unique<LockTable>(scheduler);
+  table->get_state().produce_image(
+      SessionId{1}, [&](const LockRecord& record) { follower->get_state().apply_record(record); });
+  table = std::move(follower);
+  table->set_record_writer(writer);
+  EXPECT_EQ(acquire_lock(2, kShared, make_key("a")), kQueued);
+  EXPECT_EQ(acquire_lock(3, kShared, make_key("b")), kQueued);
+  EXPECT_EQ(acquire_lock(4, kShared, make_key("c")), kQueued);
+  EXPECT_EQ(acquire_lock(5, kExclusive, make_key("c")), kQueued);
+  EXPECT_THAT(table->find_blockers(SessionId{5}), ElementsAre(SessionId{1}, SessionId{4}));
+  table->release_transaction_locks(SessionId{1}, SavepointNumber{2});
+  EXPECT_THAT(get_waiters(), ElementsAre(2, 3, 5));
+  release_locks(1);
+  EXPECT_THAT(get_waiters(), ElementsAre(5));
+  EXPECT_EQ(table->get_memory_size(SessionId{1}), 0U);
+  EXPECT_EQ(table->get_state().get_transaction_count(), 3U);
+}
+
 // Random requests never yield conflicting holders, and never leave every session waiting.
 TEST_F(LockTableTest, KeepsItsInvariantsUnderRandomRequests) {
   struct Request {
