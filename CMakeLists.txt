@@ -12,6 +12,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 option(HOLDFAST_BUILD_TESTS "Build the test programs" ON)
 set(HOLDFAST_SANITIZER "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
+option(HOLDFAST_LIBFUZZER "Add coverage instrumentation and link tests/fuzz with libFuzzer" OFF)
 
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
 # GCC 12 reports false positives for these inside std::string, std::optional and std::variant.
@@ -20,6 +21,12 @@ if(HOLDFAST_SANITIZER)
   add_compile_options(-fsanitize=${HOLDFAST_SANITIZER} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${HOLDFAST_SANITIZER})
+  # Bounds checks for std::vector, std::span, std::string_view and std::optional.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+  set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG")
+endif()
+if(HOLDFAST_LIBFUZZER)
+  add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 
 include(cmake/dependencies.cmake)

@@ -1,6 +1,7 @@
 #include "common/fiber.h"
 
 #include <sanitizer/asan_interface.h>
+#include <sanitizer/tsan_interface.h>
 #include <sys/mman.h>
 
 #include <new>
@@ -12,6 +13,9 @@
 
 #if defined(__SANITIZE_ADDRESS__) || __has_feature(address_sanitizer)
 #define HOLDFAST_HAS_ADDRESS_SANITIZER
+#endif
+#if defined(__SANITIZE_THREAD__) || __has_feature(thread_sanitizer)
+#define HOLDFAST_HAS_THREAD_SANITIZER
 #endif
 
 namespace holdfast {
@@ -80,6 +84,9 @@ Fiber::Fiber(std::function<void()> body) : body_(std::move(body)) {}
 Fiber::~Fiber() {
   HOLDFAST_CHECK(!fiber_context_);
   if (stack_ != nullptr) stack_pool.release_stack(stack_);
+#ifdef HOLDFAST_HAS_THREAD_SANITIZER
+  if (sanitizer_fiber_ != nullptr) __tsan_destroy_fiber(sanitizer_fiber_);
+#endif
 }
 
 void Fiber::create_context() {
@@ -97,6 +104,13 @@ void Fiber::create_context() {
 }
 
 void Fiber::resume() {
+#ifdef HOLDFAST_HAS_THREAD_SANITIZER
+  // The switch precedes create_context(), which enters functions on the new stack that never
+  // return and would otherwise stay on the caller's shadow call stack.
+  void* const caller_fiber = __tsan_get_current_fiber();
+  if (sanitizer_fiber_ == nullptr) sanitizer_fiber_ = __tsan_create_fiber(0);
+  __tsan_switch_to_fiber(sanitizer_fiber_, 0);
+#endif
   if (!has_started()) create_context();
   const std::byte* caller_limit = std::exchange(current_stack_limit, stack_ + kStackReserve);
 #ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
@@ -106,6 +120,9 @@ void Fiber::resume() {
   fiber_context_ = std::move(fiber_context_).resume();
 #ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
   __sanitizer_finish_switch_fiber(caller_fake_stack, nullptr, nullptr);
+#endif
+#ifdef HOLDFAST_HAS_THREAD_SANITIZER
+  __tsan_switch_to_fiber(caller_fiber, 0);
 #endif
   current_stack_limit = caller_limit;
 }

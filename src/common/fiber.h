@@ -35,6 +35,7 @@ class Fiber {
   boost::context::fiber caller_context_;
 
   // Used only in sanitizer builds.
+  [[maybe_unused]] void* sanitizer_fiber_ = nullptr;
   [[maybe_unused]] void* fake_stack_ = nullptr;
   [[maybe_unused]] const void* caller_stack_ = nullptr;
   [[maybe_unused]] std::size_t caller_stack_size_ = 0;
