@@ -8,14 +8,18 @@
 
 namespace holdfast::storage {
 
+bool BlockAllocator::is_used(BlockNumber block) const {
+  return block < block_count_ &&
+         ((free_bits_[block / kBitsPerWord] >> (block % kBitsPerWord)) & 1) == 0;
+}
+
 void BlockAllocator::mark_used(BlockNumber block) {
   while (block_count_ <= block) {
     if (block_count_ % kBitsPerWord == 0) free_bits_.push_back(0);
     release_block(static_cast<BlockNumber>(block_count_++));
   }
-  const std::uint64_t mask = std::uint64_t{1} << (block % kBitsPerWord);
-  HOLDFAST_CHECK((free_bits_[block / kBitsPerWord] & mask) != 0);
-  free_bits_[block / kBitsPerWord] &= ~mask;
+  HOLDFAST_CHECK(!is_used(block));
+  free_bits_[block / kBitsPerWord] &= ~(std::uint64_t{1} << (block % kBitsPerWord));
   --free_count_;
 }
 
@@ -35,9 +39,8 @@ BlockNumber BlockAllocator::allocate_block() {
 }
 
 void BlockAllocator::release_block(BlockNumber block) {
-  const std::uint64_t mask = std::uint64_t{1} << (block % kBitsPerWord);
-  HOLDFAST_CHECK((free_bits_[block / kBitsPerWord] & mask) == 0);
-  free_bits_[block / kBitsPerWord] |= mask;
+  HOLDFAST_CHECK(is_used(block));
+  free_bits_[block / kBitsPerWord] |= std::uint64_t{1} << (block % kBitsPerWord);
   ++free_count_;
 }
 

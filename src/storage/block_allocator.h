@@ -13,6 +13,7 @@ class BlockAllocator {
  public:
   BlockAllocator() { mark_used(0); }
 
+  [[nodiscard]] bool is_used(BlockNumber block) const;
   void mark_used(BlockNumber block);
   BlockNumber allocate_block();
   void release_block(BlockNumber block);

@@ -1,24 +1,38 @@
 #include "storage/checkpointer.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "common/check.h"
+#include "common/encoding.h"
+#include "storage/storage_error.h"
 
 namespace holdfast::storage {
 
-std::string Checkpointer::open_checkpoint() {
+std::string Checkpointer::open_checkpoint() try {
   committed_superblock_ = recover_superblock(file_.get_file());
   last_sequence_number_ = committed_superblock_.sequence_number;
+  const std::uint64_t file_size = file_.get_file().get_size();
   StoredManifest stored = read_manifest(file_, committed_superblock_.manifest_location);
   for (const PageLocation& location : stored.chain_locations) {
-    file_.mark_used(location.block);
+    file_.mark_used(location.block, file_size);
     file_.retire_block(location.block, map_.get_generation());
   }
-  map_.load_map_pages(stored.manifest.map_page_locations);
-  for (const TreeDescriptor& tree : stored.manifest.trees) trees_.add_tree(tree);
-  for (const GarbageRoot& root : stored.manifest.garbage_roots) reclaimer_.add_root(root);
+  map_.load_map_pages(stored.manifest.map_page_locations, file_size);
+  for (const TreeDescriptor& tree : stored.manifest.trees) {
+    if (tree.root_page_id != kNoPage) map_.check_stored_page(tree.root_page_id);
+    trees_.add_tree(tree);
+  }
+  for (const GarbageRoot& root : stored.manifest.garbage_roots) {
+    map_.check_stored_page(root.page_id);
+    reclaimer_.add_root(root);
+  }
   return std::move(stored.metadata);
+} catch (const DecodeError& error) {
+  throw CorruptionError(fmt::format("superblock or manifest in file \"{}\" is invalid: {}",
+                                    kDataFileName, error.what()));
 }
 
 void Checkpointer::begin_checkpoint() {

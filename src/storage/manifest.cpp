@@ -45,6 +45,7 @@ StoredManifest read_manifest(PageFile& file, PageLocation location) {
     result.chain_locations.push_back(location);
     file.read_page(location, buffer.get_data());
     const auto page = load_unaligned<ChainPage>(buffer.get_data());
+    if (page.data_size > page.data.size()) throw DecodeError("data size exceeds the page size");
     bytes.append(page.data.data(), page.data_size);
     location = page.next_location;
   }

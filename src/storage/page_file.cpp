@@ -41,6 +41,16 @@ PageFile::PageFile(Scheduler& scheduler, std::unique_ptr<File> file, std::size_t
       batch_written_(scheduler),
       writers_(scheduler, kMaxWriterCount, [this] { write_batches(); }) {}
 
+void PageFile::mark_used(BlockNumber block, std::uint64_t file_size) {
+  const bool is_missing = block >= file_size / kPageSize;
+  if (is_missing || allocator_.is_used(block)) {
+    throw CorruptionError(
+        fmt::format("page in file \"{}\" at offset {} is {}", kDataFileName, block * kPageSize,
+                    is_missing ? "past the end of the file" : "referenced twice"));
+  }
+  allocator_.mark_used(block);
+}
+
 PageLocation PageFile::stage_page(const char* page) {
   const BlockNumber block = allocator_.allocate_block();
   if (queued_batches_.empty() || queued_batches_.back().blocks.size() == batch_page_count_) {

@@ -48,8 +48,9 @@ class PageFile {
   // Makes all pages that are staged now durable. Suspends.
   void sync_pages();
 
-  // Records a block of the opened checkpoint.
-  void mark_used(BlockNumber block) { allocator_.mark_used(block); }
+  // Records a block of the opened checkpoint. Throws CorruptionError if the block is already
+  // recorded or ends after `file_size`.
+  void mark_used(BlockNumber block, std::uint64_t file_size);
   // Frees a block that no checkpoint refers to.
   void release_block(BlockNumber block);
   // Frees a block once no checkpoint before `generation` is needed.

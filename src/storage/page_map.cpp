@@ -1,23 +1,36 @@
 #include "storage/page_map.h"
 
+#include <fmt/format.h>
+
 #include <cstring>
+
+#include "storage/storage_error.h"
 
 namespace holdfast::storage {
 
-void PageMap::load_map_pages(const std::vector<PageLocation>& map_page_locations) {
+void PageMap::load_map_pages(const std::vector<PageLocation>& map_page_locations,
+                             std::uint64_t file_size) {
   const AlignedBuffer buffer(kPageSize);
   for (const PageLocation& map_page_location : map_page_locations) {
     Chunk& chunk = *chunks_.emplace_back(std::make_unique<Chunk>());
     if (map_page_location.block != 0) {
       file_.read_page(map_page_location, buffer.get_data());
-      file_.mark_used(map_page_location.block);
+      file_.mark_used(map_page_location.block, file_size);
       chunk.stored_location = map_page_location;
       chunk.locations = load_unaligned<Locations>(buffer.get_data());
     }
     for (const PageLocation& location : chunk.locations) {
-      if (location.block != 0) file_.mark_used(location.block);
+      if (location.block != 0) file_.mark_used(location.block, file_size);
     }
     collect_free_page_ids(chunks_.size() - 1);
+  }
+}
+
+void PageMap::check_stored_page(PageId page_id) const {
+  const auto index = static_cast<std::size_t>(page_id);
+  if (page_id == kNoPage || index >= chunks_.size() * kPagesPerMapPage) {
+    throw CorruptionError(fmt::format(
+        "manifest in file \"{}\" names page {}, which is not in the map", kDataFileName, index));
   }
 }
 

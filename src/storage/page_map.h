@@ -19,7 +19,9 @@ class PageMap {
   explicit PageMap(PageFile& file) : file_(file) {}
 
   // Loads the map of the opened checkpoint and marks its blocks as used. Suspends.
-  void load_map_pages(const std::vector<PageLocation>& map_page_locations);
+  void load_map_pages(const std::vector<PageLocation>& map_page_locations, std::uint64_t file_size);
+  // Throws CorruptionError unless `page_id`, which a manifest names, is in the loaded map.
+  void check_stored_page(PageId page_id) const;
 
   PageId allocate_page_id();
   void free_page_id(PageId page_id);

@@ -63,10 +63,18 @@ void publish_file(Disk& disk, File& file, const std::string& name, const Segment
 SegmentHeader read_segment_header(File& file, SegmentNumber number) {
   const std::string name = format_segment_name(number);
   const std::optional<std::string> body = read_file_header(file, name, 0, kSegmentFormat);
-  if (!body || decode_value<SegmentHeader>(*body).number != number) {
-    throw CorruptionError(fmt::format("header of file \"{}\" at offset 0 is damaged", name));
+  try {
+    if (!body) throw DecodeError("checksum or magic does not match");
+    const auto header = decode_value<SegmentHeader>(*body);
+    if (header.number != number || header.previous_number >= number ||
+        (header.previous_number != 0 && header.previous_size < kFirstRecordOffset)) {
+      throw DecodeError("segment numbers or sizes are inconsistent");
+    }
+    return header;
+  } catch (const DecodeError& error) {
+    throw CorruptionError(
+        fmt::format("header of file \"{}\" at offset 0 is damaged: {}", name, error.what()));
   }
-  return decode_value<SegmentHeader>(*body);
 }
 
 void set_stored_size(WalSegment& segment, std::uint64_t size) {
@@ -91,8 +99,15 @@ SegmentList open_segment_chain(Disk& disk, const std::set<SegmentNumber>& number
       if (segments.empty()) continue;
       throw_damaged_record(number, 0);
     }
+    const std::uint64_t file_size = file->get_size();
+    if (!segments.empty() && successor.previous_size > file_size) {
+      throw_damaged_record(number, file_size);
+    }
+    if (!segments.empty() && header.base_position.lsn > successor.base_position.lsn) {
+      throw_damaged_record(number, 0);
+    }
     auto segment = std::make_shared<WalSegment>(number, header.base_position);
-    set_stored_size(*segment, segments.empty() ? file->get_size() : successor.previous_size);
+    set_stored_size(*segment, segments.empty() ? file_size : successor.previous_size);
     segment->file = std::move(file);
     segments.push_front(std::move(segment));
     successor = header;

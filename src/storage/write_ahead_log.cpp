@@ -248,7 +248,12 @@ std::optional<WalEntry> WalReader::read_entry() {
     if (!is_scanner_current()) open_segment(*log_->find_segment_after(last_lsn_));
     const WalSegment& segment = scanner_->get_segment();
     if (offset_ == segment.size) {
-      open_segment(*log_->find_successor(segment));
+      const auto successor = log_->find_successor(segment);
+      // The segment ends before an entry that its successor's header, or the log's end, implies.
+      if (successor == log_->segments_.end() || (*successor)->base_position.lsn > last_lsn_) {
+        storage::throw_damaged_record(segment.number, offset_);
+      }
+      open_segment(*successor);
       continue;
     }
     const std::optional<storage::RecordScanner::Record> record = scanner_->read_record(offset_);

@@ -178,6 +178,13 @@ TEST_F(PageStoreTest, VerificationAcceptsPagesThatMoveMeanwhile) {
   });
 }
 
+TEST_F(PageStoreTest, RefusesAnInvalidSuperblockWithAMatchingChecksum) {
+  run_task([&](PageStore&) {
+    storage::write_file_header(*process_->disk.open_file("data"), 0, storage::kDataFileFormat, "");
+  });
+  EXPECT_THROW(restart_process(), CorruptionError);
+}
+
 TEST_F(PageStoreTest, RefusesAnotherFormatVersion) {
   run_task([&](PageStore&) {
     storage::write_file_header(*process_->disk.open_file("data"), 0,

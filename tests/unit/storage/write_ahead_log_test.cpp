@@ -193,6 +193,13 @@ TEST_F(WriteAheadLogTest, AReaderReportsDamageToAnEarlierSegment) {
   EXPECT_THROW(process_->run_task([&] { read_log(*process_->log); }), CorruptionError);
 }
 
+TEST_F(WriteAheadLogTest, ReportsAShortenedEarlierSegmentAtStartup) {
+  commit_entries(100);
+  process_->run_task(
+      [&] { process_->disk.open_file(storage::format_segment_name(3))->set_size(kDiskBlockSize); });
+  EXPECT_THROW(restart_process(), CorruptionError);
+}
+
 TEST_F(WriteAheadLogTest, ReportsAMissingSegment) {
   commit_entries(100);
   process_->run_task([&] { process_->disk.remove_file(storage::format_segment_name(3)); });
