@@ -20,6 +20,8 @@ add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitial
 if(HOLDFAST_SANITIZER)
   add_compile_options(-fsanitize=${HOLDFAST_SANITIZER} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
+  # UBSan's vptr check opens a pipe, so it misreports valid objects once descriptors are exhausted.
+  add_compile_options(-fno-sanitize=vptr)
   add_link_options(-fsanitize=${HOLDFAST_SANITIZER})
   # Bounds checks for std::vector, std::span, std::string_view and std::optional.
   add_compile_definitions(_GLIBCXX_ASSERTIONS)

@@ -66,3 +66,15 @@ build_target() {
   configure_build
   cmake --build build --parallel "$(get_job_count)" --target "$1" >&2
 }
+
+# Usage: build_with_sanitizer address|thread TARGET
+# Builds in build-address or build-thread. The former also has UBSan and libFuzzer's instrumentation.
+build_with_sanitizer() {
+  local options=(-DHOLDFAST_SANITIZER=thread)
+  if [[ $1 == address ]]; then
+    options=("-DHOLDFAST_SANITIZER=address,undefined" -DHOLDFAST_LIBFUZZER=ON)
+  fi
+  install_missing_packages
+  CC=clang-19 CXX=clang++-19 cmake -S . -B "build-$1" -G Ninja --log-level=WARNING "${options[@]}" >&2
+  cmake --build "build-$1" --parallel "$(get_job_count)" --target "$2" >&2
+}

@@ -1,0 +1,251 @@
+// Targets for the on-disk formats. An input is a list of patches to the files of a small valid data
+// directory. Its first byte selects whether the checksums are recomputed afterwards.
+
+#include <algorithm>
+#include <cstddef>
+#include <span>
+
+#include "common/encoding.h"
+#include "fuzz/fuzz_target.h"
+#include "storage/checksum.h"
+#include "storage/storage_error.h"
+#include "storage/superblock.h"
+#include "unit/storage/storage_process.h"
+
+namespace holdfast::fuzz {
+namespace {
+
+using namespace storage;
+using testing::DiskContent;
+using testing::StorageProcess;
+using Files = std::map<std::string, std::string>;
+
+constexpr std::size_t kSectorSize = 512;
+constexpr std::size_t kHeaderBodyOffset = 24;
+constexpr std::size_t kSegmentSize = 2 * kDiskBlockSize;
+constexpr std::size_t kEntryCount = 12;
+constexpr std::size_t kEntrySize = 1000;
+constexpr std::size_t kRowCount = 40;
+constexpr std::size_t kRowSize = 300;
+
+Files read_files(DiskContent& content) {
+  Files files;
+  StorageProcess process(content);
+  process.run_task([&] {
+    for (const std::string& name : content.list_files()) {
+      const AlignedBuffer buffer(content.get_file_size(name));
+      process.disk.open_file(name)->read_at(0, buffer.get_bytes());
+      files[name].assign(buffer.get_data(), buffer.get_size());
+    }
+  });
+  return files;
+}
+
+void write_files(StorageProcess& process, const Files& files) {
+  process.run_task([&] {
+    for (const auto& [name, bytes] : files) {
+      const AlignedBuffer buffer(bytes.size());
+      bytes.copy(buffer.get_data(), bytes.size());
+      process.disk.open_file(name)->write_at(0, buffer.get_bytes());
+    }
+  });
+}
+
+// The start of a structure in a file.
+struct PatchSite {
+  std::string file_name;
+  std::size_t offset;
+};
+
+// Each part of `input` is a site index, an offset from the site, and the bytes to store there.
+void apply_patches(Files& files, std::span<const PatchSite> sites, std::string_view input) {
+  for (std::string_view patch : split_parts(input)) {
+    const PatchSite& site = sites[take_byte(patch) % sites.size()];
+    std::string& bytes = files.at(site.file_name);
+    const std::size_t offset = std::min(site.offset + take_byte(patch), bytes.size());
+    patch.copy(bytes.data() + offset, bytes.size() - offset);
+  }
+}
+
+Strings make_patch_seeds() {
+  Strings seeds;
+  for (char site_index = 0; site_index < 20; ++site_index) {
+    for (const char offset : {8, 12, 24, 26, 48}) {
+      for (const char mode : {'0', '1'}) seeds.push_back({mode, site_index, offset, '\x03'});
+    }
+  }
+  return seeds;
+}
+
+// Sets the first 8 bytes of a structure of `size` bytes to the checksum of the others.
+void repair_header(std::string& bytes, std::size_t offset, std::size_t size, std::uint64_t seed) {
+  const std::string_view content = std::string_view(bytes).substr(offset + 8, size - 8);
+  store_unaligned(&bytes[offset], compute_checksum(content, seed));
+}
+
+// Calls `visit` with the offset and the header of each record, as far as the sizes lead.
+template <typename Visitor>
+void visit_records(const std::string& segment, const Visitor& visit) {
+  for (std::size_t offset = kFirstRecordOffset; offset + sizeof(RecordHeader) <= segment.size();) {
+    const auto header = load_unaligned<RecordHeader>(&segment[offset]);
+    if (header.offset == 0) return;
+    visit(offset, header);
+    offset += get_record_size(header.payload_size);
+  }
+}
+
+void repair_segment(std::string& segment, SegmentNumber number) {
+  repair_header(segment, 0, kSectorSize, 0);
+  visit_records(segment, [&](std::size_t offset, RecordHeader header) {
+    header.payload_checksum = compute_checksum(
+        std::string_view(segment).substr(offset + sizeof header, header.payload_size), 0);
+    store_unaligned(&segment[offset], header);
+    repair_header(segment, offset, sizeof header, number);
+  });
+}
+
+Files make_log_files() {
+  DiskContent content;
+  {
+    StorageProcess process(content);
+    process.open_log(kSegmentSize);
+    process.run_task([&] {
+      for (std::uint64_t lsn = 1; lsn <= kEntryCount; ++lsn) {
+        process.log->append_entry({{Epoch{1}, Lsn{lsn}}, testing::make_value(lsn, kEntrySize)});
+        process.log->sync_entries();
+      }
+    });
+    process.loop.run_for(std::chrono::seconds(1));
+  }
+  return read_files(content);
+}
+
+// Runs `action`, which may report damage in the two documented ways.
+template <typename Action>
+void run_allowing_damage(const Action& action) {
+  run_allowing<FormatVersionError>([&] { run_allowing<CorruptionError>(action); });
+}
+
+void run_wal(std::string_view input) {
+  static const Files kValidFiles = make_log_files();
+  const bool repairs_checksums = take_byte(input) % 2 == 1;
+  Files files = kValidFiles;
+  std::vector<PatchSite> sites;
+  for (const auto& file : files) {
+    sites.push_back({file.first, 0});
+    visit_records(file.second, [&](std::size_t offset, const RecordHeader&) {
+      sites.push_back({file.first, offset});
+    });
+  }
+  apply_patches(files, sites, input);
+  if (repairs_checksums) {
+    for (auto& [name, bytes] : files) repair_segment(bytes, std::stoull(name.substr(4)));
+  }
+
+  DiskContent content;
+  StorageProcess process(content);
+  write_files(process, files);
+  run_allowing_damage([&] {
+    process.open_log(kSegmentSize);
+    process.run_task([&] {
+      WalReader reader(*process.log, process.log->get_base_position().lsn);
+      std::uint64_t entry_count = 0;
+      while (const std::optional<WalEntry> entry = reader.read_entry()) {
+        if (repairs_checksums) continue;
+        check_equal(entry->payload, testing::make_value(++entry_count, kEntrySize),
+                    "a damaged log yields a prefix of its entries");
+      }
+    });
+  });
+}
+
+Files make_data_files() {
+  DiskContent content;
+  {
+    StorageProcess process(content);
+    process.open_store();
+    process.run_task([&] {
+      testing::fill_tree(*process.store, kRowCount, kRowSize);
+      testing::run_checkpoint(*process.store, "metadata");
+    });
+  }
+  return read_files(content);
+}
+
+PageLocation compute_location(const std::string& bytes, BlockNumber block) {
+  const std::string_view page = std::string_view(bytes).substr(block * kPageSize, kPageSize);
+  return {block, static_cast<std::uint32_t>(compute_checksum(page, block))};
+}
+
+// Rewrites each reference to a patched page, as encoded in a superblock or a manifest, or as stored
+// in a manifest's link. Map pages stay as they are, so patched tree nodes remain detectable: the
+// format trusts a tree node whose checksum matches.
+void repair_data_file(std::string& bytes, const std::string& valid_bytes) {
+  const auto block_count = static_cast<BlockNumber>(bytes.size() / kPageSize);
+  // A checkpoint writes each page after those that it refers to.
+  for (BlockNumber block = 1; block < block_count; ++block) {
+    const PageLocation old_location = compute_location(valid_bytes, block);
+    const PageLocation new_location = compute_location(bytes, block);
+    const auto replace_all = [&](std::string_view old_bytes, std::string_view new_bytes,
+                                 std::size_t start) {
+      if (old_bytes.size() != new_bytes.size()) return;
+      for (; (start = bytes.find(old_bytes, start)) != std::string::npos; ++start) {
+        new_bytes.copy(&bytes[start], new_bytes.size());
+      }
+    };
+    replace_all(encode_value(old_location), encode_value(new_location), kHeaderBodyOffset);
+    replace_all(get_object_bytes(old_location), get_object_bytes(new_location),
+                (block_count - 1) * kPageSize);
+  }
+  repair_header(bytes, 0, kSectorSize, 0);
+  repair_header(bytes, kDiskBlockSize, kSectorSize, 0);
+}
+
+void run_data_file(std::string_view input) {
+  static const Files kValidFiles = make_data_files();
+  const bool repairs_checksums = take_byte(input) % 2 == 1;
+  Files files = kValidFiles;
+  auto& [name, bytes] = *files.begin();
+  std::vector<PatchSite> sites{{name, kDiskBlockSize}};
+  for (std::size_t offset = 0; offset < bytes.size(); offset += kPageSize) {
+    sites.push_back({name, offset});
+  }
+  apply_patches(files, sites, input);
+  if (repairs_checksums) repair_data_file(bytes, kValidFiles.at(name));
+
+  DiskContent content;
+  StorageProcess process(content);
+  write_files(process, files);
+  run_allowing_damage([&] {
+    process.open_store();
+    if (repairs_checksums) return;
+    process.run_task([&] {
+      check_equal(process.store->take_opened_metadata(), "metadata", "the metadata is intact");
+      std::size_t row_count = 0;
+      for (const auto& [key, value] : testing::read_tree(*process.store)) {
+        check_equal(key + value,
+                    testing::make_key(row_count) + testing::make_value(row_count, kRowSize),
+                    "a damaged page is never served");
+        ++row_count;
+      }
+      check_property(row_count == kRowCount, "no row is lost silently");
+    });
+  });
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> make_storage_targets() {
+  return {
+      {.name = "wal",
+       .run_input = run_wal,
+       .make_seeds = make_patch_seeds,
+       .quick_input_count = 3000},
+      {.name = "data_file",
+       .run_input = run_data_file,
+       .make_seeds = make_patch_seeds,
+       .quick_input_count = 3000},
+  };
+}
+
+}  // namespace holdfast::fuzz

@@ -1,0 +1,1 @@
+holdfast_add_test(fuzz holdfast_fuzz_targets)
