@@ -48,5 +48,5 @@ the same shape with ranges, or with a third waiter in between. Instead the deadl
 edges to holders from edges to earlier waiters, as PostgreSQL's does. A cycle that needs an edge of
 the second kind lets that waiter pass the queue; only a cycle of holders is an error.
 
-Locks stay after ROLLBACK TO SAVEPOINT, as in InnoDB. PostgreSQL releases them, but under two-phase
-locking the client has already seen what they protect.
+Under two-phase locking, locks stay after ROLLBACK TO SAVEPOINT, as in InnoDB, because the client has
+already seen what they protect. The other levels release them; see `isolation-checks.md`.
