@@ -68,7 +68,8 @@ class BufferPool {
     absl::InlinedVector<FrameIndex, 8> indexes_;
   };
 
-  // `observer` is called after a tree node is loaded and before one is evicted.
+  // `observer` is called after a tree node is loaded or a leaf becomes hot, and before a tree node
+  // is evicted.
   BufferPool(Scheduler& scheduler, PageFile& file, PageMap& map, std::size_t capacity,
              Prefaulter prefault_memory, NodeObserver observer);
 
@@ -89,6 +90,16 @@ class BufferPool {
   void record_access(FrameIndex index) const {
     if (frames_[index].usage_count < kMaxUsageCount) ++frames_[index].usage_count;
   }
+  void record_leaf_access(FrameIndex index) const {
+    if (is_hot(index)) [[likely]]
+      return;
+    record_access(index);
+    if (is_hot(index)) observer_(ResidencyHint::Kind::kHot, index);
+  }
+  [[nodiscard]] bool is_hot(FrameIndex index) const {
+    return frames_[index].usage_count == kMaxUsageCount;
+  }
+  void mark_hot(FrameIndex index) const { frames_[index].usage_count = kMaxUsageCount; }
   // Makes the frame the next victim, unless it is accessed first.
   void demote_frame(FrameIndex index);
   // Demotes a frame that a long scan has passed, if only the scan used it. The scan thereby reuses

@@ -40,7 +40,11 @@ struct PageStoreStatistics {
 
 // Names the leaf that covers `key`, so that it applies to a node with a different page layout.
 struct ResidencyHint {
-  enum class Kind : std::uint8_t { kLoaded, kEvicted };
+  enum class Kind : std::uint8_t {
+    kLoaded,
+    kEvicted,
+    kHot,  // The leaf is resident and has reached the highest usage count.
+  };
   Kind kind;
   TreeId tree_id;
   std::string_view key;
@@ -86,11 +90,12 @@ class PageStore {
   // and without using the pool. Throws CorruptionError. Suspends for at least 1 ms per page.
   void verify_data_file();
 
-  // `observer` is told of leaves that enter and leave the pool. It must not call the store.
+  // `observer` is told of leaves that enter the pool, become hot and leave it. It must not call the
+  // store.
   void set_residency_observer(std::function<void(const ResidencyHint&)> observer);
-  // Loads or demotes the leaf in the background. Hints may be dropped under overload.
+  // Loads, promotes or demotes the leaf in the background. Hints may be dropped under overload.
   void apply_residency_hint(const ResidencyHint& hint);
-  // Reports every resident leaf as kLoaded to the observer. Suspends only to yield.
+  // Reports every resident leaf as kLoaded or kHot to the observer. Suspends only to yield.
   void report_resident_leaves();
 
   [[nodiscard]] PageStoreStatistics get_statistics() const;

@@ -29,7 +29,8 @@ void ResidencyMirror::report_resident_leaves() {
   for (FrameIndex index = 1; index <= pool_.get_frame_count(); ++index) {
     const FrameState& frame = pool_.get_frame(index);
     if (frame.page_id != kNoPage && !frame.is_loading && frame.kind == PageKind::kTreeNode) {
-      report_node(ResidencyHint::Kind::kLoaded, index);
+      report_node(pool_.is_hot(index) ? ResidencyHint::Kind::kHot : ResidencyHint::Kind::kLoaded,
+                  index);
     }
     scheduler_.yield_if_due();
   }
@@ -41,8 +42,9 @@ void ResidencyMirror::apply_hint(const ResidencyHint& hint) {
     if (frame != kNoFrame) pool_.demote_frame(frame);
   } else if (frame != kNoFrame) {
     pool_.record_access(frame);
+    if (hint.kind == ResidencyHint::Kind::kHot) pool_.mark_hot(frame);
   } else if (queued_size_ < pool_.get_capacity() * kQueueSizePerFrame) {
-    queued_leaves_.emplace_back(hint.tree_id, hint.key);
+    queued_leaves_.push_back({hint.kind, hint.tree_id, std::string(hint.key)});
     queued_size_ += kQueuedLeafOverhead + hint.key.size();
     loaders_.start_worker();
   }
@@ -50,10 +52,11 @@ void ResidencyMirror::apply_hint(const ResidencyHint& hint) {
 
 void ResidencyMirror::load_queued_leaves() {
   while (!queued_leaves_.empty()) {
-    const auto [tree_id, key] = std::move(queued_leaves_.front());
+    const auto [kind, tree_id, key] = std::move(queued_leaves_.front());
     queued_leaves_.pop_front();
     queued_size_ -= kQueuedLeafOverhead + key.size();
-    trees_.load_leaf(tree_id, key);
+    const FrameIndex frame = trees_.load_leaf(tree_id, key);
+    if (frame != kNoFrame && kind == ResidencyHint::Kind::kHot) pool_.mark_hot(frame);
     scheduler_.yield_if_due();
   }
 }

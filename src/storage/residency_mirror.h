@@ -24,13 +24,19 @@ class ResidencyMirror {
   void apply_hint(const ResidencyHint& hint);
 
  private:
+  struct QueuedLeaf {
+    ResidencyHint::Kind kind;
+    TreeId tree_id;
+    std::string key;
+  };
+
   void load_queued_leaves();
 
   Scheduler& scheduler_;
   BufferPool& pool_;
   TreeSet& trees_;
   std::function<void(const ResidencyHint&)> observer_;
-  std::deque<std::pair<TreeId, std::string>> queued_leaves_;
+  std::deque<QueuedLeaf> queued_leaves_;
   std::size_t queued_size_ = 0;
   WorkerGroup loaders_;
 };

@@ -68,14 +68,15 @@ LeafPosition TreeSet::find_position(TreeId tree_id, const SeekRequest& request) 
   if (position.frame == kNoFrame) return position;
   ++(is_hit ? hit_count_ : miss_count_);
   // A page enters the pool with one use, which stands for the access that loaded it.
-  if (is_hit && !request.is_sequential) pool_.record_access(position.frame);
+  if (is_hit && !request.is_sequential) pool_.record_leaf_access(position.frame);
   return position;
 }
 
-void TreeSet::load_leaf(TreeId tree_id, std::string_view key) {
+FrameIndex TreeSet::load_leaf(TreeId tree_id, std::string_view key) {
   LeafPosition position;
   pool_.retry_until_resident(
       [&] { return try_find_position(tree_id, {key, SeekMode::kExact}, position); });
+  return position.frame;
 }
 
 FrameIndex TreeSet::find_resident_leaf(TreeId tree_id, std::string_view key) {

@@ -34,8 +34,9 @@ class TreeSet {
   // The result is correct as of the moment of return. After a kExact seek, the path from the root
   // to the leaf is resident too. Suspends.
   void find_entry(TreeId tree_id, const SeekRequest& request, FoundEntry& result);
-  // Makes the leaf that covers `key` resident, without counting an access. Suspends.
-  void load_leaf(TreeId tree_id, std::string_view key);
+  // Makes the leaf that covers `key` resident, without counting an access. Returns kNoFrame for an
+  // empty tree. Suspends.
+  FrameIndex load_leaf(TreeId tree_id, std::string_view key);
   // Returns the frame of the leaf that covers `key`, or kNoFrame if its path is not resident.
   FrameIndex find_resident_leaf(TreeId tree_id, std::string_view key);
 

@@ -286,6 +286,34 @@ TEST_F(PageStoreTest, HintsMakeTheSameLeavesResidentInAnotherStore) {
   EXPECT_EQ(standby.store->get_statistics().miss_count, 0U);
 }
 
+TEST_F(PageStoreTest, HintsProtectHotLeavesFromTheFirstEvictionsInAnotherStore) {
+  store_rows(50000, 100);
+  DiskContent standby_content = content_;
+  StorageProcess standby(standby_content);
+  standby.open_store(4 * kTinyPoolSize);
+  restart_process(4 * kTinyPoolSize);
+  // Each row is in a leaf of its own. Returns the number of misses.
+  const auto read_rows = [](PageStore& store, std::size_t first_row, std::size_t row_count) {
+    const std::uint64_t miss_count = store.get_statistics().miss_count;
+    for (std::size_t index = 0; index < row_count; ++index) {
+      EXPECT_TRUE(TreeCursor(store, kTree).seek_exact(make_key(first_row + 100 * index)));
+    }
+    return store.get_statistics().miss_count - miss_count;
+  };
+  run_task([&](PageStore& store) {
+    store.set_residency_observer([&](const ResidencyHint& hint) {
+      standby.store->apply_residency_hint(hint);
+      standby.loop.run_for(std::chrono::milliseconds(1));
+    });
+    for (int round = 0; round < 3; ++round) read_rows(store, 0, 40);
+    read_rows(store, 10000, 80);
+  });
+  standby.run_task([&] {
+    read_rows(*standby.store, 30000, 40);
+    EXPECT_EQ(read_rows(*standby.store, 0, 40), 0U);
+  });
+}
+
 TEST_F(PageStoreTest, ALongScanReadsAheadAndSparesFrequentlyUsedLeaves) {
   store_rows(100000, 100);
   restart_process(8 * kTinyPoolSize);
