@@ -33,7 +33,8 @@ CheckpointScheduler::CheckpointScheduler(NodeContext& context, PageStore& store,
       data_id_(data_id),
       committed_lsn_(committed_lsn),
       captured_lsn_(committed_lsn),
-      capture_time_(context.loop.get_time()),
+      // The opened checkpoint's age is unknown, and frequent restarts must not postpone the next.
+      capture_time_(context.loop.get_time() - context.options.checkpoint_interval),
       became_stable_(context.scheduler) {}
 
 void CheckpointScheduler::start_checkpoint_if_due(ReplicatedState& state, Position position,

@@ -177,6 +177,9 @@ WalDirectory::RecoveredLog WalDirectory::recover_log() {
   activate_segment(*segment, log.segments.back().get());
   segment->file->sync_data();
   segment->synced_size = segment->size;
+  // Retention counts only records, so each restart would otherwise add a whole segment file.
+  const WalSegment& closed_segment = *log.segments.back();
+  closed_segment.file->set_size(align_up(closed_segment.size));
   log.segments.push_back(std::move(segment));
 
   std::set<std::string> kept_names;

@@ -230,6 +230,16 @@ TEST_F(WriteAheadLogTest, TrimmingBoundsTheFilesAndOvertakesAReader) {
   EXPECT_LE(content_.list_files().size(), 6U);
 }
 
+TEST_F(WriteAheadLogTest, ARestartFreesTheUnusedPartOfTheLastSegment) {
+  constexpr std::size_t kRestartCount = 20;
+  const std::uint64_t initial_size = content_.get_total_size();
+  for (std::size_t index = 0; index < kRestartCount; ++index) {
+    commit_entries(1);
+    restart_process();
+  }
+  EXPECT_LE(content_.get_total_size(), 2 * initial_size + kRestartCount * 2 * kDiskBlockSize);
+}
+
 TEST_F(WriteAheadLogTest, ASyncErrorIsNotRetried) {
   commit_entries(1);
   wait_until_idle();
