@@ -118,12 +118,35 @@ bool reaches_start(const LogDescription& log, const Configuration& configuration
          log.contains_position(configuration.start_position);
 }
 
+// Nothing commits without a standby, so every acknowledged commit is at or before published_lsn. A
+// log that ends in the epoch of the start position is a prefix or an extension of the member's.
+bool has_published_commits(const LogDescription& log, const Configuration& configuration) {
+  return reaches_start(log, configuration) ||
+         (log.condition == DataCondition::kIntact &&
+          log.end_position.epoch == configuration.start_position.epoch &&
+          log.end_position.lsn >= configuration.published_lsn);
+}
+
 Transition select_solo_recovery(const Observation& observation,
                                 const Configuration& configuration) {
   const LogDescription& log = observation.self.log;
-  if (reaches_start(log, configuration)) return Recover{configuration.published_lsn};
+  if (has_published_commits(log, configuration)) return Recover{configuration.published_lsn};
+  std::size_t examined_peer_count = 0;
+  for (const PeerStatus& peer : observation.live_peers) {
+    if (peer.is_primary || peer.log.condition == DataCondition::kClosed) continue;
+    if (peer.log.data_id == configuration.data_id &&
+        has_published_commits(peer.log, configuration)) {
+      return select_catch_up(observation, peer);
+    }
+    ++examined_peer_count;
+  }
   if (log.condition == DataCondition::kCorrupt) {
-    return Stop{"the data is corrupt, and the pair has no other member to copy it from"};
+    if (examined_peer_count < observation.configured_peer_count) {
+      return wait_for_operator(
+          "cannot recover: this node is the only member and has damaged files; waiting for a node "
+          "that has every commit");
+    }
+    return Stop{"the data is corrupt, and no other node has every commit"};
   }
   // With this start position the pair has never had a standby, and so has committed nothing.
   if (configuration.start_position == Position{}) return CreateData{};

@@ -7,7 +7,7 @@
 //   Admit       (P, none)   -> (P, F)      by P, once F has the volatile state and has caught up
 //   Evict       (P, S)      -> (P, none)   by P, once S has failed
 //   TakeOver    (P, S)      -> (S, none)   by S, once P has failed
-//   Recover     (P, none)   -> (P, none)   by P after a restart
+//   Recover     (P, none)   -> (P, none)   by P after a restart, once it has every published commit
 //   Recover     (P, S)      -> (P, none)   by P after both restarted and their logs are equal
 
 #include <cstdint>

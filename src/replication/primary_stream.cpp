@@ -169,7 +169,7 @@ void PrimaryStream::seal_frame() {
   state_.finish_frame();
   seal_timer_.cancel();
   const FrameHeader header{.position = {epoch_start_.epoch, writer_.get_lsn()},
-                           .flushed_lsn = log_.get_durable_lsn(),
+                           .flushed_lsn = log_.get_durable_entry_lsn(),
                            .requires_sync = writer_.is_sync_required()};
   auto frame = std::make_shared<const StoredFrame>(Frame{header, writer_.get_records()});
   writer_.start_frame(get_successor(header.position.lsn));

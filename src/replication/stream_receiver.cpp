@@ -77,7 +77,7 @@ void StreamReceiver::report_readiness_change() {
 void StreamReceiver::send_acknowledgement() {
   acknowledgement_.received_lsn = data_.get_log().get_end_lsn();
   acknowledgement_.applied_lsn = data_.get_applied_lsn();
-  acknowledgement_.durable_lsn = data_.get_log().get_durable_lsn();
+  acknowledgement_.durable_lsn = data_.get_log().get_durable_entry_lsn();
   acknowledgement_.disk_wait_time = data_.get_disk_wait_time();
   acknowledgement_.has_volatile_state = data_.has_volatile_state();
   acknowledgement_.is_congested = data_.is_congested();

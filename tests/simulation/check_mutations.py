@@ -36,7 +36,7 @@ MUTATIONS = {
         (STREAM, "std::min(received_marker_, progress.durable_lsn)", "received_marker_")
     ],
     "the flush marker follows the sync": [
-        (STREAM, ".flushed_lsn = log_.get_durable_lsn()", ".flushed_lsn = log_.get_end_lsn()")
+        (STREAM, ".flushed_lsn = log_.get_durable_entry_lsn()", ".flushed_lsn = log_.get_end_lsn()")
     ],
     "publication waits until the standby has the marker": [
         (STREAM, "std::min(received_marker_,", "std::min(log_.get_durable_lsn(),")

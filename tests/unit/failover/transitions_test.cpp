@@ -15,12 +15,12 @@ constexpr DataId kDataId{77};
 Member make_member(const std::string& node_name) { return {node_name, Incarnation{1}}; }
 Member make_restarted(const std::string& node_name) { return {node_name, Incarnation{2}}; }
 
-LogDescription make_log(std::uint64_t end_lsn) {
+LogDescription make_log(std::uint64_t end_lsn, Epoch epoch = Epoch{2}) {
   return {.condition = DataCondition::kIntact,
           .data_id = kDataId,
-          .history = {{{Epoch{2}, Lsn{1}}}},
+          .history = {{{epoch, Lsn{1}}}},
           .durable_lsn = Lsn{end_lsn},
-          .end_position = {Epoch{2}, Lsn{end_lsn}}};
+          .end_position = {epoch, Lsn{end_lsn}}};
 }
 
 // The record names "a" as primary and "b" as standby, from LSN 50.
@@ -83,14 +83,29 @@ TEST_F(TransitionsTest, StalledDiskCountsOnlyIfTheOtherWorks) {
   EXPECT_TRUE(select_step<Evict>());
 }
 
-TEST_F(TransitionsTest, OnlyMemberRecoversOnlyIfItsLogReachesTheStart) {
+TEST_F(TransitionsTest, OnlyMemberRecoversOnlyWithEveryPublishedCommit) {
   configuration.standby.reset();
   observation.self = make_status(make_restarted("a"));
   EXPECT_EQ(select_step<Recover>().value().published_lsn, Lsn{40});
-  for (const LogDescription& log : {make_log(49), empty_log}) {
+  observation.self.log = make_log(40);
+  EXPECT_EQ(select_step<Recover>().value().published_lsn, Lsn{40});
+  for (const LogDescription& log : {make_log(39), make_log(100, Epoch{1}), empty_log}) {
     observation.self.log = log;
     EXPECT_TRUE(select_step<Remain>().value().needs_operator);
   }
+}
+
+TEST_F(TransitionsTest, OnlyMemberIsRepairedOnlyFromALogWithEveryPublishedCommit) {
+  configuration.standby.reset();
+  observation.self = make_status(make_restarted("a"), make_log(30));
+  observation.live_peers = {make_status(make_member("b"), make_log(40))};
+  EXPECT_EQ(select_step<Follow>().value().source, make_member("b"));
+  observation.self.log = {.condition = DataCondition::kCorrupt};
+  EXPECT_EQ(select_step<CopyData>().value().source, make_member("b"));
+  observation.live_peers[0].log = make_log(39);
+  EXPECT_TRUE(select_step<Remain>().value().needs_operator);
+  observation.live_peers.push_back(make_status(make_member("c"), make_log(100, Epoch{1})));
+  EXPECT_TRUE(select_step<Stop>());
 }
 
 TEST_F(TransitionsTest, RestartedPairEqualizesItsLogsBeforeRecovery) {
