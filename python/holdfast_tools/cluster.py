@@ -111,6 +111,18 @@ class Cluster:
 
         return wait_until(find_node_with_role)
 
+    def get_log_path(self, node: Node) -> Path:
+        return self.directory / f"logs/{node.name}.log"
+
+    def restart_with_node_options(self, **options: str) -> None:
+        """Add `options` to the configuration file of every node, and restart the cluster."""
+        nodes = self.fetch_pair().nodes
+        self.stop_processes()
+        for node in nodes:
+            with (self.directory / f"config/{node.name}.toml").open("a") as file:
+                file.writelines(f'{key} = "{value}"\n' for key, value in options.items())
+        self.start_processes()
+
     def kill_node(self, role: str, pair_index: int = 0) -> Node:
         node = self.find_node(role, pair_index)
         node.send_signal(signal.SIGKILL)

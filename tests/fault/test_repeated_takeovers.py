@@ -1,0 +1,84 @@
+"""Consecutive takeovers lose no transaction and accumulate no memory or disk space."""
+
+import re
+import time
+from pathlib import Path
+
+import pytest
+from holdfast_tools.cluster import wait_until
+from node_tools import IS_FULL_SUITE, kill_and_restart, measure_file_size, wait_until_settled
+from postgres_tools import query_column, start_call
+from recorded_workload import run_recorded_workload
+
+TAKEOVER_COUNT = 200 if IS_FULL_SUITE else 12
+# The workload's tables grow, and a node allocates memory in huge pages and WAL in 16 MiB segments.
+MAX_GROWTH_MIB = {"node memory": 24, "gateway memory": 4, "node disk": 32}
+
+
+def measure_memory_size(pid):
+    return int(re.search(r"VmRSS:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text())[1]) << 10
+
+
+def measure_usage_mib(cluster):
+    nodes = cluster.fetch_pair().nodes
+    sizes = {
+        "node memory": max(measure_memory_size(node.pid) for node in nodes),
+        "gateway memory": measure_memory_size(cluster.fetch_status()["gateways"][0]["pid"]),
+        "node disk": max(measure_file_size(node, "*") for node in nodes),
+    }
+    return {name: size >> 20 for name, size in sizes.items()}
+
+
+def kill_primary(cluster):
+    kill_and_restart(cluster, "primary")
+
+
+def pause_primary(cluster):
+    """The same processes go through every takeover, so a leak accumulates."""
+    standby = cluster.find_node("standby")
+    with cluster.pause_node("primary"):
+        wait_until(lambda: standby.fetch_status()["role"] == "primary")
+
+
+@pytest.mark.parametrize("cause_takeover", [kill_primary, pause_primary])
+def test_transaction_stays_open_through_consecutive_takeovers(create_cluster, cause_takeover):
+    cluster = create_cluster(buffer_pool="8MB")
+    connection, observer = cluster.open_connection(), cluster.open_connection()
+    connection.execute("CREATE TABLE takeovers (number int PRIMARY KEY)")
+    list_numbers = "SELECT number FROM takeovers ORDER BY number"
+    connection.execute("INSERT INTO takeovers VALUES (0)")
+    connection.execute("BEGIN; SELECT * FROM takeovers WHERE number = 0 FOR UPDATE")
+    waiting_delete = start_call(
+        cluster.open_connection().execute, "DELETE FROM takeovers WHERE number = 0"
+    )
+    usages = []
+    with run_recorded_workload(cluster.open_connection) as workload:
+        start_time = time.monotonic()
+        for number in range(1, TAKEOVER_COUNT + 1):
+            standby = cluster.find_node("standby")
+            cause_takeover(cluster)
+            wait_until_settled(cluster)
+            assert cluster.find_node("primary").name == standby.name
+            connection.execute("INSERT INTO takeovers VALUES (%s)", [number])
+            assert query_column(connection, list_numbers) == list(range(number + 1))
+            assert query_column(observer, list_numbers) == [0]
+            assert not waiting_delete.done()
+            workload.wait_for_progress(round_count=1)
+            usages.append(measure_usage_mib(cluster))
+        print(f"{TAKEOVER_COUNT} takeovers in {time.monotonic() - start_time:.0f} s")
+
+    connection.execute("COMMIT")
+    assert waiting_delete.result(timeout=10).rowcount == 1
+    assert query_column(observer, list_numbers) == list(range(1, TAKEOVER_COUNT + 1))
+
+    quarter_size = TAKEOVER_COUNT // 4
+    quarters = [
+        usages[start : start + quarter_size] for start in range(0, len(usages), quarter_size)
+    ]
+    peaks = {
+        name: [max(usage[name] for usage in quarter) for quarter in quarters]
+        for name in MAX_GROWTH_MIB
+    }
+    print("peak MiB in each quarter:", peaks)
+    for name, (_, second_peak, _, last_peak) in peaks.items():
+        assert last_peak - second_peak <= MAX_GROWTH_MIB[name], name

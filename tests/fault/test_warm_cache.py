@@ -1,0 +1,62 @@
+"""A new primary has the old primary's pages in memory, also those that are only read."""
+
+import random
+
+import pytest
+from holdfast_tools.cluster import wait_until
+from large_table import LargeTable, make_payload
+from node_tools import kill_and_restart, wait_until_settled
+
+BUFFER_POOL_MIB = 16
+HOT_KEY_COUNT = 1000  # Each is in a page of its own; together they fill half of the buffer pool.
+LOOKUP_COUNT = 3000
+COLD_LOOKUP_INTERVAL = 20
+
+
+def fetch_counters(node):
+    counters = node.fetch_status()["buffer_pool"]
+    return counters["hit_count"], counters["miss_count"]
+
+
+def wait_until_loaded(node):
+    """A node that has just joined loads the primary's pages in the background."""
+
+    def is_pool_full():
+        pool = node.fetch_status()["buffer_pool"]
+        return pool["resident_page_count"] >= 0.99 * pool["capacity_page_count"]
+
+    wait_until(is_pool_full)
+
+
+@pytest.mark.parametrize("spare_count", [1, 0])
+def test_hit_ratio_survives_takeovers(create_cluster, spare_count):
+    """With a spare, the successors are the first standby, the first spare and a restarted node."""
+    cluster = create_cluster(spares=spare_count, buffer_pool=f"{BUFFER_POOL_MIB}MB")
+    table = LargeTable(cluster, size_mib=3 * BUFFER_POOL_MIB)
+    hot_keys = table.keys[:: len(table.keys) // HOT_KEY_COUNT]
+    generator = random.Random(1)
+    connection = cluster.open_connection()
+
+    def measure_hit_percentage(node, initial_counters):
+        for index in range(LOOKUP_COUNT):
+            key = generator.choice(hot_keys if index % COLD_LOOKUP_INTERVAL else table.keys)
+            rows = connection.execute("SELECT payload FROM large WHERE key = %s", [key]).fetchall()
+            assert rows == [(make_payload(key),)]
+        hit_count, miss_count = (
+            count - initial for count, initial in zip(fetch_counters(node), initial_counters)
+        )
+        return 100 * hit_count / (hit_count + miss_count)
+
+    primary = cluster.find_node("primary")
+    for _ in range(3):
+        measure_hit_percentage(primary, fetch_counters(primary))
+    for _ in range(2 + spare_count):
+        percentage_before = measure_hit_percentage(primary, fetch_counters(primary))
+        primary = cluster.find_node("standby")
+        wait_until_loaded(primary)
+        initial_counters = fetch_counters(primary)
+        kill_and_restart(cluster, "primary")
+        percentage_after = measure_hit_percentage(primary, initial_counters)
+        print(f"{primary.name}: {percentage_before:.2f}% before, {percentage_after:.2f}% after")
+        assert percentage_after >= percentage_before - 1
+        wait_until_settled(cluster)

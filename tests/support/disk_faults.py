@@ -1,0 +1,42 @@
+"""Makes the disk of one node stall or fail, through tests/fault/disk_fault_injector.cpp."""
+
+import os
+from contextlib import contextmanager
+from enum import IntFlag
+from pathlib import Path
+
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
+
+INJECTOR_LIBRARY = HOLDFAST_PROGRAM.parent / "tests/fault/libdisk_fault_injector.so"
+STALL = 0
+
+
+class Operation(IntFlag):
+    READ = 1
+    WRITE = 2
+    SYNC = 4
+    ALL = READ | WRITE | SYNC
+
+
+def preload_injector(monkeypatch):
+    """Load the injector into the processes that the test starts from now on."""
+    assert INJECTOR_LIBRARY.exists(), "build the target disk_fault_injector"
+    monkeypatch.setenv("LD_PRELOAD", str(INJECTOR_LIBRARY))
+    asan_options = os.environ.get("ASAN_OPTIONS", "")
+    monkeypatch.setenv("ASAN_OPTIONS", f"{asan_options}:verify_asan_link_order=0")
+
+
+@contextmanager
+def inject_disk_fault(node, operations, error_number, skipped_count=0):
+    """After `skipped_count` successes, `operations` fail with `error_number`, which may be STALL.
+
+    Yields a function that waits until an operation has been affected.
+    """
+    control_path = Path(f"{node.data_directory}.fault")
+    trigger_path = Path(f"{node.data_directory}.triggered")
+    trigger_path.unlink(missing_ok=True)
+    control_path.write_text(f"{operations.value} {error_number} {skipped_count}\n")
+    try:
+        yield lambda: wait_until(trigger_path.exists)
+    finally:
+        control_path.unlink()

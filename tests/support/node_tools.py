@@ -1,0 +1,76 @@
+"""Observes nodes and changes their roles."""
+
+import os
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import pytest
+from holdfast_tools.cluster import wait_until
+
+IS_FULL_SUITE = os.environ.get("HOLDFAST_FULL_FAULT_SUITE") == "1"
+ROLES = ["primary", "standby", "spare"]
+
+
+def make_case(*values, is_default):
+    """Return pytest parameters that, unless `is_default`, run only in the full suite."""
+    is_skipped = not (is_default or IS_FULL_SUITE)
+    mark = pytest.mark.skipif(is_skipped, reason="needs HOLDFAST_FULL_FAULT_SUITE=1")
+    return pytest.param(*values, marks=mark)
+
+
+def fetch_role(cluster, node):
+    return next(other.role for other in cluster.fetch_pair().nodes if other.name == node.name)
+
+
+@contextmanager
+def expect_log_text(cluster, node, *texts):
+    """After the block, wait until the node has logged each of `texts` since the block began."""
+    path = cluster.get_log_path(node)
+    initial_size = path.stat().st_size
+
+    def are_texts_logged():
+        new_output = path.read_bytes()[initial_size:].decode()
+        return all(text in new_output for text in texts)
+
+    yield
+    wait_until(are_texts_logged)
+
+
+def wait_until_settled(cluster):
+    """Wait until the pair is in sync and every node could become a member at once."""
+
+    def is_settled():
+        pair = cluster.fetch_pair()
+        if not pair.in_sync or any(node.role not in ROLES for node in pair.nodes):
+            return False
+        statuses = [node.fetch_status() for node in pair.nodes]
+        return all(
+            status["has_volatile_state"] and status["epoch"] == pair.epoch for status in statuses
+        )
+
+    wait_until(is_settled)
+
+
+def kill_and_restart(cluster, role):
+    node = cluster.kill_node(role)
+    wait_until(lambda: fetch_role(cluster, node) == "down")
+    cluster.start_processes()
+
+
+def promote_node(cluster, node):
+    """Kill primaries until `node` has the role, so that the next reads come from its data."""
+    for _ in ROLES:
+        wait_until_settled(cluster)
+        if fetch_role(cluster, node) == "primary":
+            return
+        kill_and_restart(cluster, "primary")
+    raise AssertionError(f"{node.name} did not become the primary")
+
+
+def measure_file_size(node, pattern):
+    """Return the total size in bytes of the node's files whose names match `pattern`."""
+    total_size = 0
+    for path in Path(node.data_directory).glob(pattern):
+        with suppress(FileNotFoundError):
+            total_size += path.stat().st_size
+    return total_size
