@@ -21,6 +21,14 @@ std::uint32_t hash_key(std::string_view key) {
   return static_cast<std::uint32_t>(absl::Hash<std::string_view>()(key));
 }
 
+// Returns a different number for each key that fits into one, and 0 for all others.
+std::uint64_t pack_short_key(std::string_view key) {
+  if (key.size() >= sizeof(std::uint64_t)) return 0;
+  std::uint64_t packed_key = 1;  // Its final position encodes the size.
+  for (const char byte : key) packed_key = packed_key << 8 | static_cast<std::uint8_t>(byte);
+  return packed_key;
+}
+
 }  // namespace
 
 std::string_view ByteArena::copy_bytes(std::string_view bytes) {
@@ -58,10 +66,14 @@ void restore_slots(std::string_view input, Value* values, std::span<const Slot> 
 
 std::size_t KeyTable::find_bucket(std::string_view key, std::uint32_t hash) const {
   const std::size_t mask = buckets_.size() - 1;
+  const std::uint64_t packed_key = pack_short_key(key);
   for (std::size_t index = hash & mask;; index = (index + 1) & mask) {
     const Bucket bucket = buckets_[index];
     if (bucket.key_number == 0) return index;
-    if (bucket.hash == hash && keys_.get_row(bucket.key_number - 1) == key) return index;
+    if (bucket.hash == hash && bucket.packed_key == packed_key &&
+        (packed_key != 0 || keys_.get_row(bucket.key_number - 1) == key)) {
+      return index;
+    }
   }
 }
 
@@ -79,7 +91,7 @@ KeyTable::Insertion KeyTable::insert_key(std::string_view key) {
   const bool is_new = bucket.key_number == 0;
   if (is_new) {
     keys_.append_row(key);
-    bucket = {hash, static_cast<std::uint32_t>(get_key_count())};
+    bucket = {hash, static_cast<std::uint32_t>(get_key_count()), pack_short_key(key)};
   }
   return {bucket.key_number - 1, is_new};
 }

@@ -152,6 +152,8 @@ class KeyTable {
   struct Bucket {
     std::uint32_t hash;
     std::uint32_t key_number;  // The key's index plus 1, or 0 in an empty bucket.
+    // The bytes and the size of a short key, which spares a lookup two cache misses. Otherwise 0.
+    std::uint64_t packed_key;
   };
 
   // Returns the index of the bucket that holds `key`, or of the empty one that would.

@@ -73,9 +73,9 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
       : JoinOperator(node, executor),
         keeps_unmatched_inner_(node.kind == JoinKind::kRight || node.kind == JoinKind::kFull),
         keys_(runtime_),
-        chains_(runtime_),
-        rows_(runtime_),
-        links_(runtime_) {}
+        arena_(runtime_),
+        first_rows_(runtime_),
+        other_rows_(runtime_) {}
 
   void start_rows() override {
     if (!node_.is_inner_reusable) finish_execution();
@@ -99,38 +99,37 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     probe_count_ = 0;
     trim_scratch_string(inner_key_);
     keys_.clear();
-    chains_.clear();
-    rows_.clear();
-    links_.clear();
+    first_rows_.clear();
+    other_rows_.clear();
+    arena_.clear();
     trim_scratch_string(scratch_);
   }
 
   void start_matches() {
     if (!is_built_ && ++probe_count_ > node_.unbuffered_probe_count) build_table();
-    next_row_index_ = kNoRow;
+    next_row_ = nullptr;
     scratch_.clear();
     const bool has_key = evaluator_.append_key_values(scratch_, node_.outer_keys);
     is_reading_inner_ = has_key && !is_built_;
     if (is_reading_inner_) inner_.start_rows();
     if (!has_key || !is_built_) return;
     if (const std::optional<std::size_t> index = keys_.find_key(scratch_)) {
-      next_row_index_ = chains_[*index].first_row_index;
+      next_row_ = &first_rows_[*index];
     }
   }
 
   bool read_next_match() {
     if (is_reading_inner_) return read_unbuffered_match();
-    while (next_row_index_ != kNoRow) {
+    while (next_row_ != nullptr) {
       runtime_.check_interrupts();
-      RowLink& link = links_[next_row_index_];
-      const std::size_t row_index = std::exchange(next_row_index_, link.next_row_index);
-      if (node_.kind == JoinKind::kRightSemi && link.matched_start_number == start_number_) {
-        if (node_.condition == nullptr) return false;  // The whole chain matched together.
+      InnerRow& row = *std::exchange(next_row_, next_row_->next);
+      if (node_.kind == JoinKind::kRightSemi && row.matched_start_number == start_number_) {
+        if (node_.condition == nullptr) return false;  // The whole list matched together.
         continue;
       }
-      restore_slots(rows_.get_row(row_index), slots_, node_.inner_slots);
+      restore_slots(row.values, slots_, node_.inner_slots);
       if (evaluator_.test_condition(node_.condition)) {
-        link.matched_start_number = start_number_;
+        row.matched_start_number = start_number_;
         return true;
       }
     }
@@ -138,16 +137,12 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
  private:
-  static constexpr std::size_t kNoRow = ~std::size_t{0};
-
-  // The inner rows with one key, in input order.
-  struct Chain {
-    std::size_t first_row_index;
-    std::size_t last_row_index;
-  };
-  struct RowLink {
-    std::size_t next_row_index;
-    std::uint64_t matched_start_number;  // The last start in which the row had a match.
+  // The rows with one key form a list, in input order.
+  struct InnerRow {
+    std::string_view values;
+    InnerRow* next = nullptr;
+    InnerRow* last = nullptr;                // Set only in the first row of a list.
+    std::uint64_t matched_start_number = 0;  // The last start in which the row had a match.
   };
 
   bool read_unbuffered_match() {
@@ -164,38 +159,35 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   void build_table() {
     inner_.start_rows();
     while (inner_.read_next()) {
-      scratch_.clear();
-      if (evaluator_.append_key_values(scratch_, node_.inner_keys)) {
-        link_next_row(scratch_);
-      } else if (!keeps_unmatched_inner_) {
-        continue;
+      inner_key_.clear();
+      if (evaluator_.append_key_values(inner_key_, node_.inner_keys)) {
+        const KeyTable::Insertion insertion = keys_.insert_key(inner_key_);
+        InnerRow& row = store_row(insertion.is_new ? first_rows_ : other_rows_);
+        InnerRow* previous_row = std::exchange(first_rows_[insertion.index].last, &row);
+        if (previous_row != nullptr) previous_row->next = &row;
+      } else if (keeps_unmatched_inner_) {
+        store_row(other_rows_);
       }
-      scratch_.clear();
-      append_slots(scratch_, slots_, node_.inner_slots);
-      rows_.append_row(scratch_);
-      links_.push_back({kNoRow, 0});
     }
     is_built_ = true;
   }
 
-  void link_next_row(std::string_view key) {
-    const std::size_t row_index = rows_.get_row_count();
-    const KeyTable::Insertion insertion = keys_.insert_key(key);
-    if (insertion.is_new) {
-      chains_.push_back({row_index, row_index});
-    } else {
-      links_[std::exchange(chains_[insertion.index].last_row_index, row_index)].next_row_index =
-          row_index;
-    }
+  InnerRow& store_row(ChunkedVector<InnerRow>& rows) {
+    scratch_.clear();
+    append_slots(scratch_, slots_, node_.inner_slots);
+    rows.push_back({arena_.copy_bytes(scratch_)});
+    return rows[rows.size() - 1];
   }
 
   bool read_unmatched_inner_row() {
-    while (*unmatched_row_index_ < rows_.get_row_count()) {
+    while (*unmatched_row_index_ < first_rows_.size() + other_rows_.size()) {
       runtime_.check_interrupts();
       const std::size_t index = (*unmatched_row_index_)++;
-      if (links_[index].matched_start_number == start_number_) continue;
+      const InnerRow& row =
+          index < first_rows_.size() ? first_rows_[index] : other_rows_[index - first_rows_.size()];
+      if (row.matched_start_number == start_number_) continue;
       set_slots_to_null(node_.outer_slots);
-      restore_slots(rows_.get_row(index), slots_, node_.inner_slots);
+      restore_slots(row.values, slots_, node_.inner_slots);
       return true;
     }
     return false;
@@ -207,11 +199,12 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   bool is_reading_inner_ = false;  // The current outer row's key is in `scratch_`.
   std::string inner_key_;
   KeyTable keys_;
-  ChunkedVector<Chain> chains_;  // Parallel to `keys_`.
-  RowBuffer rows_;
-  ChunkedVector<RowLink> links_;  // Parallel to `rows_`.
+  ByteArena arena_;
+  // Parallel to `keys_`, so that a probe reaches its first match without another indirection.
+  ChunkedVector<InnerRow> first_rows_;
+  ChunkedVector<InnerRow> other_rows_;
   std::uint64_t start_number_ = 0;
-  std::size_t next_row_index_ = kNoRow;
+  InnerRow* next_row_ = nullptr;
   std::optional<std::size_t> unmatched_row_index_;  // Present after the last outer row.
   std::string scratch_;
 };
