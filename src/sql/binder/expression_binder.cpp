@@ -166,8 +166,7 @@ class NodeBinder {
   ExpressionPtr operator()(const ast::RowConstructor& node) {
     std::vector<ScopeColumn> fields;
     for (const ExpressionPtr& value : bind_row_fields(scope_, node)) {
-      fields.push_back(
-          {fmt::format("f{}", fields.size() + 1), resolve_unknown_type(state_, value)});
+      fields.push_back({"", resolve_unknown_type(state_, value)});
     }
     return make_record(state_, fields, location_);
   }

@@ -26,16 +26,22 @@ ExpressionPtr attach_fields(Expression record,
 ExpressionPtr make_record(BinderState& state, std::span<const ScopeColumn> fields,
                           ast::Location location) {
   std::vector<Value> names;
-  ExpressionList values(1);
+  ExpressionList values;
   auto descriptions = std::make_shared<std::vector<RecordField>>();
   for (const ScopeColumn& field : fields) {
     names.push_back(Value::from_string(field.name));
     values.push_back(field.value);
-    descriptions->push_back({field.name, field.value->type_id});
+    descriptions->push_back(
+        {field.name.empty() ? fmt::format("f{}", names.size()) : field.name, field.value->type_id});
   }
-  values[0] = make_constant(Value::from_array(std::move(names)), TypeId::kTextArray);
-  return attach_fields(*make_function_call(state, "named_row", std::move(values), location),
-                       std::move(descriptions));
+  const bool has_names = !fields.empty() && !fields.front().name.empty();
+  if (has_names) {
+    values.insert(values.begin(),
+                  make_constant(Value::from_array(std::move(names)), TypeId::kTextArray));
+  }
+  return attach_fields(
+      *make_function_call(state, has_names ? "named_row" : "row", std::move(values), location),
+      std::move(descriptions));
 }
 
 ExpressionPtr copy_record_fields(const ExpressionPtr& value, const Expression& source) {

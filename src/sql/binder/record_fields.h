@@ -10,6 +10,7 @@
 
 namespace holdfast::sql {
 
+// If the names are empty, the fields are f1, f2 and so on.
 ExpressionPtr make_record(BinderState& state, std::span<const ScopeColumn> fields,
                           ast::Location location);
 

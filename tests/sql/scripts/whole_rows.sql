@@ -27,3 +27,5 @@ SELECT * FROM owner_documents ORDER BY id;
 -- A comparison with text changes the type of a grouped varchar expression.
 SELECT upper(coalesce(name, 'x')) FROM owners GROUP BY coalesce(name, 'x') HAVING coalesce(name, 'x') > 'b';
 SELECT CASE WHEN id > 1 THEN name END || '!' FROM owners GROUP BY CASE WHEN id > 1 THEN name END ORDER BY 1;
+-- Field selection.
+SELECT (o).name, (p).kind, (ROW(1, 2)).f2 FROM owners o LEFT JOIN pets p ON owner_id = id ORDER BY 1, 2;
