@@ -34,6 +34,12 @@ standby abandoned each read just before its answer, and the pair was still down 
 
 **A cancel was lost** if the session's gateway reached the new primary late; see `session-protocol.md`.
 
+## Evidence that the suite can fail
+
+With the reply rule removed from `PrimaryStream`, all five variants of the fencing test fail: the client that stayed on the
+old primary had acknowledgements for requests that the new primary lacked. The unchanged code passed 68 seeds of the random
+fault test.
+
 ## Wrong guesses
 
 - A lagging etcd member was expected to serve old records by itself. Reads are linearizable, so the test needs a proxy
