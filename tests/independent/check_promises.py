@@ -38,7 +38,7 @@ def create_parser() -> argparse.ArgumentParser:
             default=2,
             choices=range(1, MAXIMUM_PROCESS_COUNT + 1),
             metavar="COUNT",
-            help="load processes, of 87 sessions each",
+            help="load processes, of 90 sessions each",
         )
     check = commands.add_parser("check", help="check a recorded history again")
     for command in (local, remote, check):

@@ -7,7 +7,7 @@ import pytest
 
 from promise_checker import wire
 from promise_checker.history import (
-    CONNECTION_FAILURE,
+    NO_ANSWER,
     Action,
     Fault,
     FaultKind,
@@ -24,6 +24,8 @@ from promise_checker.report import CHECKS, check_history
 Step = tuple[Action, list[int], list[list[object]]]
 BEGIN: Step = (Action.BEGIN, [], [])
 COMMIT: Step = (Action.COMMIT, [], [])
+SAVEPOINT: Step = (Action.SAVEPOINT, [], [])
+ROLLBACK_TO_SAVEPOINT: Step = (Action.ROLLBACK_TO_SAVEPOINT, [], [])
 
 
 def create_append(key: int, elements: str) -> Step:
@@ -53,9 +55,9 @@ class Example:
             (Action.DECLARE_NUMBERS, [5], []),
             create_append(2, "20"),
             (Action.FETCH_NUMBERS, [2], [[5], [6]]),
-            (Action.SAVEPOINT, [], []),
+            SAVEPOINT,
             create_append(2, "20 21"),
-            (Action.ROLLBACK_TO_SAVEPOINT, [], []),
+            ROLLBACK_TO_SAVEPOINT,
             create_append(2, "20 22"),
             (Action.FETCH_NUMBERS, [1], [[7]]),
             COMMIT,
@@ -116,13 +118,18 @@ def lose_acknowledged_sale(example: Example) -> None:
 
 @register_mutation("check_durability")
 def store_half_of_unknown_commit(example: Example) -> None:
-    example.get_request("long", -1).sqlstate = CONNECTION_FAILURE
+    example.get_request("long", -1).sqlstate = NO_ANSWER
     example.final_lists[2] = "20"
 
 
 @register_mutation("check_aborted_writes")
 def store_refused_commit(example: Example) -> None:
     example.final_lists[4] = "40"
+
+
+@register_mutation("check_aborted_writes")
+def store_commit_of_session_reported_as_rolled_back(example: Example) -> None:
+    example.get_request("booking", 2).sqlstate = "08006"
 
 
 @register_mutation("check_aborted_writes")
@@ -203,9 +210,7 @@ def read_future_write(example: Example) -> None:
 
 @register_mutation("check_serializability")
 def see_key_absent_before_savepoint_rollback_and_present_after(example: Example) -> None:
-    savepoint: Step = (Action.SAVEPOINT, [], [])
-    rollback: Step = (Action.ROLLBACK_TO_SAVEPOINT, [], [])
-    steps = (savepoint, create_append(5, "50"), rollback, create_read(5, "51"))
+    steps = (SAVEPOINT, create_append(5, "50"), ROLLBACK_TO_SAVEPOINT, create_read(5, "51"))
     example.add_transaction("probing", 60, BEGIN, *steps, COMMIT)
     example.add_transaction("inserting", 63.5, create_append(5, "51"))
     example.final_lists[5] = "51"
@@ -216,6 +221,13 @@ def grant_held_lock(example: Example) -> None:
     example.get_request("probe").sqlstate = None
 
 
+@register_mutation("check_lock_exclusion")
+def release_lock_at_savepoint_rollback(example: Example) -> None:
+    steps = (SAVEPOINT, create_append(1, "10 11 12"), ROLLBACK_TO_SAVEPOINT)
+    example.add_transaction("saving", 60, BEGIN, *steps, COMMIT)
+    example.add_transaction("taking", 63.5, (Action.LOCK_NOWAIT, [1], []))
+
+
 @register_mutation("check_waiter_order")
 def swap_waiters(example: Example) -> None:
     example.final_lists[3] = "30 32 31"
@@ -224,7 +236,7 @@ def swap_waiters(example: Example) -> None:
 @register_mutation("check_survival")
 def end_session_in_takeover(example: Example) -> None:
     example.faults.append(Fault(FaultKind.KILL, "", 6, 6, 8, 9))
-    example.get_request("reader").sqlstate = CONNECTION_FAILURE
+    example.get_request("reader").sqlstate = NO_ANSWER
 
 
 @register_mutation("check_survival")
@@ -300,7 +312,7 @@ def test_valid_history_passes() -> None:
 def test_unknown_outcome_after_loss_of_all_nodes_passes(is_stored: bool) -> None:
     example = Example()
     example.faults.append(Fault(FaultKind.ALL_NODES, "", 60, 60, 61, 62))
-    example.add_transaction("lost", 60, create_append(5, "50"))[0].sqlstate = CONNECTION_FAILURE
+    example.add_transaction("lost", 60, create_append(5, "50"))[0].sqlstate = NO_ANSWER
     if is_stored:
         example.final_lists[5] = "50"
     assert example.get_failed_checks() == set()

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from promise_checker.history import (
-    CONNECTION_FAILURE,
+    NO_ANSWER,
     Action,
     FaultKind,
     History,
@@ -14,7 +14,7 @@ from promise_checker.history import (
     Workload,
 )
 
-UNKNOWN_OUTCOME_SQLSTATES = (CONNECTION_FAILURE, "08007")
+UNKNOWN_OUTCOME_SQLSTATES = (NO_ANSWER, "08007", "57P01")
 
 
 class Outcome(Enum):
@@ -81,8 +81,7 @@ class Interpreter:
 
     def __init__(self, transaction: Transaction) -> None:
         self.effects = Effects(transaction)
-        self._held_locks: list[Lock] = []
-        self._savepoint = (0, 0)  # The numbers of appends and of held locks.
+        self._savepoint_append_count = 0
         self._cursor_keys = range(0)  # The keys that the cursor has not passed yet.
         self._cursor_appends: list[Append] = []
         is_block = transaction.requests[0].action == Action.BEGIN
@@ -109,20 +108,19 @@ class Interpreter:
 
     def _apply_request(self, request: Request) -> None:
         appends, arguments = self.effects.appends, request.arguments
-        for lock in self._held_locks:
+        for lock in self.effects.locks:  # SERIALIZABLE keeps its locks at ROLLBACK TO.
             lock.held_time = request.start_time
         if request.action in (Action.APPEND, Action.LOCK_NOWAIT):
-            self._held_locks.append(Lock(arguments[0], request, request.start_time))
-            self.effects.locks.append(self._held_locks[-1])
+            self.effects.locks.append(Lock(arguments[0], request, request.start_time))
         match request.action:
             case Action.APPEND:
                 self._add_reads(range(arguments[0], arguments[0] + 1), request, appends)
             case Action.READ:
                 self._add_reads(range(arguments[0], arguments[1] + 1), request, appends)
             case Action.SAVEPOINT:
-                self._savepoint = (len(appends), len(self._held_locks))
+                self._savepoint_append_count = len(appends)
             case Action.ROLLBACK_TO_SAVEPOINT:
-                del appends[self._savepoint[0] :], self._held_locks[self._savepoint[1] :]
+                del appends[self._savepoint_append_count :]
             case Action.DECLARE_LISTS:
                 self._cursor_keys = range(arguments[0], arguments[1] + 1)
                 self._cursor_appends = list(appends)

@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 from enum import StrEnum, auto
 from pathlib import Path
 
-# Recorded if the connection or the client's timeout ended a request without an answer.
-CONNECTION_FAILURE = "08006"
+# Recorded as the SQLSTATE if a closed socket or the client's timeout ended a request.
+NO_ANSWER = "no answer"
 
 # Computed once and inherited by forked workers, so that all processes share one monotonic clock.
 _CLOCK_OFFSET = time.time() - time.monotonic()
@@ -22,6 +22,7 @@ class Action(StrEnum):
     """What a request does. The comments name its arguments."""
 
     BEGIN = auto()
+    SET_READ_ONLY = auto()
     COMMIT = auto()
     ROLLBACK = auto()
     SAVEPOINT = auto()
@@ -40,6 +41,7 @@ class Action(StrEnum):
 
 class Workload(StrEnum):
     CONTENDED = auto()
+    SNAPSHOT = auto()  # Reads contended keys, but takes no lock and so never waits for one.
     BOOKING = auto()
     LOCK_QUEUE = auto()
     PRIVATE = auto()  # Uses keys that no other session touches, so it never waits for a lock.

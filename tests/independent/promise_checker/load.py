@@ -26,6 +26,7 @@ Iteration = Callable[..., Awaitable[None]]
 WORKLOAD_MIX: list[tuple[Iteration, int, int]] = [
     (workloads.run_contended_block, 2, 1),
     (workloads.run_contended_statement, 1, 1),
+    (workloads.run_snapshot_block, 1, 1),
     (workloads.run_private_statement, 1, 1),
     (workloads.run_infrequent_statements, 5, 1),
     (workloads.run_long_transaction, 2, 1),

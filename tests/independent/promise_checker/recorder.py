@@ -6,7 +6,7 @@ import random
 from collections.abc import AsyncIterator
 
 from promise_checker.history import (
-    CONNECTION_FAILURE,
+    NO_ANSWER,
     Action,
     Request,
     Transaction,
@@ -34,6 +34,7 @@ DROP_SCHEMA = "DROP TABLE IF EXISTS lists, numbers, tickets"
 SELECT_LISTS = "SELECT id, elements FROM lists WHERE id BETWEEN %s AND %s ORDER BY id"
 TEMPLATES = {
     Action.BEGIN: "BEGIN ISOLATION LEVEL SERIALIZABLE",
+    Action.SET_READ_ONLY: "SET TRANSACTION READ ONLY",
     Action.COMMIT: "COMMIT",
     Action.ROLLBACK: "ROLLBACK",
     Action.SAVEPOINT: "SAVEPOINT latest",
@@ -103,7 +104,7 @@ class Recorder:
                 await self.session.execute_request(request, template)
             request.end_time = get_time()
         except TimeoutError:
-            request.sqlstate, request.error_message = CONNECTION_FAILURE, "no answer"
+            request.sqlstate = NO_ANSWER
             await self.close_session()
         if request.sqlstate or not self.session.is_open:
             raise RequestFailed

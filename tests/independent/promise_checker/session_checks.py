@@ -118,7 +118,8 @@ def check_refusals(analysis: Analysis) -> Iterator[str]:
 
 
 def can_wait_for_lock(effects: Effects, request: Request) -> bool:
-    return effects.transaction.workload != Workload.PRIVATE and request.action in LOCKING_ACTIONS
+    never_waits = effects.transaction.workload in (Workload.PRIVATE, Workload.SNAPSHOT)
+    return not never_waits and request.action in LOCKING_ACTIONS
 
 
 def get_duration_limit(analysis: Analysis, effects: Effects, request: Request) -> float:

@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 import psycopg
 
 from promise_checker import wire
-from promise_checker.history import CONNECTION_FAILURE, ReplyStatus, Request
+from promise_checker.history import NO_ANSWER, ReplyStatus, Request
 from promise_checker.pair_client import PairClient
 
 
@@ -59,10 +59,8 @@ class GatewaySession(Session):
             if cursor.description:
                 request.rows = [list(map(str, row)) for row in await cursor.fetchall()]
         except psycopg.Error as error:
-            request.sqlstate, request.error_message = error.sqlstate, str(error)
+            request.sqlstate, request.error_message = error.sqlstate or NO_ANSWER, str(error)
             if error.sqlstate is None or error.diag.severity == "FATAL":
-                # The driver discards a result that precedes a FATAL error.
-                request.sqlstate = CONNECTION_FAILURE
                 await self.close_session()
 
     async def repeat_last_request(self) -> None:

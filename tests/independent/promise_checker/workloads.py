@@ -40,10 +40,10 @@ async def access_contended_key(client: Recorder, append_probability: float) -> N
         await client.run_action(Action.READ, key, key + client.random.choice((0, 0, 3)))
 
 
-async def scan_with_cursor(client: Recorder) -> None:
+async def scan_with_cursor(client: Recorder, append_probability: float) -> None:
     first_key = choose_contended_key(client)
     await client.run_action(Action.DECLARE_LISTS, first_key, first_key + 4)
-    await access_contended_key(client, 0.5)
+    await access_contended_key(client, append_probability)
     while await client.run_action(Action.FETCH_LISTS, 2):
         await sleep_randomly(client, 0.004)
 
@@ -60,14 +60,26 @@ async def run_contended_block(client: Recorder) -> None:
             if uses_savepoint:
                 await client.run_action(Action.ROLLBACK_TO_SAVEPOINT)
         if client.random.random() < 0.15:
-            await scan_with_cursor(client)
+            await scan_with_cursor(client, 0.5)
         await client.run_action(Action.COMMIT if client.random.random() < 0.9 else Action.ROLLBACK)
 
 
 async def run_contended_statement(client: Recorder) -> None:
-    async with client.record_transaction(Workload.CONTENDED):
-        await access_contended_key(client, 0.3)
+    is_append = client.random.random() < 0.3
+    async with client.record_transaction(Workload.CONTENDED if is_append else Workload.SNAPSHOT):
+        await access_contended_key(client, float(is_append))
     await sleep_randomly(client, 0.01)
+
+
+async def run_snapshot_block(client: Recorder) -> None:
+    async with client.record_transaction(Workload.SNAPSHOT):
+        await client.run_action(Action.BEGIN)
+        await client.run_action(Action.SET_READ_ONLY)
+        for _ in range(4):
+            await access_contended_key(client, 0)
+            await sleep_randomly(client, 0.1)
+        await scan_with_cursor(client, 0)
+        await client.run_action(Action.COMMIT)
 
 
 async def run_private_statement(client: Recorder) -> None:
