@@ -211,8 +211,9 @@ bool SessionServer::signal_session(const Session& sender, SessionId session_id,
     cancel_request(*session, std::nullopt);
     return true;
   }
-  // The reply to a request in progress must come first, because it may report a commit.
-  if (session == &sender || (!session->queued_request && !session->is_request_in_progress())) {
+  session->is_terminated = true;
+  // A request in progress gets the error in its reply, which may first report a commit.
+  if (!session->queued_request && !session->is_request_in_progress()) {
     send_message(
         session->attachment->client_id,
         SessionEndNotice{session->identity->token, make_fatal_payload(make_termination_error())});
@@ -220,7 +221,7 @@ bool SessionServer::signal_session(const Session& sender, SessionId session_id,
   if (session == &sender) {
     start_closing(*session);
   } else {
-    close_session(*session, /*is_terminated=*/true);
+    close_session(*session);
   }
   return true;
 }
@@ -315,7 +316,7 @@ void SessionServer::start_closing(Session& session) {
   mirror_.mark_changed(session);
 }
 
-void SessionServer::close_session(Session& session, bool is_terminated) {
+void SessionServer::close_session(Session& session) {
   if (commits_.has_pending_commit(session.id)) {
     // Only replication decides this transaction.
     start_closing(session);
@@ -330,7 +331,7 @@ void SessionServer::close_session(Session& session, bool is_terminated) {
     orphan_requests_.push_back({session.attachment->client_id, session.identity->token,
                                 session.queued_request ? session.queued_request->sequence_number
                                                        : session.reply.get_sequence_number(),
-                                is_terminated});
+                                session.is_terminated});
     orphan_request_queued_.notify_all();
   }
   mirror_.announce_end(session_id);

@@ -47,7 +47,7 @@ class SessionServer {
   void send_message(ClientId client_id, EngineMessage message);
 
   void start_idle_timer(Session& session);
-  void close_session(Session& session, bool is_terminated = false);
+  void close_session(Session& session);
   // Makes the session's task return once no commit record is pending, and then closes the session.
   void start_closing(Session& session);
   void end_closing_sessions();

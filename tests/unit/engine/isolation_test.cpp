@@ -108,10 +108,8 @@ TEST_F(ProcessFunctionTest, TerminatesTheWaiter) {
 
 TEST_F(ProcessFunctionTest, SignalsItsOwnSession) {
   EXPECT_EQ(holder.run_query("SELECT pg_cancel_backend(pg_backend_pid())"), "E:57014|Z:I");
-  holder.send_query("SELECT pg_terminate_backend(pg_backend_pid())");
+  EXPECT_EQ(holder.run_query("SELECT pg_terminate_backend(pg_backend_pid())"), "E:57P01");
   EXPECT_EQ(waiter.wait_for_result(), "T:pg_advisory_lock|D:|C:SELECT 1|Z:I");
-  ASSERT_EQ(pair.end_notices.size(), 1U);
-  EXPECT_EQ(render_messages(pair.end_notices[0].payload), "E:57P01");
 }
 
 }  // namespace
