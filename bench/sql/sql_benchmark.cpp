@@ -184,7 +184,7 @@ class SqlBenchmark {
   PageStore pages_;
   TransactionManager transactions_;
   Interrupts interrupts_;
-  SqlProcessor processor_;
+  SqlProcessor processor_{transactions_};
   StatelessSession session_;
   SystemRandom random_;
   FormatSettings format_settings_;

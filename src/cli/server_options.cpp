@@ -13,7 +13,8 @@ namespace holdfast::cli {
 namespace {
 
 constexpr std::size_t kMinClusterSecretSize = 16;
-constexpr std::uint64_t kMinWalSize = std::uint64_t{1} << 20;
+constexpr std::uint64_t kMinSize = std::uint64_t{1} << 20;
+constexpr std::uint64_t kMaxSessionCount = 10'000'000;
 constexpr std::uint64_t kMaxThreadCount = 1024;
 
 template <typename Target, typename Parser>
@@ -55,10 +56,10 @@ OptionDefinition define_duration(const std::string& key, const std::string& desc
                        target, parse_duration);
 }
 
-OptionDefinition define_wal_size(const std::string& key, const std::string& description,
-                                 std::uint64_t& target) {
+OptionDefinition define_size(const std::string& key, const std::string& description,
+                             std::uint64_t& target) {
   return define_scalar(key, "SIZE", append_default(description, format_size(target)), target,
-                       [](const std::string& text) { return parse_size(text, kMinWalSize); });
+                       [](const std::string& text) { return parse_size(text, kMinSize); });
 }
 
 template <typename Target, typename Parser = std::identity>
@@ -171,18 +172,29 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
           "buffer_pool", "SIZE",
           append_default("Memory for cached pages", format_size(replica.buffer_pool_size)),
           replica.buffer_pool_size, parse_buffer_pool_size),
+      define_size("statement_memory_limit", "Memory for one statement",
+                  node.limits.statement_memory_limit),
+      define_size("transaction_memory_limit", "Memory for the undo and locks of one transaction",
+                  node.limits.transaction_memory_limit),
+      define_size("total_memory_limit", "Memory for all sessions, apart from the buffer pool",
+                  node.limits.total_memory_limit),
+      define_scalar(
+          "max_sessions", "COUNT",
+          append_default("Limit on open sessions", node.limits.max_session_count),
+          node.limits.max_session_count,
+          [](const std::string& text) { return parse_integer(text, 1, kMaxSessionCount); }),
       define_duration("failure_timeout", "Silence after which a member is replaced",
                       replica.failure_timeout),
       define_duration("disk_timeout", "Limit for one WAL write or sync", replica.disk_timeout),
       define_duration("etcd_timeout", "Limit for one request to etcd", replica.store_timeout),
       define_duration("checkpoint_interval", "Longest time between checkpoints",
                       replica.checkpoint_interval),
-      define_wal_size("checkpoint_wal_size", "WAL size that starts a checkpoint",
-                      replica.checkpoint_wal_size),
+      define_size("checkpoint_wal_size", "WAL size that starts a checkpoint",
+                  replica.checkpoint_wal_size),
       define_duration("verification_interval", "Pause between verifications of the data file",
                       replica.verification_interval),
-      define_wal_size("wal_retention_size", "WAL kept for absent followers",
-                      replica.wal_retention_size),
+      define_size("wal_retention_size", "WAL kept for absent followers",
+                  replica.wal_retention_size),
       define_log_level(command.log_level),
   };
 }

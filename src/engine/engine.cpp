@@ -16,12 +16,17 @@ class Engine final : public ReplicatedState {
          std::string_view checkpoint)
       : options_(std::move(options)),
         transactions_(scheduler, pages, checkpoint),
+        // Cached syntax trees count against the budget, so they get at most a sixteenth of it.
+        sql_(transactions_,
+             {.cache_capacity_bytes = std::min(sql::ProcessorOptions{}.cache_capacity_bytes,
+                                               options_.limits.total_memory_limit / 8),
+              .statement_memory_limit = options_.limits.statement_memory_limit}),
         environment_{
             .transactions = transactions_,
             .sql = sql_,
             .random = random,
             .database_name = options_.database_name,
-            .statement_memory_limit = options_.statement_memory_limit,
+            .statement_memory_limit = options_.limits.statement_memory_limit,
             .mark_changed = [this](Session& session) { mirror_.mark_changed(session); },
             .signal_session =
                 [this](const Session& sender, SessionId session_id, sql::SessionSignal signal) {
@@ -29,7 +34,8 @@ class Engine final : public ReplicatedState {
                 }},
         commits_(transactions_, options_.standby_wait_timeout),
         mirror_(transactions_, sessions_) {
-    transactions_.transaction_memory_limit = options_.transaction_memory_limit;
+    transactions_.transaction_memory_limit = options_.limits.transaction_memory_limit;
+    transactions_.memory_budget.set_limit(options_.limits.total_memory_limit);
   }
 
   Lsn get_published_lsn() const override { return transactions_.versions.get_published_lsn(); }
@@ -54,7 +60,8 @@ class Engine final : public ReplicatedState {
     return {.session_count = sessions_.get_sessions().size(),
             .transaction_count = transactions_.locks.get_state().get_transaction_count(),
             .lock_count = transactions_.locks.get_state().get_lock_count(),
-            .waiter_count = transactions_.locks.get_state().get_waiter_count()};
+            .waiter_count = transactions_.locks.get_state().get_waiter_count(),
+            .used_memory_size = transactions_.memory_budget.get_used_size()};
   }
 
   void apply_frame(const Frame& frame) override {

@@ -6,6 +6,7 @@
 
 #include "common/random.h"
 #include "common/scheduler.h"
+#include "engine/engine_limits.h"
 #include "engine/replicated_state.h"
 #include "protocol/scram.h"
 
@@ -23,9 +24,7 @@ struct EngineOptions {
   // How long a retried commit gets its outcome after its session was lost.
   Duration commit_outcome_retention = std::chrono::minutes(10);
 
-  std::size_t max_session_count = 100'000;
-  std::size_t statement_memory_limit = std::size_t{1} << 30;
-  std::size_t transaction_memory_limit = std::size_t{4} << 30;
+  EngineLimits limits;
 };
 
 // Returns a factory of SQL engines. `scheduler` and `random` must outlive the engines.

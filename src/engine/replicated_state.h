@@ -41,6 +41,7 @@ struct EngineStatistics {
   std::uint64_t transaction_count = 0;
   std::uint64_t lock_count = 0;
   std::uint64_t waiter_count = 0;
+  std::uint64_t used_memory_size = 0;  // Of total_memory_limit.
 };
 
 // The state machine that a pair replicates. It begins as a follower at a checkpoint, and becomes

@@ -28,6 +28,11 @@ void RequestRunner::handle_next_message() {
   if (session_.progress->is_skipping_to_sync && message.type != FrontendType::kSync) return;
   message_type_ = message.type;
   if (message.type != FrontendType::kSync) throw_if_work_is_refused();
+  if (message.body.size() > MemoryBudget::kSmallConsumerSize) {
+    environment_.transactions.memory_budget.check_growth("message", message.body.size());
+    // Receiving and mirroring the message has taken a long step already.
+    environment_.transactions.scheduler.yield_now();
+  }
   dispatch_message(message);
 }
 

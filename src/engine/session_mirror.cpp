@@ -36,6 +36,7 @@ SessionContent make_content(const Session& session, TimePoint time, std::string_
 
 void apply_content(Session& session, TimePoint time, const SessionContent& content) {
   session.apply_changes(content.state);
+  session.memory_charge.set_size(session.get_memory_size());
   session.request_start_time = time - content.elapsed_time;
 }
 
@@ -72,6 +73,7 @@ void SessionMirror::append_changes(Session& session) {
   if (!session.is_changed()) return;
   buffer_.clear();
   session.append_changes(buffer_);
+  session.memory_charge.set_size(session.get_memory_size());
   writer_->append_record(RecordClass::kSession,
                          SessionRecord(ChangeRecord{make_content(session, get_time(), buffer_)}));
 }
@@ -130,7 +132,7 @@ void SessionMirror::apply_session_record(std::string_view body) {
                        sessions_.find_by_id(session_id) != nullptr) {
                      return;
                    }
-                   auto session = std::make_unique<Session>(transactions_.scheduler, session_id);
+                   auto session = std::make_unique<Session>(transactions_, session_id);
                    apply_content(*session, get_time(), image.content);
                    sessions_.insert_session(std::move(session));
                  },

@@ -125,11 +125,12 @@ void SessionServer::handle_open(ClientId client_id, const OpenRequest& request) 
 }
 
 Session& SessionServer::open_session(ClientId client_id, const OpenRequest& request) {
-  if (sessions_.get_sessions().size() >= options_.max_session_count) {
-    throw_sql_error(sqlstate::kTooManyConnections,
-                    fmt::format("too many sessions: the limit is {}", options_.max_session_count));
+  if (sessions_.get_sessions().size() >= options_.limits.max_session_count) {
+    throw_sql_error(
+        sqlstate::kTooManyConnections,
+        fmt::format("too many sessions: max_sessions is {}", options_.limits.max_session_count));
   }
-  auto session = std::make_unique<Session>(scheduler_, sessions_.allocate_id());
+  auto session = std::make_unique<Session>(environment_.transactions, sessions_.allocate_id());
   initialize_session(*session, client_id, request, environment_.random);
   session->request_start_time = loop_.get_time();
   mirror_.announce_session(*session);

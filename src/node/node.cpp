@@ -33,6 +33,7 @@ EngineOptions make_engine_options(const NodeOptions& options) {
   const scram::Verifier mock =
       scram::make_mock_verifier(options.replica.cluster_secret, options.user);
   EngineOptions engine_options;
+  engine_options.limits = options.limits;
   engine_options.database_name = options.replica.pair_name;
   engine_options.users[options.user] =
       scram::make_verifier(options.password, mock.salt, mock.iteration_count);

@@ -4,12 +4,14 @@
 #include <string>
 #include <vector>
 
+#include "engine/engine_limits.h"
 #include "replication/replica_options.h"
 
 namespace holdfast {
 
 struct NodeOptions {
   ReplicaOptions replica;  // run_node sets the logger.
+  EngineLimits limits;
   std::filesystem::path data_directory;
   std::vector<std::string> etcd_endpoints;
   std::string status_address;  // Empty: no status endpoint.

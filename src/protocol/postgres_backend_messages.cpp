@@ -162,15 +162,16 @@ std::size_t DataRowBuilder::start_field() {
 
 void DataRowBuilder::finish_field(std::size_t field_offset) {
   store_length(output_, field_offset - sizeof(std::uint32_t), output_.size() - field_offset);
-}
-
-void DataRowBuilder::finish() {
   const std::size_t length = output_.size() - row_offset_ - 1;
   if (length > kMaxPostgresMessageSize) {
     throw_sql_error(sqlstate::kProgramLimitExceeded,
                     fmt::format("result row of {} bytes exceeds the limit of {} bytes", length,
                                 kMaxPostgresMessageSize));
   }
+}
+
+void DataRowBuilder::finish() {
+  const std::size_t length = output_.size() - row_offset_ - 1;
   store_length(output_, row_offset_ + 1, length);
   is_finished_ = true;
 }

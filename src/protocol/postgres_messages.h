@@ -198,14 +198,14 @@ class DataRowBuilder {
   }
 
   void append_null();
-  // Calls `append_bytes(output)`, which appends the bytes of one field.
+  // Calls `append_bytes(output)`, which appends the bytes of one field. Throws 54000 if the row
+  // then exceeds kMaxPostgresMessageSize.
   template <typename Appender>
   void append_field(const Appender& append_bytes) {
     const std::size_t field_offset = start_field();
     append_bytes(output_);
     finish_field(field_offset);
   }
-  // Throws 54000 if the row exceeds kMaxPostgresMessageSize.
   void finish();
 
  private:

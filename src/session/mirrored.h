@@ -69,6 +69,7 @@ class MirroredMap {
     T value;
     bool is_changed = false;
     bool is_on_follower = false;
+    std::size_t memory_size = 0;
   };
   using Slots = std::map<Key, Slot, std::less<>>;
 
@@ -78,6 +79,8 @@ class MirroredMap {
     return slot == slots_.end() ? nullptr : &slot->second.value;
   }
   [[nodiscard]] const Slots& get_slots() const { return slots_; }
+  // An estimate from the encoded sizes of the entries that were sent or applied.
+  [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
 
   T& edit(const Key& key) {
     Slot& slot = slots_[key];
@@ -100,7 +103,9 @@ class MirroredMap {
       const auto slot = slots_.find(key);
       if (slot == slots_.end() || !std::exchange(slot->second.is_changed, false)) continue;
       slot->second.is_on_follower = true;
+      const std::size_t offset = output.size();
       append_entry(output, key, slot->second.value);
+      record_size(slot->second, output.size() - offset);
     }
     append_encoded(output, false);
     erased_keys_.clear();
@@ -112,11 +117,15 @@ class MirroredMap {
     append_encoded(output, false);
   }
   void apply_changes(Decoder& decoder) {
-    for (const Key& key : decoder.read_value<std::vector<Key>>()) slots_.erase(key);
+    for (const Key& key : decoder.read_value<std::vector<Key>>()) {
+      if (const auto erased = slots_.extract(key)) memory_size_ -= erased.mapped().memory_size;
+    }
     while (decoder.read_value<bool>()) {
+      const std::size_t remaining_size = decoder.get_remaining_bytes().size();
       Slot& slot = slots_[decoder.read_value<Key>()];
       decoder.read_into(slot.value);
       slot.is_on_follower = true;
+      record_size(slot, remaining_size - decoder.get_remaining_bytes().size());
     }
   }
 
@@ -127,7 +136,14 @@ class MirroredMap {
     append_encoded(output, value);
   }
 
+  void record_size(Slot& slot, std::size_t encoded_size) {
+    constexpr std::size_t kEntryOverhead = sizeof(typename Slots::value_type) + 64;
+    memory_size_ -= std::exchange(slot.memory_size, encoded_size + kEntryOverhead);
+    memory_size_ += slot.memory_size;
+  }
+
   typename Slots::iterator erase_slot(typename Slots::iterator slot) {
+    memory_size_ -= slot->second.memory_size;
     if (slot->second.is_on_follower) erased_keys_.push_back(slot->first);
     if (!changed_keys_.empty() && changed_keys_.back() == slot->first) changed_keys_.pop_back();
     return slots_.erase(slot);
@@ -136,6 +152,7 @@ class MirroredMap {
   Slots slots_;
   std::vector<Key> changed_keys_;  // May name erased keys.
   std::vector<Key> erased_keys_;
+  std::size_t memory_size_ = 0;
 };
 
 }  // namespace holdfast

@@ -103,6 +103,9 @@ void ReplyWriter::add_row(std::span<const sql::Value> row) {
     });
   }
   builder.finish();
+  if (output_.size() > kChunkSize + MemoryBudget::kSmallConsumerSize) {
+    context_->access.get_memory_budget().check_growth("reply", output_.size());
+  }
 }
 
 }  // namespace holdfast

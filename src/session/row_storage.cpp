@@ -28,10 +28,11 @@ bool StoringSink::write_row(std::span<const sql::Value> row) {
           {.sqlstate = sqlstate::kOutOfMemory,
            .message = "result exceeds the statement memory limit",
            .detail = fmt::format("Only a scan of one table in index order is streamed; other "
-                                 "results are stored, up to {} bytes.",
+                                 "results are stored, up to statement_memory_limit ({} bytes).",
                                  environment_.statement_memory_limit),
            .hint = "Request the rows in several queries."});
     }
+    session_.memory_charge.check_growth("session");
     environment_.transactions.wait_for_stream_capacity();
   }
   return pausing_ == Pausing::kNever;

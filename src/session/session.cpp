@@ -52,12 +52,13 @@ void Session::settle_advisory_locks(LockTable& locks) {
   }
 }
 
-void check_object_count(std::size_t count, std::string_view description) {
+void Session::check_new_object(std::size_t count, std::string_view description) const {
   constexpr std::size_t kMaxObjectCount = 100'000;
   if (count >= kMaxObjectCount) {
     throw_sql_error(sqlstate::kProgramLimitExceeded,
                     fmt::format("session has more than {} {}", kMaxObjectCount, description));
   }
+  memory_charge.check_growth("session");
 }
 
 }  // namespace holdfast

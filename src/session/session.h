@@ -29,7 +29,10 @@ struct SessionEnvironment {
 
 // The mirrored state of a session, and what this node derives from it.
 struct Session : SessionState {
-  Session(Scheduler& scheduler, SessionId session_id) : id(session_id), interrupts(scheduler) {}
+  Session(TransactionManager& transactions, SessionId session_id)
+      : id(session_id),
+        interrupts(transactions.scheduler),
+        memory_charge(transactions.memory_budget) {}
 
   // Pins the oldest snapshot that the transaction or a portal uses. Called after each step that
   // changes one, while the step's own snapshot still exists, and when a follower becomes primary.
@@ -40,6 +43,9 @@ struct Session : SessionState {
   // Releases the session-scope locks whose count is zero, including any that an unfinished step
   // took on an earlier primary.
   void settle_advisory_locks(LockTable& locks);
+  // Throws 54000 if `count` of `description`, such as "savepoints", leaves no room for another, and
+  // 53200 if the node's memory budget does not.
+  void check_new_object(std::size_t count, std::string_view description) const;
   void discard_unfinished_chunks() { row_chunks.erase_from(counters->row_chunk_count); }
 
   [[nodiscard]] bool is_request_in_progress() const { return !reply.get_status(); }
@@ -48,6 +54,7 @@ struct Session : SessionState {
   const SessionId id;
   std::optional<Snapshot> snapshot_pin;
   Interrupts interrupts;
+  MemoryCharge memory_charge;          // For the state as it was last mirrored.
   std::vector<sql::Statement> script;  // The parsed `query_text`, or empty.
   // On this node's clock: the start of the request in progress, or else the end of the last one.
   TimePoint request_start_time;
@@ -63,8 +70,5 @@ struct Session : SessionState {
   std::unique_ptr<Timer> idle_timer;
   Task task;
 };
-
-// Throws 54000 if a session already has too many `description`, such as "savepoints".
-void check_object_count(std::size_t count, std::string_view description);
 
 }  // namespace holdfast

@@ -19,6 +19,13 @@ std::uint64_t make_change_mask(const SessionState& state) {
 
 }  // namespace
 
+std::size_t SessionState::get_memory_size() const {
+  return statements.get_memory_size() + portals.get_memory_size() +
+         portal_positions.get_memory_size() + row_chunks.get_memory_size() +
+         savepoints.get_memory_size() + advisory_lock_counts.get_memory_size() + request->size() +
+         query_text->size() + reply.get_accepted_bytes().size();
+}
+
 bool SessionState::is_changed() const { return make_change_mask(*this) != 0; }
 
 void SessionState::append_changes(std::string& output) {

@@ -188,6 +188,8 @@ struct SessionState {
     visit(state.advisory_lock_counts), visit(state.attachment), visit(state.identity);
   }
 
+  // An estimate for the parts that can be large. The maps count as they were last mirrored.
+  [[nodiscard]] std::size_t get_memory_size() const;
   [[nodiscard]] bool is_changed() const;
   void append_changes(std::string& output);
   void append_image(std::string& output) const;

@@ -8,10 +8,10 @@
 #include "session/statement_scope.h"
 #include "session/transaction_block.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/functions/large_values.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
 #include "sql/types/utf8.h"
-#include "sql/types/wire_format.h"
 
 namespace holdfast {
 namespace {
@@ -49,7 +49,8 @@ void StatementBinder::store_statement(const std::string& name, StatementSource s
     throw_sql_error(sqlstate::kDuplicatePreparedStatement,
                     fmt::format("prepared statement \"{}\" already exists", name));
   }
-  check_object_count(session_.statements.get_slots().size(), "prepared statements");
+  if (!name.empty())
+    session_.check_new_object(session_.statements.get_slots().size(), "prepared statements");
   const DescriptionPointer description = describe_source(source);
   source.parameter_types = description->parameter_types;
   const std::optional<sql::Statement>& statement = get_statement(source);
@@ -66,13 +67,15 @@ void StatementBinder::store_statement(const std::string& name, StatementSource s
 sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldValue bytes,
                                             Format format) {
   if (!bytes) return {};
-  if (format == Format::kBinary) return sql::parse_binary_value(type, *bytes);
-  sql::validate_utf8(*bytes);
-  if (!sql::is_oid_alias_type(type)) {
+  const bool is_text = format == Format::kText;
+  if (is_text) sql::validate_utf8(*bytes);
+  if (!is_text || !sql::is_oid_alias_type(type)) {
     const WallTime time = session_.transaction->block_state == BlockState::kIdle
                               ? session_.progress->arrival_time
                               : session_.transaction->start_time;
-    return sql::parse_text_value(type, *bytes, session_.get_settings().format.copy_with_time(time));
+    return sql::parse_input_value(environment_.transactions.scheduler, type, *bytes,
+                                  is_text ? sql::InputFormat::kText : sql::InputFormat::kBinary,
+                                  session_.get_settings().format.copy_with_time(time));
   }
   StatementScope scope(environment_, session_, Purpose::kDescription);
   return sql::get_function_registry().parse_object_name(type, *bytes, scope.get_context());
@@ -117,7 +120,7 @@ void StatementBinder::open_portal(const std::string& name, Portal portal) {
   } else if (session_.portals.find(name) != nullptr) {
     throw_sql_error(sqlstate::kDuplicateCursor, fmt::format("cursor \"{}\" already exists", name));
   }
-  check_object_count(session_.portals.get_slots().size(), "cursors");
+  if (!name.empty()) session_.check_new_object(session_.portals.get_slots().size(), "cursors");
   // A new serial tells a rollback that this held cursor is not from an earlier transaction.
   if (portal.is_held) ++session_.counters.edit().savepoint_count;
   portal.savepoint_serial = session_.counters->savepoint_count;

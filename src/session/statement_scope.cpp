@@ -146,8 +146,9 @@ std::uint64_t& StatementScope::edit_advisory_lock_count(const AdvisoryLock& lock
 }
 
 bool StatementScope::acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) {
-  check_object_count(session_.advisory_lock_counts.get_slots().size() + changed_lock_counts_.size(),
-                     "advisory locks");
+  session_.check_new_object(
+      session_.advisory_lock_counts.get_slots().size() + changed_lock_counts_.size(),
+      "advisory locks");
   std::uint64_t& count = edit_advisory_lock_count({std::string(key), mode});
   if (!access_.lock_key(kAdvisoryLockSpace, key, mode, policy, LockScope::kSession)) return false;
   ++count;

@@ -48,7 +48,7 @@ void TransactionBlock::set_modes(const sql::TransactionModes& modes) {
 
 void TransactionBlock::create_savepoint(const std::string& name) {
   require_block("SAVEPOINT", false);
-  check_object_count(session_.savepoints.get_slots().size(), "savepoints");
+  session_.check_new_object(session_.savepoints.get_slots().size(), "savepoints");
   session_.savepoints.edit(++session_.counters.edit().savepoint_count) = {
       name, transactions_.versions.get_next_write_id(), session_.settings->assigned,
       session_.transaction->is_read_only};

@@ -127,9 +127,12 @@ std::string_view Statement::get_text() const { return data_->text; }
 
 std::size_t Statement::get_script_offset() const { return data_->script_offset; }
 
-SqlProcessor::SqlProcessor(std::size_t cache_capacity_bytes)
-    : statements_(std::make_unique<StatementCache>(cache_capacity_bytes / 2, statistics_)),
-      plans_(std::make_unique<PlanCache>(cache_capacity_bytes / 2, statistics_)) {}
+SqlProcessor::SqlProcessor(TransactionManager& transactions, const ProcessorOptions& options)
+    : statements_(std::make_unique<StatementCache>(
+          ParseResources{transactions.scheduler, transactions.memory_budget,
+                         options.statement_memory_limit},
+          options.cache_capacity_bytes / 2, statistics_)),
+      plans_(std::make_unique<PlanCache>(options.cache_capacity_bytes / 2, statistics_)) {}
 
 SqlProcessor::~SqlProcessor() = default;
 

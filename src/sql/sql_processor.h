@@ -97,17 +97,24 @@ struct CacheStatistics {
   std::size_t size_bytes = 0;     // An estimate.
 };
 
+struct ProcessorOptions {
+  std::size_t cache_capacity_bytes = std::size_t{128} << 20;
+  std::size_t statement_memory_limit = std::size_t{1} << 30;  // For the syntax trees of one script.
+};
+
 // The entry point of the SQL layer. It holds only caches, so a node that becomes primary needs
 // nothing from its predecessor. Many tasks may be suspended in it at once. Every function must be
 // called from a task, and throws SqlException.
 class SqlProcessor {
  public:
-  explicit SqlProcessor(std::size_t cache_capacity_bytes = std::size_t{128} << 20);
+  // `transactions` provides the scheduler and the memory budget, and must outlive every Statement.
+  explicit SqlProcessor(TransactionManager& transactions, const ProcessorOptions& options = {});
   ~SqlProcessor();
 
   [[nodiscard]] CacheStatistics get_cache_statistics() const;
 
   // Splits and parses `text`, which is valid UTF-8. Cached, also across differences in literals.
+  // Suspends for a large text.
   // An error position is an offset in `text`; other functions give one in Statement::get_text().
   std::vector<Statement> parse_script(std::string_view text);
 

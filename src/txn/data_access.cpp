@@ -237,12 +237,14 @@ void DataAccess::account_for_record(std::size_t size) {
   const std::size_t memory_size = (transaction == nullptr ? 0 : transaction->get_memory_size()) +
                                   manager_.locks.get_memory_size(session_id_);
   if (memory_size > manager_.transaction_memory_limit) {
-    throw SqlException({.sqlstate = sqlstate::kOutOfMemory,
-                        .message = "transaction exceeds its memory limit",
-                        .detail = fmt::format("Its undo and locks use {} bytes; the limit is {}.",
-                                              memory_size, manager_.transaction_memory_limit),
-                        .hint = "Split the work into several transactions."});
+    throw SqlException(
+        {.sqlstate = sqlstate::kOutOfMemory,
+         .message = "transaction exceeds its memory limit",
+         .detail = fmt::format("Its undo and locks use {} bytes; transaction_memory_limit is {}.",
+                               memory_size, manager_.transaction_memory_limit),
+         .hint = "Split the work into several transactions."});
   }
+  manager_.memory_budget.check_growth("transaction", memory_size);
 }
 
 void DataAccess::refresh_snapshot() {

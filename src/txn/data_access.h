@@ -120,6 +120,8 @@ class DataAccess {
     manager_.scheduler.yield_if_due();
     interrupts_.throw_if_raised();
   }
+  [[nodiscard]] Scheduler& get_scheduler() const { return manager_.scheduler; }
+  [[nodiscard]] MemoryBudget& get_memory_budget() const { return manager_.memory_budget; }
   // For pg_sleep.
   void sleep_for(Duration duration);
 

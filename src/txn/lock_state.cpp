@@ -76,7 +76,9 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
     const std::string_view bytes = group.requests.append_record(
         request, request.target.begin.size() + request.target.end.size() + kMaxRequestOverhead);
     index_.insert_lock(group.owner, decode_value<LockRequest>(bytes), ordinal);
-    locks.transaction_memory_size += get_memory_size(group) - old_memory_size;
+    const std::size_t added_size = get_memory_size(group) - old_memory_size;
+    locks.transaction_memory_size += added_size;
+    total_memory_size_ += added_size;
   }
   ++lock_count_;
 }
@@ -109,6 +111,7 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
     LockGroup& group = entry->second;
     savepoint_numbers_by_generation_.erase(group.owner.generation);
     locks.transaction_memory_size -= get_memory_size(group);
+    total_memory_size_ -= get_memory_size(group);
     released_count += group.requests.get_record_count();
     if (released_count <= kMaxImmediateReleaseCount) {
       erase_from_index(group, [] {});
@@ -156,6 +159,7 @@ void LockState::clear_locks() {
   released_locks_.clear();
   transaction_count_ = 0;
   lock_count_ = 0;
+  total_memory_size_ = 0;
   waiter_count_ = 0;
 }
 

@@ -80,6 +80,8 @@ class LockState {
   [[nodiscard]] std::uint64_t get_transaction_count() const { return transaction_count_; }
   [[nodiscard]] std::uint64_t get_lock_count() const { return lock_count_; }
   [[nodiscard]] std::uint64_t get_waiter_count() const { return waiter_count_; }
+  // Of the locks of all transactions.
+  [[nodiscard]] std::size_t get_total_memory_size() const { return total_memory_size_; }
 
  private:
   [[nodiscard]] bool is_released(LockOwner owner) const;
@@ -102,6 +104,7 @@ class LockState {
   std::uint64_t transaction_count_ = 0;
   std::uint64_t lock_count_ = 0;
   std::uint64_t waiter_count_ = 0;
+  std::size_t total_memory_size_ = 0;
   Signal released_;
   Task cleanup_task_;
 };

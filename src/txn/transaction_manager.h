@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "common/memory_budget.h"
 #include "common/scheduler.h"
 #include "common/sql_error.h"
 #include "txn/lock_table.h"
@@ -43,6 +44,9 @@ struct TransactionManager {
   Scheduler& scheduler;
   VersionStore versions;
   LockTable locks;
+  MemoryBudget memory_budget{[this] {
+    return versions.get_table().get_memory_size() + locks.get_state().get_total_memory_size();
+  }};
   // Bytes of undo and locks that one transaction may hold; beyond it, 53200.
   std::size_t transaction_memory_limit = std::size_t{4} << 30;
   // Suspends a statement that produces records faster than the stream accepts them.

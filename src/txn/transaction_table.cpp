@@ -35,6 +35,7 @@ void TransactionTable::open_write_set(WriteId write_id, SessionId session_id) {
 
 void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_set) {
   write_sets_.try_emplace(write_sets_.end(), write_set->id, write_set);
+  memory_size_ += write_set->get_memory_size();
   oldest_write_id_ = std::min(oldest_write_id_, write_set->id);
   if (write_set->has_written_system_tree(kCatalogTree)) ++catalog_writer_count_;
   if (write_set->state == WriteState::kRolledBack) return;
@@ -139,8 +140,15 @@ void TransactionTable::forget_write_set(WriteId write_id) {
     --catalog_writer_count_;
     ++catalog_version_;
   }
+  memory_size_ -= entry->second->get_memory_size();
   write_sets_.erase(entry);
   oldest_write_id_ = write_sets_.empty() ? kNoWriteId : write_sets_.begin()->first;
+}
+
+void TransactionTable::remember_write(WriteSet& write_set, const UndoRecord& record) {
+  memory_size_ -= write_set.get_memory_size();
+  write_set.remember_write(record);
+  memory_size_ += write_set.get_memory_size();
 }
 
 void TransactionTable::mark_system_tree(WriteSet& write_set, TreeId tree_id) {

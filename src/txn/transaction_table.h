@@ -59,6 +59,11 @@ class TransactionTable {
   [[nodiscard]] WriteSetList purge_write_sets(Lsn lsn);
   void forget_write_set(WriteId write_id);
 
+  // Calls WriteSet::remember_write() and accounts for the memory.
+  void remember_write(WriteSet& write_set, const UndoRecord& record);
+  // Of all write sets, including published ones that a snapshot still needs.
+  [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
+
   void mark_system_tree(WriteSet& write_set, TreeId tree_id);
   [[nodiscard]] std::optional<std::uint64_t> get_stable_catalog_version() const {
     return catalog_writer_count_ == 0 ? std::optional(catalog_version_) : std::nullopt;
@@ -87,6 +92,7 @@ class TransactionTable {
   absl::btree_map<SessionId, WriteSetList> reserved_write_sets_;
   std::deque<std::pair<Lsn, SessionId>> pending_commits_;       // In log order.
   std::deque<std::shared_ptr<WriteSet>> published_write_sets_;  // In commit order.
+  std::size_t memory_size_ = 0;
   std::size_t catalog_writer_count_ = 0;
   std::uint64_t catalog_version_ = 0;
 };

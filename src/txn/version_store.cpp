@@ -51,7 +51,7 @@ void VersionStore::apply_write(TreeSlot& slot, const WriteRecord& record) {
   const std::string_view previous_entry = table_.skip_rolled_back_versions(
       record.tree_id, record.key, slot.get_value().value_or(std::string_view()));
   if (previous_entry.empty() || decode_version(previous_entry).write_id != record.write_id) {
-    write_set.remember_write({record.tree_id, record.key, previous_entry});
+    table_.remember_write(write_set, {record.tree_id, record.key, previous_entry});
   }
   write_set.has_tombstones |= !record.payload;
   if (record.tree_id < kTableLockSpace) table_.mark_system_tree(write_set, record.tree_id);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "sql/binder/expression_builder.h"
+#include "sql/functions/large_values.h"
 #include "sql/types/comparison.h"
 #include "sql/types/interval.h"
 #include "sql/types/type_info.h"
@@ -36,8 +37,8 @@ Value evaluate_call(const BinderState& state, const Expression& call) {
     if (argument->constant.is_null() && call.function->is_strict) return {};
     values.push_back(argument->constant);
   }
-  return call.function->evaluate(values,
-                                 {call.argument_types, call.type_id, &state.context.execution});
+  return call_scalar_function(*call.function, values,
+                              {call.argument_types, call.type_id, &state.context.execution});
 }
 
 // A call that fails stays in the tree, because a CASE or an empty input may never reach it.
@@ -49,7 +50,11 @@ ExpressionPtr fold_call(BinderState& state, Expression call) {
                              return argument->kind == ExpressionKind::kConstant;
                            });
   if (is_foldable) {
-    if (std::optional<Value> value = try_compute([&] { return evaluate_call(state, call); })) {
+    // A plan's memory must stay in proportion to its text. A larger value is computed once for
+    // each execution, and charged to it.
+    constexpr std::size_t kMaxFoldedSize = std::size_t{16} << 10;
+    std::optional<Value> value = try_compute([&] { return evaluate_call(state, call); });
+    if (value && value->get_heap_size() <= kMaxFoldedSize) {
       return make_constant(std::move(*value), call.type_id, call.type_modifier);
     }
   }
@@ -83,7 +88,9 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
       is_oid_alias_type(target) || is_oid_alias_type(get_element_type(target));
   if (!is_catalog_name) {
     if (!is_text_format_session_dependent(target)) {
-      return make_constant(parse_text_value(target, text, {}), target);
+      return make_constant(parse_input_value(state.context.execution.access.get_scheduler(), target,
+                                             text, InputFormat::kText, {}),
+                           target);
     }
     if (std::optional<Value> value = parse_in_any_session(target, text)) {
       return make_constant(std::move(*value), target);

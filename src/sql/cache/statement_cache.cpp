@@ -26,25 +26,35 @@ ast::Statement get_own_syntax(const StatementData& statement) {
 }
 
 std::vector<Statement> StatementCache::parse_script(std::string_view text) {
+  if (text.size() > kMaxCachedTextSize) return parse_large_script(text);
   std::vector<Statement> statements;
-  if (text.size() <= kMaxCachedTextSize) {
-    if (const std::vector<Statement>* cached = scripts_.find_value(text)) return *cached;
-    if (std::shared_ptr<StatementData> data = find_by_shape(text)) {
-      statements.emplace_back(std::move(data));
-      // Text whose values are literals seldom recurs, and would only evict text that does.
-      if (scanned_.has_parameters || scanned_.literals.empty()) add_script(text, statements);
-      return statements;
-    }
+  if (const std::vector<Statement>* cached = scripts_.find_value(text)) return *cached;
+  if (std::shared_ptr<StatementData> data = find_by_shape(text)) {
+    statements.emplace_back(std::move(data));
+    // Text whose values are literals seldom recurs, and would only evict text that does.
+    if (scanned_.has_parameters || scanned_.literals.empty()) add_script(text, statements);
+    return statements;
   }
 
   ++statistics_.parse_count;
-  for (ParsedStatement& parsed : parse_statements(text)) {
-    std::shared_ptr<StatementData> data = add_statement(
-        std::move(parsed.statement), text.substr(parsed.text_offset, parsed.text_size));
-    data->script_offset = parsed.text_offset;
-    statements.emplace_back(std::move(data));
+  for (const ParsedStatement& parsed : parse_statements(text)) {
+    statements.emplace_back(add_statement(parsed, text));
   }
-  if (text.size() <= kMaxCachedTextSize) add_script(text, statements);
+  add_script(text, statements);
+  return statements;
+}
+
+std::vector<Statement> StatementCache::parse_large_script(std::string_view text) {
+  ++statistics_.parse_count;
+  const auto script = std::make_shared<const LargeScript>(text, resources_);
+  std::vector<Statement> statements;
+  statements.reserve(script->get_statements().size());
+  for (const ParsedStatement& parsed : script->get_statements()) {
+    std::shared_ptr<StatementData> data = add_statement(parsed, text);
+    data->large_script = script;
+    statements.emplace_back(std::move(data));
+    resources_.scheduler.yield_if_due();
+  }
   return statements;
 }
 
@@ -64,17 +74,26 @@ std::shared_ptr<StatementData> StatementCache::find_by_shape(std::string_view sc
   return data;
 }
 
-std::shared_ptr<StatementData> StatementCache::add_statement(ast::Statement syntax,
-                                                             std::string_view text) {
+std::shared_ptr<StatementData> StatementCache::add_statement(const ParsedStatement& parsed,
+                                                             std::string_view script) {
+  const std::string_view text = script.substr(parsed.text_offset, parsed.text_size);
   const bool is_cacheable = text.size() <= kMaxCachedTextSize;
-  bool is_shared = is_cacheable && can_share_across_literals(syntax);
+  bool is_shared = is_cacheable && can_share_across_literals(parsed.statement);
   if (is_shared) {
-    if (std::shared_ptr<StatementData> data = find_by_shape(text)) return data;
+    if (std::shared_ptr<StatementData> data = find_by_shape(text)) {
+      data->script_offset = parsed.text_offset;
+      return data;
+    }
     is_shared = !scanned_.shape.empty() && scanned_.text.size() == text.size();
   }
   auto data = std::make_shared<StatementData>();
-  data->shape = std::make_shared<const StatementShape>(
-      StatementShape{++last_shape_id_, is_cacheable, std::move(syntax)});
+  StatementShape shape{++last_shape_id_, is_cacheable, parsed.statement};
+  if (is_shared || script.size() <= kMaxCachedTextSize) {
+    shape.charge = std::make_unique<MemoryCharge>(resources_.memory_budget);
+    shape.charge->set_size(estimate_syntax_size(text));
+  }
+  data->shape = std::make_shared<const StatementShape>(std::move(shape));
+  data->script_offset = parsed.text_offset;
   data->has_shape_syntax = true;
   data->text = text;
   if (is_shared) {

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/cache/large_script.h"
 #include "sql/cache/literal_scanner.h"
 #include "sql/cache/lru_cache.h"
 #include "sql/parser/ast.h"
@@ -19,10 +20,13 @@ struct StatementShape {
   bool is_cacheable = false;
   // The tree of the first statement of this shape, so its literals and locations may be another's.
   ast::Statement syntax;
+  std::unique_ptr<MemoryCharge> charge;  // Null if a LargeScript owns the tree.
 };
 
 // The content of a Statement.
 struct StatementData {
+  // First, so that it has the last reference to the syntax tree.
+  std::shared_ptr<const LargeScript> large_script;
   std::shared_ptr<const StatementShape> shape;
   bool has_shape_syntax = false;  // Whether StatementShape::syntax was parsed from `text`.
   std::string text;
@@ -33,12 +37,17 @@ struct StatementData {
 // Returns the syntax tree of exactly `statement.text`, parsing it if necessary.
 ast::Statement get_own_syntax(const StatementData& statement);
 
-// Avoids parsing a script that was seen before, or a statement of a known shape. Never suspends.
+// Avoids parsing a script that was seen before, or a statement of a known shape.
 class StatementCache {
  public:
-  StatementCache(std::size_t capacity_bytes, CacheStatistics& statistics)
-      : statistics_(statistics), scripts_(capacity_bytes / 2), shapes_(capacity_bytes / 2) {}
+  StatementCache(const ParseResources& resources, std::size_t capacity_bytes,
+                 CacheStatistics& statistics)
+      : resources_(resources),
+        statistics_(statistics),
+        scripts_(capacity_bytes / 2),
+        shapes_(capacity_bytes / 2) {}
 
+  // Suspends only for a text that is too large to cache.
   std::vector<Statement> parse_script(std::string_view text);
 
   [[nodiscard]] std::size_t get_size_bytes() const {
@@ -46,10 +55,13 @@ class StatementCache {
   }
 
  private:
+  std::vector<Statement> parse_large_script(std::string_view text);
   std::shared_ptr<StatementData> find_by_shape(std::string_view script);
-  std::shared_ptr<StatementData> add_statement(ast::Statement syntax, std::string_view text);
+  std::shared_ptr<StatementData> add_statement(const ParsedStatement& parsed,
+                                               std::string_view script);
   void add_script(std::string_view text, const std::vector<Statement>& statements);
 
+  ParseResources resources_;
   CacheStatistics& statistics_;
   LruCache<std::vector<Statement>> scripts_;
   LruCache<std::shared_ptr<const StatementShape>> shapes_;

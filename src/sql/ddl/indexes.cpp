@@ -16,6 +16,7 @@ namespace holdfast::sql {
 namespace {
 
 constexpr std::size_t kMaxIndexKeyCount = 32;
+constexpr std::size_t kMaxIndexCount = 256;  // Per table.
 
 StandaloneExpression bind_index_expression(CatalogEditor& editor, const TableDefinition& table,
                                            const ast::Expression& expression, bool is_predicate) {
@@ -71,6 +72,10 @@ std::string choose_index_name(CatalogEditor& editor, const TableDefinition& tabl
 // Completes `index`, adds it to `table` and builds it.
 void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition index,
                const std::vector<std::string>& included_column_names) {
+  if (table.indexes.size() >= kMaxIndexCount) {
+    throw_sql_error(sqlstate::kProgramLimitExceeded,
+                    fmt::format("a table can have at most {} indexes", kMaxIndexCount));
+  }
   if (index.keys.size() + included_column_names.size() > kMaxIndexKeyCount) {
     throw_sql_error(sqlstate::kTooManyColumns,
                     fmt::format("cannot use more than {} columns in an index", kMaxIndexKeyCount));

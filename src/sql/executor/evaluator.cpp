@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/fiber.h"
+#include "sql/functions/large_values.h"
 #include "sql/types/comparison.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/storage_encoding.h"
@@ -118,6 +119,12 @@ Value Evaluator::evaluate_operation(const Expression& expression) {
   HOLDFAST_UNREACHABLE();
 }
 
+inline Value Evaluator::compute_result(const Expression& call, Arguments arguments) {
+  Value result = call_scalar_function(*call.function, arguments, make_call_context(call));
+  runtime_.charge_value(result);
+  return result;
+}
+
 Value Evaluator::evaluate_call(const Expression& expression) {
   const std::size_t argument_count = expression.arguments.size();
   if (argument_count == 2) {
@@ -125,7 +132,7 @@ Value Evaluator::evaluate_call(const Expression& expression) {
                                       evaluate_expression(*expression.arguments[1])};
     const Function& function = *expression.function;
     if (function.is_strict && (arguments[0].is_null() || arguments[1].is_null())) return {};
-    return function.evaluate(arguments, make_call_context(expression));
+    return compute_result(expression, arguments);
   }
   std::array<Value, 4> few_arguments;
   if (argument_count <= few_arguments.size()) {
@@ -137,7 +144,7 @@ Value Evaluator::evaluate_call(const Expression& expression) {
 
 Value Evaluator::call_function(const Expression& expression, std::span<Value> arguments) {
   if (!evaluate_arguments(expression, arguments)) return {};
-  return expression.function->evaluate(arguments, make_call_context(expression));
+  return compute_result(expression, arguments);
 }
 
 Value Evaluator::evaluate_connective(const Expression& expression, bool decisive_value) {

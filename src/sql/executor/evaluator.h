@@ -103,6 +103,7 @@ class Evaluator {
   Value evaluate_operation(const Expression& expression);
   Value evaluate_call(const Expression& expression);
   Value call_function(const Expression& expression, std::span<Value> arguments);
+  Value compute_result(const Expression& call, Arguments arguments);
   Value evaluate_connective(const Expression& expression, bool decisive_value);
   Value evaluate_case(const Expression& expression);
   Value evaluate_extremum(const Expression& expression, int sign);

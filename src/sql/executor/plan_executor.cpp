@@ -79,6 +79,7 @@ std::uint64_t PlanExecutor::execute_plan(ExecutionContext& context, RowSink& sin
   release_buffers();
   if (failure) std::rethrow_exception(failure);
   foreign_keys_.finish_statement();
+  runtime_.release_all_memory();
   return row_count;
 }
 

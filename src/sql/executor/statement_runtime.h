@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <vector>
 
 #include "sql/execution_context.h"
+#include "sql/types/value.h"
 
 namespace holdfast::sql {
 
@@ -10,33 +12,45 @@ namespace holdfast::sql {
 // executor is reused by giving its runtime the next statement's context.
 class StatementRuntime {
  public:
-  explicit StatementRuntime(ExecutionContext& context) : context_(&context) {}
+  explicit StatementRuntime(ExecutionContext& context)
+      : context_(&context), charge_(context.access.get_memory_budget()) {}
   StatementRuntime(const StatementRuntime&) = delete;
   StatementRuntime& operator=(const StatementRuntime&) = delete;
 
-  // Precondition: all buffers of the previous statement are cleared.
-  void set_context(ExecutionContext& context) {
-    context_ = &context;
-    charged_size_ = 0;
-  }
+  // Precondition: release_all_memory() followed the previous statement.
+  void set_context(ExecutionContext& context) { context_ = &context; }
 
   [[nodiscard]] ExecutionContext& get_context() const { return *context_; }
   [[nodiscard]] DataAccess& get_access() const { return context_->access; }
   [[nodiscard]] ConcurrencyMode get_concurrency_mode() const { return context_->concurrency_mode; }
   void check_interrupts() const { context_->access.check_interrupts(); }
 
-  // Throws 53200 if the total would exceed ExecutionContext::memory_limit.
-  void charge_memory(std::size_t size) {
-    charged_size_ += size;
-    if (charged_size_ > context_->memory_limit) throw_memory_limit_error();
+  // Throws 53200 past ExecutionContext::memory_limit or the node's budget.
+  void charge_memory(std::size_t size);
+  void release_memory(std::size_t size) { charge_.set_size(charge_.get_size() - size); }
+
+  // Charges a computed value for as long as the statement has a copy of it, unless it is small.
+  void charge_value(const Value& value) {
+    if (value.get_heap_size() >= kMinChargedValueSize) [[unlikely]] {
+      charge_large_value(value);
+    }
   }
-  void release_memory(std::size_t size) { charged_size_ -= size; }
+  // Ends all charges. Precondition: the statement's buffers are cleared.
+  void release_all_memory() {
+    charged_values_.clear();
+    new_value_size_ = 0;
+    charge_.set_size(0);
+  }
 
  private:
-  [[noreturn]] void throw_memory_limit_error() const;
+  static constexpr std::size_t kMinChargedValueSize = 4096;
+
+  void charge_large_value(const Value& value);
 
   ExecutionContext* context_;
-  std::size_t charged_size_ = 0;
+  MemoryCharge charge_;
+  std::vector<Value> charged_values_;
+  std::size_t new_value_size_ = 0;  // Since the last search for unused ones.
 };
 
 }  // namespace holdfast::sql

@@ -12,6 +12,9 @@ const FormatSettings& CallContext::get_format_settings() const {
 
 void CallContext::check_interrupts() const {
   if (execution != nullptr) execution->access.check_interrupts();
+  if (is_abandoned != nullptr && *is_abandoned) {
+    throw_sql_error(sqlstate::kQueryCanceled, "the statement has ended");
+  }
 }
 
 }  // namespace holdfast::sql

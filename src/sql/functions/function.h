@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -22,6 +23,8 @@ struct CallContext {
   TypeId result_type = TypeId::kUnspecified;
   // May be null only for an immutable function, as in constant folding.
   ExecutionContext* execution = nullptr;
+  // Replaces `execution` in a background job.
+  const std::atomic<bool>* is_abandoned = nullptr;
 
   // Returns the session's settings, or the defaults without an execution.
   [[nodiscard]] const FormatSettings& get_format_settings() const;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
 #include <new>
 
 #include "common/sql_error.h"
@@ -71,8 +72,25 @@ const Value& Value::get_field_names() const {
   return static_cast<const HeapList*>(get_header())->field_names;
 }
 
+bool Value::is_shared() const { return std::atomic_ref(get_header()->reference_count) > 1; }
+
+Value Value::copy_for_other_thread() const {
+  return is_on_heap() && get_heap_size() < kLargeSize ? from_string(get_string()) : *this;
+}
+
+void Value::acquire_heap_payload(HeapHeader* header) noexcept {
+  if (header->size < kLargeSize) {
+    ++header->reference_count;
+  } else {
+    ++std::atomic_ref(header->reference_count);
+  }
+}
+
 void Value::release_heap_payload(HeapHeader* header, Kind kind) noexcept {
-  if (--header->reference_count > 0) return;
+  const std::size_t reference_count = header->size < kLargeSize
+                                          ? --header->reference_count
+                                          : --std::atomic_ref(header->reference_count);
+  if (reference_count > 0) return;
   if (kind == Kind::kList) {
     delete static_cast<HeapList*>(header);
   } else {

@@ -39,7 +39,7 @@ struct SmallNumeric {
 
 // One SQL value or NULL, in 24 bytes. It owns its data and does not record its SQL type, which the
 // plan knows. Large payloads are immutable and shared by a non-atomic reference count, so a value
-// and its copies belong to one thread.
+// and its copies belong to one thread, except for those of copy_for_other_thread().
 //
 // Representation by type:
 //   integer   bool (0 or 1), int2, int4, int8, oid and the reg* types; date (days since
@@ -64,6 +64,9 @@ class Value {
     kList,
   };
   static constexpr std::size_t kInlineCapacity = 22;
+
+  // A payload of this size has an atomic reference count, and is too large to process in one step.
+  static constexpr std::size_t kLargeSize = std::size_t{256} << 10;
 
   // Constructs NULL.
   Value() = default;
@@ -136,6 +139,11 @@ class Value {
   // The bytes that this value references beyond sizeof(Value), for memory accounting.
   [[nodiscard]] std::size_t get_heap_size() const { return is_on_heap() ? get_header()->size : 0; }
 
+  // Returns whether another Value has the same payload. Precondition: get_heap_size() > 0.
+  [[nodiscard]] bool is_shared() const;
+  // Precondition: the value is not a list.
+  [[nodiscard]] Value copy_for_other_thread() const;
+
   // Equivalent to assigning from_integer or from_string, without a temporary.
   void assign_integer(std::int64_t value) {
     release_payload();
@@ -198,13 +206,16 @@ class Value {
     data_.kind = Kind::kInlineString;
   }
   void acquire_payload() const {
-    if (is_on_heap()) ++get_header()->reference_count;
+    if (is_on_heap()) [[unlikely]] {
+      acquire_heap_payload(get_header());
+    }
   }
   void release_payload() {
     if (is_on_heap()) [[unlikely]] {
       release_heap_payload(get_header(), data_.kind);
     }
   }
+  static void acquire_heap_payload(HeapHeader* header) noexcept;
   static void release_heap_payload(HeapHeader* header, Kind kind) noexcept;
 
   Data data_;

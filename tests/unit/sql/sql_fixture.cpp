@@ -49,6 +49,7 @@ TestDatabase::TestDatabase(std::size_t buffer_pool_size, std::uint64_t seed) : T
   run_task([&] {
     pages.emplace(scheduler, disk, PageStoreOptions{.buffer_pool_size = buffer_pool_size});
     transactions.emplace(scheduler, *pages, "");
+    processor.emplace(*transactions);
     transactions->set_record_writer(record_writer);
     transactions->wait_for_stream_capacity = [this] { seal_frame(); };
   });

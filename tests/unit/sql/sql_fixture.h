@@ -40,7 +40,7 @@ struct TestDatabase : holdfast::testing::TaskRunner {
   RecordWriter record_writer{[] {}};
   std::optional<PageStore> pages;
   std::optional<TransactionManager> transactions;
-  std::optional<SqlProcessor> processor{std::in_place};
+  std::optional<SqlProcessor> processor;
   SessionId last_session_id{};
 };
 

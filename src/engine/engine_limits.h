@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstddef>
+
+namespace holdfast {
+
+// The limits that an operator can change; docs/limits.md says what each one covers.
+struct EngineLimits {
+  std::size_t max_session_count = 100'000;
+  std::size_t statement_memory_limit = std::size_t{1} << 30;
+  std::size_t transaction_memory_limit = std::size_t{2} << 30;
+  std::size_t total_memory_limit = std::size_t{4} << 30;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,58 @@
+#include "sql/functions/large_values.h"
+
+#include <algorithm>
+
+#include "common/background_job.h"
+#include "sql/execution_context.h"
+#include "sql/types/format_settings.h"
+#include "sql/types/type_info.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+Value parse_bytes(TypeId type, std::string_view bytes, InputFormat format,
+                  const FormatSettings& settings) {
+  return format == InputFormat::kBinary ? parse_binary_value(type, bytes)
+                                        : parse_text_value(type, bytes, settings);
+}
+
+}  // namespace
+
+Value call_with_large_argument(const Function& function, Arguments arguments,
+                               const CallContext& context) {
+  DataAccess& access = context.execution->access;
+  // A comparison mostly ends at the first bytes, and the elements of a list belong to this thread.
+  if (function.volatility != Volatility::kImmutable ||
+      function.comparison_kind != ComparisonKind::kNone ||
+      std::ranges::count(arguments, Value::Kind::kList, &Value::get_kind) > 0) {
+    access.check_interrupts();
+    return function.evaluate(arguments, context);
+  }
+  std::vector<Value> copies;
+  copies.reserve(arguments.size());
+  for (const Value& argument : arguments) copies.push_back(argument.copy_for_other_thread());
+  return compute_in_background(
+      access.get_scheduler(),
+      [evaluate = function.evaluate, copies = std::move(copies), result_type = context.result_type,
+       types = std::vector(context.argument_types.begin(), context.argument_types.end())](
+          const std::atomic<bool>& is_abandoned) {
+        return evaluate(copies, {types, result_type, nullptr, &is_abandoned});
+      },
+      [&access] { access.check_interrupts(); });
+}
+
+Value parse_input_value(Scheduler& scheduler, TypeId type, std::string_view bytes,
+                        InputFormat format, const FormatSettings& settings) {
+  // For a string, the job's copy of the input would take as long as the parsing.
+  if (bytes.size() < Value::kLargeSize || get_type_info(type).category == TypeCategory::kString ||
+      (type == TypeId::kBytea && format == InputFormat::kBinary)) {
+    return parse_bytes(type, bytes, format, settings);
+  }
+  return compute_in_background(scheduler,
+                               [type, input = std::string(bytes), format, settings](const auto&) {
+                                 return parse_bytes(type, input, format, settings);
+                               });
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,32 @@
+#pragma once
+
+// Functions and input parsers do not yield, so they get large strings in a background job.
+
+#include <string_view>
+
+#include "common/scheduler.h"
+#include "sql/functions/function.h"
+
+namespace holdfast::sql {
+
+Value call_with_large_argument(const Function& function, Arguments arguments,
+                               const CallContext& context);
+
+// Returns function.evaluate(arguments, context). May suspend. Precondition: `context.execution`.
+inline Value call_scalar_function(const Function& function, Arguments arguments,
+                                  const CallContext& context) {
+  for (const Value& argument : arguments) {
+    if (argument.get_heap_size() >= Value::kLargeSize) [[unlikely]] {
+      return call_with_large_argument(function, arguments, context);
+    }
+  }
+  return function.evaluate(arguments, context);
+}
+
+enum class InputFormat : std::uint8_t { kText, kBinary };
+
+// Returns parse_text_value() or parse_binary_value() of `bytes`. May suspend.
+Value parse_input_value(Scheduler& scheduler, TypeId type, std::string_view bytes,
+                        InputFormat format, const FormatSettings& settings);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,203 @@
+"""Statements at the limits cause no change of role, and those past them get a clear error."""
+
+import socket
+import struct
+from contextlib import ExitStack
+
+import psycopg
+import pytest
+from holdfast_tools.cluster import wait_until
+from postgres_tools import query_value, start_call
+
+MEBIBYTE = 1 << 20
+OUT_OF_MEMORY = "53200"
+
+
+@pytest.fixture
+def stable_cluster(create_cluster):
+    """A function that returns a cluster with the given node options, whose epoch must not change."""
+    epochs = {}
+
+    def start_cluster(**node_options):
+        cluster = create_cluster()
+        if node_options:
+            cluster.stop_processes()
+            lines = "".join(f'{key} = "{value}"\n' for key, value in node_options.items())
+            for path in cluster.directory.glob("config/*node*.toml"):
+                path.write_text(lines + path.read_text())
+            cluster.start_processes()
+        epochs[cluster] = cluster.fetch_pair().epoch
+        return cluster
+
+    yield start_cluster
+    for cluster, epoch in epochs.items():
+        assert cluster.fetch_pair().epoch == epoch
+        assert all(node.pid is not None for node in cluster.fetch_pair().nodes)
+
+
+def get_error(connection, statement, parameters=None):
+    with pytest.raises(psycopg.Error) as failure:
+        connection.execute(statement, parameters)
+    return failure.value
+
+
+def get_used_memory_size(node):
+    return int(node.fetch_status()["engine"]["used_memory_size"])
+
+
+def join_numbered(template, count, separator=","):
+    return separator.join(template.format(number) for number in range(count))
+
+
+def test_large_values_round_trip(stable_cluster):
+    connection = stable_cluster().open_connection()
+    connection.execute("CREATE TABLE files (file_id int PRIMARY KEY, content text)")
+    for size in (16 * MEBIBYTE, 60 * MEBIBYTE):
+        content = "0123456789abcdef" * (size // 16)
+        connection.execute("INSERT INTO files VALUES (%s, %s)", [size, content])
+        assert query_value(connection, f"SELECT content FROM files WHERE file_id = {size}") == content
+    statement = "SELECT min(md5(upper(replace(content, 'a', 'b')))) IS NOT NULL FROM files"
+    assert query_value(connection, statement)
+
+    document = "[" + join_numbered('{{"a": {0}, "b": "x{0}"}}', 600_000) + "]"
+    [(name,)] = connection.execute("SELECT %s::jsonb -> 599999 ->> 'b'", [document])
+    assert name == "x599999"
+    assert query_value(connection, f"SELECT jsonb_array_length('{document}')") == 600_000
+
+
+def test_large_statements_run(stable_cluster):
+    connection = stable_cluster().open_connection()
+    connection.execute("CREATE TABLE sales (sale_id int PRIMARY KEY, name text, price numeric)")
+    insert = "INSERT INTO sales VALUES " + join_numbered("({0},'passenger {0}',{0}.5)", 300_000)
+    assert len(insert) > 10 * MEBIBYTE
+    assert connection.execute(insert).rowcount == 300_000
+
+    count_sales = "SELECT count(*) FROM sales WHERE "
+    in_list = f"sale_id IN ({join_numbered('{}', 1_000_000)})"
+    assert query_value(connection, count_sales + in_list) == 300_000
+    or_list = f"sale_id < 10 AND ({join_numbered('price = {}.5', 100_000, ' OR ')})"
+    assert query_value(connection, count_sales + or_list) == 10
+
+
+def test_function_of_a_large_value_can_time_out(stable_cluster):
+    connection = stable_cluster().open_connection()
+    connection.execute("SET statement_timeout = '100ms'")
+    quadratic_match = "SELECT repeat('a', 9000000) LIKE '%' || repeat('a_', 50000) || 'b%'"
+    assert get_error(connection, quadratic_match).sqlstate == "57014"
+
+
+def test_input_past_a_fixed_limit_is_refused(stable_cluster):
+    connection = stable_cluster().open_connection()
+    connection.execute("CREATE TABLE files (name text PRIMARY KEY, head text, tail text)")
+    connection.execute(f"CREATE TABLE wide ({join_numbered('c{} int', 1600)})")
+    half_row = "repeat('x', 40000000)"
+    cases = {
+        "expression depth": ("SELECT 1" + "+1" * 5000, "54001"),
+        "parenthesis depth": ("SELECT " + "(" * 20_000 + "1" + ")" * 20_000, "54001"),
+        "token count": ("SELECT 1 IN (1" + ",1" * 5_000_000 + ")", OUT_OF_MEMORY),
+        "value size": ("SELECT repeat('x', 70000000)", "54000"),
+        "row size": (f"INSERT INTO files VALUES ('a', {half_row}, {half_row})", "54000"),
+        "result row size": (f"SELECT {half_row}, {half_row}", "54000"),
+        "key size": ("INSERT INTO files VALUES (repeat('x', 3000))", "54000"),
+        "column count": ("ALTER TABLE wide ADD COLUMN extra int", "54011"),
+        "output count": ("SELECT " + join_numbered("{}", 1665), "54011"),
+        "index column count": (f"CREATE INDEX ON wide ({join_numbered('c{}', 33)})", "54011"),
+        "parameter count": ("PREPARE many AS SELECT $65536", "42P02"),
+    }
+    states = {name: get_error(connection, text).sqlstate for name, (text, _) in cases.items()}
+    assert states == {name: sqlstate for name, (_, sqlstate) in cases.items()}
+
+    for _ in range(255):
+        connection.execute("CREATE INDEX ON files (head)")
+    assert get_error(connection, "CREATE INDEX ON files (head)").sqlstate == "54000"
+    assert "67108864" in str(get_error(connection, "SELECT %s", ["x" * 65 * MEBIBYTE]))
+
+
+def test_statement_and_transaction_memory_are_limited(stable_cluster):
+    cluster = stable_cluster(statement_memory_limit="16MB", transaction_memory_limit="8MB")
+    connection = cluster.open_connection()
+    for statement in (
+        "SELECT g FROM generate_series(1, 10000000) g ORDER BY -g",
+        "SELECT g FROM generate_series(1, 10000000) g",
+        "SELECT " + join_numbered("repeat('x', 1000000 + {})", 40),
+        f"SELECT 1 IN ({join_numbered('{}', 100_000)})",
+    ):
+        error = get_error(connection, statement)
+        assert error.sqlstate == OUT_OF_MEMORY and "statement_memory_limit" in str(error)
+    many_values = "SELECT sum(length(repeat('x', 1000000 + g))) FROM generate_series(1, 100) g"
+    assert query_value(connection, many_values) == 100_005_050
+
+    connection.execute("CREATE TABLE notes (note_id int PRIMARY KEY, note text)")
+    connection.execute("INSERT INTO notes SELECT generate_series(1, 20000), repeat('x', 1000)")
+    error = get_error(connection, "UPDATE notes SET note = ''")
+    assert error.sqlstate == OUT_OF_MEMORY and "transaction_memory_limit" in str(error)
+    assert query_value(connection, "SELECT count(*) FROM notes WHERE note = ''") == 0
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DECLARE held CURSOR WITH HOLD FOR SELECT * FROM notes WHERE note_id <= 8000",
+        "PREPARE large AS SELECT length('" + "x" * 2 * MEBIBYTE + "')",
+        "BEGIN; UPDATE notes SET note = '' WHERE note_id > {0} * 8000 AND note_id <= {1} * 8000",
+    ],
+    ids=["cursors", "prepared statements", "undo"],
+)
+def test_sessions_share_one_memory_budget(stable_cluster, statement):
+    cluster = stable_cluster(total_memory_limit="64MB")
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE notes (note_id int PRIMARY KEY, note text)")
+    connection.execute("INSERT INTO notes SELECT generate_series(1, 80000), repeat('x', 1000)")
+    primary, standby = cluster.find_node("primary"), cluster.find_node("standby")
+
+    with ExitStack() as sessions:
+        with pytest.raises(psycopg.errors.OutOfMemory, match="total_memory_limit"):
+            for index in range(10):
+                session = cluster.open_connection()
+                sessions.callback(session.close)
+                session.execute(statement.format(index, index + 1))
+        assert index >= 4
+        connection.execute("INSERT INTO notes VALUES (0, 'a small transaction still runs')")
+        wait_until(lambda: get_used_memory_size(standby) > 8 * MEBIBYTE)
+    for node in (primary, standby):
+        wait_until(lambda: get_used_memory_size(node) < MEBIBYTE)
+
+
+def test_session_count_is_limited(stable_cluster):
+    cluster = stable_cluster(max_sessions=3)
+    connections = [cluster.open_connection() for _ in range(3)]
+    with pytest.raises(psycopg.OperationalError, match="max_sessions is 3"):
+        cluster.open_connection()
+    connections.pop().close()
+    primary = cluster.find_node("primary")
+    wait_until(lambda: int(primary.fetch_status()["engine"]["session_count"]) == 2)
+    assert query_value(cluster.open_connection(), "SELECT 1") == 1
+
+
+def test_client_that_stops_reading_holds_no_memory_and_blocks_nobody(stable_cluster):
+    cluster = stable_cluster()
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE notes (note_id int PRIMARY KEY, note text)")
+    connection.execute("INSERT INTO notes SELECT generate_series(1, 100000), repeat('x', 1000)")
+    reader = cluster.open_connection()
+    with socket.fromfd(reader.fileno(), socket.AF_INET, socket.SOCK_STREAM) as stream:
+        query = b"SELECT * FROM notes\0"
+        stream.sendall(b"Q" + struct.pack(">I", 4 + len(query)) + query)
+
+        def update_notes():
+            for note_id in range(1, 301):
+                connection.execute("UPDATE notes SET note = '' WHERE note_id = %s", [note_id])
+
+        start_call(update_notes).result(timeout=60)
+        primary = cluster.find_node("primary")
+        wait_until(lambda: get_used_memory_size(primary) < 4 * MEBIBYTE)
+
+        stream.settimeout(60)
+        received_size = 0
+        tail = b""
+        while not tail.endswith(b"SELECT 100000\0Z\0\0\0\5I"):
+            data = stream.recv(MEBIBYTE)
+            assert data
+            received_size += len(data)
+            tail = (tail + data)[-64:]
+        assert received_size > 100_000_000
