@@ -50,6 +50,8 @@ Instead the primary announces a request, a written value or a frame of 4 MiB or 
 clocks for 40 ms per MiB, at most 2 s. The same statements, a read of the value and a 60 MB literal then caused no role
 change. A pause that begins in this window is detected up to 2 s later; a refused connection still counts at once.
 
+The announcement missed every other kind of long step, and was replaced by a watchdog thread (long-steps.md).
+
 ## One-way loss between a client and the primary
 
 The simulator (single faults, seeds 84 and 325) stalled a client for 4.9 s after a cut of under a second. Only the client's

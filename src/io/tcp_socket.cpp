@@ -10,6 +10,7 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kReadBufferSize = std::size_t{256} << 10;
+constexpr std::size_t kLargeOutputSize = std::size_t{1} << 20;
 constexpr std::size_t kMaxSpareBufferCount = 64;
 constexpr std::size_t kMaxSpareBufferSize = std::size_t{1} << 20;
 
@@ -49,7 +50,9 @@ TcpSocket::TcpSocket(SystemEventLoop& loop, const std::string& address) : Polled
 }
 
 TcpSocket::~TcpSocket() {
-  if (is_open() && get_unsent_size() > 0) write_output();
+  for (std::size_t count = later_outputs_.size() + 1; count > 0; --count) {
+    if (is_open() && get_unsent_size() > 0) write_output();
+  }
 }
 
 void TcpSocket::set_handlers(SocketHandlers handlers) {
@@ -65,7 +68,15 @@ void TcpSocket::send_bytes(std::string_view bytes) {
     }
     if (!is_connecting_) request_flush();
   }
-  output_.append(bytes);
+  if (later_outputs_.empty() && output_.size() < kLargeOutputSize) {
+    output_.append(bytes);
+    return;
+  }
+  if (later_outputs_.empty() || later_outputs_.back().size() >= kLargeOutputSize) {
+    later_outputs_.emplace_back();
+  }
+  later_outputs_.back().append(bytes);
+  later_output_size_ += bytes.size();
 }
 
 void TcpSocket::pause_reading() {
@@ -156,8 +167,8 @@ void TcpSocket::read_input() {
 
 void TcpSocket::write_output() {
   if (notices_) notices_->exclude_notices();
-  const ssize_t size =
-      send(get_descriptor(), output_.data() + sent_size_, get_unsent_size(), MSG_NOSIGNAL);
+  const ssize_t size = send(get_descriptor(), output_.data() + sent_size_,
+                            output_.size() - sent_size_, MSG_NOSIGNAL);
   if (size >= 0) {
     sent_size_ += size;
   } else if (errno != EAGAIN && errno != EINTR) {
@@ -168,13 +179,18 @@ void TcpSocket::write_output() {
   if (!is_send_buffer_full_) {
     if (notices_) notices_->allow_notices();
     release_output();
-  } else if (sent_size_ > get_unsent_size()) {
-    output_.erase(0, std::exchange(sent_size_, 0));
+  } else if (sent_size_ == output_.size()) {
+    sent_size_ = 0;
+    output_.swap(later_outputs_.front());
+    later_outputs_.pop_front();
+    later_output_size_ -= output_.size();
   }
 }
 
 void TcpSocket::release_output() {
   sent_size_ = 0;
+  later_outputs_.clear();
+  later_output_size_ = 0;
   std::string buffer;
   buffer.swap(output_);
   buffer.clear();

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <list>
 #include <memory>
 #include <optional>
 #include <string>
@@ -42,7 +43,9 @@ class TcpSocket final : private PolledDescriptor {
   // the socket has failed.
   void send_bytes(std::string_view bytes);
   // Returns the bytes queued and not yet accepted by the operating system.
-  [[nodiscard]] std::size_t get_unsent_size() const { return output_.size() - sent_size_; }
+  [[nodiscard]] std::size_t get_unsent_size() const {
+    return output_.size() - sent_size_ + later_output_size_;
+  }
 
   // While reading is paused, on_data is not called. If the peer closes the connection meanwhile,
   // on_closed is called and the unread input is discarded. A change costs one system call.
@@ -69,6 +72,9 @@ class TcpSocket final : private PolledDescriptor {
   std::shared_ptr<const SocketHandlers> handlers_;
   std::string output_;
   std::size_t sent_size_ = 0;  // The prefix of output_ that was written.
+  // What follows a large output_, which appending would copy.
+  std::list<std::string> later_outputs_;
+  std::size_t later_output_size_ = 0;
   std::optional<CloseReason> connect_failure_;
   std::unique_ptr<NoticeSocket> notices_;
   bool is_connecting_ = false;

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
@@ -40,6 +41,14 @@ EngineOptions make_engine_options(const NodeOptions& options) {
   return engine_options;
 }
 
+// By default each large block is mapped anew, and its page faults take ten times as long as the
+// copy that fills it (journal/long-steps.md).
+void enable_reuse_of_large_blocks() {
+  constexpr int kMaxRetainedSize = 1 << 30;
+  mallopt(M_MMAP_MAX, 0);
+  mallopt(M_TRIM_THRESHOLD, kMaxRetainedSize);
+}
+
 // Skips destructors, which would wait for a stalled disk.
 [[noreturn]] void exit_with_error(const std::string& message) {
   spdlog::critical("{}", message);
@@ -51,6 +60,7 @@ EngineOptions make_engine_options(const NodeOptions& options) {
 
 void run_node(NodeOptions options) {
   options.replica.logger = spdlog::default_logger();
+  enable_reuse_of_large_blocks();
 
   SystemEventLoop loop;
   const TerminationSignals signals(loop, [&] { loop.request_stop(); });

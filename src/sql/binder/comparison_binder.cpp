@@ -149,7 +149,10 @@ ExpressionPtr extract_in_list_array(BinderState& state, const Expression& operan
   if (array_type == TypeId::kUnspecified) return nullptr;
 
   std::erase_if(elements, std::not_fn(has_slot));
-  for (ExpressionPtr& value : values) value = coerce_implicitly(state, value, *common_type);
+  for (ExpressionPtr& value : values) {
+    state.context.execution.access.check_interrupts();
+    value = coerce_implicitly(state, value, *common_type);
+  }
   return make_array(array_type, std::move(values));
 }
 
@@ -329,6 +332,7 @@ ExpressionPtr bind_in_list(Scope& scope, const ast::InList& node, ast::Location 
                                             std::move(array), location));
     }
     for (const ExpressionPtr& element : elements) {
+      state.context.execution.access.check_interrupts();
       tests.push_back(compare_fields(state, name, operand[0], element, location));
     }
   }

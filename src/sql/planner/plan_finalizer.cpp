@@ -129,6 +129,7 @@ class Finalizer {
 
   ExpressionPtr lower_expression(const ExpressionPtr& expression, bool is_caching) {
     return rewrite_expression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
+      state_.access.check_interrupts();
       if (node->kind == ExpressionKind::kSubquery) return lower_subquery(*node);
       if (node->kind == ExpressionKind::kConstant || node->kind == ExpressionKind::kParameter) {
         return node;
@@ -147,6 +148,7 @@ class Finalizer {
   // `expression` may be null.
   void finalize_expression(ExpressionPtr& expression) {
     if (expression == nullptr) return;
+    state_.access.check_interrupts();
     for (const Slot slot : get_slots(*expression)) record_read(slot);
     expression = lower_expression(expression, is_caching_);
   }

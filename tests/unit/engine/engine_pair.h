@@ -39,6 +39,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
 
   double takeover_probability = 0;
   bool is_publication_enabled = true;
+  bool is_every_request_blamed = false;  // For a crash of an earlier primary.
   std::size_t takeover_count = 0;
   std::vector<SessionEndNotice> end_notices;
 
@@ -59,7 +60,9 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   RecordWriter& get_record_writer() override { return writer_; }
   void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) override;
   void wait_for_stream_capacity() override {}
-  [[nodiscard]] bool has_crashed_peer(const TaskLabel&) const override { return false; }
+  [[nodiscard]] bool has_crashed_peer(const TaskLabel&) const override {
+    return is_every_request_blamed;
+  }
 
   void seal_frame();
   void deliver_message(EngineMessage message);

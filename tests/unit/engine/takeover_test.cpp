@@ -120,6 +120,26 @@ TEST_F(TakeoverTest, CommitsAgainAfterItsRecordWasVoided) {
   EXPECT_EQ(read_owner(), make_owner_result("a"));
 }
 
+TEST_F(TakeoverTest, ReportsTheCommitOfARequestThatCrashedThePrimary) {
+  pair.is_publication_enabled = false;
+  EXPECT_EQ(first.run_query(make_update("a")), "(waiting)");
+  second.send_query("BEGIN; UPDATE seats SET owner = 'b' WHERE id = 2; COMMIT; SELECT 1");
+  EXPECT_EQ(second.wait_for_result(), "(waiting)");
+  EXPECT_EQ(third.run_query(make_update("c")), "(waiting)");
+  pair.is_every_request_blamed = true;
+  pair.take_over();
+  pair.is_publication_enabled = true;
+  EXPECT_EQ(third.wait_for_result(), "E:XX000|Z:I");
+  EXPECT_EQ(first.wait_for_result(), "C:UPDATE 1|Z:I");
+  EXPECT_EQ(second.wait_for_result(), "C:BEGIN|C:UPDATE 1|C:COMMIT|E:XX000|Z:I");
+  // The new primary has never seen this request, like one that a gateway resends.
+  EXPECT_EQ(third.run_query(make_update("c")), "E:XX000|Z:I");
+  pair.is_every_request_blamed = false;
+  EXPECT_EQ(reader.run_query("SELECT owner FROM seats WHERE id <= 2 ORDER BY id"),
+            "T:owner|D:a|D:b|C:SELECT 2|Z:I");
+  EXPECT_TRUE(pair.are_digests_equal());
+}
+
 TEST_F(TakeoverTest, EndsAClosedSessionOnceItsCommitIsDecided) {
   pair.is_publication_enabled = false;
   EXPECT_EQ(first.run_query(make_update("a")), "(waiting)");
