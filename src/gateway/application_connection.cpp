@@ -9,12 +9,14 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kFinalOutputTimeout = std::chrono::seconds(60);
+constexpr Duration kInputSilenceTimeout = std::chrono::milliseconds(250);
 
-// Delivers the last output of a socket, and discards its input.
+// Delivers the last output of a socket, and discards its input. An application that is writing an
+// oversized message reads the error only afterwards, so the socket stays open while input arrives.
 class ClosingConnection final : public ApplicationConnection {
  public:
-  ClosingConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket)
-      : ApplicationConnection(owner, std::move(socket)) {
+  ClosingConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket, bool is_input_expected)
+      : ApplicationConnection(owner, std::move(socket)), is_input_expected_(is_input_expected) {
     set_reading_paused(false);
     start_timeout(kFinalOutputTimeout);
   }
@@ -22,8 +24,16 @@ class ClosingConnection final : public ApplicationConnection {
  private:
   void process_input(std::string_view& input) override {
     input = {};
-    if (get_unsent_size() == 0) finish_phase();
+    if (get_unsent_size() > 0) return;
+    if (is_input_expected_ && get_owner().get_loop().get_time() < deadline_) {
+      start_timeout(kInputSilenceTimeout);
+    } else {
+      finish_phase();
+    }
   }
+
+  bool is_input_expected_;
+  TimePoint deadline_ = get_owner().get_loop().get_time() + kFinalOutputTimeout;
 };
 
 }  // namespace
@@ -44,19 +54,23 @@ ApplicationConnection::ApplicationConnection(ConnectionSet& owner,
 }
 
 void ApplicationConnection::process_events(std::string_view bytes) {
+  bool is_input_invalid = false;
   if (!is_finished_) {
     input_.borrow_bytes(bytes);
     try {
       process_input(input_.get_bytes());
     } catch (const SqlException& exception) {
       fail_connection(exception.get_error());
+      is_input_invalid = true;
     }
   }
   if (!is_finished_) {
     input_.retain_bytes();
     return;
   }
-  if (get_unsent_size() > 0) owner_.add_connection<ClosingConnection>(release_socket());
+  if (get_unsent_size() > 0) {
+    owner_.add_connection<ClosingConnection>(release_socket(), is_input_invalid);
+  }
   owner_.destroy_connection(*this);
 }
 
