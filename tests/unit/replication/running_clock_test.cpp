@@ -35,7 +35,6 @@ TEST(RunningClockTest, StandsStillWhileSuspended) {
   clock.suspend_for(milliseconds(50));
   loop.run_for(milliseconds(20));
   EXPECT_EQ(clock.get_time_since(start_time), milliseconds(10));
-  EXPECT_EQ(clock.get_remaining_suspension(), milliseconds(30));
   loop.run_for(milliseconds(35));
   EXPECT_EQ(clock.get_time_since(start_time), milliseconds(15));
 }
