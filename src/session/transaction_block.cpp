@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "session/setting_definitions.h"
 
 namespace holdfast {
@@ -56,9 +58,10 @@ void TransactionBlock::create_savepoint(const std::string& name) {
 
 std::uint64_t TransactionBlock::find_savepoint(const std::string& name) const {
   const auto& savepoints = session_.savepoints.get_slots();
-  for (auto slot = savepoints.rbegin(); slot != savepoints.rend(); ++slot) {
-    if (slot->second.value.name == name) return slot->first;
-  }
+  const auto slot = std::find_if(savepoints.rbegin(), savepoints.rend(), [&](const auto& entry) {
+    return entry.second.value.name == name;
+  });
+  if (slot != savepoints.rend()) return slot->first;
   throw_sql_error(sqlstate::kInvalidSavepointSpecification,
                   fmt::format("savepoint \"{}\" does not exist", name));
 }
