@@ -1,0 +1,57 @@
+# An independent check of the promises
+
+The simulator and the fault tests were written with the source open, so they can share its
+assumptions. `tests/independent` is a model-written second opinion from the requirements, the README
+and `docs/` alone. Its README maps each promise to a check.
+
+## Method
+
+| question | choice | rejected |
+|---|---|---|
+| How to see the order of versions | Every row is a list of unique elements, so one read reveals its history, and a repeated execution is a duplicate element | Registers: the order of writes would have to be searched |
+| Phantoms | A key without a row counts as a read of the empty list, and the keys are new every second | Fixed keys: rows are inserted only in the first moments of a run |
+| Fencing | A client that sends every request to every node and believes the first reply of any epoch | A session pinned to the old primary: it may have only one unanswered request, so it falls silent before the takeover |
+| Arrival order of waiters | The reply to a later request on the same connection proves the arrival | Sleeping between waiters: a stall reorders them legitimately |
+| The 3 s bound | Applied to every request that cannot wait for a lock | All requests: a lock wait has no bound |
+
+The session protocol client worked on its first run, from `docs/session-protocol.md` alone. Isolation
+levels, lock retention and queue order had no page at first. When they got one, three checks became
+stricter: locks after `ROLLBACK TO`, snapshot readers never wait, and 08006 is a definite rollback.
+
+## Findings
+
+1. **`ROLLBACK TO` unlocked the key of a successful insert.** The insert had told the client that the
+   key was absent. Another transaction could then insert it, and the first one saw both states and
+   committed. Reads, updates, deletes and failed inserts kept their locks; 3 of 13 statement forms did
+   not. It needs no fault, and first showed as one cycle among 137,584 commits.
+2. **A takeover during the lock holder's COMMIT shuffled the lock queue.** It first showed once among
+   1,015 waiters that were queued in a takeover, because the workload's holder was idle nearly all the
+   time. With a queue that never idles, 3 and 6 queues were shuffled in two runs of 17 takeovers.
+3. The README said that a cluster runs on one machine, although `trusted_networks` exists.
+
+## Mistakes in the check itself
+
+- It first counted a lock as held until the client's ROLLBACK, although an error had already aborted
+  the transaction: 115 false reports.
+- Stalls of up to 2.3 s, at times without a fault and on all transports of one process, grew with the
+  length of the run. Full garbage collections of the recorded history are now disabled.
+- The checker stopped at the first dependency cycle, so that a known fault would have hidden others.
+- Fault intervals taken from the schedule instead of the measured times were 0.5 s early, and gave 632
+  false reports of unmirrored commits.
+
+## Figures
+
+"Separate" means five virtual machines with a round trip of about 3 ms: three nodes with 2 cores, etcd
+with 1, and the gateway and load with 4. "Local" is a 32-core machine with other load on it. The
+load is limited by its Python clients, so these are no throughput figures.
+
+| run | faults | requests | commits | takeovers | longest stall | refusals | violations |
+|---|---|---|---|---|---|---|---|
+| Local, 200 s | 40, of all five kinds | 386,450 | 137,584 | 22 | 1.1 s | 396, at 5.001 to 5.016 s | Finding 1 |
+| Separate, 365 s | 39: see below | 957,930 | 359,980 | 31 | 2.4 s, with the collections | None | Findings 1 and 2 |
+| Separate, 125 s | Power loss of all nodes 5 times, once with etcd; all nodes cut from each other twice; etcd down for 8 s | 362,531 | 142,378 | 2 | 0.1 s outside the outages | 88, at 5.003 to 5.062 s | Findings 1 and 2 |
+
+The 39 faults were a 4 s pause, a power loss, and 4 s partitions of a node: from all others and from
+the gateway alone (both ways, and each single direction), from everything but the gateway, from etcd
+alone, and from one other node (both ways, and each direction). Each was applied to every node or link.
+In that run 108,899 requests went to an old primary, which answered none of them.
