@@ -50,3 +50,19 @@ the second kind lets that waiter pass the queue; only a cycle of holders is an e
 
 Under two-phase locking, locks stay after ROLLBACK TO SAVEPOINT, as in InnoDB, because the client has
 already seen what they protect. The other levels release them; see `isolation-checks.md`.
+
+Locks stay after ROLLBACK TO SAVEPOINT, as in InnoDB. PostgreSQL releases them, but under two-phase
+locking the client has already seen what they protect.
+
+## Two faults of implicit locks
+
+The independent check found both; neither the simulator nor the unit tests had a workload for them.
+
+- **A rolled-back insert forgot that its key was absent.** `INSERT ... RETURNING` tells the client so,
+  but ROLLBACK TO SAVEPOINT removed the entry and with it the only lock. A serializable transaction
+  now keeps such write sets reserved until it ends.
+- **Waiters for a writer had no order.** They all waited for the writer's transaction lock, woke
+  together and raced. The race usually kept their order, but a takeover resumes sessions by id: one
+  of 1,015 waiters was overtaken. The first waiter now makes the writer's lock explicit, and all queue
+  on the key for a *turn* that lasts one step. A lock for the whole transaction would have made
+  `ON CONFLICT DO NOTHING` block and deadlock where PostgreSQL does not.

@@ -101,16 +101,16 @@ void RequestRunner::run_step() {
 }
 
 void RequestRunner::finish_step() {
-  LockTable& locks = environment_.transactions.locks;
-  // A queue entry remains after an error, or if a repeated step no longer needed its lock.
-  locks.cancel_wait(session_.id);
-  session_.settle_advisory_locks(locks);
+  environment_.transactions.finish_step(session_.id);
+  session_.settle_advisory_locks(environment_.transactions.locks);
   RequestProgress& progress = session_.progress.edit();
   progress.message_offset += std::exchange(message_size_, 0);
   VersionStore& versions = environment_.transactions.versions;
   progress.first_write_id = versions.get_next_write_id();
   // Ends the reservations of a repeated step.
-  versions.roll_back_writes(session_.id, progress.first_write_id);
+  if (!session_.transaction->keeps_every_lock()) {
+    versions.roll_back_writes(session_.id, progress.first_write_id);
+  }
   message_type_.reset();
   message_text_ = {};
   session_.reply.accept_output();
@@ -144,7 +144,6 @@ void RequestRunner::handle_error(SqlError error) {
   session_.copy_in.reset();
 
   RequestProgress& progress = session_.progress.edit();
-  environment_.transactions.versions.roll_back_writes(session_.id, progress.first_write_id);
   const bool is_commit =
       progress.phase == Phase::kPrepareCommit || progress.phase == Phase::kAwaitCommit;
   if (is_commit) {

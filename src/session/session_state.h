@@ -109,6 +109,10 @@ struct TransactionState {
   // have a higher serial, belong to this transaction.
   std::uint64_t first_savepoint_serial = 0;
 
+  // The client has seen what each lock protects, even that a key was absent before an insert.
+  [[nodiscard]] bool keeps_every_lock() const {
+    return isolation_level == sql::IsolationLevel::kSerializable;
+  }
   [[nodiscard]] SavepointNumber get_savepoint_number(std::uint64_t serial) const {
     return SavepointNumber{serial - first_savepoint_serial};
   }

@@ -89,13 +89,18 @@ void TransactionBlock::roll_back_to_savepoint(const std::string& name) {
 }
 
 void TransactionBlock::undo_since_savepoint(std::uint64_t serial) {
-  transactions_.roll_back_to_savepoint(session_.id,
-                                       session_.savepoints.find(serial)->first_write_id,
+  const WriteId first_write_id = session_.savepoints.find(serial)->first_write_id;
+  if (session_.transaction->keeps_every_lock()) {
+    transactions_.versions.reserve_writes(session_.id, first_write_id);
+    return;
+  }
+  transactions_.roll_back_to_savepoint(session_.id, first_write_id,
                                        session_.transaction->get_savepoint_number(serial));
 }
 
 void TransactionBlock::finish_commit(bool is_chained) {
-  transactions_.locks.release_transaction_locks(session_.id);
+  // Only locks and reserved write sets are left.
+  transactions_.roll_back_transaction(session_.id);
   if (!session_.settings->assigned.local_values.empty()) {
     session_.settings.edit().restore_values({session_.settings->assigned.session_values, {}});
   }

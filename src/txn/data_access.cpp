@@ -73,7 +73,7 @@ DataAccess::Resolution DataAccess::resolve_version(TreeId tree_id, std::string_v
       is_visible = !write_set->is_undone() && (!is_current || mode == ReadMode::kCurrent);
       entry.is_from_current_command = is_visible && is_current;
     } else if (mode != ReadMode::kSnapshot && mode != ReadMode::kLatest) {
-      return {Resolution::Kind::kBlocked, write_set->transaction_id};
+      return {Resolution::Kind::kBlocked, write_set};
     }
     if (is_visible) {
       entry.value = version.payload;
@@ -93,7 +93,11 @@ std::optional<Entry> DataAccess::read_entry(TreeId tree_id, std::string_view key
     const Resolution resolution = resolve_version(tree_id, cursor.get_value(), mode, entry);
     if (resolution.kind == Resolution::Kind::kVisible) return entry;
     if (resolution.kind == Resolution::Kind::kAbsent) return std::nullopt;
-    wait_for_transaction(resolution.blocking_transaction_id, mode);
+    if (mode == ReadMode::kCurrent) {
+      wait_for_writer(tree_id, key, *resolution.blocking_write_set);
+    } else {
+      wait_for_transaction(resolution.blocking_write_set->transaction_id, mode);
+    }
   }
 }
 
@@ -136,7 +140,7 @@ bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view ke
     Entry entry{.key = key};
     const Resolution resolution = resolve_version(tree_id, stored_entry, ReadMode::kCurrent, entry);
     if (resolution.kind == Resolution::Kind::kBlocked) {
-      wait_for_transaction(resolution.blocking_transaction_id, ReadMode::kCurrent);
+      wait_for_writer(tree_id, key, *resolution.blocking_write_set);
       continue;
     }
     const bool is_present = resolution.kind == Resolution::Kind::kVisible;
@@ -177,6 +181,42 @@ void DataAccess::advance_command() {
   write_id_limit_ = manager_.versions.get_next_write_id();
 }
 
+// All waiters for a transaction wake at once, so only the first in the key's queue waits for it.
+void DataAccess::wait_for_writer(TreeId tree_id, std::string_view key, const WriteSet& write_set) {
+  LockTable& locks = manager_.locks;
+  const LockTarget target = LockTarget::make_key(key);
+  const LockRequest turn{tree_id, LockMode::kForNoKeyUpdate, LockScope::kSession, target};
+  const LockRequest any_lock{tree_id, LockMode::kForKeyShare, LockScope::kTransaction, target,
+                             savepoint_number_};
+  if (locks.get_state().is_held(session_id_, turn) ||
+      locks.get_state().is_held(session_id_, any_lock)) {
+    wait_for_transaction(write_set.transaction_id, ReadMode::kCurrent);
+    return;
+  }
+  locks.grant_implicit_lock(write_set.session_id, tree_id, key);
+  locks.release_turn(session_id_);
+  acquire_lock(turn, WaitPolicy::kWait);
+}
+
+// Returns whether the transaction has written the key, and no other can have read a version of it.
+bool DataAccess::has_inserted_key(TreeId tree_id, std::string_view key) {
+  TreeCursor cursor(manager_.versions.get_pages(), tree_id);
+  if (tree_id < kFirstUserTree || key.size() > kMaxKeySize || !cursor.seek_exact(key)) return false;
+  const TransactionTable& table = manager_.versions.get_table();
+  bool is_written = false;
+  for (std::string_view entry = cursor.get_value(); !entry.empty();) {
+    const Version version = decode_version(entry);
+    const WriteSet* write_set = table.find_write_set(version.write_id);
+    if (write_set == nullptr || write_set->state == WriteState::kPublished) {
+      return is_written && version.is_tombstone;
+    }
+    is_written |=
+        write_set->session_id == session_id_ && write_set->state != WriteState::kRolledBack;
+    entry = write_set->find_previous_entry(tree_id, key);
+  }
+  return is_written;
+}
+
 void DataAccess::wait_for_transaction(WriteId transaction_id, ReadMode mode) {
   if (mode == ReadMode::kLockingNoWait) {
     throw_sql_error(sqlstate::kLockNotAvailable, "could not obtain lock on row");
@@ -188,9 +228,14 @@ void DataAccess::wait_for_transaction(WriteId transaction_id, ReadMode mode) {
 bool DataAccess::lock_key(TreeId space, std::string_view key, LockMode mode, WaitPolicy policy,
                           LockScope scope) {
   account_for_record(key.size());
-  return acquire_lock({space, mode, scope, LockTarget::make_key(truncate_bound(key)),
-                       scope == LockScope::kSession ? SavepointNumber{} : savepoint_number_},
-                      policy);
+  const LockRequest request{space, mode, scope, LockTarget::make_key(truncate_bound(key)),
+                            scope == LockScope::kSession ? SavepointNumber{} : savepoint_number_};
+  // Whoever has locked a key that this transaction inserted is waiting for the transaction.
+  if (manager_.locks.get_state().get_waiter_count() > 0 &&
+      manager_.locks.is_contended(session_id_, request) && has_inserted_key(space, key)) {
+    return true;
+  }
+  return acquire_lock(request, policy);
 }
 
 bool DataAccess::lock_range(TreeId space, const KeyRange& range, LockMode mode, WaitPolicy policy) {
@@ -336,7 +381,7 @@ const Entry* Scanner::read_next() {
       range_.end = get_next_key(entry_.key);
     }
     is_positioned_ = false;
-    access_.wait_for_transaction(resolution.blocking_transaction_id, mode_);
+    access_.wait_for_transaction(resolution.blocking_write_set->transaction_id, mode_);
   }
   is_finished_ = true;
   return nullptr;

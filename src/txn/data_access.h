@@ -133,7 +133,7 @@ class DataAccess {
   struct Resolution {
     enum class Kind : std::uint8_t { kVisible, kAbsent, kBlocked };
     Kind kind;
-    WriteId blocking_transaction_id;
+    const WriteSet* blocking_write_set;
   };
 
   // Sets the value and the flags of `entry`, whose key is set, from the tree entry `stored_entry`.
@@ -141,7 +141,9 @@ class DataAccess {
                              Entry& entry) const;
   bool write_entry(WriteKind kind, TreeId tree_id, std::string_view key, std::string_view value);
   WriteId get_current_write_id();
+  void wait_for_writer(TreeId tree_id, std::string_view key, const WriteSet& write_set);
   void wait_for_transaction(WriteId transaction_id, ReadMode mode);
+  bool has_inserted_key(TreeId tree_id, std::string_view key);
   bool acquire_lock(const LockRequest& request, WaitPolicy policy);
   void wait_for_grant();
   void account_for_record(std::size_t size);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/overloaded.h"
+#include "txn/system_trees.h"
 
 namespace holdfast {
 namespace {
@@ -56,6 +57,7 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
   if (request.scope == LockScope::kSession) {
     const auto [bytes, is_new] = locks.session_requests.insert(encode_value(request));
     if (!is_new) return;
+    if (request.space != kAdvisoryLockSpace) locks.turn_request = *bytes;
     index_.insert_lock({session_id, 0}, decode_value<LockRequest>(*bytes), 0);
   } else {
     if (locks.transaction_locks.empty()) ++transaction_count_;
@@ -85,7 +87,10 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
 
 void LockState::apply_enqueue(SessionId session_id, SessionLocks& locks,
                               const EnqueueRecord& record) {
-  if (locks.waiter && locks.waiter->ticket == record.ticket) return;
+  if (locks.waiter && locks.waiter->ticket == record.ticket &&
+      locks.waiter->request == record.request) {
+    return;
+  }
   apply_dequeue(locks);
   locks.waiter = std::make_unique<Waiter>(Waiter{.request_bytes = encode_value(record.request),
                                                  .ticket = record.ticket,
@@ -129,6 +134,7 @@ void LockState::apply_session_release(SessionId session_id, SessionLocks& locks,
   const auto bytes = locks.session_requests.find(encode_value(request));
   if (bytes == locks.session_requests.end()) return;
   index_.erase_lock({session_id, 0}, request, 0);
+  if (locks.turn_request == *bytes) locks.turn_request.reset();
   locks.session_requests.erase(bytes);
   --lock_count_;
 }

@@ -38,7 +38,8 @@ struct LockGroup {
 struct SessionLocks {
   std::map<SavepointNumber, LockGroup> transaction_locks;
   std::size_t transaction_memory_size = 0;
-  std::set<std::string> session_requests;  // Encoded LockRequests.
+  std::set<std::string> session_requests;   // Encoded LockRequests.
+  std::optional<std::string> turn_request;  // The one of those that is a turn; see LockTable.
   std::unique_ptr<Waiter> waiter;
   // Waiters to reconsider when this session releases a lock or leaves a queue. Not mirrored.
   std::vector<SessionId> dependent_ids;

@@ -6,6 +6,7 @@
 
 #include "common/sql_error.h"
 #include "txn/deadlock_detection.h"
+#include "txn/system_trees.h"
 
 namespace holdfast {
 namespace {
@@ -21,6 +22,10 @@ SqlError make_deadlock_error(const std::vector<WaitEdge>& cycle) {
           .message = "deadlock detected",
           .detail = std::move(detail),
           .hint = "Retry the transaction."};
+}
+
+bool is_same_key(const LockRequest& left, const LockRequest& right) {
+  return left.space == right.space && left.target == right.target;
 }
 
 }  // namespace
@@ -42,8 +47,18 @@ LockResult LockTable::acquire_lock(SessionId session_id, const LockRequest& requ
     if (policy == WaitPolicy::kNoWait && (must_wait || inherited_waiter != nullptr)) {
       return LockResult::kUnavailable;
     }
-    cancel_wait(session_id);
-    emit_record({session_id, EnqueueRecord{request, state_.get_next_ticket()}});
+    // A repeated statement may need another mode for the key that it queued for.
+    const Ticket ticket =
+        inherited_waiter != nullptr && is_same_key(inherited_waiter->request, request)
+            ? inherited_waiter->ticket
+            : state_.get_next_ticket();
+    const LockRecord record{session_id, EnqueueRecord{request, ticket}};
+    inherited_waiter != nullptr ? emit_removal(record) : emit_record(record);
+    if (const auto& turn = state_.find_session(session_id)->turn_request;
+        turn && request.space != kTransactionLockSpace &&
+        !is_same_key(decode_value<LockRequest>(*turn), request)) {
+      release_turn(session_id);
+    }
   }
 
   state_.find_waiter(session_id)->grant_signal = &grant_signal;
@@ -59,6 +74,15 @@ bool LockTable::is_contended(SessionId session_id, const LockRequest& request) c
   return state_.find_conflicting_holders(session_id, request, [](SessionId) { return true; }) ||
          state_.find_conflicting_waiters(session_id, request,
                                          [](SessionId, Ticket) { return true; });
+}
+
+void LockTable::grant_implicit_lock(SessionId writer_id, TreeId tree_id, std::string_view key) {
+  // The write may follow any savepoint, so every rollback to one releases this lock.
+  const LockRequest request{tree_id, LockMode::kForNoKeyUpdate, LockScope::kTransaction,
+                            LockTarget::make_key(key), SavepointNumber{std::uint64_t{1} << 62}};
+  if (!state_.is_held(writer_id, request) && !is_contended(writer_id, request)) {
+    emit_record({writer_id, GrantRecord{request}});
+  }
 }
 
 void LockTable::reconsider_waiter(SessionId session_id) {
@@ -113,6 +137,13 @@ void LockTable::cancel_wait(SessionId session_id) {
   if (state_.get_waiter_count() > 0 && state_.find_waiter(session_id) != nullptr) {
     emit_removal({session_id, DequeueRecord{}});
   }
+}
+
+void LockTable::release_turn(SessionId session_id) {
+  const SessionLocks* locks = state_.find_session(session_id);
+  if (locks == nullptr || !locks->turn_request) return;
+  const std::string bytes = *locks->turn_request;
+  release_session_lock(session_id, decode_value<LockRequest>(bytes));
 }
 
 void LockTable::release_transaction_locks(SessionId session_id, SavepointNumber first_number) {

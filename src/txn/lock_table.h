@@ -14,6 +14,11 @@ enum class LockResult { kGranted, kQueued, kUnavailable };
 //
 // Invariants: locks that overlap and belong to different sessions have compatible modes; a request
 // is not granted before an earlier conflicting one, unless that order alone would be a deadlock.
+//
+// A *turn* is a session-scope lock on a key of a tree. A statement queues for it to get its
+// position among all waiters for that key before it knows which lock it will need, if any. A
+// session has at most one, and loses it when its step ends or when it queues for another key.
+//
 // No function suspends.
 class LockTable {
  public:
@@ -29,8 +34,14 @@ class LockTable {
   // Returns whether another session holds or awaits a lock that conflicts with `request`.
   [[nodiscard]] bool is_contended(SessionId session_id, const LockRequest& request) const;
 
+  // Turns the implicit lock of `writer_id` on a key into an explicit one, so that others can queue
+  // for
+  // it. Has no effect if another session holds or awaits that key.
+  void grant_implicit_lock(SessionId writer_id, TreeId tree_id, std::string_view key);
+
   // These have no effect if there is nothing to remove, and grant what becomes available.
   void cancel_wait(SessionId session_id);
+  void release_turn(SessionId session_id);
   void release_transaction_locks(SessionId session_id, SavepointNumber first_number = {});
   void release_session_lock(SessionId session_id, const LockRequest& request);
   void release_all_locks(SessionId session_id);

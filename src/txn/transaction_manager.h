@@ -31,6 +31,12 @@ struct TransactionManager {
     locks.release_transaction_locks(session_id);
   }
 
+  // A queue entry remains after an error, or if a repeated step no longer needed its lock.
+  void finish_step(SessionId session_id) {
+    locks.cancel_wait(session_id);
+    locks.release_turn(session_id);
+  }
+
   // Undoes the writes from `first_write_id` on, and releases the locks from `number` on.
   void roll_back_to_savepoint(SessionId session_id, WriteId first_write_id,
                               SavepointNumber number) {

@@ -58,7 +58,8 @@ enum class WriteState : std::uint8_t {
   kCommitting,
   kPublished,
   kRolledBack,
-  // Undone, but still locks its keys for the statement that is running again after a takeover.
+  // Undone, but still locks its keys: for a statement that runs again after a takeover, or for a
+  // serializable transaction that rolled back to a savepoint.
   kReserved,
 };
 

@@ -87,6 +87,55 @@ TEST_F(TakeoverTest, KeepsTheImplicitLocksOfAnUnfinishedInsert) {
   EXPECT_EQ(reader.wait_for_result(), "C:BEGIN|T:owner|D:b|C:SELECT 1|Z:T");
 }
 
+TEST_F(TakeoverTest, KeepsTheOrderOfUpsertsWhenItFallsOnAHandover) {
+  const auto make_upsert = [](int id, const std::string& name) {
+    return "INSERT INTO seats VALUES (" + std::to_string(id) + ", '" + name +
+           "') ON CONFLICT (id) DO UPDATE SET owner = seats.owner || excluded.owner";
+  };
+  // Row 1 exists; the others are inserted by the first session.
+  for (const int id : {1, 11, 12, 13, 14, 15, 16, 17, 18}) {
+    first.run_query("BEGIN;" + make_upsert(id, "a"));
+    EXPECT_EQ(reader.run_query(make_upsert(id, "b")), "(waiting)");
+    EXPECT_EQ(
+        third.run_query("UPDATE seats SET owner = owner || 'c' WHERE id = " + std::to_string(id)),
+        "(waiting)");
+    EXPECT_EQ(second.run_query(make_upsert(id, "d")), "(waiting)");
+    pair.takeover_probability = 0.5;
+    first.run_query("COMMIT");
+    for (TestSession* session : {&reader, &third, &second}) session->wait_for_result();
+    pair.takeover_probability = 0;
+    EXPECT_EQ(reader.run_query("SELECT owner FROM seats WHERE id = " + std::to_string(id)),
+              make_owner_result("abcd"));
+  }
+  EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
+}
+
+TEST_F(TakeoverTest, LetsAnInserterChangeItsRowWhileOthersWaitForIt) {
+  first.run_query("BEGIN; INSERT INTO seats VALUES (6, 'a'), (7, 'a')");
+  EXPECT_EQ(second.run_query("BEGIN; SELECT owner FROM seats WHERE id = 6"), "(waiting)");
+  EXPECT_EQ(third.run_query("INSERT INTO seats VALUES (7, 'c')"), "(waiting)");
+  pair.take_over();
+  EXPECT_EQ(
+      first.run_query(
+          "UPDATE seats SET owner = 'b' WHERE id = 6; DELETE FROM seats WHERE id > 6; COMMIT"),
+      "C:UPDATE 1|C:DELETE 1|C:COMMIT|Z:I");
+  EXPECT_EQ(second.wait_for_result(), "C:BEGIN|T:owner|D:b|C:SELECT 1|Z:T");
+  EXPECT_EQ(third.wait_for_result(), "C:INSERT 0 1|Z:I");
+}
+
+TEST_F(TakeoverTest, KeepsAKeyAbsentAfterASerializableInsertIsRolledBackToASavepoint) {
+  first.run_query("CREATE UNIQUE INDEX ON seats (owner) WHERE owner <> ''");
+  first.run_query("BEGIN; SAVEPOINT s; INSERT INTO seats VALUES (6, 'a'); ROLLBACK TO s");
+  EXPECT_EQ(second.run_query("INSERT INTO seats VALUES (6, 'b')"), "(waiting)");
+  pair.take_over();
+  EXPECT_EQ(third.run_query("INSERT INTO seats VALUES (7, 'a')"), "(waiting)");
+  EXPECT_TRUE(pair.are_digests_equal());
+  EXPECT_EQ(first.run_query("SELECT owner FROM seats WHERE id = 6; COMMIT"),
+            "T:owner|C:SELECT 0|C:COMMIT|Z:I");
+  EXPECT_EQ(second.wait_for_result(), "C:INSERT 0 1|Z:I");
+  EXPECT_EQ(third.wait_for_result(), "C:INSERT 0 1|Z:I");
+}
+
 TEST_F(TakeoverTest, RefusesACommitAfterFiveSecondsWithoutAStandby) {
   pair.set_commits_enabled(false);
   EXPECT_EQ(first.run_query("BEGIN;" + make_update("a")), "C:BEGIN|C:UPDATE 1|Z:T");

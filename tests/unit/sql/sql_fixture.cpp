@@ -247,8 +247,9 @@ void TestSession::run_in_view(bool is_read_only_query, AccessOptions options,
                              .database_name = "holdfast",
                              .memory_limit = memory_limit};
     body(context);
+    transactions.finish_step(id_);
   } catch (const SqlException&) {
-    transactions.locks.cancel_wait(id_);
+    transactions.finish_step(id_);
     transactions.versions.roll_back_writes(id_, first_write_id);
     if (!block_) roll_back_transaction();
     throw;
