@@ -111,6 +111,31 @@ class ServerPair:
             statement, lambda connection: connection.exec_(statement.encode()), tolerance
         )
 
+    def compare_copy(self, query, table_name, options):
+        """Compare the output of `query`, and load PostgreSQL's output into the table on both."""
+
+        def finish_copy(connection):
+            result = connection.get_result()
+            assert connection.get_result() is None
+            return read_outcome(connection, result)
+
+        def copy_rows_out(connection):
+            connection.exec_(f"COPY ({query}) TO STDOUT ({options})".encode())
+            data = b""
+            while (message := connection.get_copy_data(0))[0] >= 0:
+                data += message[1]
+            return replace(finish_copy(connection), rows=((data,),))
+
+        [(expected_data,)] = self.compare_outcomes(f"COPY {query} {options}", copy_rows_out).rows
+
+        def copy_rows_in(connection):
+            connection.exec_(f"COPY {table_name} FROM STDIN ({options})".encode())
+            connection.put_copy_data(expected_data)
+            connection.put_copy_end()
+            return finish_copy(connection)
+
+        self.compare_outcomes(f"COPY {table_name} FROM {expected_data} {options}", copy_rows_in)
+
     def compare_cursor(self, description, fetch_count, tolerance):
         """Read the cursor `c` to its end, and compare the concatenated rows."""
 

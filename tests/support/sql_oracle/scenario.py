@@ -142,15 +142,20 @@ class Scenario:
         """Stop at the first difference, after which the databases may differ."""
         self.create_tables()
         for _ in range(step_count):
-            if self.servers.differences:
-                return
             self.load_schema()
             if self.generator.draw_flag(0.15):
                 self.run_transaction()
             else:
                 self.run_step(is_in_transaction=False)
-        for name in TABLE_NAMES:
-            self.servers.compare_statement(f"SELECT * FROM {name} ORDER BY id", EXACT_ORDER)
+            if self.servers.differences:
+                return
+        for name, options in zip(
+            TABLE_NAMES, ["FORMAT text", "FORMAT csv, HEADER", "FORMAT binary"]
+        ):
+            self.servers.compare_statement(f"CREATE TABLE copied AS SELECT * FROM {name}")
+            self.servers.compare_copy(f"SELECT * FROM {name} ORDER BY id", "copied", options)
+            self.servers.compare_statement("SELECT * FROM copied")
+            self.servers.compare_statement("DROP TABLE copied")
 
     def run_scalar_steps(self, step_count):
         for _ in range(step_count):

@@ -97,5 +97,5 @@ SCALAR_TEMPLATES = split_templates(
     {number} IN ({number}, {number}); {number} BETWEEN SYMMETRIC {number} AND {number};
     ({int4}, {text}) < ({number}, {string}); generate_series({count}, {count}, {int2});
     to_date({time_text}, {time_format}); to_timestamp({time_text}, {time_format});
-    jsonb_pretty({jsonb}); row_to_json(ROW({any}, {any})); ROW({any}, {any}) IS NULL"""
+    jsonb_pretty({jsonb}); row_to_json(ROW({any}, {any})); ROW({int4}, {text}) IS NULL"""
 )
