@@ -15,7 +15,12 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 JOB_COUNT = os.environ.get("JOBS", str(len(os.sched_getaffinity(0))))
 SEED_COUNTS = (60, 1500)  # The second batch runs only if the first finds nothing.
-UNIT_TESTS = ("unit/engine/engine_test", "unit/failover/failover_test", "unit/client/client_test")
+UNIT_TESTS = (
+    "unit/engine/engine_test",
+    "unit/failover/failover_test",
+    "unit/client/client_test",
+    "simulation/suite/simulation_test",
+)
 
 STREAM = "replication/primary_stream.cpp"
 CONTROLLER = "failover/role_controller.cpp"
@@ -241,6 +246,8 @@ def main():
         + ["-DCMAKE_CXX_FLAGS=-w"],
         check=True,
     )
+    if failure := find_simulation_failure(build_directory):
+        sys.exit(f"the unchanged sources fail: {failure}")
     missed_count = 0
     for rule, edits in MUTATIONS.items():
         if len(sys.argv) > 2 and not re.search(sys.argv[2], rule):

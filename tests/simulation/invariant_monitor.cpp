@@ -26,11 +26,12 @@ void InvariantMonitor::check_invariants() {
 void InvariantMonitor::check_durability(const ReplicaStatus& primary) {
   for (const auto& node : pair_.nodes) {
     const std::optional<ReplicaStatus> member = node->get_status();
-    if (member && member->role != Role::kSpare && member->epoch == primary.epoch &&
-        member->durable_lsn < primary.published_lsn) {
-      world_.report_violation(fmt::format("LSN {} is published, but a member has synced only {}",
-                                          to_integer(primary.published_lsn),
-                                          to_integer(member->durable_lsn)));
+    if (!member || member->role == Role::kSpare || member->epoch != primary.epoch) continue;
+    for (const auto& [lsn, state] : {std::pair(primary.published_lsn, "published"),
+                                     std::pair(primary.checkpoint_lsn, "checkpointed")}) {
+      if (member->durable_lsn >= lsn) continue;
+      world_.report_violation(fmt::format("LSN {} is {}, but a member has synced only {}",
+                                          to_integer(lsn), state, to_integer(member->durable_lsn)));
     }
   }
 }

@@ -85,6 +85,35 @@ TEST(ReplicaTest, OnlyMemberWithAnEmptyDiskWaitsForItsData) {
   EXPECT_TRUE(cluster.wait_until_healthy());
 }
 
+// The pause falls on each step of a request, including the one at which the standby's
+// acknowledgement is on its way.
+TEST(ReplicaTest, PausedPrimarySendsNoReplyAfterTheTakeover) {
+  for (Duration delay{}; delay < Duration(800); delay += Duration(20)) {
+    Cluster cluster(1, 3);
+    cluster.start_nodes();
+    ASSERT_TRUE(cluster.wait_until_healthy());
+    SimulatedNode& primary = *cluster.pair.find_node(Role::kPrimary);
+    ClientProcess process(cluster.world, "app", {primary.get_client_address()});
+    SqlConnection connection(cluster.world, process, "agent");
+    int reply_count = 0;
+    const Task task = process.scheduler.start_task([&] {
+      while (true) {
+        connection.run_query("SELECT 1");
+        ++reply_count;
+      }
+    });
+    cluster.world.clock.run_for(std::chrono::milliseconds(100) + delay);
+    primary.set_paused(true);
+    ASSERT_TRUE(cluster.world.clock.run_until(
+        [&] { return cluster.pair.find_node(Role::kPrimary) != &primary; }, seconds(1)));
+    const int count_at_takeover = reply_count;
+    primary.set_paused(false);
+    cluster.world.clock.run_for(seconds(1));
+    ASSERT_GT(count_at_takeover, 0);
+    ASSERT_EQ(reply_count, count_at_takeover) << delay.count();
+  }
+}
+
 // More takeovers than the epoch history holds.
 TEST(ReplicaTest, TransactionStaysOpenThroughManyTakeovers) {
   constexpr std::int64_t kTakeoverCount = 300;
