@@ -15,7 +15,7 @@ OUT_OF_MEMORY = "53200"
 
 @pytest.fixture
 def stable_cluster(create_cluster):
-    """A function that returns a cluster with the given node options, whose epoch must not change."""
+    """A function that starts a cluster with the given node options. Its epoch must not change."""
     epochs = {}
 
     def start_cluster(**node_options):
@@ -55,7 +55,9 @@ def test_large_values_round_trip(stable_cluster):
     for size in (16 * MEBIBYTE, 60 * MEBIBYTE):
         content = "0123456789abcdef" * (size // 16)
         connection.execute("INSERT INTO files VALUES (%s, %s)", [size, content])
-        assert query_value(connection, f"SELECT content FROM files WHERE file_id = {size}") == content
+        assert (
+            query_value(connection, f"SELECT content FROM files WHERE file_id = {size}") == content
+        )
     statement = "SELECT min(md5(upper(replace(content, 'a', 'b')))) IS NOT NULL FROM files"
     assert query_value(connection, statement)
 
