@@ -20,7 +20,8 @@ constexpr Duration kReplyTimeout = std::chrono::seconds(2);
 }  // namespace
 
 FuzzedDatabase::FuzzedDatabase()
-    : pair(1, {.statement_memory_limit = kMemoryLimit, .transaction_memory_limit = kMemoryLimit}) {
+    : pair(1, {.limits = {.statement_memory_limit = kMemoryLimit,
+                          .transaction_memory_limit = kMemoryLimit}}) {
   static const std::string kSchema =
       fmt::format("{}", fmt::join(read_seed_lines("schema.sql"), "\n"));
   Session session = open_session();
