@@ -2,6 +2,7 @@
 """Records a history under load and faults, and checks it. Exits with 1 on a violation."""
 
 import argparse
+import os
 import shutil
 import sys
 from pathlib import Path
@@ -11,7 +12,8 @@ from promise_checker.load import MAXIMUM_PROCESS_COUNT, run_load
 from promise_checker.local_cluster import LocalCluster, create_address
 from promise_checker.report import Report, check_history
 
-DEFAULT_BINARY = Path(__file__).resolve().parents[2] / "build/holdfast"
+REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+DEFAULT_BINARY = Path(os.environ.get("HOLDFAST_PROGRAM", REPOSITORY_ROOT / "build/holdfast"))
 
 
 def create_parser() -> argparse.ArgumentParser:
