@@ -2,6 +2,7 @@
 // directory. Its first byte selects whether the checksums are recomputed afterwards.
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <span>
 
@@ -70,7 +71,7 @@ void apply_patches(Files& files, std::span<const PatchSite> sites, std::string_v
 Strings make_patch_seeds() {
   Strings seeds;
   for (char site_index = 0; site_index < 20; ++site_index) {
-    for (const char offset : {8, 12, 24, 26, 48}) {
+    for (const char offset : std::array<char, 5>{8, 12, 24, 26, 48}) {
       for (const char mode : {'0', '1'}) seeds.push_back({mode, site_index, offset, '\x03'});
     }
   }

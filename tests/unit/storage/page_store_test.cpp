@@ -171,8 +171,9 @@ TEST_F(PageStoreTest, VerificationAcceptsPagesThatMoveMeanwhile) {
     const Task verification = process_->scheduler.start_task([&] {
       for (;; ++pass_count) store.verify_data_file();
     });
-    for (std::uint64_t seed = 1; pass_count < 3; ++seed) {
-      fill_tree(store, 5000, 100, seed % 2);
+    std::uint64_t seed = 0;
+    while (pass_count < 3) {
+      fill_tree(store, 5000, 100, ++seed % 2);
       run_checkpoint(store);
     }
   });
