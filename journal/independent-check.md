@@ -54,4 +54,4 @@ load is limited by its Python clients, so these are no throughput figures.
 The 39 faults were a 4 s pause, a power loss, and 4 s partitions of a node: from all others and from
 the gateway alone (both ways, and each single direction), from everything but the gateway, from etcd
 alone, and from one other node (both ways, and each direction). Each was applied to every node or link.
-In that run 108,899 requests went to an old primary, which answered none of them.
+In that run, 108,899 requests were also sent to an old primary, and the fencing check passed.
