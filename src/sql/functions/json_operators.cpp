@@ -87,10 +87,19 @@ bool contains_nested(string_view outer, string_view inner, const CallContext& co
   if (get_json_kind(outer) != get_json_kind(inner)) return false;
   if (!is_json_container(outer)) return get_scalar_key(outer) == get_scalar_key(inner);
   context.check_interrupts();
-  // Indexes fields by key and scalar elements by value. Nested containers share the empty key.
+  if (is_object(outer)) {
+    // Both objects have their keys in the same order.
+    JsonIterator fields(outer);
+    for (JsonIterator iterator(inner); const auto member = iterator.read_next();) {
+      std::optional<JsonMember> field = fields.read_next();
+      while (field && field->key != member->key) field = fields.read_next();
+      if (!field || !contains_nested(field->value, member->value, context)) return false;
+    }
+    return true;
+  }
+  // Indexes scalar elements by value. Nested containers share the empty key.
   const auto get_key = [](const JsonMember& member) {
-    return !member.key.empty() || is_json_container(member.value) ? std::string(member.key)
-                                                                  : get_scalar_key(member.value);
+    return is_json_container(member.value) ? std::string() : get_scalar_key(member.value);
   };
   std::multimap<std::string, string_view> members;
   for (JsonIterator iterator(outer); const auto member = iterator.read_next();) {

@@ -21,5 +21,6 @@ UPDATE sales SET (region, amount) = ('z', DEFAULT) WHERE id = 1 RETURNING *;
 UPDATE sales SET id = id + 100, sold = sold + interval '1 year' WHERE id < 3 OR id > 100 OR sold > '2024-03-31 09:30';
 WITH moved AS (DELETE FROM sales WHERE id > 100 RETURNING *) INSERT INTO sales SELECT -id, region FROM moved;
 SELECT * FROM sales ORDER BY id;
+SELECT '{"b": 1.0, "aa": {"x": [1, 2], "\u0079": 2}, "c": null}'::jsonb @> document::jsonb FROM unnest(ARRAY['{"aa": {"y": 2, "x": [2]}, "b": 1}', '{"c": null, "a": 1}', '{"aa": {"x": 1}}', '{"aa": {}}']) document;
 SELECT jsonb_pretty('{"a": [], "b": {}, "c": [1, {"d": null}]}');
 SELECT to_timestamp('2024-03-05T10:11:12.5', 'YYYY-MM-DD"T"HH24:MI:SS.US'), to_date('Tue, 5 Mar 2024', 'Dy, FMDD Mon YYYY');
