@@ -36,7 +36,7 @@ For a partial index the literal is marked even when the proof fails. Otherwise t
 **Left-deep joins, two methods.** The search is dynamic programming over sets of relations, cut to a
 beam above 7 relations. Index nested loops and hash joins both keep the order of their outer input,
 so the only order to track is whether the first relation provides the requested one. There is no
-merge join, and no bitmap OR across different indexes.
+merge join.
 
 **Rules where estimates are unreliable.** Distinct counts are inferred from indexes: each of the k
 columns of a unique index on N rows has N^(1/k) values. That can be wrong by orders of magnitude, so
@@ -47,8 +47,8 @@ three rules bound the damage:
 - A table counts as having at least 1,000 rows, so a plan made while it was empty uses its indexes.
   A cached plan is replaced when a table's size changes by a factor of 4.
 - A correlated subquery that compares an unindexed column with an outer value is planned as a
-  one-row hash join whose table survives restarts. This needs no executor support and covers scalar
-  subqueries and EXISTS under OR. It applies up to 500,000 estimated rows.
+  one-row hash join whose table survives restarts. This covers scalar subqueries and EXISTS under
+  OR. [sql-oracle.md](sql-oracle.md) explains why it has no size bound.
 
 **A semi-join may come first.** `UPDATE t ... WHERE id IN (SELECT ... LIMIT 1 FOR UPDATE SKIP
 LOCKED)` must not scan and lock all of `t`, so the distinct keys of the subquery can drive an index
@@ -82,8 +82,6 @@ a memory limit of 256 MB. The grouping of `seat_legs` streams in primary key ord
 
 ## Known weaknesses
 
-- A semi-join with a large unindexed inner input hashes that input, and can reach the memory limit.
-- A correlated subquery without a usable index is quadratic if it has no equality, or if its table
-  is above the 500,000-row bound.
+- A correlated subquery without a usable index is quadratic if it has no equality.
 - Columns that are far less selective than their index suggests can lead to an index scan where a
   sequential scan would be faster.
