@@ -5,6 +5,8 @@ import functools
 import os
 import shutil
 import signal
+import sys
+import threading
 from contextlib import ExitStack
 
 import pytest
@@ -25,6 +27,12 @@ def pytest_xdist_auto_num_workers():
 @pytest.fixture(autouse=True)
 def enforce_timeout():
     """Fail a test that hangs, so that its cluster is still stopped."""
+    if threading.current_thread() is not threading.main_thread():
+        # An xdist worker that starts under load may run in a thread that cannot handle signals.
+        faulthandler.dump_traceback_later(TEST_TIMEOUT_S, exit=True, file=sys.__stderr__)
+        yield
+        faulthandler.cancel_dump_traceback_later()
+        return
 
     def raise_timeout(signal_number, frame):
         faulthandler.dump_traceback()
