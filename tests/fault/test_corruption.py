@@ -10,6 +10,7 @@ from history_checker import Allowances
 from holdfast_tools.cluster import wait_until
 from large_table import LargeTable
 from node_tools import (
+    FULL_SUITE_ONLY,
     ROLES,
     expect_log_text,
     fetch_role,
@@ -138,7 +139,7 @@ def kill_nodes(cluster, nodes):
 
 @pytest.mark.parametrize(
     "role, damage",
-    list_cases(RUNNING_DAMAGES, {("standby", damage_cold_page), ("primary", remove_data_file)}),
+    list_cases(RUNNING_DAMAGES, {("standby", damage_cold_page)}),
 )
 def test_verification_finds_damage_that_no_statement_reads(create_table, role, damage):
     table = create_table(verification_interval="100ms")
@@ -213,7 +214,7 @@ def test_node_restarts_with_damage(create_table, role, damage):
     "role, damage",
     list_cases(
         COPIED_DAMAGES + OTHER_DAMAGES,
-        {("primary", remove_newest_segment), ("primary", damage_both_superblocks)},
+        {("primary", remove_newest_segment)},
     ),
 )
 def test_pair_restarts_with_damage_on_one_node(create_table, role, damage):
@@ -240,6 +241,7 @@ def test_only_member_restarts_with_damage(create_table, damage):
     table.check_content()
 
 
+@FULL_SUITE_ONLY
 def test_follower_copies_the_data_if_the_wal_that_it_needs_is_damaged(create_table):
     table = create_table()
     cluster = table.cluster

@@ -33,9 +33,7 @@ FAULTS = {
 DEFAULT_CASES = {
     ("primary", "stall"),
     ("primary", "full_disk"),
-    ("primary", "read_error"),
     ("standby", "sync_stall"),
-    ("standby", "sync_error"),
 }
 WAL_SEGMENT_SIZE = 16 << 20
 
@@ -108,7 +106,7 @@ def test_wal_for_an_absent_follower_is_bounded(create_cluster):
         make_case("primary", "intact", is_default=True),
         make_case("primary", "empty", is_default=False),
         make_case("standby", "intact", is_default=False),
-        make_case("standby", "empty", is_default=True),
+        make_case("standby", "empty", is_default=False),
     ],
 )
 def test_member_rejoins_before_a_commit_is_refused(create_cluster, role, disk):

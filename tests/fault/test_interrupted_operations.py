@@ -7,6 +7,7 @@ import pytest
 from disk_faults import STALL, Operation, inject_disk_fault, preload_injector
 from holdfast_tools.cluster import wait_until
 from large_table import LargeTable, make_payload
+from node_tools import FULL_SUITE_ONLY, make_case
 from postgres_tools import query_column, query_value, start_call
 from recorded_workload import run_recorded_workload
 
@@ -61,7 +62,9 @@ def run_with_takeover(cluster, function, *arguments):
     return result
 
 
-@pytest.mark.parametrize("isolation_level", ["SERIALIZABLE", "READ COMMITTED"])
+@pytest.mark.parametrize(
+    "isolation_level", ["SERIALIZABLE", make_case("READ COMMITTED", is_default=False)]
+)
 def test_update(table, connection, isolation_level):
     connection.execute(f"SET default_transaction_isolation = '{isolation_level}'")
     cursor = run_with_takeover(
@@ -85,6 +88,7 @@ def test_copy_from_client(table, connection):
     table.expected_rows = sorted(table.expected_rows + new_rows)
 
 
+@FULL_SUITE_ONLY
 def test_copy_to_client(table, connection):
     def copy_rows():
         with connection.cursor().copy("COPY large TO STDOUT") as copy:
@@ -103,7 +107,9 @@ def test_create_index(table, connection):
         connection.execute("INSERT INTO large VALUES (1, 0, %s)", [make_payload(0)])
 
 
-@pytest.mark.parametrize("rollback", ["ROLLBACK", "ROLLBACK TO before_update; COMMIT"])
+@pytest.mark.parametrize(
+    "rollback", ["ROLLBACK", make_case("ROLLBACK TO before_update; COMMIT", is_default=False)]
+)
 def test_rollback(table, connection, rollback):
     connection.execute("BEGIN")
     connection.execute("INSERT INTO large VALUES (-1, 0, '')")
@@ -150,7 +156,7 @@ def test_pipeline(table, connection):
     table.increment_expected_versions()
 
 
-@pytest.mark.parametrize("separator", [";", "; COMMIT;"])
+@pytest.mark.parametrize("separator", ["; COMMIT;", make_case(";", is_default=False)])
 def test_multi_statement_query(table, connection, separator):
     statements, expected_results = list_slice_updates(table)
     cursor = run_with_takeover(table.cluster, connection.execute, separator.join(statements))
@@ -188,6 +194,7 @@ def test_rollback_of_a_deadlock_victim(table, connection):
             close_cycle()
 
 
+@FULL_SUITE_ONLY
 def test_request_that_closes_a_deadlock(table, connection):
     with prepare_deadlock(table, connection) as close_cycle, table.cluster.pause_node("primary"):
         close_cycle()

@@ -6,7 +6,13 @@ from pathlib import Path
 
 import pytest
 from holdfast_tools.cluster import wait_until
-from node_tools import IS_FULL_SUITE, kill_and_restart, measure_file_size, wait_until_settled
+from node_tools import (
+    IS_FULL_SUITE,
+    kill_and_restart,
+    make_case,
+    measure_file_size,
+    wait_until_settled,
+)
 from postgres_tools import query_column, start_call
 from recorded_workload import run_recorded_workload
 
@@ -40,7 +46,9 @@ def pause_primary(cluster):
         wait_until(lambda: standby.fetch_status()["role"] == "primary")
 
 
-@pytest.mark.parametrize("cause_takeover", [kill_primary, pause_primary])
+@pytest.mark.parametrize(
+    "cause_takeover", [kill_primary, make_case(pause_primary, is_default=False)]
+)
 def test_transaction_stays_open_through_consecutive_takeovers(create_cluster, cause_takeover):
     cluster = create_cluster(buffer_pool="8MB")
     connection, observer = cluster.open_connection(), cluster.open_connection()

@@ -5,7 +5,7 @@ import random
 import pytest
 from holdfast_tools.cluster import wait_until
 from large_table import LargeTable, make_payload
-from node_tools import kill_and_restart, wait_until_settled
+from node_tools import kill_and_restart, make_case, wait_until_settled
 
 BUFFER_POOL_MIB = 16
 HOT_KEY_COUNT = 1000  # Each is in a page of its own; together they fill half of the buffer pool.
@@ -28,7 +28,7 @@ def wait_until_loaded(node):
     wait_until(is_pool_full)
 
 
-@pytest.mark.parametrize("spare_count", [1, 0])
+@pytest.mark.parametrize("spare_count", [1, make_case(0, is_default=False)])
 def test_hit_ratio_survives_takeovers(create_cluster, spare_count):
     """With a spare, the successors are the first standby, the first spare and a restarted node."""
     cluster = create_cluster(spares=spare_count, buffer_pool=f"{BUFFER_POOL_MIB}MB")

@@ -8,14 +8,13 @@ import pytest
 from holdfast_tools.cluster import wait_until
 
 IS_FULL_SUITE = os.environ.get("HOLDFAST_FULL_FAULT_SUITE") == "1"
+FULL_SUITE_ONLY = pytest.mark.skipif(not IS_FULL_SUITE, reason="needs HOLDFAST_FULL_FAULT_SUITE=1")
 ROLES = ["primary", "standby", "spare"]
 
 
 def make_case(*values, is_default):
     """Return pytest parameters that, unless `is_default`, run only in the full suite."""
-    is_skipped = not (is_default or IS_FULL_SUITE)
-    mark = pytest.mark.skipif(is_skipped, reason="needs HOLDFAST_FULL_FAULT_SUITE=1")
-    return pytest.param(*values, marks=mark)
+    return pytest.param(*values, marks=[] if is_default else FULL_SUITE_ONLY)
 
 
 def fetch_role(cluster, node):

@@ -1,0 +1,48 @@
+# Finding and repairing damaged data
+
+## Cold pages
+
+Pages were verified only when read. A standby could thus keep a damaged cold page until it took over,
+which is the moment at which no second member has a copy.
+
+| option | outcome |
+|---|---|
+| Run the checkpoint exporter and discard its chunks | Not built. It pins the checkpoint for the whole pass, so no block is reused meanwhile: 36 minutes for 17 GiB at 8 MiB/s. |
+| Read every page through the buffer pool | Not built. It displaces the hot set, and skips the stored version of a resident page. |
+| Walk the live page map without a pin, and ignore a page that moved during its read | Chosen. Only the manifest and the map pages need a pin, for a thousandth of the pass. |
+
+A failure of the verification is recorded, not thrown. Throwing it would stop a primary without a
+standby for a page that no statement needs. The node gives up its role once the pair is in sync.
+
+Repair copies the whole data file. Nodes have different page layouts, so a single page cannot be
+fetched; a repair by key range is untried.
+
+## The only member
+
+Test: without a spare, kill the primary, kill the new primary, delete its newest WAL segment, and
+restart both. The only member exited, because recovery required its own log to reach the start
+position. Nothing was lost, but the pair stayed unavailable although the former primary had every
+acknowledged commit.
+
+Accepting a peer whose log contains the start position would rarely help: a killed primary has not
+synced the last frames that it sent. Less is needed. Nothing commits without a standby, so a log that
+ends in the start position's epoch, at or after the published LSN, has every acknowledged commit. The
+next epoch voids all later commit records, whichever of them the log holds.
+
+The published LSN could name a frame with only volatile records, which no WAL keeps, so an intact peer
+could fail that test. The flush marker and the acknowledgement now name the last synced WAL entry.
+
+## Restarts filled the disk
+
+Over 200 takeovers by SIGKILL, the largest data directory in each quarter was 304, 576, 832 and 1,104
+MiB. Each restart closes a preallocated 16 MiB segment, of which retention counts only the records.
+It also reset the checkpoint timer, so a node that restarted every few seconds took no checkpoint.
+Startup now shortens the closed segment, and the first checkpoint is due at once. With both changes
+the sizes are 32, 33, 33 and 33 MiB; they were not measured separately.
+
+## A mistake in the tests
+
+The first corruption tests waited for "installed the data copy" anywhere in the node's log. Every
+follower logs that when the cluster is created, so the tests went on before the damage was detected,
+and three of them failed when a later detection changed the roles. They now read only the output after
+the fault.
