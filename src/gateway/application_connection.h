@@ -6,7 +6,7 @@
 
 #include "common/event_loop.h"
 #include "common/sql_error.h"
-#include "gateway/input_buffer.h"
+#include "io/input_buffer.h"
 #include "io/tcp_socket.h"
 
 namespace holdfast {

@@ -1,5 +1,6 @@
 #include "io/tcp_socket.h"
 
+#include <arpa/inet.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
@@ -31,15 +32,32 @@ CloseReason get_close_reason(int error_number) {
   return CloseReason::kFailed;
 }
 
+void bind_source_host(const FileDescriptor& descriptor, const std::string& host) {
+  sockaddr_in address{.sin_family = AF_INET};
+  if (inet_pton(AF_INET, host.c_str(), &address.sin_addr) != 1) {
+    throw std::invalid_argument("source_host \"" + host + "\" is not a numeric IPv4 address");
+  }
+  // connect() then chooses the port, which has to be unique only for its destination.
+  const int enabled = 1;
+  setsockopt(descriptor.get_value(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &enabled,
+             sizeof(enabled));
+  if (bind(descriptor.get_value(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) !=
+      0) {
+    throw_system_error("cannot bind to " + host);
+  }
+}
+
 }  // namespace
 
 TcpSocket::TcpSocket(SystemEventLoop& loop, FileDescriptor descriptor) : PolledDescriptor(loop) {
   adopt_descriptor(std::move(descriptor));
 }
 
-TcpSocket::TcpSocket(SystemEventLoop& loop, const std::string& address) : PolledDescriptor(loop) {
+TcpSocket::TcpSocket(SystemEventLoop& loop, const std::string& address,
+                     const std::string& source_host)
+    : PolledDescriptor(loop) {
   try {
-    start_connecting(SocketAddress(address));
+    start_connecting(SocketAddress(address), source_host);
   } catch (const std::system_error& error) {
     connect_failure_ = get_close_reason(error.code().value());
   } catch (const std::invalid_argument& error) {
@@ -125,10 +143,11 @@ void TcpSocket::adopt_descriptor(FileDescriptor descriptor) {
   start_polling(std::move(descriptor), EPOLLIN);
 }
 
-void TcpSocket::start_connecting(const SocketAddress& address) {
+void TcpSocket::start_connecting(const SocketAddress& address, const std::string& source_host) {
   FileDescriptor descriptor(
       socket(address.get_family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.is_valid()) throw_system_error("cannot create a socket");
+  if (!source_host.empty()) bind_source_host(descriptor, source_host);
   if (connect(descriptor.get_value(), address.get_native_address(), address.get_native_size()) !=
           0 &&
       errno != EINPROGRESS) {

@@ -32,8 +32,9 @@ class TcpSocket final : private PolledDescriptor {
  public:
   // Adopts a connected, non-blocking socket.
   TcpSocket(SystemEventLoop& loop, FileDescriptor descriptor);
-  // Starts to connect; a failure is reported through on_closed.
-  TcpSocket(SystemEventLoop& loop, const std::string& address);
+  // Starts to connect; a failure is reported through on_closed. `source_host` is a numeric IPv4
+  // address of this machine, or empty to let the operating system choose.
+  TcpSocket(SystemEventLoop& loop, const std::string& address, const std::string& source_host = {});
   ~TcpSocket() override;
 
   // Must be called before control returns to the event loop. A handler may call it again.
@@ -60,7 +61,7 @@ class TcpSocket final : private PolledDescriptor {
   void flush_output() override;
 
   void adopt_descriptor(FileDescriptor descriptor);
-  void start_connecting(const SocketAddress& address);
+  void start_connecting(const SocketAddress& address, const std::string& source_host);
   void finish_connecting();
   void read_input();
   void write_output();

@@ -144,6 +144,39 @@ std::string generate_nonce(Random& random) {
   return encode_base64(generate_bytes(random, kNonceSize));
 }
 
+const ClientKeys& ClientKeyCache::get_keys(const std::string& salt, std::uint32_t iteration_count) {
+  return keys_.try_emplace({salt, iteration_count}, password_, salt, iteration_count).first->second;
+}
+
+std::string ClientExchange::make_client_first_message() const { return "n,,n=,r=" + nonce_; }
+
+std::string ClientExchange::make_client_final_message(std::string_view server_first_message,
+                                                      ClientKeyCache& key_cache) {
+  std::string_view input = server_first_message;
+  const std::string_view nonce = take_attribute(input, 'r');
+  if (!nonce.starts_with(nonce_)) throw_malformed("nonce does not match");
+  const std::optional<std::string> salt = decode_base64(take_attribute(input, 's'));
+  if (!salt) throw_malformed("salt is not in base64");
+  int iteration_count = 0;
+  if (!absl::SimpleAtoi(std::string(take_attribute(input, 'i')), &iteration_count) ||
+      iteration_count < 1) {
+    throw_malformed("iteration count is not a positive integer");
+  }
+  const std::string signed_part = fmt::format("c={},r={}", encode_base64("n,,"), nonce);
+  Proof proof =
+      key_cache.get_keys(*salt, iteration_count)
+          .compute_proof(fmt::format("n=,r={},{},{}", nonce_, server_first_message, signed_part));
+  server_signature_ = std::move(proof.server_signature);
+  return fmt::format("{},p={}", signed_part, encode_base64(proof.client_proof));
+}
+
+void ClientExchange::check_server_final_message(std::string_view message) const {
+  if (server_signature_.empty() ||
+      decode_base64(take_attribute(message, 'v')) != server_signature_) {
+    throw_malformed("server signature does not match the password");
+  }
+}
+
 ServerExchange::ServerExchange(std::string_view client_first_message) {
   std::string_view input = client_first_message;
   const std::string_view binding_flag = take_field(input);

@@ -5,9 +5,11 @@
 // The node keeps no state between the two, so any primary can answer either.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "common/random.h"
 
@@ -67,6 +69,34 @@ class ClientKeys {
 
 // Returns 24 random printable characters.
 std::string generate_nonce(Random& random);
+
+// Runs PBKDF2 once for each salt and iteration count.
+class ClientKeyCache {
+ public:
+  explicit ClientKeyCache(std::string password) : password_(std::move(password)) {}
+
+  const ClientKeys& get_keys(const std::string& salt, std::uint32_t iteration_count);
+
+ private:
+  std::string password_;
+  std::map<std::pair<std::string, std::uint32_t>, ClientKeys> keys_;
+};
+
+// A PostgreSQL client's part of one SASL exchange without channel binding. Call the functions in
+// declaration order. They throw SqlException 08P01 for an invalid message.
+class ClientExchange {
+ public:
+  explicit ClientExchange(std::string nonce) : nonce_(std::move(nonce)) {}
+
+  [[nodiscard]] std::string make_client_first_message() const;
+  std::string make_client_final_message(std::string_view server_first_message,
+                                        ClientKeyCache& key_cache);
+  void check_server_final_message(std::string_view message) const;
+
+ private:
+  std::string nonce_;
+  std::string server_signature_;
+};
 
 // The gateway's side.
 

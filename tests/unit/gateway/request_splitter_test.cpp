@@ -1,6 +1,6 @@
 #include "gateway/request_splitter.h"
 
-#include "gateway/input_buffer.h"
+#include "io/input_buffer.h"
 #include "protocol/postgres_messages.h"
 #include "protocol/session_messages.h"
 #include "support/seeded_random.h"

@@ -177,6 +177,21 @@ TEST_F(TcpTest, AcceptsAgainAfterDescriptorExhaustion) {
   EXPECT_FALSE(client.close_reason.has_value());
 }
 
+TEST_F(TcpTest, ConnectsFromTheGivenSourceHost) {
+  const FileDescriptor listening_socket =
+      open_listening_socket(port.get_address(), PortSharing::kExclusive);
+  TcpSocket socket(loop, port.get_address(), "127.0.0.2");
+  socket.set_handlers(client.make_handlers<SocketHandlers>());
+  sockaddr_in peer{};
+  run_until([&] {
+    socklen_t size = sizeof(peer);
+    return FileDescriptor(
+               accept(listening_socket.get_value(), reinterpret_cast<sockaddr*>(&peer), &size))
+        .is_valid();
+  });
+  EXPECT_EQ(ntohl(peer.sin_addr.s_addr), INADDR_LOOPBACK + 1);
+}
+
 TEST_F(TcpTest, SharesAPortOnlyOnRequest) {
   const TcpAcceptor first(loop, port.get_address(), PortSharing::kShared, {});
   const TcpAcceptor second(loop, port.get_address(), PortSharing::kShared, {});

@@ -27,6 +27,29 @@ TEST(ScramTest, RelayedExchangeAgreesWithTheClientKeys) {
             "v=GRZQImQ9WmqmCZQ2fJPKQRKue+wItpEtHMo4qv/4bmo=");
 }
 
+TEST(ScramTest, ClientExchangeVerifiesTheServer) {
+  ClientKeyCache key_cache("pencil");
+  EXPECT_EQ(&key_cache.get_keys("salt", 64), &key_cache.get_keys("salt", 64));
+  ClientExchange client("abc");
+  const auto expect_rejection = [&](std::string_view message, std::string_view expected_text) {
+    expect_sql_error([&] { client.make_client_final_message(message, key_cache); },
+                     sqlstate::kProtocolViolation, expected_text);
+  };
+  expect_rejection("r=xyz,s=c2FsdA==,i=64", "nonce");
+  expect_rejection("r=abcxyz,s=?,i=64", "salt");
+  expect_rejection("r=abcxyz,s=c2FsdA==,i=0", "iteration count");
+
+  ServerExchange server(client.make_client_first_message());
+  const RelayedProof relayed = server.read_client_final_message(client.make_client_final_message(
+      server.make_server_first_message("salt", 64, "xyz"), key_cache));
+  const auto signature =
+      verify_proof(make_verifier("pencil", "salt", 64), relayed.auth_message, relayed.client_proof);
+  ASSERT_TRUE(signature);
+  client.check_server_final_message(ServerExchange::make_server_final_message(*signature));
+  expect_sql_error([&] { client.check_server_final_message("v=c2FsdA=="); },
+                   sqlstate::kProtocolViolation, "server signature");
+}
+
 TEST(ScramTest, RejectsAWrongPasswordAnotherMessageAndAnUnknownUser) {
   const Verifier verifier = make_verifier("pencil", "salt", 64);
   const std::string proof = ClientKeys("pencil", "salt", 64).compute_proof("a").client_proof;
