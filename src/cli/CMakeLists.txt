@@ -1,8 +1,8 @@
 find_package(CLI11 REQUIRED)
 find_package(tomlplusplus REQUIRED)
 
-holdfast_add_library(cli holdfast_node holdfast_gateway absl::time CLI11::CLI11
-                     tomlplusplus::tomlplusplus)
+holdfast_add_library(cli holdfast_node holdfast_gateway holdfast_bench absl::time
+                     CLI11::CLI11 tomlplusplus::tomlplusplus)
 target_compile_definitions(holdfast_cli PRIVATE HOLDFAST_VERSION="${PROJECT_VERSION}")
 
 add_executable(holdfast ${PROJECT_SOURCE_DIR}/src/main.cpp)

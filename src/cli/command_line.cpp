@@ -10,6 +10,8 @@
 #include <cstdlib>
 #include <limits>
 
+#include "bench/benchmark.h"
+#include "cli/bench_options.h"
 #include "cli/cluster_control.h"
 #include "cli/cluster_status.h"
 #include "cli/option_values.h"
@@ -166,6 +168,12 @@ void add_cluster_commands(CLI::App& parent) {
               [command] { stop_cluster(command->directory); });
 }
 
+void add_bench_command(CLI::App& parent) {
+  const auto options = std::make_shared<bench::BenchmarkOptions>();
+  add_command(parent, "bench", "Run the booking workload against Holdfast or PostgreSQL",
+              define_options(*options), [options] { bench::run_benchmark(*options); });
+}
+
 }  // namespace
 
 int run_command_line(int argument_count, char** arguments) {
@@ -176,6 +184,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_cluster_commands(program);
   add_server_command<NodeCommand>(program, "node", "Run one node of a pair");
   add_server_command<GatewayCommand>(program, "gateway", "Serve PostgreSQL connections");
+  add_bench_command(program);
   try {
     raise_descriptor_limit();
     program.parse(argument_count, arguments);

@@ -1,0 +1,217 @@
+"""Runs the peak load on a new local cluster, verifies the data, and prints a summary."""
+
+import argparse
+import re
+import shutil
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, Cluster
+
+WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "bench/workload"
+PEAK_STATEMENTS_PER_SECOND = 60_000
+# 4,000 bookings/s hold 100, 200 and 250 rows for one think time each: 3 million rows in total.
+PEAK_THINK_MS = 1364
+LOADED_BOOKINGS_PER_SERVICE = 400
+PAUSE_DURATION_S = 4
+PROGRESS_PATTERN = re.compile(r"(\d+) s: .* (\d+) open transactions, (\d+) locked rows")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="bench/peak",
+        description=__doc__,
+        epilog="HOLDFAST_PROGRAM selects the program; the default is build/holdfast.",
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add("--rate-fraction", type=float, default=1.0, help="fraction of 60,000 statements/s")
+    add("--duration-s", type=int, default=60, help="length of the measurement")
+    add("--fault", choices=["none", "kill", "pause"], default="none", help="of the primary, midway")
+    add("--think-ms", type=int, help=f"by default {PEAK_THINK_MS} divided by the rate fraction")
+    add("--booking-end", choices=["commit", "rollback"], default="commit", help="last statement")
+    add("--protocol", choices=["prepared", "simple"], default="prepared", help="query protocol")
+    add("--sessions", type=int, default=40_000, help="connections")
+    add("--services", type=int, default=2000, help="services to load")
+    add("--gateways", type=int, default=4, help="gateway processes")
+    add("--buffer-pool", default="4GB", help="of each node")
+    add("--port", type=int, default=17532, help="first of the cluster's 12 ports")
+    arguments = parser.parse_args()
+    if not 1 <= arguments.rate_fraction * PEAK_STATEMENTS_PER_SECOND <= 100_000_000:
+        parser.error(f"--rate-fraction {arguments.rate_fraction} is out of range")
+    if arguments.duration_s < 1:
+        parser.error("--duration-s must be at least 1")
+    if arguments.think_ms is None:
+        arguments.think_ms = round(PEAK_THINK_MS / arguments.rate_fraction)
+    return arguments
+
+
+def run_psql(cluster: Cluster, *arguments: str) -> list[str]:
+    command = ["psql", "-XAtq", "--set=ON_ERROR_STOP=1", *arguments, cluster.uri]
+    result = subprocess.run(command, stdout=subprocess.PIPE, text=True, cwd=WORKLOAD_DIRECTORY)
+    if result.returncode != 0:
+        raise RuntimeError(f"psql {' '.join(arguments)} exited with status {result.returncode}")
+    return result.stdout.splitlines()
+
+
+def read_resident_mib(pid: int | None) -> int | None:
+    """Return None if the process is down."""
+    try:
+        match = re.search(r"VmRSS:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+    return int(match[1]) // 1024 if match else None
+
+
+class PeakRun:
+    def __init__(self, arguments: argparse.Namespace, cluster: Cluster) -> None:
+        self.arguments = arguments
+        self.cluster = cluster
+        self.initial_pair = cluster.fetch_pair()
+        self.primary = cluster.find_node("primary")
+        self.node_pids = {
+            f"{node.name.split('-')[-1]} ({node.role})": node.pid
+            for node in self.initial_pair.nodes
+        }
+        gateways = cluster.fetch_status()["gateways"]
+        self.gateway_pids = {gateway["name"]: gateway["pid"] for gateway in gateways}
+        self.memory_samples: dict[str, list[int | None]] = {}
+        self.open_transaction_counts: list[int] = []
+        self.locked_row_counts: list[int] = []
+        self.fault_description = ""
+        # Two booking lifetimes let the open transactions and the lock queues build up.
+        self.warmup_s = 1 + 6 * arguments.think_ms // 1000
+
+    def sample_memory(self) -> None:
+        for name, pid in (self.node_pids | self.gateway_pids).items():
+            self.memory_samples.setdefault(name, []).append(read_resident_mib(pid))
+
+    def run_load(self) -> tuple[int, list[str]]:
+        """Return the exit status and the report of `holdfast bench`."""
+        arguments = self.arguments
+        command = [
+            str(HOLDFAST_PROGRAM),
+            "bench",
+            f"--uri={self.cluster.uri}",
+            f"--sessions={arguments.sessions}",
+            f"--rate={round(arguments.rate_fraction * PEAK_STATEMENTS_PER_SECOND)}",
+            f"--think-time={arguments.think_ms}ms",
+            f"--warmup={self.warmup_s}s",
+            f"--duration={arguments.duration_s}s",
+            f"--booking-end={arguments.booking_end}",
+            f"--protocol={arguments.protocol}",
+            f"--timeline={self.cluster.directory / 'timeline.csv'}",
+        ]
+        self.sample_memory()
+        pipe = subprocess.PIPE
+        with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True) as process:
+            assert process.stdout and process.stderr
+            try:
+                for line in process.stderr:
+                    print(line, end="", file=sys.stderr)
+                    if match := PROGRESS_PATTERN.match(line):
+                        self.handle_progress(*map(int, match.groups()))
+                return process.wait(), process.stdout.read().splitlines()
+            finally:
+                process.kill()
+
+    def handle_progress(self, elapsed_s: int, transaction_count: int, row_count: int) -> None:
+        if not self.warmup_s <= elapsed_s <= self.warmup_s + self.arguments.duration_s:
+            return
+        self.open_transaction_counts.append(transaction_count)
+        self.locked_row_counts.append(row_count)
+        self.sample_memory()
+        is_midway = elapsed_s >= self.warmup_s + self.arguments.duration_s // 2
+        if is_midway and self.arguments.fault != "none" and not self.fault_description:
+            self.inject_fault(elapsed_s)
+
+    def inject_fault(self, elapsed_s: int) -> None:
+        self.fault_description = f"{self.arguments.fault} at {elapsed_s} s"
+        if self.arguments.fault == "kill":
+            self.primary.send_signal(signal.SIGKILL)
+        else:
+            self.primary.send_signal(signal.SIGSTOP)
+            threading.Timer(PAUSE_DURATION_S, self.primary.send_signal, [signal.SIGCONT]).start()
+
+    def describe_memory(self, names: list[str]) -> str:
+        def describe_process(name: str) -> str:
+            samples = self.memory_samples[name]
+            sizes = (samples[0], samples[min(1, len(samples) - 1)], samples[-1])
+            return f"{name} " + "/".join("down" if size is None else str(size) for size in sizes)
+
+        return ", ".join(map(describe_process, names))
+
+    def describe_observations(self) -> list[str]:
+        return [
+            f"mean of {statistics.fmean(self.open_transaction_counts or [0]):.0f} open"
+            f" transactions and {statistics.fmean(self.locked_row_counts or [0]):.0f}"
+            f" locked rows; {self.fault_description or 'no fault'};"
+            f" epoch {self.initial_pair.epoch} to {self.cluster.fetch_pair().epoch}",
+            f"resident MiB, loaded/warm/end: {self.describe_memory(list(self.node_pids))}",
+            f"  {self.describe_memory(list(self.gateway_pids))}",
+        ]
+
+
+def check_data(cluster: Cluster, expected_booking_count: int) -> tuple[bool, str]:
+    """Return whether the data is correct, and a description."""
+    rows = run_psql(cluster, "--file=check.sql")
+    violations = [row for row in rows if not row.endswith("|0")]
+    booking_count = int(run_psql(cluster, "--command=SELECT count(*) FROM bookings")[0])
+    return not violations and booking_count == expected_booking_count, (
+        f"check.sql: {len(violations)} of {len(rows)} invariants violated"
+        f"{''.join(f' ({violation})' for violation in violations)};"
+        f" {booking_count} bookings, expected {expected_booking_count}"
+    )
+
+
+def run_peak(arguments: argparse.Namespace, cluster: Cluster) -> bool:
+    print(f"loading {arguments.services} services", file=sys.stderr)
+    load_start_time = time.monotonic()
+    run_psql(cluster, f"--set=service_count={arguments.services}", "-fschema.sql", "-fload.sql")
+    print(f"loaded in {time.monotonic() - load_start_time:.0f} s", file=sys.stderr)
+    cluster.start_processes()  # Waits until the pair is in sync.
+
+    run = PeakRun(arguments, cluster)
+    exit_status, report = run.run_load()
+    commit_match = re.search(r"(\d+) commits", "\n".join(report))
+    if not commit_match:
+        raise RuntimeError(f"holdfast bench exited with status {exit_status} and no report")
+    for line in report + run.describe_observations():
+        is_example = line.startswith("one of the ")
+        print(line, file=sys.stderr if is_example else sys.stdout, flush=True)
+
+    print("running check.sql", file=sys.stderr)
+    loaded_booking_count = LOADED_BOOKINGS_PER_SERVICE * arguments.services
+    is_data_correct, description = check_data(cluster, loaded_booking_count + int(commit_match[1]))
+    print(description)
+    return exit_status == 0 and is_data_correct
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    # SIGTERM, as from timeout(1), also stops the cluster.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    cluster = Cluster(Path(tempfile.mkdtemp(prefix="holdfast-peak-")), arguments.port)
+    try:
+        cluster.start_processes(
+            f"--gateways={arguments.gateways}", f"--buffer-pool={arguments.buffer_pool}"
+        )
+        return 0 if run_peak(arguments, cluster) else 1
+    except RuntimeError as error:
+        print(f"bench/peak: {error}", file=sys.stderr)
+        return 1
+    finally:
+        if (cluster.directory / "cluster.json").exists():
+            cluster.stop_processes()
+        shutil.rmtree(cluster.directory / "data", ignore_errors=True)
+        print(f"logs and timeline.csv: {cluster.directory}")
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,82 @@
+#include "bench/report.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace holdfast::bench {
+namespace {
+
+double to_milliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+std::string format_latency_line(std::string_view name, const LatencyHistogram& histogram) {
+  if (histogram.sample_count == 0) return {};
+  std::string line = fmt::format("{:<24}{:>11}", name, histogram.sample_count);
+  for (const double fraction : {0.5, 0.9, 0.99, 0.999, 1.0}) {
+    line += fmt::format(" {:>9.3f}", to_milliseconds(histogram.compute_quantile(fraction)));
+  }
+  return line + '\n';
+}
+
+std::string format_latency_table(const Statistics& statistics) {
+  std::string table = fmt::format("{:<24}{:>11}{:>10}{:>10}{:>10}{:>10}{:>10}\n", "latency, ms",
+                                  "count", "p50", "p90", "p99", "p99.9", "max");
+  constexpr auto kLockWaitIndex = static_cast<std::size_t>(StatementKind::kFetchFirst);
+  LatencyHistogram total;
+  for (std::size_t index = 0; index < kStatementKindCount; ++index) {
+    if (index == kLockWaitIndex) continue;
+    table += format_latency_line(get_definition(static_cast<StatementKind>(index)).name,
+                                 statistics.latencies[index]);
+    total.add_histogram(statistics.latencies[index]);
+  }
+  return table + format_latency_line("all of the above", total) +
+         format_latency_line("first fetch (lock waits)", statistics.latencies[kLockWaitIndex]) +
+         format_latency_line("send delay", statistics.send_delays);
+}
+
+}  // namespace
+
+std::string format_report(const BenchmarkOptions& options, const Statistics& statistics) {
+  const double seconds = to_seconds(options.duration);
+  std::string report = fmt::format(
+      "{:.0f} statements/s ({}) for {:g} s on {} sessions; {} transactions never started\n",
+      static_cast<double>(statistics.statement_count) / seconds,
+      options.statements_per_second ? fmt::format("{} offered", *options.statements_per_second)
+                                    : "saturation",
+      seconds, options.session_count, statistics.unstarted_transaction_count);
+  report += format_latency_table(statistics);
+  if (const Stall& stall = statistics.longest_stall; stall.latency > Duration::zero()) {
+    report += fmt::format("longest stall: {:.1f} ms ({}, due at {:.3f} s)\n",
+                          to_milliseconds(stall.latency), get_definition(stall.statement).name,
+                          to_seconds(stall.due_offset));
+  }
+
+  constexpr std::array<std::string_view, kFailureKindCount> kFailureNames{
+      "aborts", "refusals", "errors", "wrong answers"};
+  report += fmt::format("whole run: {} commits", statistics.commit_count);
+  std::string examples;
+  for (std::size_t index = 0; index < kFailureKindCount; ++index) {
+    const Failures& failures = statistics.failures[index];
+    report += fmt::format(", {} {}", failures.count, kFailureNames[index]);
+    if (failures.count > 0)
+      examples += fmt::format("one of the {}: {}\n", kFailureNames[index], failures.example);
+  }
+  return report + '\n' + examples;
+}
+
+void write_timeline(std::ostream& output, const Statistics& statistics) {
+  output << "time_s,statement_count,commit_count,failure_count,max_latency_ms\n";
+  Duration offset{};
+  for (const TimelineEntry& entry : statistics.timeline) {
+    output << fmt::format("{:.2f},{},{},{},{:.3f}\n", to_seconds(offset), entry.statement_count,
+                          entry.commit_count, entry.failure_count,
+                          to_milliseconds(entry.max_latency));
+    offset += kTimelineInterval;
+  }
+}
+
+}  // namespace holdfast::bench

@@ -1,0 +1,358 @@
+#include "bench/worker.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <stdexcept>
+
+#include "bench/answer_checker.h"
+#include "bench/arrival_schedule.h"
+#include "bench/request_encoder.h"
+#include "io/precise_timer.h"
+
+namespace holdfast::bench {
+namespace {
+
+using enum StatementKind;
+using postgres::BackendType;
+using postgres::TransactionStatus;
+
+constexpr std::size_t kMaxConcurrentLogins = 32;
+// Linux has about 28,000 ports for each source address, and allocates the second half slowly.
+constexpr std::uint64_t kSessionsPerSourceHost = 10'000;
+constexpr Duration kStartPollInterval = std::chrono::milliseconds(10);
+// Bounds the time for which an overloaded run works off its backlog after the end.
+constexpr Duration kLateStartLimit = std::chrono::seconds(1);
+
+enum class SessionState { kLoggingIn, kPreparing, kIdle, kThinking, kAwaitingAnswer, kLost };
+
+struct Session {
+  SessionState state = SessionState::kLoggingIn;
+  Transaction transaction;
+  TimePoint due_time;
+  Answer answer;
+  std::optional<FailureKind> failure;  // Of the current statement.
+  bool is_in_transaction = false;
+  std::int64_t locked_row_count = 0;
+  std::optional<ServerConnection> connection;
+};
+
+FailureKind classify_error(std::string_view sqlstate) {
+  if (sqlstate == "40001" || sqlstate == "40P01") return FailureKind::kAbort;
+  return sqlstate == "40000" ? FailureKind::kRefusal : FailureKind::kError;
+}
+
+std::string describe_statement(const Transaction& transaction) {
+  const Variables& variables = transaction.variables;
+  if (transaction.statement == kLookup)
+    return fmt::format("lookup of customer {}", variables.customer_id);
+  return fmt::format("{} for service {}, coach {}", get_definition(transaction.statement).name,
+                     variables.service_id, variables.coach);
+}
+
+// Returns a different seed for each `stream_index`.
+std::uint64_t derive_seed(std::uint64_t seed, std::uint64_t stream_index) {
+  std::seed_seq sequence{seed, seed >> 32, stream_index};
+  return std::mt19937_64(sequence)();
+}
+
+class Worker {
+ public:
+  Worker(const BenchmarkOptions& options, const WorkerAssignment& assignment, Target& target,
+         WorkerProgress& progress)
+      : options_(options),
+        assignment_(assignment),
+        target_(target),
+        progress_(progress),
+        session_count_(
+            (options.session_count + assignment.worker_count - 1 - assignment.worker_index) /
+            assignment.worker_count),
+        generator_(assignment.service_count,
+                   derive_seed(options.seed, 2 * assignment.worker_index)),
+        encoder_(options.protocol, options.isolation),
+        checker_(assignment.service_count) {}
+
+  Statistics run_load() {
+    while (sessions_.size() < std::min(session_count_, kMaxConcurrentLogins)) open_session();
+    wait_for_start();
+    loop_.run_until_stopped();
+    if (schedule_)
+      statistics_.unstarted_transaction_count = schedule_->count_arrivals_before(end_time_);
+    return std::move(statistics_);
+  }
+
+ private:
+  void open_session() {
+    const std::uint64_t session_index =
+        sessions_.size() * assignment_.worker_count + assignment_.worker_index;
+    const SocketAddress address(target_.uri.address);
+    std::string source_host;
+    if (options_.session_count > kSessionsPerSourceHost && address.is_loopback() &&
+        address.get_family() == AF_INET) {
+      source_host = fmt::format("127.0.0.{}", 2 + session_index / kSessionsPerSourceHost);
+    }
+    Session& session = sessions_.emplace_back();
+    session.connection.emplace(
+        loop_, target_, source_host,
+        ServerConnection::Handlers{
+            .on_message = [this,
+                           &session](const auto& message) { handle_message(session, message); },
+            .on_failure = [this,
+                           &session](const std::string& cause) { handle_loss(session, cause); }});
+  }
+
+  void wait_for_start() {
+    start_time_ = progress_.start_time;
+    if (start_time_ == TimePoint{}) {
+      start_poll_timer_.start_after(kStartPollInterval);
+      return;
+    }
+    measurement_time_ = start_time_ + options_.warmup;
+    end_time_ = measurement_time_ + options_.duration;
+    if (options_.statements_per_second) {
+      const double share =
+          static_cast<double>(session_count_) / static_cast<double>(options_.session_count);
+      schedule_.emplace(
+          start_time_,
+          share * static_cast<double>(*options_.statements_per_second) / kStatementsPerTransaction,
+          derive_seed(options_.seed, 2 * assignment_.worker_index + 1));
+    }
+    timeout_timer_.start_at(end_time_ + 3 * options_.think_time + options_.timeout);
+    send_timer_.start_by(start_time_);
+  }
+
+  void handle_message(Session& session, const postgres::BackendMessage& message) {
+    if (session.state == SessionState::kLoggingIn || session.state == SessionState::kPreparing) {
+      continue_setup(session, message);
+    } else if (session.state != SessionState::kAwaitingAnswer) {
+      throw_sql_error(sqlstate::kProtocolViolation, fmt::format("message '{}' answers no request",
+                                                                static_cast<char>(message.type)));
+    } else if (message.type == BackendType::kDataRow) {
+      checker_.check_row(session.transaction, message.body, session.answer);
+    } else if (message.type == BackendType::kCommandComplete) {
+      AnswerChecker::check_tag(session.transaction, message.body, session.answer);
+    } else if (message.type == BackendType::kErrorResponse) {
+      const postgres::ErrorFields error = postgres::decode_error(message.body);
+      record_failure(session, classify_error(error.sqlstate), describe_error(error));
+    } else if (message.type == BackendType::kReadyForQuery) {
+      finish_statement(session, postgres::decode_ready_for_query(message.body));
+    }
+  }
+
+  void continue_setup(Session& session, const postgres::BackendMessage& message) {
+    if (message.type == BackendType::kErrorResponse) {
+      throw std::runtime_error("cannot prepare the statements: " +
+                               describe_error(postgres::decode_error(message.body)));
+    }
+    if (message.type != BackendType::kReadyForQuery) return;
+    if (session.state == SessionState::kLoggingIn) {
+      session.state = SessionState::kPreparing;
+      session.connection->send_messages(encoder_.encode_preparation());
+      return;
+    }
+    session.state = SessionState::kIdle;
+    idle_sessions_.push_back(&session);
+    ++progress_.ready_session_count;
+    if (sessions_.size() < session_count_) open_session();
+  }
+
+  void handle_loss(Session& session, const std::string& cause) {
+    if (start_time_ == TimePoint{})
+      throw std::runtime_error("a session failed before the start: " + cause);
+    const TimePoint now = loop_.get_time();
+    session.failure = FailureKind::kError;
+    statistics_.add_failures(FailureKind::kError, {1, "lost a session: " + cause});
+    ++progress_.failure_count;
+    if (session.state == SessionState::kAwaitingAnswer) record_answer(session, now);
+    if (session.state != SessionState::kIdle) end_transaction(session);
+    session.state = SessionState::kLost;
+    ++lost_session_count_;
+    send_due_statements(now);
+  }
+
+  void finish_statement(Session& session, TransactionStatus status) {
+    const TimePoint now = loop_.get_time();
+    Transaction& transaction = session.transaction;
+    const StatementKind kind = transaction.statement;
+    if (!session.failure) checker_.finish_answer(transaction, status, session.answer);
+    if (!session.answer.defect.empty())
+      record_failure(session, FailureKind::kWrongAnswer, session.answer.defect);
+    record_answer(session, now);
+
+    if (status == TransactionStatus::kIdle || kind == kRollback) {
+      end_transaction(session);
+      session.state = SessionState::kIdle;
+      idle_sessions_.push_back(&session);
+    } else if (session.failure) {
+      transaction.statement = kRollback;
+      send_statement(session, now, now);
+    } else {
+      continue_booking(session, now);
+    }
+    send_due_statements(now);
+  }
+
+  void continue_booking(Session& session, TimePoint now) {
+    Transaction& transaction = session.transaction;
+    const StatementKind kind = transaction.statement;
+    if (kind == kBegin) {
+      session.is_in_transaction = true;
+      ++progress_.open_transaction_count;
+    } else if (kind >= kFetchFirst && kind <= kFetchRest) {
+      session.locked_row_count += session.answer.row_count;
+      progress_.locked_row_count += session.answer.row_count;
+    } else if (kind == kInsertBooking) {
+      transaction.variables.booking_id = session.answer.booking_id;
+    }
+    const bool is_rollback_next =
+        kind == kInsertTicket && options_.booking_end == BookingEnd::kRollback;
+    transaction.statement =
+        is_rollback_next ? kRollback : static_cast<StatementKind>(static_cast<int>(kind) + 1);
+    if (get_definition(kind).is_followed_by_think_time && options_.think_time > Duration::zero()) {
+      session.state = SessionState::kThinking;
+      session.due_time = now + options_.think_time;
+      thinking_sessions_.push_back(&session);
+    } else {
+      send_statement(session, now, now);
+    }
+  }
+
+  void end_transaction(Session& session) {
+    --busy_session_count_;
+    if (std::exchange(session.is_in_transaction, false)) --progress_.open_transaction_count;
+    progress_.locked_row_count -= std::exchange(session.locked_row_count, 0);
+  }
+
+  // Sends what is due at `now`, and sets the timer or stops the loop.
+  void send_due_statements(TimePoint now) {
+    if (now < start_time_) return;
+    while (!thinking_sessions_.empty() && thinking_sessions_.front()->due_time <= now) {
+      Session& session = take_front(thinking_sessions_);
+      if (session.state != SessionState::kLost) send_statement(session, session.due_time, now);
+    }
+    if (!thinking_sessions_.empty()) send_timer_.start_by(thinking_sessions_.front()->due_time);
+
+    // An arrival that finds no idle session stays in the schedule and keeps its due time.
+    while (!idle_sessions_.empty()) {
+      const TimePoint due_time = schedule_ ? schedule_->get_next_time() : now;
+      if (due_time >= end_time_ || now >= end_time_ + kLateStartLimit) break;
+      if (due_time > now) {
+        send_timer_.start_by(due_time);
+        break;
+      }
+      Session& session = take_front(idle_sessions_);
+      if (session.state == SessionState::kLost) continue;
+      if (schedule_) schedule_->advance_to_next_arrival();
+      ++busy_session_count_;
+      session.transaction = generator_.generate_transaction();
+      send_statement(session, due_time, now);
+    }
+
+    if (busy_session_count_ > 0) return;
+    if (now >= end_time_ || lost_session_count_ == session_count_) {
+      loop_.request_stop();
+    } else {
+      send_timer_.start_by(end_time_);
+    }
+  }
+
+  void send_statement(Session& session, TimePoint due_time, TimePoint now) {
+    session.state = SessionState::kAwaitingAnswer;
+    session.due_time = due_time;
+    session.failure.reset();
+    session.answer = checker_.start_answer(session.transaction);
+    session.connection->send_messages(encoder_.encode_statement(session.transaction));
+    if (is_measured(due_time)) statistics_.send_delays.add_sample(now - due_time);
+  }
+
+  void record_failure(Session& session, FailureKind kind, std::string_view cause) {
+    session.failure = kind;
+    statistics_.add_failures(
+        kind, {1, fmt::format("{}: {}", describe_statement(session.transaction), cause)});
+    ++progress_.failure_count;
+  }
+
+  void record_answer(const Session& session, TimePoint now) {
+    const StatementKind kind = session.transaction.statement;
+    const Duration latency = now - session.due_time;
+    TimelineEntry& entry = statistics_.get_timeline_entry(now - start_time_);
+    if (kind != kFetchFirst) entry.max_latency = std::max(entry.max_latency, latency);
+    if (is_measured(session.due_time)) {
+      statistics_.latencies[static_cast<std::size_t>(kind)].add_sample(latency);
+      if (kind != kFetchFirst && latency > statistics_.longest_stall.latency) {
+        statistics_.longest_stall = {latency, session.due_time - start_time_, kind};
+      }
+    }
+    if (session.failure) {
+      ++entry.failure_count;
+      return;
+    }
+    ++entry.statement_count;
+    ++progress_.statement_count;
+    if (is_measured(now)) ++statistics_.statement_count;
+    if (kind == kCommit) {
+      ++entry.commit_count;
+      ++statistics_.commit_count;
+    }
+  }
+
+  void abandon_transactions() {
+    for (Session& session : sessions_) {
+      if (session.state != SessionState::kAwaitingAnswer &&
+          session.state != SessionState::kThinking)
+        continue;
+      record_failure(session, FailureKind::kError, "unfinished when --timeout expired");
+      if (session.state == SessionState::kAwaitingAnswer) record_answer(session, loop_.get_time());
+      session.state = SessionState::kLost;
+      session.connection.reset();
+    }
+    loop_.request_stop();
+  }
+
+  [[nodiscard]] bool is_measured(TimePoint time) const {
+    return time >= measurement_time_ && time < end_time_;
+  }
+
+  static Session& take_front(std::deque<Session*>& sessions) {
+    Session& session = *sessions.front();
+    sessions.pop_front();
+    return session;
+  }
+
+  const BenchmarkOptions& options_;
+  WorkerAssignment assignment_;
+  Target& target_;
+  WorkerProgress& progress_;
+  std::size_t session_count_;
+  TransactionGenerator generator_;
+  RequestEncoder encoder_;
+  AnswerChecker checker_;
+  Statistics statistics_;
+
+  TimePoint start_time_;  // Zero until the parent has set it.
+  TimePoint measurement_time_;
+  TimePoint end_time_;
+  std::optional<ArrivalSchedule> schedule_;  // Absent at saturation.
+
+  SystemEventLoop loop_;
+  Timer start_poll_timer_{loop_, [this] { wait_for_start(); }};
+  Timer timeout_timer_{loop_, [this] { abandon_transactions(); }};
+  PreciseTimer send_timer_{loop_, [this] { send_due_statements(loop_.get_time()); }};
+
+  std::deque<Session> sessions_;
+  // Both may hold lost sessions. FIFO order spreads the load over all sessions, and is also the
+  // order of due times, because the think time is constant.
+  std::deque<Session*> idle_sessions_;
+  std::deque<Session*> thinking_sessions_;
+  std::size_t busy_session_count_ = 0;
+  std::size_t lost_session_count_ = 0;
+};
+
+}  // namespace
+
+Statistics run_worker(const BenchmarkOptions& options, const WorkerAssignment& assignment,
+                      Target& target, WorkerProgress& progress) {
+  return Worker(options, assignment, target, progress).run_load();
+}
+
+}  // namespace holdfast::bench
