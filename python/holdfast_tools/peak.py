@@ -175,7 +175,7 @@ def run_peak(arguments: argparse.Namespace, cluster: Cluster) -> bool:
     load_start_time = time.monotonic()
     run_psql(cluster, f"--set=service_count={arguments.services}", "-fschema.sql", "-fload.sql")
     print(f"loaded in {time.monotonic() - load_start_time:.0f} s", file=sys.stderr)
-    cluster.start_processes()  # Waits until the pair is in sync.
+    cluster.wait_until_in_sync()
 
     run = PeakRun(arguments, cluster)
     exit_status, report = run.run_load()
