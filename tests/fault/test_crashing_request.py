@@ -1,5 +1,6 @@
 """A request that crashed the primary fails on the next primary instead of running again."""
 
+import os
 import signal
 import time
 from pathlib import Path
@@ -37,6 +38,13 @@ def crash_primary_during(cluster, connection, statement, signal_number):
         if "fatal signal while running a request" in log_path.read_text():
             return execution
     raise AssertionError("no signal arrived while the request was running")
+
+
+@pytest.fixture(autouse=True)
+def disable_sanitizer_segv_handler(monkeypatch):
+    """A sanitized node would report the SIGSEGV that these tests send as a memory error."""
+    for name in ("ASAN_OPTIONS", "TSAN_OPTIONS"):
+        monkeypatch.setenv(name, os.environ.get(name, "") + ":handle_segv=0")
 
 
 @pytest.fixture
