@@ -55,3 +55,14 @@ The 39 faults were a 4 s pause, a power loss, and 4 s partitions of a node: from
 the gateway alone (both ways, and each single direction), from everything but the gateway, from etcd
 alone, and from one other node (both ways, and each direction). Each was applied to every node or link.
 In that run, 108,899 requests were also sent to an old primary, and the fencing check passed.
+
+### After the fix
+
+Commit e670b52 fixed findings 1 and 2. The two local runs that had first shown them were repeated with
+their seeds and durations, with the stricter checks, and so was each kind of fault on separate machines.
+
+| run | faults | requests | commits | takeovers | waiters queued in a takeover | longest stall | refusals | violations |
+|---|---|---|---|---|---|---|---|---|
+| Local, `--seed 2 --duration 200` | 41, of all five kinds | 486,974 | 173,040 | 22 | 925 | 0.35 s | 479, at 5.001 to 5.028 s | None |
+| Local, `--seed 3 --duration 70 --faults kill` | 27 | 192,693 | 69,532 | 18 | 705 | 0.12 s | None | None |
+| Separate, 195 s | 13 partitions, a pause, a power loss of the primary and two of all nodes | 760,866 | 284,799 | 13 | 838 | 0.78 s | 87, at 5.002 to 5.005 s | None |
