@@ -69,7 +69,20 @@ TEST(ReplicaTest, OnlyMemberWithAnEmptyDiskWaitsForItsData) {
   cluster.start_nodes();
   ASSERT_TRUE(cluster.wait_until_healthy());
   SimulatedNode& primary = *cluster.pair.find_node(Role::kPrimary);
-  cluster.pair.find_node(Role::kStandby)->kill_process();
+  SimulatedNode& standby = *cluster.pair.find_node(Role::kStandby);
+  // With this disk the standby lacks a commit, so the primary cannot be repaired from it.
+  const DiskContent old_standby_disk = standby.disk_content;
+  {
+    ClientProcess process(cluster.world, "app", {primary.get_client_address()});
+    SqlConnection connection(cluster.world, process, "agent");
+    std::string command_tag;
+    const Task task = process.scheduler.start_task(
+        [&] { command_tag = connection.run_query("CREATE TABLE sales (id int)").command_tag; });
+    cluster.world.clock.run_for(seconds(1));
+    ASSERT_EQ(command_tag, "CREATE TABLE");
+  }
+  standby.kill_process();
+  standby.disk_content = old_standby_disk;
   cluster.world.clock.run_for(seconds(1));
   primary.kill_process();
   const DiskContent intact_disk = std::exchange(primary.disk_content, DiskContent{});
