@@ -37,9 +37,7 @@ include(cmake/targets.cmake)
 # Each library depends only on libraries that precede it in this list.
 foreach(directory common io protocol stream storage txn sql session engine replication failover
                   client node gateway bench cli)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${directory}/CMakeLists.txt)
-    add_subdirectory(src/${directory})
-  endif()
+  add_subdirectory(src/${directory})
 endforeach()
 
 if(HOLDFAST_BUILD_TESTS)

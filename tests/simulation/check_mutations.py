@@ -235,6 +235,10 @@ def find_unit_test_failure(build_directory):
     return None
 
 
+def find_failure(build_directory):
+    return find_simulation_failure(build_directory) or find_unit_test_failure(build_directory)
+
+
 def main():
     work_directory = Path(sys.argv[1]).resolve()
     source_directory, build_directory = work_directory / "source", work_directory / "build"
@@ -246,7 +250,7 @@ def main():
         + ["-DCMAKE_CXX_FLAGS=-w"],
         check=True,
     )
-    if failure := find_simulation_failure(build_directory):
+    if failure := find_failure(build_directory):
         sys.exit(f"the unchanged sources fail: {failure}")
     missed_count = 0
     for rule, edits in MUTATIONS.items():
@@ -256,9 +260,7 @@ def main():
         originals = {path: path.read_text() for path in paths}
         for path, (_, text, replacement) in zip(paths, edits):
             apply_edit(path, text, replacement)
-        failure = find_simulation_failure(build_directory) or find_unit_test_failure(
-            build_directory
-        )
+        failure = find_failure(build_directory)
         for path, content in originals.items():
             path.write_text(content)
         missed_count += failure is None

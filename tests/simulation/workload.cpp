@@ -13,7 +13,7 @@ using std::chrono::milliseconds;
 
 constexpr const char* kSelectAccounts = "SELECT id, balance, version FROM accounts ORDER BY id";
 constexpr Duration kPollInterval = milliseconds(10);
-// The brief's 5 s, on a clock that may be fast.
+// The standby wait timeout of 5 s, on a clock that may be fast.
 constexpr Duration kMinRefusalLatency = milliseconds(4850);
 
 // Ends a transaction after an expected error, or after a violation has been reported.

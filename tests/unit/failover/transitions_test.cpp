@@ -122,6 +122,17 @@ TEST_F(TransitionsTest, RestartedPairEqualizesItsLogsBeforeRecovery) {
   EXPECT_TRUE(select_step<Remain>());
 }
 
+TEST_F(TransitionsTest, RestartedPairPrefersTheLaterEpochToTheLongerLog) {
+  LogDescription later_log = make_log(91);
+  later_log.end_position.epoch = Epoch{3};
+  later_log.history.record_frame(later_log.end_position);
+  observation.self = make_status(make_restarted("a"), make_log(120));
+  observation.live_peers = {make_status(make_restarted("b"), later_log)};
+  EXPECT_EQ(select_step<Follow>().value().common_lsn, Lsn{90});
+  std::swap(observation.self.log, observation.live_peers[0].log);
+  EXPECT_TRUE(select_step<Remain>());
+}
+
 TEST_F(TransitionsTest, SpareTruncatesCopiesOrRefusesAnOlderPrimary) {
   observation.self = make_status(make_member("c"));
   observation.live_peers = {make_status(make_member("a"))};
