@@ -161,6 +161,21 @@ MUTATIONS = {
             "reserve_writes(session_.id, WriteId{~0ULL})",
         )
     ],
+    "a repeated statement keeps its time": [
+        (
+            "engine/request_runner.cpp",
+            "RequestRunner::inherit_request() {",
+            "RequestRunner::inherit_request() { "
+            "session_.progress.edit().arrival_time = loop_.get_wall_time();",
+        )
+    ],
+    "a role change first checks that etcd answers": [
+        (CONTROLLER, "if (!tracker_.check_availability())", "if (false)")
+    ],
+    "a follower that loses its primary reads etcd": [
+        (CONTROLLER, "remain.needs_polling || has_lost_source", "remain.needs_polling")
+    ],
+    "an isolated node waits longer": [(TRANSITIONS, "(hears_others ? 1 : 2)", "1")],
     "locks are mirrored": [
         (
             "engine/session_mirror.cpp",

@@ -11,7 +11,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 CLONE_NEWNET = 0x40000000
-NETWORK = "10.77.0.0/16"
+NETWORK = "10.213.0.0/16"
 THREAD_NAMESPACE_PATH = "/proc/thread-self/ns/net"
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -60,7 +60,7 @@ class Network:
     """A context manager. Its block runs on the router, which reaches every host despite any cut."""
 
     def __init__(self, host_names):
-        self.subnets = {name: f"10.77.{index}" for index, name in enumerate(host_names, start=1)}
+        self.subnets = {name: f"10.213.{index}" for index, name in enumerate(host_names, start=1)}
         self.namespaces = {}
 
     def __enter__(self):

@@ -230,6 +230,16 @@ TEST_F(TakeoverTest, ContinuesTimeouts) {
   EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
 }
 
+TEST_F(TakeoverTest, RepeatsAStatementWithTheSameTime) {
+  first.run_query("BEGIN;" + make_update("a"));
+  second.send_query(make_update("b") + " RETURNING now() = statement_timestamp() AS is_same," +
+                    " clock_timestamp() - now() > '1 min' AS is_old");
+  pair.loop.run_for(2min);
+  pair.take_over();
+  first.run_query("COMMIT");
+  EXPECT_EQ(second.wait_for_result(), "T:is_same,is_old|D:t,t|C:UPDATE 1|Z:I");
+}
+
 TEST_F(TakeoverTest, CancelsALockWait) {
   first.run_query("BEGIN;" + make_update("a"));
   EXPECT_EQ(second.run_query(make_update("b")), "(waiting)");
