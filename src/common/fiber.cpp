@@ -83,7 +83,6 @@ Fiber::Fiber(std::function<void()> body) : body_(std::move(body)) {}
 
 Fiber::~Fiber() {
   HOLDFAST_CHECK(!fiber_context_);
-  if (stack_ != nullptr) stack_pool.release_stack(stack_);
 #ifdef HOLDFAST_HAS_THREAD_SANITIZER
   if (sanitizer_fiber_ != nullptr) __tsan_destroy_fiber(sanitizer_fiber_);
 #endif
@@ -125,6 +124,8 @@ void Fiber::resume() {
   __tsan_switch_to_fiber(caller_fiber, 0);
 #endif
   current_stack_limit = caller_limit;
+  // The owner may keep a finished fiber for long, as an idle session does.
+  if (has_finished()) stack_pool.release_stack(stack_);
 }
 
 void Fiber::suspend() {

@@ -57,6 +57,16 @@ TEST_F(SchedulerTest, PassesAnEscapedExceptionToTheFailureHandler) {
   EXPECT_THROW(run_task([] { throw std::out_of_range("failure"); }), std::out_of_range);
 }
 
+TEST_F(SchedulerTest, ReusesTheStackOfAFinishedTaskWhoseHandleExists) {
+  std::vector<const void*> frame_addresses;
+  const auto record_address = [&] { frame_addresses.push_back(__builtin_frame_address(0)); };
+  const Task first_task = scheduler.start_task(record_address);
+  const Task second_task = scheduler.start_task(record_address);
+  run_task([] {});
+  ASSERT_EQ(frame_addresses.size(), 2U);
+  EXPECT_EQ(frame_addresses[0], frame_addresses[1]);
+}
+
 void recurse_until_error(std::size_t& depth) {
   check_stack_depth();
   if (++depth < 100'000'000) recurse_until_error(depth);
