@@ -32,6 +32,14 @@ next epoch voids all later commit records, whichever of them the log holds.
 The published LSN could name a frame with only volatile records, which no WAL keeps, so an intact peer
 could fail that test. The flush marker and the acknowledgement now name the last synced WAL entry.
 
+The relaxed rule first lost acknowledged commits when etcd served an old record. A repair from a
+shorter log abandons the old record's start position. If the member later restarted and read that
+record, its own log no longer qualified, but that of a spare from before the repair did, and the member
+truncated its log to follow the spare. The compare-and-swap guards promotion, but not truncation. The
+only member now waits while its log ends in a later epoch than the record; any commit that the record
+does not cover is in such a log, or in one that contains the record's start position. The random faults
+never take the only member's disk, so `only_member_test.cpp` scripts these schedules.
+
 ## Restarts filled the disk
 
 Over 200 takeovers by SIGKILL, the largest data directory in each quarter was 304, 576, 832 and 1,104

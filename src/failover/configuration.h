@@ -16,8 +16,8 @@ struct Configuration {
   DataId data_id{};
   Member primary;
   std::optional<Member> standby;
-  // Durable on every member before the record was written. A log that lacks it is too old to
-  // recover from.
+  // Durable on every member before the record was written. A pair recovers only from a log that
+  // has it; for the only member, a log that ends in its epoch at or after published_lsn suffices.
   Position start_position;
   // Without a standby: the commit records up to this LSN are published, and later ones are void.
   Lsn published_lsn{};

@@ -130,6 +130,12 @@ bool has_published_commits(const LogDescription& log, const Configuration& confi
 Transition select_solo_recovery(const Observation& observation,
                                 const Configuration& configuration) {
   const LogDescription& log = observation.self.log;
+  // The record is stale. A peer that satisfies it may lack commits that only this log has.
+  if (log.end_position.epoch > configuration.epoch) {
+    return wait_for(fmt::format("waiting for a newer record: the log ends at {}, after epoch {}",
+                                format_position(log.end_position),
+                                to_integer(configuration.epoch)));
+  }
   if (has_published_commits(log, configuration)) return Recover{configuration.published_lsn};
   std::size_t examined_peer_count = 0;
   for (const PeerStatus& peer : observation.live_peers) {

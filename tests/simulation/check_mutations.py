@@ -104,6 +104,9 @@ MUTATIONS = {
     "recovery needs the start position": [
         (TRANSITIONS, "log.contains_position(configuration.start_position)", "&configuration")
     ],
+    "the only member acts on no record older than its log": [
+        (TRANSITIONS, "log.end_position.epoch > configuration.epoch", "false")
+    ],
     "recovery first equalizes both logs": [
         (TRANSITIONS, "if (is_behind) return select_catch_up(observation, *peer);", ""),
         (

@@ -48,10 +48,15 @@ void InvariantMonitor::check_solo_primary(const ReplicaStatus& primary,
 }
 
 void InvariantMonitor::check_transition(const Configuration& previous, const Configuration& next) {
-  if (next.start_position < previous.start_position) {
+  // The only member may recover from a log that lacks only frames after the published LSN.
+  const Position min_position =
+      previous.standby || next.standby
+          ? previous.start_position
+          : Position{previous.start_position.epoch, previous.published_lsn};
+  if (next.start_position < min_position) {
     world_.report_violation(fmt::format(
-        "epoch {} starts at {}, before its predecessor at {}", to_integer(next.epoch),
-        format_position(next.start_position), format_position(previous.start_position)));
+        "epoch {} starts at {}, but its predecessor requires {}", to_integer(next.epoch),
+        format_position(next.start_position), format_position(min_position)));
   }
   if (!previous.standby && next.published_lsn != previous.published_lsn) {
     world_.report_violation(fmt::format("epoch {} publishes commits that epoch {} voided",

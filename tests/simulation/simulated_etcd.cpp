@@ -71,6 +71,7 @@ void SimulatedEtcd::start_call(const std::string& host, const std::shared_ptr<Ca
 
 StoredValue SimulatedEtcd::execute_call(const Call& call, bool is_answered) {
   if (!call.write) {
+    if (faults.lagging_epoch) return history_.at(to_integer(*faults.lagging_epoch));
     const bool is_stale = random_.generate_bool(faults.stale_read_probability);
     return is_stale ? history_[random_.generate_below(history_.size())] : history_.back();
   }

@@ -18,8 +18,9 @@ struct EtcdFaults {
   std::multiset<std::string> unreachable_hosts;
   double late_request_probability = 0;  // As for an unreachable host.
   double lost_answer_probability = 0;
-  double stale_read_probability = 0;  // The read returns any earlier value, or none.
-  Duration max_write_latency{};       // In addition to the usual latency.
+  double stale_read_probability = 0;   // The read returns any earlier value, or none.
+  std::optional<Epoch> lagging_epoch;  // Every read returns the record of this epoch.
+  Duration max_write_latency{};        // In addition to the usual latency.
 };
 
 // One key of etcd, on the simulation's loop.

@@ -3,8 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "simulation/simulated_node.h"
-#include "simulation/sql_connection.h"
+#include "simulation/suite/cluster.h"
 
 namespace holdfast::testing {
 namespace {
@@ -13,26 +12,6 @@ using std::chrono::seconds;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
-
-struct Cluster {
-  Cluster(std::uint64_t seed, std::size_t node_count)
-      : world(seed, false), pair(world, node_count) {}
-
-  void start_nodes() {
-    for (const auto& node : pair.nodes) node->start_process();
-  }
-
-  bool wait_until_healthy() {
-    for (int attempt = 0; attempt < 500; ++attempt) {
-      world.clock.run_for(std::chrono::milliseconds(20));
-      if (pair.is_healthy()) return true;
-    }
-    return false;
-  }
-
-  SimulatedWorld world;
-  SimulatedPair pair;
-};
 
 DiskContent make_used_disk() {
   Cluster cluster(100, 2);
@@ -62,40 +41,6 @@ TEST(ReplicaTest, DoesNotBootstrapBesideANodeWithData) {
   cluster.world.clock.run_for(seconds(10));
   EXPECT_FALSE(cluster.world.etcd.get_configuration());
   EXPECT_THAT(cluster.pair.nodes.back()->get_status()->activity, HasSubstr("has no record"));
-}
-
-TEST(ReplicaTest, OnlyMemberWithAnEmptyDiskWaitsForItsData) {
-  Cluster cluster(1, 2);
-  cluster.start_nodes();
-  ASSERT_TRUE(cluster.wait_until_healthy());
-  SimulatedNode& primary = *cluster.pair.find_node(Role::kPrimary);
-  SimulatedNode& standby = *cluster.pair.find_node(Role::kStandby);
-  // With this disk the standby lacks a commit, so the primary cannot be repaired from it.
-  const DiskContent old_standby_disk = standby.disk_content;
-  {
-    ClientProcess process(cluster.world, "app", {primary.get_client_address()});
-    SqlConnection connection(cluster.world, process, "agent");
-    std::string command_tag;
-    const Task task = process.scheduler.start_task(
-        [&] { command_tag = connection.run_query("CREATE TABLE sales (id int)").command_tag; });
-    cluster.world.clock.run_for(seconds(1));
-    ASSERT_EQ(command_tag, "CREATE TABLE");
-  }
-  standby.kill_process();
-  standby.disk_content = old_standby_disk;
-  cluster.world.clock.run_for(seconds(1));
-  primary.kill_process();
-  const DiskContent intact_disk = std::exchange(primary.disk_content, DiskContent{});
-
-  cluster.start_nodes();
-  cluster.world.clock.run_for(seconds(10));
-  for (const auto& node : cluster.pair.nodes) EXPECT_EQ(node->get_status()->role, Role::kSpare);
-  EXPECT_THAT(primary.get_status()->activity, HasSubstr("cannot recover"));
-
-  primary.kill_process();
-  primary.disk_content = intact_disk;
-  primary.start_process();
-  EXPECT_TRUE(cluster.wait_until_healthy());
 }
 
 // The pause falls on each step of a request, including the one at which the standby's
@@ -131,30 +76,20 @@ TEST(ReplicaTest, PausedPrimarySendsNoReplyAfterTheTakeover) {
 TEST(ReplicaTest, TransactionStaysOpenThroughManyTakeovers) {
   constexpr std::int64_t kTakeoverCount = 300;
   Cluster cluster(1, 3);
-  std::vector<std::string> addresses;
-  addresses.reserve(cluster.pair.nodes.size());
-  for (const auto& node : cluster.pair.nodes) addresses.push_back(node->get_client_address());
-  ClientProcess process(cluster.world, "app", addresses);
-  SqlConnection connection(cluster.world, process, "agent");
-  const auto run_query = [&](const std::string& text) {
-    QueryResult result;
-    const Task task = process.scheduler.start_task([&] { result = connection.run_query(text); });
-    cluster.world.clock.run_until([&] { return !task.is_active(); }, seconds(10));
-    return result;
-  };
+  BlockingClient client(cluster, "app");
   cluster.start_nodes();
-  run_query("CREATE TABLE counters (id int PRIMARY KEY, value int)");
-  run_query("INSERT INTO counters VALUES (1, 0)");
-  run_query("BEGIN");
+  client.run_query("CREATE TABLE counters (id int PRIMARY KEY, value int)");
+  client.run_query("INSERT INTO counters VALUES (1, 0)");
+  client.run_query("BEGIN");
 
   for (std::int64_t count = 1; count <= kTakeoverCount; ++count) {
     ASSERT_TRUE(cluster.wait_until_healthy());
     cluster.pair.find_node(Role::kPrimary)->kill_process();
-    ASSERT_THAT(run_query("UPDATE counters SET value = value + 1 RETURNING value").rows,
+    ASSERT_THAT(client.run_query("UPDATE counters SET value = value + 1 RETURNING value").rows,
                 ElementsAre(ElementsAre(count)));
     cluster.start_nodes();
   }
-  EXPECT_EQ(run_query("COMMIT").command_tag, "COMMIT");
+  EXPECT_EQ(client.run_query("COMMIT").command_tag, "COMMIT");
   EXPECT_THAT(cluster.world.violations, IsEmpty());
 }
 

@@ -108,6 +108,13 @@ TEST_F(TransitionsTest, OnlyMemberIsRepairedOnlyFromALogWithEveryPublishedCommit
   EXPECT_TRUE(select_step<Stop>());
 }
 
+TEST_F(TransitionsTest, OnlyMemberKeepsALogThatIsNewerThanTheRecord) {
+  configuration.standby.reset();
+  observation.self = make_status(make_restarted("a"), make_log(100, Epoch{4}));
+  observation.live_peers = {make_status(make_member("b"), make_log(40))};
+  EXPECT_TRUE(select_step<Remain>().value().needs_polling);
+}
+
 TEST_F(TransitionsTest, RestartedPairEqualizesItsLogsBeforeRecovery) {
   observation.self = make_status(make_restarted("a"));
   observation.live_peers = {make_status(make_restarted("b"), make_log(120))};
