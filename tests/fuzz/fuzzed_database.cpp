@@ -66,9 +66,11 @@ void FuzzedDatabase::finish_request(Session& session) {
   // A request may hold several statements, and a cancel request ends only one of them.
   for (std::size_t event_count = 0; session.is_waiting; event_count += kMaxRequestEventCount) {
     check_property(event_count < kMaxCancelEventCount, "a cancelled request ends");
+    // The engine ignores a cancel request that repeats a call id.
+    last_call_id_ = get_successor(last_call_id_);
     pair.get_primary().handle_message(
         EnginePair::kClientId,
-        CancelRequest{{}, SessionId{session.process_id}, session.secret_key, {}});
+        CancelRequest{last_call_id_, SessionId{session.process_id}, session.secret_key, {}});
     wait_for_reply(session, kMaxRequestEventCount);
   }
   pair.takeover_probability = takeover_probability;

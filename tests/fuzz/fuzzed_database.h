@@ -39,6 +39,8 @@ class FuzzedDatabase {
   void send_request(Session& session, std::string payload);
   void wait_for_reply(Session& session, std::size_t max_event_count);
   void check_reply(std::string_view payload);
+
+  CallId last_call_id_{};
 };
 
 }  // namespace holdfast::fuzz
