@@ -1,0 +1,48 @@
+# Fuzzing and sanitizers
+
+Holdfast decodes network and disk input with its own code, and runs statements on fibers, which
+sanitizers do not understand without annotations. All rates below were measured on a 32-core machine
+at a load average of 30 to 100, so they are only comparable roughly.
+
+## One set of targets, two drivers
+
+libFuzzer needs clang and minutes; CI uses g++ and has seconds. So a target is a plain function, and
+one mutator serves as the ctest driver and as half of libFuzzer's mutations. It replaces whole tokens
+and groups in parentheses, because a byte mutation of SQL is usually a syntax error. Seeds are made by
+the product's encoders; binary seed files would go stale with each format change.
+
+| Driver | `sql_statements` | `requests` |
+|---|---|---|
+| Seeded mutations, g++ `-O2`, no sanitizer | 6,300 inputs/s | 330 inputs/s |
+| libFuzzer with ASan and UBSan | 100 to 280 inputs/s | 11 to 18 inputs/s |
+
+The gap is why `HOLDFAST_FUZZ_SCALE` exists: failed assertions and digest mismatches need no sanitizer.
+`requests` builds a pair for each input, so that a failure replays from one file. `sql_statements`
+shares a pair and rolls each input back.
+
+Wrong guess: that ASan's fake stack for each new fiber made libFuzzer slow. A profile showed a third or
+more of the time in LeakSanitizer, which libFuzzer ran after inputs that grew the shared database.
+`-detect_leaks=0` removes that check and keeps the one at exit.
+
+## Findings
+
+- With repaired checksums, invalid superblocks and WAL headers raised `DecodeError` instead of
+  `CorruptionError`, which is the error that starts a repair. Reading that code showed more of the kind:
+  an unchecked manifest page size, block numbers and page ids, and a WAL reader that stepped past the
+  last segment or skipped entries. Tree nodes stay trusted once their checksum matches; validating each
+  one would add work to every page miss.
+- "A cancelled request ends" failed once. The harness reused a call id, and the engine correctly
+  ignored the second cancel request as a duplicate.
+- No target found a fault in the network decoders, the value parsers or SQL.
+
+## Sanitizers
+
+- TSan's fiber switch is made entirely on the caller's side of `Fiber::resume`. Boost.Context enters the
+  new stack during construction, in functions that never return, so the switch has to come first.
+- UBSan's `vptr` check probes memory through a new pipe. With `RLIMIT_NOFILE` at 0 it reported a valid
+  `EventLoop`. Running the path once beforehand would fill its cache, but that path needs the exhaustion,
+  so the check is off.
+- A fault test passes when a node dies, so `scripts/sanitize` checks report files as well. The tests that
+  send SIGSEGV turn the sanitizer's handler off for their nodes.
+- The ASan build also has libFuzzer's instrumentation. That slows its tests, and saves a third build of
+  about 400 files.
