@@ -24,6 +24,7 @@ class Engine final : public ReplicatedState {
         environment_{
             .transactions = transactions_,
             .sql = sql_,
+            .statement_pool = statement_pool_,
             .random = random,
             .database_name = options_.database_name,
             .statement_memory_limit = options_.limits.statement_memory_limit,
@@ -33,7 +34,7 @@ class Engine final : public ReplicatedState {
                   return server_->signal_session(sender, session_id, signal);
                 }},
         commits_(transactions_, options_.standby_wait_timeout),
-        mirror_(transactions_, sessions_) {
+        mirror_(transactions_, sessions_, statement_pool_) {
     transactions_.transaction_memory_limit = options_.limits.transaction_memory_limit;
     transactions_.memory_budget.set_limit(options_.limits.total_memory_limit);
   }
@@ -125,6 +126,7 @@ class Engine final : public ReplicatedState {
   EngineOptions options_;
   TransactionManager transactions_;
   sql::SqlProcessor sql_;
+  StatementPool statement_pool_;
   SessionEnvironment environment_;
   CommitCoordinator commits_;
   SessionTable sessions_;

@@ -34,8 +34,9 @@ SessionContent make_content(const Session& session, TimePoint time, std::string_
           std::chrono::floor<std::chrono::milliseconds>(time - session.request_start_time), state};
 }
 
-void apply_content(Session& session, TimePoint time, const SessionContent& content) {
-  session.apply_changes(content.state);
+void apply_content(Session& session, TimePoint time, const SessionContent& content,
+                   StatementPool& statement_pool) {
+  session.apply_changes(content.state, statement_pool);
   session.memory_charge.set_size(session.get_memory_size());
   session.request_start_time = time - content.elapsed_time;
 }
@@ -123,7 +124,7 @@ void SessionMirror::apply_session_record(std::string_view body) {
   std::visit(Overloaded{
                  [&](const ChangeRecord& change) {
                    if (Session* session = sessions_.find_by_id(change.content.session_id)) {
-                     apply_content(*session, get_time(), change.content);
+                     apply_content(*session, get_time(), change.content, statement_pool_);
                    }
                  },
                  [&](const ImageRecord& image) {
@@ -133,7 +134,7 @@ void SessionMirror::apply_session_record(std::string_view body) {
                      return;
                    }
                    auto session = std::make_unique<Session>(transactions_, session_id);
-                   apply_content(*session, get_time(), image.content);
+                   apply_content(*session, get_time(), image.content, statement_pool_);
                    sessions_.insert_session(std::move(session));
                  },
                  [&](const EndRecord& end) {

@@ -15,8 +15,9 @@ namespace holdfast {
 // the primary writes each session into the stream, and from its image on the follower keeps up.
 class SessionMirror {
  public:
-  SessionMirror(TransactionManager& transactions, SessionTable& sessions)
-      : transactions_(transactions), sessions_(sessions) {}
+  SessionMirror(TransactionManager& transactions, SessionTable& sessions,
+                StatementPool& statement_pool)
+      : transactions_(transactions), sessions_(sessions), statement_pool_(statement_pool) {}
 
   // Primary.
 
@@ -46,6 +47,7 @@ class SessionMirror {
 
   TransactionManager& transactions_;
   SessionTable& sessions_;
+  StatementPool& statement_pool_;
   RecordWriter* writer_ = nullptr;
   std::vector<SessionId> changed_session_ids_;
   std::string buffer_;

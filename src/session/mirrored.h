@@ -6,6 +6,10 @@
 //   append_image()     encodes the whole content in the same format
 //   apply_changes()    applies either encoding
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -61,8 +65,13 @@ class Mirrored {
   bool is_follower_default_ = true;
 };
 
-// A map of which only the changed entries are sent.
 template <typename Key, typename T>
+using OrderedMap = std::map<Key, T, std::less<>>;
+template <typename Key, typename T>
+using HashMap = absl::flat_hash_map<Key, T>;
+
+// A map of which only the changed entries are sent.
+template <typename Key, typename T, template <typename, typename> class Map = OrderedMap>
 class MirroredMap {
  public:
   struct Slot {
@@ -71,14 +80,21 @@ class MirroredMap {
     bool is_on_follower = false;
     std::size_t memory_size = 0;
   };
-  using Slots = std::map<Key, Slot, std::less<>>;
+  using Slots = Map<Key, Slot>;
 
   template <typename Lookup>
   [[nodiscard]] const T* find(const Lookup& key) const {
-    const auto slot = slots_.find(key);
+    const auto slot = find_slot(slots_, key);
     return slot == slots_.end() ? nullptr : &slot->second.value;
   }
   [[nodiscard]] const Slots& get_slots() const { return slots_; }
+  [[nodiscard]] std::vector<Key> get_sorted_keys() const {
+    std::vector<Key> keys;
+    keys.reserve(slots_.size());
+    for (const auto& [key, slot] : slots_) keys.push_back(key);
+    std::ranges::sort(keys);
+    return keys;
+  }
   // An estimate from the encoded sizes of the entries that were sent or applied.
   [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
 
@@ -89,11 +105,11 @@ class MirroredMap {
   }
   template <typename Lookup>
   void erase(const Lookup& key) {
-    if (const auto slot = slots_.find(key); slot != slots_.end()) erase_slot(slot);
+    if (const auto slot = find_slot(slots_, key); slot != slots_.end()) erase_slot(slot);
   }
   // Erases the keys from `first_key` on.
   void erase_from(const Key& first_key) {
-    for (auto slot = slots_.lower_bound(first_key); slot != slots_.end();) slot = erase_slot(slot);
+    for (auto slot = slots_.lower_bound(first_key); slot != slots_.end();) erase_slot(slot++);
   }
 
   [[nodiscard]] bool is_changed() const { return !changed_keys_.empty() || !erased_keys_.empty(); }
@@ -113,23 +129,39 @@ class MirroredMap {
   }
   void append_image(std::string& output) const {
     append_encoded(output, std::vector<Key>());
-    for (const auto& [key, slot] : slots_) append_entry(output, key, slot.value);
+    for (const Key& key : get_sorted_keys()) append_entry(output, key, *find(key));
     append_encoded(output, false);
   }
   void apply_changes(Decoder& decoder) {
+    apply_changes(decoder, [&](T& value) { decoder.read_into(value); });
+  }
+  // `read_value` takes the encoding of one value from `decoder`.
+  template <typename ValueReader>
+  void apply_changes(Decoder& decoder, ValueReader read_value) {
     for (const Key& key : decoder.read_value<std::vector<Key>>()) {
       if (const auto erased = slots_.extract(key)) memory_size_ -= erased.mapped().memory_size;
     }
     while (decoder.read_value<bool>()) {
       const std::size_t remaining_size = decoder.get_remaining_bytes().size();
       Slot& slot = slots_[decoder.read_value<Key>()];
-      decoder.read_into(slot.value);
+      read_value(slot.value);
       slot.is_on_follower = true;
       record_size(slot, remaining_size - decoder.get_remaining_bytes().size());
     }
   }
 
  private:
+  // Debian's Abseil has a string_view type of its own, and accepts no other as a lookup key.
+  template <typename Container, typename Lookup>
+  static auto find_slot(Container& slots, const Lookup& key) {
+    if constexpr (std::is_same_v<Slots, HashMap<std::string, Slot>>) {
+      const std::string_view view = key;
+      return slots.find(absl::string_view(view.data(), view.size()));
+    } else {
+      return slots.find(key);
+    }
+  }
+
   static void append_entry(std::string& output, const Key& key, const T& value) {
     append_encoded(output, true);
     append_encoded(output, key);
@@ -142,17 +174,22 @@ class MirroredMap {
     memory_size_ += slot.memory_size;
   }
 
-  typename Slots::iterator erase_slot(typename Slots::iterator slot) {
+  void erase_slot(typename Slots::iterator slot) {
     memory_size_ -= slot->second.memory_size;
     if (slot->second.is_on_follower) erased_keys_.push_back(slot->first);
     if (!changed_keys_.empty() && changed_keys_.back() == slot->first) changed_keys_.pop_back();
-    return slots_.erase(slot);
+    slots_.erase(slot);
   }
 
   Slots slots_;
-  std::vector<Key> changed_keys_;  // May name erased keys.
+  absl::InlinedVector<Key, 1> changed_keys_;  // May name erased keys.
   std::vector<Key> erased_keys_;
   std::size_t memory_size_ = 0;
 };
+
+// A lookup has two cache misses at any size. It has no erase_from(), edit() invalidates references
+// to its values, and the order of get_slots() is not deterministic.
+template <typename Key, typename T>
+using MirroredHashMap = MirroredMap<Key, T, HashMap>;
 
 }  // namespace holdfast

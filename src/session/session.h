@@ -18,6 +18,7 @@ struct Session;
 struct SessionEnvironment {
   TransactionManager& transactions;
   sql::SqlProcessor& sql;
+  StatementPool& statement_pool;
   Random& random;
   std::string database_name;
   std::size_t statement_memory_limit;

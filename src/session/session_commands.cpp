@@ -169,8 +169,11 @@ class CommandVisitor {
     session_.update_snapshot_pin(environment_.transactions.versions);
   }
 
-  // Every other name sorts after the empty name of the unnamed statement.
-  void deallocate_named_statements() { session_.statements.erase_from(get_next_key("")); }
+  void deallocate_named_statements() {
+    for (const std::string& name : session_.statements.get_sorted_keys()) {
+      if (!name.empty()) session_.statements.erase(name);
+    }
+  }
 
   SessionEnvironment& environment_;
   Session& session_;

@@ -1,5 +1,7 @@
 #include "session/session_state.h"
 
+#include "common/overloaded.h"
+
 namespace holdfast {
 namespace {
 
@@ -40,11 +42,18 @@ void SessionState::append_image(std::string& output) const {
   visit_parts(*this, [&](const auto& part) { part.append_image(output); });
 }
 
-void SessionState::apply_changes(std::string_view changes) {
+void SessionState::apply_changes(std::string_view changes, StatementPool& statement_pool) {
   Decoder decoder(changes);
+  const Overloaded apply_part{
+      [&](decltype(statements)& part) {
+        part.apply_changes(decoder, [&](StatementPointer& source) {
+          source = statement_pool.intern_source(decoder.read_value<StatementSource>());
+        });
+      },
+      [&](auto& part) { part.apply_changes(decoder); }};
   std::uint64_t mask = decoder.read_varint();
   visit_parts(*this, [&](auto& part) {
-    if ((mask & 1) != 0) part.apply_changes(decoder);
+    if ((mask & 1) != 0) apply_part(part);
     mask >>= 1;
   });
 }

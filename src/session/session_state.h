@@ -15,6 +15,7 @@
 #include "session/mirrored.h"
 #include "session/reply_buffer.h"
 #include "session/settings.h"
+#include "session/statement_pool.h"
 #include "sql/sql_processor.h"
 #include "txn/write_set.h"
 
@@ -35,17 +36,6 @@ struct Attachment {
   // Identifies the latest CancelRequests, which may be repeated. Oldest first.
   std::vector<std::pair<ClientId, CallId>> cancel_calls;
 };
-
-// A statement and the types that were resolved for it. Immutable.
-struct StatementSource {
-  std::string text;       // Holds no statement or one.
-  bool is_inner = false;  // The statement is the query of the DECLARE or PREPARE in `text`.
-  std::vector<sql::TypeId> parameter_types;
-  // The result types that the client was told; a plan must not change them.
-  std::optional<std::vector<sql::TypeId>> column_types;
-  Transient<std::optional<sql::Statement>> statement;
-};
-using StatementPointer = std::shared_ptr<const StatementSource>;
 
 // What a query sees.
 struct ReadView {
@@ -197,12 +187,12 @@ struct SessionState {
   [[nodiscard]] bool is_changed() const;
   void append_changes(std::string& output);
   void append_image(std::string& output) const;
-  void apply_changes(std::string_view changes);
+  void apply_changes(std::string_view changes, StatementPool& statement_pool);
 
   Mirrored<SessionIdentity> identity;
   Mirrored<Attachment> attachment;
   Mirrored<Settings> settings;
-  MirroredMap<std::string, StatementPointer> statements;
+  MirroredHashMap<std::string, StatementPointer> statements;
   MirroredMap<std::string, Portal> portals;
   MirroredMap<std::string, PortalPosition> portal_positions;
   // Chunks from SessionCounters::row_chunk_count on belong to the unfinished step. They are the one

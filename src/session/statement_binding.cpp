@@ -61,7 +61,7 @@ void StatementBinder::store_statement(const std::string& name, StatementSource s
       column_types.push_back(column.type_id);
     }
   }
-  session_.statements.edit(name) = std::make_shared<const StatementSource>(std::move(source));
+  session_.statements.edit(name) = environment_.statement_pool.intern_source(std::move(source));
 }
 
 sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldValue bytes,
@@ -185,7 +185,10 @@ const std::optional<sql::Statement>& StatementBinder::get_statement(const Statem
     throw_sql_error(sqlstate::kSyntaxError,
                     "cannot insert multiple commands into a prepared statement");
   }
-  if (!script.empty()) statement = source.is_inner ? script[0].get_inner_statement() : script[0];
+  // Another session may have set `statement` while parse_script() was suspended.
+  if (!statement && !script.empty()) {
+    statement = source.is_inner ? script[0].get_inner_statement() : script[0];
+  }
   return statement;
 }
 

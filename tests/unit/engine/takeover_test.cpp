@@ -53,6 +53,32 @@ TEST_F(TakeoverTest, KeepsLocksWritesCursorsAndWaiterOrder) {
   EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
 }
 
+TEST_F(TakeoverTest, KeepsASharedStatementUntilItsLastSessionDeallocatesIt) {
+  for (TestSession* session : {&first, &second, &third}) {
+    EXPECT_EQ(session->run_query("PREPARE lookup AS SELECT id FROM seats WHERE id = $1"),
+              "C:PREPARE|Z:I");
+  }
+  EXPECT_EQ(first.run_query("DEALLOCATE lookup"), "C:DEALLOCATE|Z:I");
+  EXPECT_TRUE(pair.are_digests_equal());
+  pair.take_over();
+  EXPECT_EQ(second.run_query("DEALLOCATE ALL"), "C:DEALLOCATE ALL|Z:I");
+  EXPECT_EQ(first.run_query("EXECUTE lookup(1)"), "E:26000|Z:I");
+  EXPECT_EQ(second.run_query("EXECUTE lookup(2)"), "E:26000|Z:I");
+  EXPECT_EQ(third.run_query("EXECUTE lookup(3)"), "T:id|D:3|C:SELECT 1|Z:I");
+}
+
+TEST_F(TakeoverTest, DoesNotShareAStatementWhoseResultTypesDiffer) {
+  const std::string prepare = "PREPARE lookup AS SELECT * FROM seats WHERE id = 1";
+  first.run_query(prepare);
+  third.run_query("ALTER TABLE seats ADD COLUMN price int DEFAULT 7");
+  second.run_query(prepare);
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(first.run_query("EXECUTE lookup"), "E:0A000|Z:I");
+    EXPECT_EQ(second.run_query("EXECUTE lookup"), "T:id,owner,price|D:1,,7|C:SELECT 1|Z:I");
+    pair.take_over();
+  }
+}
+
 TEST_F(TakeoverTest, RunsARepeatedRequestOnce) {
   const std::string result = first.run_query(make_update("a") + " RETURNING random()");
   EXPECT_EQ(first.repeat_request(), result);

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/encoding.h"
+#include "sql/sql_processor.h"
+
+namespace holdfast {
+
+// A statement and the types that were resolved for it. Immutable. Field order is part of the stream
+// format.
+struct StatementSource {
+  std::string text;       // Holds no statement or one.
+  bool is_inner = false;  // The statement is the query of the DECLARE or PREPARE in `text`.
+  std::vector<sql::TypeId> parameter_types;
+  // The result types that the client was told; a plan must not change them.
+  std::optional<std::vector<sql::TypeId>> column_types;
+  // Never replaced once set, because a suspended task of any session may refer to it.
+  Transient<std::optional<sql::Statement>> statement;
+};
+using StatementPointer = std::shared_ptr<const StatementSource>;
+
+// Lets the sessions of a node share equal prepared statements, so that there is one copy in memory
+// and in the CPU cache. An entry lasts as long as a pointer to it, which must not outlive the pool.
+class StatementPool {
+ public:
+  StatementPool() = default;
+  StatementPool(const StatementPool&) = delete;
+  StatementPool& operator=(const StatementPool&) = delete;
+
+  // Returns the entry whose text and types equal those of `source`, creating it if necessary.
+  [[nodiscard]] StatementPointer intern_source(StatementSource source);
+
+ private:
+  struct Entry;
+  struct ContentHash {
+    std::size_t operator()(const StatementSource* source) const;
+  };
+  struct ContentEqual {
+    bool operator()(const StatementSource* left, const StatementSource* right) const;
+  };
+
+  absl::flat_hash_map<const StatementSource*, std::weak_ptr<const StatementSource>, ContentHash,
+                      ContentEqual>
+      entries_;
+};
+
+}  // namespace holdfast
