@@ -55,10 +55,16 @@ def test_transaction_stays_open_through_consecutive_takeovers(create_cluster, ca
     connection.execute("CREATE TABLE takeovers (number int PRIMARY KEY)")
     list_numbers = "SELECT number FROM takeovers ORDER BY number"
     connection.execute("INSERT INTO takeovers VALUES (0)")
+    # A scan of this table by its inserter would deadlock with the waiter; see transactions.md.
+    connection.execute("CREATE TABLE uncommitted (number int PRIMARY KEY)")
     connection.execute("BEGIN; SELECT * FROM takeovers WHERE number = 0 FOR UPDATE")
-    waiting_delete = start_call(
-        cluster.open_connection().execute, "DELETE FROM takeovers WHERE number = 0"
-    )
+    connection.execute("INSERT INTO uncommitted VALUES (0)")
+    # One waits for an explicit row lock, and one for the implicit lock of an insert.
+    waiting_deletes = [
+        start_call(cluster.open_connection().execute, f"DELETE FROM {table} WHERE number = 0")
+        for table in ("takeovers", "uncommitted")
+    ]
+    cluster.wait_for_lock_waiters(2)
     usages = []
     with run_recorded_workload(cluster.open_connection) as workload:
         start_time = time.monotonic()
@@ -70,13 +76,13 @@ def test_transaction_stays_open_through_consecutive_takeovers(create_cluster, ca
             connection.execute("INSERT INTO takeovers VALUES (%s)", [number])
             assert query_column(connection, list_numbers) == list(range(number + 1))
             assert query_column(observer, list_numbers) == [0]
-            assert not waiting_delete.done()
+            assert not any(delete.done() for delete in waiting_deletes)
             workload.wait_for_progress(round_count=1)
             usages.append(measure_usage_mib(cluster))
         print(f"{TAKEOVER_COUNT} takeovers in {time.monotonic() - start_time:.0f} s")
 
     connection.execute("COMMIT")
-    assert waiting_delete.result(timeout=10).rowcount == 1
+    assert [delete.result(timeout=10).rowcount for delete in waiting_deletes] == [1, 1]
     assert query_column(observer, list_numbers) == list(range(1, TAKEOVER_COUNT + 1))
 
     quarter_size = TAKEOVER_COUNT // 4

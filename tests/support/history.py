@@ -5,7 +5,7 @@ from enum import Enum, auto
 
 DEADLOCK_SQLSTATE = "40P01"
 REFUSAL_SQLSTATE = "40000"
-# Recorded for an error that the driver raised without a message from the server.
+# Recorded for a connection failure that the driver reports without a SQLSTATE.
 CONNECTION_FAILURE_SQLSTATE = "08006"
 
 

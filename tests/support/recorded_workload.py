@@ -67,6 +67,13 @@ INCREMENT_GRANT_COUNT = (
 )
 
 
+def get_sqlstate(error):
+    """Only a connection failure may lack a SQLSTATE. The checker rejects any other driver error."""
+    if error.sqlstate is None and isinstance(error, psycopg.OperationalError):
+        return CONNECTION_FAILURE_SQLSTATE
+    return error.sqlstate or repr(error)
+
+
 class RecordedSession:
     """One connection, whose statements and transactions are appended to the history."""
 
@@ -81,7 +88,7 @@ class RecordedSession:
             cursor = self.connection.execute(text, parameters)
             return cursor.fetchall() if cursor.description else []
         except psycopg.Error as error:
-            sqlstate = error.sqlstate or CONNECTION_FAILURE_SQLSTATE
+            sqlstate = get_sqlstate(error)
             raise
         finally:
             statement = Statement(text, kind, send_time, time.monotonic(), sqlstate)
@@ -103,7 +110,7 @@ class RecordedSession:
             self.run_statement(*arguments)
             transaction.outcome = Outcome.COMMITTED
         except psycopg.Error as error:
-            if is_session_loss(error.sqlstate or CONNECTION_FAILURE_SQLSTATE):
+            if is_session_loss(get_sqlstate(error)):
                 transaction.outcome = Outcome.UNKNOWN
             raise
 
