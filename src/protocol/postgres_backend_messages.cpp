@@ -147,35 +147,6 @@ void append_copy_out_response(std::string& output, Format format, std::uint16_t 
   append_copy_response(output, BackendType::kCopyOutResponse, format, column_count);
 }
 
-DataRowBuilder::DataRowBuilder(std::string& output, std::size_t field_count)
-    : output_(output), row_offset_(output.size()) {
-  output_.append(kHeaderSize, to_integer(BackendType::kDataRow));
-  append_integer<std::uint16_t>(output_, field_count);
-}
-
-void DataRowBuilder::append_null() { append_value(output_, std::nullopt); }
-
-std::size_t DataRowBuilder::start_field() {
-  append_integer<std::uint32_t>(output_, 0);
-  return output_.size();
-}
-
-void DataRowBuilder::finish_field(std::size_t field_offset) {
-  store_length(output_, field_offset - sizeof(std::uint32_t), output_.size() - field_offset);
-  const std::size_t length = output_.size() - row_offset_ - 1;
-  if (length > kMaxPostgresMessageSize) {
-    throw_sql_error(sqlstate::kProgramLimitExceeded,
-                    fmt::format("result row of {} bytes exceeds the limit of {} bytes", length,
-                                kMaxPostgresMessageSize));
-  }
-}
-
-void DataRowBuilder::finish() {
-  const std::size_t length = output_.size() - row_offset_ - 1;
-  store_length(output_, row_offset_ + 1, length);
-  is_finished_ = true;
-}
-
 void decode_data_row(std::string_view body, std::vector<FieldValue>& fields) {
   FieldReader reader("DataRow", body);
   fields.resize(reader.read_integer<std::uint16_t>());

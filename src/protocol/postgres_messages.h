@@ -180,43 +180,6 @@ void append_backend_key_data(std::string& output, const BackendKeyData& key);
 void append_copy_in_response(std::string& output, Format format, std::uint16_t column_count);
 void append_copy_out_response(std::string& output, Format format, std::uint16_t column_count);
 
-// Builds a DataRow at the end of `output`, without copying the fields:
-//
-//   DataRowBuilder row(output, 2);
-//   row.append_null();
-//   row.append_field([&](std::string& field) { append_text(field, value); });
-//   row.finish();
-//
-// Destruction without finish(), as by an exception, removes the partial row.
-class DataRowBuilder {
- public:
-  DataRowBuilder(std::string& output, std::size_t field_count);
-  DataRowBuilder(const DataRowBuilder&) = delete;
-  DataRowBuilder& operator=(const DataRowBuilder&) = delete;
-  ~DataRowBuilder() {
-    if (!is_finished_) output_.resize(row_offset_);
-  }
-
-  void append_null();
-  // Calls `append_bytes(output)`, which appends the bytes of one field. Throws 54000 if the row
-  // then exceeds kMaxPostgresMessageSize.
-  template <typename Appender>
-  void append_field(const Appender& append_bytes) {
-    const std::size_t field_offset = start_field();
-    append_bytes(output_);
-    finish_field(field_offset);
-  }
-  void finish();
-
- private:
-  std::size_t start_field();
-  void finish_field(std::size_t field_offset);
-
-  std::string& output_;
-  std::size_t row_offset_;
-  bool is_finished_ = false;
-};
-
 // The body of ErrorResponse or NoticeResponse. A missing field is empty.
 struct ErrorFields {
   std::string_view severity;

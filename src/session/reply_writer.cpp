@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "protocol/data_row_builder.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
@@ -16,6 +17,21 @@ void check_format_count(std::span<const Format> formats, std::size_t column_coun
   throw_sql_error(sqlstate::kProtocolViolation,
                   fmt::format("bind message has {} result formats but query has {} columns",
                               formats.size(), column_count));
+}
+
+// Appends `value`, which is not NULL, if its type is one that the builder formats itself.
+bool try_append_plain_field(postgres::DataRowBuilder& builder, sql::TypeId type, Format format,
+                            const sql::Value& value) {
+  using enum sql::TypeId;
+  if (format == Format::kText && (type == kInt2 || type == kInt4 || type == kInt8)) {
+    builder.append_decimal(value.get_integer());
+    return true;
+  }
+  if (type == kText || type == kVarchar) {
+    builder.append_bytes(value.get_string());
+    return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -92,8 +108,10 @@ void ReplyWriter::add_row(std::span<const sql::Value> row) {
       continue;
     }
     const sql::TypeId type = (*description_->columns)[index].type_id;
+    const Format format = postgres::get_format(formats_, index);
+    if (try_append_plain_field(builder, type, format, row[index])) continue;
     builder.append_field([&](std::string& field) {
-      if (postgres::get_format(formats_, index) == Format::kBinary) {
+      if (format == Format::kBinary) {
         sql::append_binary_value(field, type, row[index]);
       } else if (has_oid_alias_) {
         sql::get_function_registry().append_output_text(field, type, row[index], *context_);

@@ -3,6 +3,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
+#include "protocol/data_row_builder.h"
 
 namespace holdfast::bench {
 namespace {

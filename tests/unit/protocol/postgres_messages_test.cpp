@@ -1,5 +1,6 @@
 #include "protocol/postgres_messages.h"
 
+#include "protocol/data_row_builder.h"
 #include "protocol/postgres_startup.h"
 #include "support/seeded_random.h"
 #include "unit/protocol/expect_sql_error.h"
@@ -65,6 +66,26 @@ TEST(PostgresMessagesTest, BindKeepsNullApartFromEmpty) {
   EXPECT_EQ(bind.parameters, kBind.parameters);
   EXPECT_EQ(get_format(bind.parameter_formats, 2), Format::kBinary);
   EXPECT_EQ(get_format(bind.result_formats, 2), Format::kText);
+}
+
+TEST(PostgresMessagesTest, DataRowKeepsFieldsOfEverySizeInOrder) {
+  constexpr std::size_t kGroupCount = 100;
+  std::string output;
+  std::vector<std::optional<std::string>> expected_fields;
+  DataRowBuilder row(output, 3 * kGroupCount);
+  for (std::size_t size = 0; size < kGroupCount; ++size) {
+    const std::int64_t number = INT64_MIN >> (size % 64);
+    const std::string bytes(size, 'x');
+    row.append_decimal(number);
+    row.append_bytes(bytes);
+    row.append_null();
+    expected_fields.insert(expected_fields.end(), {std::to_string(number), bytes, std::nullopt});
+  }
+  row.finish();
+
+  std::vector<FieldValue> fields;
+  decode_data_row(get_body(output), fields);
+  EXPECT_THAT(fields, ::testing::ElementsAreArray(expected_fields));
 }
 
 TEST(PostgresMessagesTest, UnfinishedDataRowLeavesNoBytes) {
