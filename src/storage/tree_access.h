@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <optional>
@@ -56,6 +57,20 @@ class TreeCursor {
   bool move_next() {
     return try_move_in_leaf(entry_.position.index + 1) || move_by_key(storage::SeekMode::kAfter);
   }
+  // Like move_next(), but may pass over some entries whose keys do not end with `suffix`, which is
+  // not empty. It stops at the latest after kMaxSkipCount of them.
+  bool move_next_toward_suffix(std::string_view suffix) {
+    std::uint32_t index = entry_.position.index + 1;
+    if (is_index_valid(index)) {
+      const std::uint32_t last_index = std::min(index + kMaxSkipCount, leaf_entry_count_ - 1);
+      for (; index < last_index; ++index) {
+        const std::string_view key = leaf_->get_key(index);
+        if (!key.empty() && key.back() == suffix.back() && key.ends_with(suffix)) break;
+        leaf_->prefetch_cell(index + kSkipPrefetchDistance);
+      }
+    }
+    return try_move_in_leaf(index) || move_next();
+  }
   bool move_previous() {
     return try_move_in_leaf(entry_.position.index - 1) || move_by_key(storage::SeekMode::kBefore);
   }
@@ -67,11 +82,15 @@ class TreeCursor {
  private:
   static constexpr std::size_t kShortKeySize = 32;
   static constexpr std::size_t kPrefetchDistance = 24;
+  static constexpr std::size_t kSkipPrefetchDistance = 96;
+  static constexpr std::uint32_t kMaxSkipCount = 32;
 
+  // Returns whether `leaf_` is unchanged since the last seek and has an entry at `index`.
+  [[nodiscard]] bool is_index_valid(std::uint32_t index) const {
+    return index < leaf_entry_count_ && *leaf_version_ + *drop_count_ == expected_version_;
+  }
   bool try_move_in_leaf(std::uint32_t index) {
-    if (index >= leaf_entry_count_ || *leaf_version_ + *drop_count_ != expected_version_) {
-      return false;
-    }
+    if (!is_index_valid(index)) return false;
     const storage::NodeEntry entry = leaf_->get_entry(index);
     if (entry.is_overflow) [[unlikely]]
       return false;

@@ -348,14 +348,18 @@ bool Scanner::seek_to_start() {
                                         : std::nullopt);
 }
 
+[[gnu::always_inline]] inline bool Scanner::move_cursor() {
+  if (!is_positioned_) return seek_to_start();
+  if (direction_ == ScanDirection::kBackward) return cursor_.move_previous();
+  return key_suffix_hint_.empty() ? cursor_.move_next()
+                                  : cursor_.move_next_toward_suffix(key_suffix_hint_);
+}
+
 const Entry* Scanner::read_next() {
   const bool is_forward = direction_ == ScanDirection::kForward;
   while (!is_finished_) {
     access_.check_interrupts();
-    const bool has_entry = !is_positioned_ ? seek_to_start()
-                           : is_forward    ? cursor_.move_next()
-                                           : cursor_.move_previous();
-    if (!has_entry) break;
+    if (!move_cursor()) break;
     entry_.key = cursor_.get_key();
     if (is_forward ? range_.end && !is_key_less(entry_.key, *range_.end)
                    : is_key_less(entry_.key, range_.begin)) {

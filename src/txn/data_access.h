@@ -167,17 +167,22 @@ class Scanner {
   Scanner(DataAccess& access, TreeId tree_id, KeyRange range, ScanDirection direction,
           ReadMode mode);
 
+  // Allows, but does not oblige, the scanner to omit entries whose keys do not end with `suffix`,
+  // without waiting for their writers. `suffix` must outlive the scanner.
+  void set_key_suffix_hint(std::string_view suffix) { key_suffix_hint_ = suffix; }
   // Returns the next entry, or nullptr at the end.
   const Entry* read_next();
 
  private:
   bool seek_to_start();
+  bool move_cursor();
 
   DataAccess& access_;
   TreeId tree_id_;
   KeyRange range_;  // Narrowed to the remaining keys before a wait.
   ScanDirection direction_;
   ReadMode mode_;
+  std::string_view key_suffix_hint_;
   TreeCursor cursor_;
   bool is_positioned_ = false;
   bool is_finished_ = false;

@@ -41,8 +41,22 @@ void RowFilter::add_conjunct(const Expression& conjunct, const TableDefinition& 
                           .right = right,
                           .type = type,
                           .is_byte_string = get_type_info(type).family == TypeFamily::kString,
-                          .mask = get_comparison_mask(conjunct.function->comparison_kind)});
+                          .mask = get_comparison_mask(conjunct.function->comparison_kind),
+                          .has_one_slot = (conjunct.arguments[0]->kind == ExpressionKind::kSlot) !=
+                                          (conjunct.arguments[1]->kind == ExpressionKind::kSlot)});
   unloaded_columns.erase(operand_columns.begin(), operand_columns.end());
+}
+
+const Value* RowFilter::find_required_value(Slot slot) const {
+  for (const Comparison& comparison : comparisons_) {
+    if (!comparison.has_one_slot ||
+        comparison.mask != get_comparison_mask(ComparisonKind::kEqual)) {
+      continue;
+    }
+    if (comparison.left == &slots_[slot]) return comparison.right;
+    if (comparison.right == &slots_[slot]) return comparison.left;
+  }
+  return nullptr;
 }
 
 }  // namespace holdfast::sql

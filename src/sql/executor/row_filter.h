@@ -39,6 +39,9 @@ class RowFilter {
     return true;
   }
 
+  // Returns the constant or parameter that a conjunct requires `slot` to equal, or nullptr.
+  [[nodiscard]] const Value* find_required_value(Slot slot) const;
+
  private:
   struct Comparison {
     RowDecoder decoder;
@@ -47,6 +50,7 @@ class RowFilter {
     TypeId type;
     bool is_byte_string;
     unsigned mask;
+    bool has_one_slot;  // The other operand is a constant or a parameter.
 
     [[nodiscard, gnu::always_inline]] bool test_operands() const {
       if (left->get_kind() == Value::Kind::kInteger && right->get_kind() == Value::Kind::kInteger) {

@@ -36,6 +36,14 @@ std::vector<ColumnSlot> remove_columns(std::vector<ColumnSlot> columns,
   return columns;
 }
 
+// Returns the value that `filter` requires of the last column of the scanned primary key, if any.
+const Value* find_last_key_value(const ScanNode& node, const RowFilter& filter) {
+  if (node.index == nullptr || !node.index->is_primary || node.is_unique_lookup) return nullptr;
+  const auto column = std::ranges::find(node.target.columns, node.index->keys.back().column_number,
+                                        &ColumnSlot::column_number);
+  return column == node.target.columns.end() ? nullptr : filter.find_required_value(column->slot);
+}
+
 // Adjacent keys mostly have one size, and then this avoids the general assignment.
 void copy_key(std::string_view key, std::string& destination) {
   if (destination.size() != key.size()) destination.resize(key.size());
@@ -53,7 +61,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         ranges_(node, evaluator_),
         index_key_slots_(find_index_key_slots(node)),
         filter_(table_, remove_columns(node.target.columns, index_key_slots_), node.filter,
-                evaluator_) {
+                evaluator_),
+        last_key_value_(find_last_key_value(node, filter_)) {
     if (node.lock) latest_row_decoder_ = make_slot_decoder(table_, node.target.columns);
   }
 
@@ -65,6 +74,11 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     resume_key_.reset();
     if (position_ != nullptr && executor_.is_resuming()) resume_key_ = position_->last_key;
     ranges_.start_ranges();
+    key_suffix_.clear();
+    // Without a hint the filter alone rejects the rows, so a large value is not worth encoding.
+    if (last_key_value_ != nullptr && last_key_value_->get_heap_size() == 0) {
+      append_key_value(key_suffix_, node_.index->keys.back().type_id, *last_key_value_);
+    }
   }
 
   bool read_next() override {
@@ -139,9 +153,14 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       unlocked_range_ = std::move(range);
       open_next_segment();
     } else {
-      scanner_.emplace(runtime_.get_access(), tree_id_, std::move(range), node_.direction,
-                       read_mode_);
+      open_scanner(std::move(range));
     }
+  }
+
+  void open_scanner(KeyRange range) {
+    scanner_.emplace(runtime_.get_access(), tree_id_, std::move(range), node_.direction,
+                     read_mode_);
+    scanner_->set_key_suffix_hint(key_suffix_);
   }
 
   // Locks and opens the start of `unlocked_range_`. Segments grow geometrically, which bounds both
@@ -163,7 +182,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       unlocked_range_->end = segment.begin = last_entry->key;
     }
     lock_range(segment);
-    scanner_.emplace(access, tree_id_, std::move(segment), node_.direction, read_mode_);
+    open_scanner(std::move(segment));
   }
 
   // Precondition: `range_lock_` is set.
@@ -266,6 +285,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   KeyRangeIterator ranges_;
   const std::vector<std::optional<Slot>> index_key_slots_;
   const RowFilter filter_;
+  const Value* const last_key_value_;  // See find_last_key_value().
+  std::string key_suffix_;             // Its key encoding, or empty.
   RowDecoder latest_row_decoder_;
 
   ReadMode read_mode_ = ReadMode::kSnapshot;
