@@ -11,6 +11,7 @@ namespace holdfast::storage {
 static_assert(std::endian::native == std::endian::little, "the file formats are little-endian");
 
 inline constexpr std::size_t kPageSize = 8192;
+inline constexpr std::size_t kCacheLineSize = 64;
 
 // Names a page for its lifetime, wherever its versions are stored.
 enum class PageId : std::uint32_t {};

@@ -10,6 +10,7 @@ using storage::SeekMode;
 
 // A range that ends within this many further leaves is treated like point accesses.
 constexpr std::uint32_t kShortScanLeafCount = 3;
+constexpr std::size_t kShortRangeEntryCount = 4;
 
 }  // namespace
 
@@ -79,6 +80,16 @@ bool TreeCursor::seek_entry(const storage::SeekRequest& request) {
   if (!position.has_entry) return false;
   leaf_ = &store_->trees.get_node(position.frame);
   leaf_entry_count_ = leaf_->get_entry_count();
+  prefetched_page_ = store_->pool.get_page(
+      position.next_frame == storage::kNoFrame ? position.frame : position.next_frame);
+  // A move prefetches only the cell at kPrefetchDistance. A first seek may start a short range.
+  if (request.mode == SeekMode::kAfter || request.mode == SeekMode::kAtOrAfter) {
+    const std::size_t count =
+        request.mode == SeekMode::kAfter ? kPrefetchDistance : kShortRangeEntryCount;
+    for (std::size_t offset = 0; offset <= count; ++offset) {
+      leaf_->prefetch_cell(position.index + offset);
+    }
+  }
   leaf_version_ = &store_->pool.get_frame(position.frame).version;
   drop_count_ = &store_->trees.get_drop_count();
   expected_version_ = *leaf_version_ + *drop_count_;

@@ -95,6 +95,9 @@ class TreeCursor {
     if (entry.is_overflow) [[unlikely]]
       return false;
     leaf_->prefetch_cell(index + kPrefetchDistance);
+    // One cache line per entry, so that the next leaf arrives while this one is processed.
+    __builtin_prefetch(prefetched_page_ + index * storage::kCacheLineSize % storage::kPageSize, 0,
+                       2);
     entry_.position.index = index;
     // A copy of the view as a whole would reload it from the stack, and stall.
     entry_.value = {entry.value.data(), entry.value.size()};
@@ -119,7 +122,8 @@ class TreeCursor {
   const std::uint64_t* drop_count_ = nullptr;
   std::uint64_t expected_version_ = 0;
   const storage::TreeNode* leaf_ = nullptr;
-  std::uint32_t leaf_entry_count_ = 0;  // Zero if the next move must search by key.
+  const char* prefetched_page_ = nullptr;  // The next leaf if its frame is known, else `leaf_`.
+  std::uint32_t leaf_entry_count_ = 0;     // Zero if the next move must search by key.
   std::uint32_t crossed_leaf_count_ = 0;
   storage::FoundEntry entry_;
   std::size_t key_size_ = 0;

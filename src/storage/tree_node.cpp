@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kHeaderSize = kPageSize - TreeNode::kCapacity;
 constexpr std::size_t kWriteAheadSize = 256;
+constexpr std::uint32_t kSearchFanout = 8;
 
 inline std::size_t get_common_prefix_size(std::string_view left, std::string_view right) {
   const std::size_t limit = std::min(left.size(), right.size());
@@ -56,10 +57,22 @@ std::uint32_t TreeNode::get_key_head(std::string_view key) const {
   return key_head;
 }
 
-// A binary search without data-dependent branches. Precondition: the node has an entry.
+// A search without data-dependent branches. Each step of the first loop reads several slots at
+// once, so that their cache misses overlap. Precondition: the node has an entry.
 std::uint32_t TreeNode::count_heads_below(std::uint64_t key_head) const {
   std::uint32_t start = 0;
-  for (std::uint32_t count = entry_count_; count > 1; count -= count / 2) {
+  std::uint32_t count = entry_count_;
+  while (count > 2 * kSearchFanout) {
+    const std::uint32_t stride = count / kSearchFanout;
+    std::uint32_t lower_count = 0;
+#pragma GCC unroll 8
+    for (std::uint32_t part = 1; part < kSearchFanout; ++part) {
+      lower_count += slots_[start + part * stride - 1].key_head < key_head ? 1 : 0;
+    }
+    start += lower_count * stride;
+    count -= (kSearchFanout - 1) * stride;
+  }
+  for (; count > 1; count -= count / 2) {
     const std::uint32_t middle = start + count / 2;
     start = slots_[middle - 1].key_head < key_head ? middle : start;
   }
@@ -80,6 +93,8 @@ SearchResult TreeNode::search_key(std::string_view key) const {
     return index < entry_count_ && slots_[index].key_head == key_head;
   };
   if (!has_equal_head(start)) return {start, false};
+  // In an inner node, the preceding cell names the child unless the comparison below passes it.
+  if (!is_leaf() && start > 0) prefetch_cell(start - 1);
   std::uint32_t end =
       has_equal_head(start + 1) ? count_heads_below(std::uint64_t{key_head} + 1) : start + 1;
   while (start < end) {

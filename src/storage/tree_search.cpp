@@ -8,7 +8,6 @@ namespace holdfast::storage {
 namespace {
 
 constexpr std::size_t kReadAheadLeafCount = 32;
-constexpr std::size_t kCacheLineSize = 64;
 // The header and the slots of a leaf with 136 entries.
 constexpr std::size_t kSearchedRegionSize = 1152;
 
@@ -106,6 +105,7 @@ MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& reques
     }
     position = search_leaf(path.steps[path.length - 1].frame, request);
     if (!position.has_entry && request.mode != SeekMode::kExact) continue;
+    if (request.mode == SeekMode::kAfter) position.next_frame = find_next_sibling(path);
 
     tree.cached_leaf = position.frame;
     tree.cached_layout_version = pool_.get_layout_version();
@@ -175,6 +175,15 @@ PageId TreeSet::step_to_adjacent_subtree(Path& path, bool is_forward) const {
     }
   }
   return kNoPage;
+}
+
+// Returns kNoFrame unless the leaf of `path` has a resident right sibling under the same parent.
+FrameIndex TreeSet::find_next_sibling(const Path& path) const {
+  if (path.length < 2) return kNoFrame;
+  const Path::Step step = path.steps[path.length - 2];
+  const TreeNode& parent = get_node(step.frame);
+  if (step.index == parent.get_entry_count()) return kNoFrame;
+  return pool_.find_frame(parent.get_child(step.index + 1));
 }
 
 // `path` ends at the parent of a missing page.

@@ -84,6 +84,7 @@ class TreeSet {
   [[nodiscard]] LeafPosition search_leaf(FrameIndex frame, const SeekRequest& request) const;
   PageId extend_path(Path& path, PageId page_id, const SeekRequest& request) const;
   PageId step_to_adjacent_subtree(Path& path, bool is_forward) const;
+  [[nodiscard]] FrameIndex find_next_sibling(const Path& path) const;
   void read_ahead(const Path& path, bool is_forward);
   void read_overflow_entry(TreeId tree_id, const SeekRequest& request, FoundEntry& result);
 
