@@ -46,3 +46,5 @@ more of the time in LeakSanitizer, which libFuzzer ran after inputs that grew th
   send SIGSEGV turn the sanitizer's handler off for their nodes.
 - The ASan build also has libFuzzer's instrumentation. That slows its tests, and saves a third build of
   about 400 files.
+- `replace` on a 60 MiB value ran for minutes under both sanitizers, and looked like a hang. The `memmem`
+  interceptor checks the whole remaining text for each match. `intercept_memmem=0` makes it linear again.
