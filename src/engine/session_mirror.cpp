@@ -1,6 +1,7 @@
 #include "engine/session_mirror.h"
 
 #include "common/overloaded.h"
+#include "common/prefetch.h"
 
 namespace holdfast {
 namespace {
@@ -36,6 +37,7 @@ SessionContent make_content(const Session& session, TimePoint time, std::string_
 
 void apply_content(Session& session, TimePoint time, const SessionContent& content,
                    StatementPool& statement_pool) {
+  prefetch_memory(&session, sizeof(Session));
   session.apply_changes(content.state, statement_pool);
   session.memory_charge.set_size(session.get_memory_size());
   session.request_start_time = time - content.elapsed_time;
@@ -63,6 +65,7 @@ void SessionMirror::announce_end(SessionId session_id) {
 void SessionMirror::finish_frame() {
   for (const SessionId session_id : changed_session_ids_) {
     if (Session* session = sessions_.find_by_id(session_id)) {
+      prefetch_memory(session, sizeof(Session));
       session->is_marked_changed = false;
       append_changes(*session);
     }

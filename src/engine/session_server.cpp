@@ -5,6 +5,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/overloaded.h"
+#include "common/prefetch.h"
 #include "engine/commit_outcomes.h"
 #include "engine/login.h"
 #include "engine/request_runner.h"
@@ -13,6 +14,7 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxCancelCallCount = 64;
+constexpr std::size_t kPrefetchedMessageSize = 256;
 
 SqlError make_unknown_session_error() {
   return {.sqlstate = sqlstate::kConnectionFailure,
@@ -37,6 +39,18 @@ TaskLabel make_request_label(const Session& session) {
   boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(label.data() + hash_size),
                                to_integer(session.reply.get_sequence_number()));
   return label;
+}
+
+// Other sessions' requests have evicted this state from the CPU cache since it was last used.
+void prefetch_request_state(Session& session) {
+  prefetch_memory(&session, sizeof(Session));
+  prefetch_memory(session.identity->token_hash.data(), session.identity->token_hash.size());
+  const std::string& output = session.reply.get_output();
+  prefetch_memory(output.data(), std::min(output.capacity(), kPrefetchedMessageSize));
+  if (const std::optional<Request>& request = session.queued_request) {
+    prefetch_memory(request->payload.data(),
+                    std::min(request->payload.size(), kPrefetchedMessageSize));
+  }
 }
 
 // Returns false if the session has had this call before.
@@ -232,6 +246,7 @@ void SessionServer::start_session_task(Session& session) {
 }
 
 void SessionServer::run_requests(Session& session) {
+  prefetch_request_state(session);
   while (session.is_request_in_progress() || session.queued_request) {
     RequestRunner runner(environment_, commits_, session);
     if (session.is_request_in_progress()) {
