@@ -51,7 +51,7 @@ void RequestRunner::run_request() {
   if (session_.progress->is_cancel_requested) session_.interrupts.raise_error(make_cancel_error());
   while (session_.is_request_in_progress()) {
     if (session_.attachment->is_closing && !commits_.has_pending_commit(session_.id)) return;
-    std::optional<SqlError> error;
+    std::unique_ptr<SqlError> error;  // GCC would zero-fill a std::optional at every step.
     try {
       run_step();
     } catch (const sql::StaleSnapshotException&) {
@@ -59,7 +59,7 @@ void RequestRunner::run_request() {
       inherit_request();
       continue;
     } catch (SqlException& exception) {
-      error = std::move(exception.get_error());
+      error = std::make_unique<SqlError>(std::move(exception.get_error()));
     } catch (const DiskError&) {
       throw;
     } catch (const CorruptionError&) {

@@ -63,23 +63,24 @@ void SessionMirror::announce_end(SessionId session_id) {
 }
 
 void SessionMirror::finish_frame() {
+  const TimePoint time = get_time();
   for (const SessionId session_id : changed_session_ids_) {
     if (Session* session = sessions_.find_by_id(session_id)) {
       prefetch_memory(session, sizeof(Session));
       session->is_marked_changed = false;
-      append_changes(*session);
+      append_changes(*session, time);
     }
   }
   changed_session_ids_.clear();
 }
 
-void SessionMirror::append_changes(Session& session) {
+void SessionMirror::append_changes(Session& session, TimePoint time) {
   if (!session.is_changed()) return;
   buffer_.clear();
   session.append_changes(buffer_);
   session.memory_charge.set_size(session.get_memory_size());
   writer_->append_record(RecordClass::kSession,
-                         SessionRecord(ChangeRecord{make_content(session, get_time(), buffer_)}));
+                         SessionRecord(ChangeRecord{make_content(session, time, buffer_)}));
 }
 
 void SessionMirror::append_image(const Session& session) {
@@ -102,7 +103,7 @@ void SessionMirror::run_image_round() {
   for (SessionId session_id{}; Session* session = sessions_.find_next(session_id); pause()) {
     session_id = session->id;
     // Later changes are relative to the image, so earlier ones must precede it.
-    append_changes(*session);
+    append_changes(*session, get_time());
     append_image(*session);
     transactions_.locks.get_state().produce_image(session_id, [&](const LockRecord& record) {
       writer_->append_record(RecordClass::kLock, record);

@@ -39,7 +39,7 @@ class SessionMirror {
  private:
   enum class Completeness : std::uint8_t { kNothing, kRoundStarted, kComplete };
 
-  void append_changes(Session& session);
+  void append_changes(Session& session, TimePoint time);
   void append_image(const Session& session);
   void run_image_round();
   void apply_session_record(std::string_view body);

@@ -174,7 +174,7 @@ struct CopyInState {
 struct SessionState {
   // Calls `visit` for each part. The most often changed come first, for a short change mask.
   template <typename Self, typename Visitor>
-  static void visit_parts(Self& state, Visitor visit) {
+  [[gnu::always_inline]] static void visit_parts(Self& state, Visitor visit) {
     visit(state.reply), visit(state.transaction), visit(state.progress), visit(state.request);
     visit(state.portal_positions), visit(state.portals), visit(state.sequences);
     visit(state.statements), visit(state.query_text), visit(state.counters);
