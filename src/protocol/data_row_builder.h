@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "common/ids.h"
+#include "common/short_copy.h"
 #include "protocol/postgres_fields.h"
 #include "protocol/session_messages.h"
 
@@ -55,7 +56,8 @@ class DataRowBuilder {
       append_field([bytes](std::string& field) { field.append(bytes); });
       return;
     }
-    finish_short_field(bytes.copy(reserve_short_field(), bytes.size()));
+    copy_short_bytes(bytes, reserve_short_field());
+    finish_short_field(bytes.size());
   }
   // Calls `append_content(output)`, which appends the bytes of one field.
   template <typename Appender>

@@ -53,6 +53,9 @@ PlanExecutor::PlanExecutor(StatementPlanPtr plan, ExecutionContext& context)
     ctes_.emplace_back(cte.source, *this);
     work_tables_.emplace_back(runtime_);
   }
+  for (const ExpressionPtr& expression : plan_->root.outputs) {
+    output_leaves_.push_back(evaluator_.find_leaf_value(*expression));
+  }
   root_ = &build_operator(*plan_->root.plan);
 }
 
@@ -105,9 +108,12 @@ std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosi
 }
 
 bool PlanExecutor::write_output_row(RowSink& sink) {
-  Value* output = output_row_.data();
-  for (const ExpressionPtr& expression : plan_->root.outputs) {
-    evaluator_.assign_value(*output++, *expression);
+  for (std::size_t index = 0; index < output_leaves_.size(); ++index) {
+    if (const Value* leaf = output_leaves_[index]) {
+      output_row_[index] = *leaf;
+    } else {
+      evaluator_.assign_value(output_row_[index], *plan_->root.outputs[index]);
+    }
   }
   return sink.write_row(output_row_);
 }

@@ -99,6 +99,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   ResumePosition position_;
   bool is_resuming_ = false;
   std::vector<Value> output_row_;
+  std::vector<const Value*> output_leaves_;  // Evaluator::find_leaf_value() of each output.
   std::vector<OperatorPtr> operators_;
   Operator* root_ = nullptr;
 };

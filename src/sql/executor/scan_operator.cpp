@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/short_copy.h"
 #include "sql/executor/key_range_iterator.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_filter.h"
@@ -47,7 +48,7 @@ const Value* find_last_key_value(const ScanNode& node, const RowFilter& filter) 
 // Adjacent keys mostly have one size, and then this avoids the general assignment.
 void copy_key(std::string_view key, std::string& destination) {
   if (destination.size() != key.size()) destination.resize(key.size());
-  key.copy(destination.data(), key.size());
+  copy_short_bytes(key, destination.data());
 }
 
 class ScanOperator final : public NodeOperator<ScanNode> {

@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/short_copy.h"
 #include "sql/types/type_id.h"
 
 namespace holdfast::sql {
@@ -201,7 +202,7 @@ class Value {
     std::memcpy(bytes + sizeof(head), &kTail, sizeof(kTail));
   }
   void set_inline_string(std::string_view bytes) {
-    bytes.copy(data_.bytes.data(), bytes.size());
+    copy_short_bytes(bytes, data_.bytes.data());
     data_.inline_size = static_cast<std::uint8_t>(bytes.size());
     data_.kind = Kind::kInlineString;
   }
