@@ -1,11 +1,8 @@
 #pragma once
 
 #include <array>
-#include <boost/endian/conversion.hpp>
 #include <charconv>
-#include <concepts>
 #include <cstdint>
-#include <cstring>
 #include <string>
 #include <string_view>
 
@@ -31,9 +28,9 @@ class DataRowBuilder {
  public:
   DataRowBuilder(std::string& output, std::size_t field_count)
       : output_(output), row_offset_(output.size()) {
-    store_integer(0, to_integer(BackendType::kDataRow));
-    store_integer<std::uint32_t>(1, 0);
-    store_integer<std::uint16_t>(kHeaderSize, field_count);
+    store_integer(&buffer_[0], to_integer(BackendType::kDataRow));
+    store_integer<std::uint32_t>(&buffer_[1], 0);
+    store_integer<std::uint16_t>(&buffer_[kHeaderSize], field_count);
   }
   DataRowBuilder(const DataRowBuilder&) = delete;
   DataRowBuilder& operator=(const DataRowBuilder&) = delete;
@@ -43,7 +40,7 @@ class DataRowBuilder {
 
   void append_null() {
     reserve_short_field();
-    store_integer<std::int32_t>(buffered_size_, -1);
+    store_integer<std::int32_t>(&buffer_[buffered_size_], -1);
     buffered_size_ += kLengthSize;
   }
   // Appends `number` as decimal text.
@@ -80,18 +77,13 @@ class DataRowBuilder {
   static constexpr std::size_t kLengthSize = sizeof(std::uint32_t);
   static constexpr std::size_t kShortFieldSize = 64;
 
-  template <std::integral T>
-  void store_integer(std::size_t offset, T value) {
-    boost::endian::native_to_big_inplace(value);
-    std::memcpy(buffer_.data() + offset, &value, sizeof value);
-  }
   // Returns the address for up to kShortFieldSize bytes of the next field.
   char* reserve_short_field() {
     if (buffered_size_ + kLengthSize + kShortFieldSize > buffer_.size()) flush_buffer();
     return buffer_.data() + buffered_size_ + kLengthSize;
   }
   void finish_short_field(std::size_t size) {
-    store_integer<std::uint32_t>(buffered_size_, size);
+    store_integer<std::uint32_t>(&buffer_[buffered_size_], size);
     buffered_size_ += kLengthSize + size;
   }
   void flush_buffer() {

@@ -89,12 +89,8 @@ void append_row_description(std::string& output, std::span<const FieldDescriptio
     append_integer<std::uint16_t>(output, fields.size());
     for (const FieldDescription& field : fields) {
       append_string(output, field.name);
-      append_integer(output, field.table_oid);
-      append_integer(output, field.column_number);
-      append_integer(output, field.type_oid);
-      append_integer(output, field.type_size);
-      append_integer(output, field.type_modifier);
-      append_integer<std::uint16_t>(output, to_integer(field.format));
+      append_integers(output, field.table_oid, field.column_number, field.type_oid, field.type_size,
+                      field.type_modifier, static_cast<std::uint16_t>(field.format));
     }
   });
 }

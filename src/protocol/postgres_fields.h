@@ -2,6 +2,7 @@
 
 // The field types from which PostgreSQL messages are built: big-endian integers and strings.
 
+#include <array>
 #include <boost/endian/conversion.hpp>
 #include <concepts>
 #include <cstdint>
@@ -53,10 +54,25 @@ class FieldReader {
 // Decodes a body that is one zero-terminated string.
 std::string_view decode_string_body(std::string_view message_name, std::string_view body);
 
+// Writes `value` at `address`, and returns the address after it.
+template <std::integral T>
+char* store_integer(char* address, T value) {
+  boost::endian::native_to_big_inplace(value);
+  std::memcpy(address, &value, sizeof value);
+  return address + sizeof value;
+}
+
+template <std::integral... T>
+void append_integers(std::string& output, T... values) {
+  std::array<char, (sizeof(T) + ...)> bytes;
+  char* address = bytes.data();
+  ((address = store_integer(address, values)), ...);
+  output.append(bytes.data(), bytes.size());
+}
+
 template <std::integral T>
 void append_integer(std::string& output, T value) {
-  boost::endian::native_to_big_inplace(value);
-  output.append(reinterpret_cast<const char*>(&value), sizeof value);
+  append_integers(output, value);
 }
 
 // Appends `text` up to its first zero byte, and a terminator.
@@ -69,8 +85,7 @@ void append_value(std::string& output, FieldValue value);
 
 // Overwrites the 32-bit integer at `offset`.
 inline void store_length(std::string& output, std::size_t offset, std::size_t length) {
-  const std::uint32_t value = boost::endian::native_to_big(static_cast<std::uint32_t>(length));
-  std::memcpy(output.data() + offset, &value, sizeof value);
+  store_integer<std::uint32_t>(output.data() + offset, length);
 }
 
 // Appends a length that includes itself, and then whatever `append_body` appends to `output`.
