@@ -2,8 +2,10 @@
 #include "sql/types/datetime.h"
 
 #include <algorithm>
+#include <array>
+#include <charconv>
+#include <chrono>
 
-#include "sql/types/ascii.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
@@ -22,10 +24,60 @@ std::int64_t add_seconds(std::int64_t timestamp, std::int64_t seconds) {
   return add_checked(timestamp, seconds * kMicrosecondsPerSecond, TypeId::kTimestamp);
 }
 
-void append_civil_day(std::string& output, absl::CivilDay day) {
-  ascii::append_integer(output, day.year() > 0 ? day.year() : 1 - day.year(), 4);
-  ascii::append_integer(output += '-', day.month(), 2);
-  ascii::append_integer(output += '-', day.day(), 2);
+// Collects the text of one date or time, so that the output string grows once.
+class DateTimeText {
+ public:
+  void append_character(char character) { characters_[size_++] = character; }
+  // Appends `number` with leading zeros up to 2 * kPairCount digits.
+  template <std::size_t kPairCount>
+  void append_number(std::uint64_t number) {
+    constexpr std::array<std::uint64_t, 4> kLimits = {1, 100, 10'000, 1'000'000};
+    if (number >= kLimits[kPairCount]) {
+      char* const begin = characters_.data();
+      size_ = std::to_chars(begin + size_, begin + characters_.size(), number).ptr - begin;
+      return;
+    }
+    size_ += 2 * kPairCount;
+    for (std::size_t offset = 1; offset <= 2 * kPairCount; ++offset, number /= 10) {
+      characters_[size_ - offset] = static_cast<char>('0' + number % 10);
+    }
+  }
+  void append_civil_day(absl::CivilDay day) {
+    append_number<2>(day.year() > 0 ? day.year() : 1 - day.year());
+    append_two_digits('-', day.month());
+    append_two_digits('-', day.day());
+  }
+  void append_time_of_day(std::uint64_t microseconds) {
+    const std::uint64_t seconds = microseconds / kMicrosecondsPerSecond;
+    const std::uint64_t fraction = microseconds % kMicrosecondsPerSecond;
+    append_number<1>(seconds / 3600);
+    append_two_digits(':', seconds / 60 % 60);
+    append_two_digits(':', seconds % 60);
+    if (fraction == 0) return;
+    append_character('.');
+    append_number<3>(fraction);
+    while (characters_[size_ - 1] == '0') --size_;
+  }
+  void append_zone_offset(int offset_seconds, bool always_has_minutes) {
+    const int seconds = std::abs(offset_seconds);
+    append_two_digits(offset_seconds < 0 ? '-' : '+', seconds / 3600);
+    if (always_has_minutes || seconds % 3600 != 0) append_two_digits(':', seconds / 60 % 60);
+    if (seconds % 60 != 0) append_two_digits(':', seconds % 60);
+  }
+  [[nodiscard]] std::string_view get_text() const { return {characters_.data(), size_}; }
+
+ private:
+  void append_two_digits(char separator, std::uint64_t number) {
+    append_character(separator);
+    append_number<1>(number);
+  }
+
+  std::size_t size_ = 0;
+  std::array<char, 64> characters_;
+};
+
+int get_zone_offset(std::int64_t timestamp, const absl::TimeZone& zone) {
+  return zone == absl::UTCTimeZone() ? 0 : get_zone_info(timestamp, zone).offset;
 }
 
 }  // namespace
@@ -51,7 +103,14 @@ absl::CivilDay make_civil_day(std::int64_t year, std::int64_t month, std::int64_
   return absl::CivilDay(year, month, day);
 }
 
-absl::CivilDay convert_date_to_civil_day(std::int64_t date) { return kEpochDay + date; }
+absl::CivilDay convert_date_to_civil_day(std::int64_t date) {
+  // std::chrono needs no loop over centuries, years and months, but its years end at 32767.
+  constexpr std::int64_t kMaxChronoDate = 10'000'000;
+  if (date < -kMaxChronoDate || date > kMaxChronoDate) return kEpochDay + date;
+  constexpr std::chrono::sys_days kEpoch = std::chrono::year(2000) / 1 / 1;
+  const std::chrono::year_month_day day(kEpoch + std::chrono::days(date));
+  return absl::CivilDay(int{day.year()}, unsigned{day.month()}, unsigned{day.day()});
+}
 
 std::int64_t convert_civil_day_to_date(absl::CivilDay day) { return day - kEpochDay; }
 
@@ -96,7 +155,7 @@ absl::TimeZone::CivilInfo get_zone_info(std::int64_t timestamp, const absl::Time
 
 std::int64_t convert_utc_to_local(std::int64_t timestamp, const absl::TimeZone& zone) {
   if (!is_finite_timestamp(timestamp)) return timestamp;
-  return check_timestamp_range(add_seconds(timestamp, get_zone_info(timestamp, zone).offset));
+  return check_timestamp_range(add_seconds(timestamp, get_zone_offset(timestamp, zone)));
 }
 
 std::int64_t convert_local_to_utc(std::int64_t local_timestamp, const absl::TimeZone& zone) {
@@ -151,23 +210,15 @@ std::int64_t add_interval_to_timestamp(std::int64_t timestamp, const Interval& i
 }
 
 void append_time_of_day(std::string& output, std::uint64_t microseconds) {
-  const auto seconds = static_cast<std::int64_t>(microseconds / kMicrosecondsPerSecond);
-  const auto fraction = static_cast<std::int64_t>(microseconds % kMicrosecondsPerSecond);
-  ascii::append_integer(output, seconds / 3600, 2);
-  ascii::append_integer(output += ':', seconds / 60 % 60, 2);
-  ascii::append_integer(output += ':', seconds % 60, 2);
-  if (fraction == 0) return;
-  ascii::append_integer(output += '.', fraction, 6);
-  while (output.back() == '0') output.pop_back();
+  DateTimeText text;
+  text.append_time_of_day(microseconds);
+  output.append(text.get_text());
 }
 
 void append_zone_offset(std::string& output, int offset_seconds, bool always_has_minutes) {
-  const int seconds = std::abs(offset_seconds);
-  ascii::append_integer(output += offset_seconds < 0 ? '-' : '+', seconds / 3600, 2);
-  if (always_has_minutes || seconds % 3600 != 0) {
-    ascii::append_integer(output += ':', seconds / 60 % 60, 2);
-  }
-  if (seconds % 60 != 0) ascii::append_integer(output += ':', seconds % 60, 2);
+  DateTimeText text;
+  text.append_zone_offset(offset_seconds, always_has_minutes);
+  output.append(text.get_text());
 }
 
 void append_datetime(std::string& output, TypeId type, std::int64_t value,
@@ -177,14 +228,19 @@ void append_datetime(std::string& output, TypeId type, std::int64_t value,
     output.append(value < 0 ? "-infinity" : "infinity");
     return;
   }
-  const int offset = type == TypeId::kTimestampTz ? get_zone_info(value, zone).offset : 0;
+  const int offset = type == TypeId::kTimestampTz ? get_zone_offset(value, zone) : 0;
   const DateTimeFields fields = type == TypeId::kDate
                                     ? DateTimeFields{convert_date_to_civil_day(value)}
                                     : split_timestamp(add_seconds(value, offset));
   const bool is_json = style == DateTimeStyle::kJson;
-  append_civil_day(output, fields.day);
-  if (type != TypeId::kDate) append_time_of_day(output += is_json ? 'T' : ' ', fields.time);
-  if (type == TypeId::kTimestampTz) append_zone_offset(output, offset, is_json);
+  DateTimeText text;
+  text.append_civil_day(fields.day);
+  if (type != TypeId::kDate) {
+    text.append_character(is_json ? 'T' : ' ');
+    text.append_time_of_day(fields.time);
+  }
+  if (type == TypeId::kTimestampTz) text.append_zone_offset(offset, is_json);
+  output.append(text.get_text());
   if (fields.day.year() <= 0) output.append(" BC");
 }
 
