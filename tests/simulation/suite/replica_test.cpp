@@ -72,6 +72,45 @@ TEST(ReplicaTest, PausedPrimarySendsNoReplyAfterTheTakeover) {
   }
 }
 
+// A member that began a takeover or an eviction could not finish it, and the pair would stand
+// still.
+TEST(ReplicaTest, PairContinuesAfterAPauseWhileEtcdIsDown) {
+  Cluster cluster(1, 3);
+  BlockingClient client(cluster, "app");
+  cluster.start_nodes();
+  ASSERT_EQ(client.run_query("CREATE TABLE entries (id int)").command_tag, "CREATE TABLE");
+  for (const auto& node : cluster.pair.nodes) {
+    cluster.world.etcd.faults.unreachable_hosts.insert(node->get_name());
+  }
+  for (const Role role : {Role::kPrimary, Role::kStandby}) {
+    cluster.world.clock.run_for(seconds(1));
+    SimulatedNode& member = *cluster.pair.find_node(role);
+    member.set_paused(true);
+    cluster.world.clock.run_for(seconds(2));
+    member.set_paused(false);
+    EXPECT_EQ(client.run_query("INSERT INTO entries VALUES (1)").command_tag, "INSERT 0 1");
+  }
+}
+
+TEST(ReplicaTest, FollowerTakesOverWithoutHavingHeardOfItsAdmission) {
+  Cluster cluster(1, 2);
+  const SimulatedPair& pair = cluster.pair;
+  cluster.start_nodes();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  SimulatedNode& follower = *pair.find_node(Role::kStandby);
+  follower.kill_process();
+  cluster.world.clock.run_for(seconds(1));
+  follower.start_process();
+  // A starting node polls etcd. The write lands after it has stopped doing so.
+  cluster.world.etcd.faults.max_write_latency = std::chrono::milliseconds(200);
+  ASSERT_TRUE(cluster.world.clock.run_until(
+      [&] { return pair.find_node(Role::kStandby) == &follower; }, seconds(5)));
+  ASSERT_EQ(follower.get_status()->role, Role::kSpare);
+  pair.find_node(Role::kPrimary)->cut_power();
+  cluster.world.clock.run_for(seconds(2));
+  EXPECT_EQ(follower.get_status()->role, Role::kPrimary);
+}
+
 // More takeovers than the epoch history holds.
 TEST(ReplicaTest, TransactionStaysOpenThroughManyTakeovers) {
   constexpr std::int64_t kTakeoverCount = 300;
