@@ -176,7 +176,11 @@ MUTATIONS = {
         (CONTROLLER, "if (!tracker_.check_availability())", "if (false)")
     ],
     "a follower that loses its primary reads etcd": [
-        (CONTROLLER, "remain.needs_polling || has_lost_source", "remain.needs_polling")
+        (
+            CONTROLLER,
+            "remain.needs_polling || has_lost_source",
+            "remain.needs_polling && resources_.get_receiver() == nullptr",
+        )
     ],
     "an isolated node waits longer": [(TRANSITIONS, "(hears_others ? 1 : 2)", "1")],
     "locks are mirrored": [

@@ -88,7 +88,7 @@ TEST(ReplicaTest, PairContinuesAfterAPauseWhileEtcdIsDown) {
     member.set_paused(true);
     cluster.world.clock.run_for(seconds(2));
     member.set_paused(false);
-    EXPECT_EQ(client.run_query("INSERT INTO entries VALUES (1)").command_tag, "INSERT 0 1");
+    ASSERT_EQ(client.run_query("INSERT INTO entries VALUES (1)").command_tag, "INSERT 0 1");
   }
 }
 
