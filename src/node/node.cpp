@@ -1,6 +1,5 @@
 #include "node/node.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
@@ -41,14 +40,6 @@ EngineOptions make_engine_options(const NodeOptions& options) {
   return engine_options;
 }
 
-// By default each large block is mapped anew, and its page faults take ten times as long as the
-// copy that fills it (journal/long-steps.md).
-void enable_reuse_of_large_blocks() {
-  constexpr int kMaxRetainedSize = 1 << 30;
-  mallopt(M_MMAP_MAX, 0);
-  mallopt(M_TRIM_THRESHOLD, kMaxRetainedSize);
-}
-
 // Skips destructors, which would wait for a stalled disk.
 [[noreturn]] void exit_with_error(const std::string& message) {
   spdlog::critical("{}", message);
@@ -60,7 +51,6 @@ void enable_reuse_of_large_blocks() {
 
 void run_node(NodeOptions options) {
   options.replica.logger = spdlog::default_logger();
-  enable_reuse_of_large_blocks();
 
   SystemEventLoop loop;
   const TerminationSignals signals(loop, [&] { loop.request_stop(); });

@@ -1,0 +1,13 @@
+// The options of jemalloc in the holdfast program. journal/tree-and-build-costs.md has the figures.
+
+#include <jemalloc/jemalloc.h>
+
+const char* malloc_conf =
+    // A killed process closes its sockets only after the kernel has freed its pages. With 4 KiB
+    // pages, a large heap delays the standby's takeover until the failure timeout.
+    "thp:always,"
+    // Each arena occupies huge pages of its own, and one thread makes nearly all allocations.
+    "narenas:1,"
+    // The page faults of a fresh block take ten times as long as the copy that fills it, so freed
+    // blocks of every size are kept for reuse. Another thread returns them within a minute.
+    "oversize_threshold:0,dirty_decay_ms:60000,background_thread:true";
