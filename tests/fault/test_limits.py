@@ -140,7 +140,7 @@ def test_statement_and_transaction_memory_are_limited(stable_cluster):
     "statement",
     [
         "DECLARE held CURSOR WITH HOLD FOR SELECT * FROM notes WHERE note_id <= 8000",
-        "PREPARE large AS SELECT length('" + "x" * 2 * MEBIBYTE + "')",
+        "PREPARE large AS SELECT {0}, length('" + "x" * 2 * MEBIBYTE + "')",
         "BEGIN; UPDATE notes SET note = '' WHERE note_id > {0} * 8000 AND note_id <= {1} * 8000",
     ],
     ids=["cursors", "prepared statements", "undo"],
