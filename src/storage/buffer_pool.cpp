@@ -38,8 +38,8 @@ BufferPool::BufferPool(Scheduler& scheduler, PageFile& file, PageMap& map, std::
       capacity_(capacity),
       max_load_count_(std::clamp<std::size_t>(capacity / 8, 1, kMaxLoadCount)),
       max_frame_count_(capacity + (max_load_count_ + 1) * (kMaxOperationPageCount + 2)),
-      // Frame 0 is unused, and a cursor's fixed-size key copy may read past the last page.
-      page_memory_((max_frame_count_ + 2) * kPageSize),
+      // Frame 0 is unused.
+      page_memory_((max_frame_count_ + 1) * kPageSize),
       frame_memory_((max_frame_count_ + 1) * sizeof(FrameState)),
       frames_(reinterpret_cast<FrameState*>(frame_memory_.get_data())),
       miss_permits_(scheduler, max_load_count_),

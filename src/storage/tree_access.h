@@ -6,6 +6,7 @@
 #include <optional>
 #include <string_view>
 
+#include "common/short_copy.h"
 #include "storage/page_store.h"
 #include "storage/tree_node.h"
 #include "storage/tree_position.h"
@@ -80,7 +81,6 @@ class TreeCursor {
   [[nodiscard]] std::string_view get_value() const { return entry_.value; }
 
  private:
-  static constexpr std::size_t kShortKeySize = 32;
   static constexpr std::size_t kPrefetchDistance = 24;
   static constexpr std::size_t kSkipPrefetchDistance = 96;
   static constexpr std::uint32_t kMaxSkipCount = 32;
@@ -106,11 +106,7 @@ class TreeCursor {
   }
   void copy_key(std::string_view key) {
     key_size_ = key.size();
-    if (key.size() <= kShortKeySize) [[likely]] {
-      std::memcpy(key_.data(), key.data(), kShortKeySize);
-    } else {
-      std::memcpy(key_.data(), key.data(), key.size());
-    }
+    copy_short_bytes(key, key_.data());
   }
   bool move_by_key(storage::SeekMode mode);
   bool seek_entry(const storage::SeekRequest& request);
