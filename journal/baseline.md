@@ -26,3 +26,14 @@ errors. `check.sql` found no violation on either.
 
 The guess before measuring was 150,000 statements/s, from the SQL layer's own benchmark, in which a
 point SELECT takes about 1 µs. That benchmark runs one statement in a loop with a hot CPU cache.
+
+## First tuning
+
+The booking mix at 89bc749 against `baseline`, as above with 8 s runs: 36,549 / 37,019 / 41,102 against 32,170 / 33,666 /
+31,612 statements/s, or 1.15 times. The engine thread is saturated at about 27 µs a statement, of which an eighth was kernel
+time before tuning, and no symbol had more than 7%. Local changes ([row-costs.md](row-costs.md),
+[request-costs.md](request-costs.md), [tree-and-build-costs.md](tree-and-build-costs.md)) will not give the factor of five
+that is missing; fewer dependent cache misses and moving protocol work off the engine thread might.
+
+One earlier comparison found no gain from a preloaded jemalloc (27,586 / 28,172 / 28,011 against 29,407 / 27,534 / 25,876),
+and a later one found 13%. It stays because a killed process closes its sockets sooner.

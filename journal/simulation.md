@@ -32,3 +32,97 @@ stepped down.
 
 Publication during an eviction needs a standby that answers again within the compare-and-swap, and no fault aims at that
 window yet.
+
+## Every rule, broken in turn
+
+The third version adds that fault (a brief cut while etcd is slow), invariants on the record in etcd, a probe of waiter
+order, and statements that span many frames. `tests/simulation/check_mutations.py` breaks one rule at a time, runs 60 seeds,
+then 1,500, and falls back to the scripted and unit tests. The rows come from several runs while the checks were growing.
+
+| rule broken | failing seeds | check that caught it |
+|---|---|---|
+| Replies wait for the standby | 17 of 60 | A request is out of sequence, because its acknowledged predecessor was lost |
+| Replies are held during an admission | 2 of 60 | A request is out of sequence, because its acknowledged predecessor was lost |
+| Publication waits for the standby's sync | 55 of 60 | Invariant: a published LSN is synced on both members |
+| The flush marker follows the sync | 57 of 60 | Invariant: a published LSN is synced on both members |
+| Publication waits until the standby has the marker | 2 of 60 | An acknowledged commit is not visible |
+| A takeover publishes up to the marker | 4 of 60 | An acknowledged commit is not visible |
+| Nothing is published during an eviction | 3 of 60 | Invariant: nothing is published beyond the record in etcd |
+| An epoch start voids pending commits | 53 of 60 | Invariant: nothing is published beyond the record in etcd |
+| No commit record without a standby | 11 of 20 | Refusal count and time |
+| A pending commit record is never refused | 1 of 60 | Assertion in the transaction table |
+| A commit is refused after 5 s | 20 of 20 | Refusal count and time |
+| The standby stops acknowledging before it takes over | 2 of 60 | Invariant: nothing is published beyond the record in etcd |
+| The WAL is synced before a compare-and-swap | 6 of 60 | Invariant: a published LSN is synced on both members |
+| An unanswered compare-and-swap is repeated | 6 of 1500 | No progress after the faults end |
+| Members are named by incarnation | 30 of 60 | Assertion in the engine |
+| An admission waits for its barrier | 11 of 60 | Invariant: start positions do not decrease |
+| An admission needs the volatile state | 3 of 1500 | Assertion in the engine |
+| Recovery needs the start position | none | `TransitionsTest.OnlyMemberRecoversOnlyWithEveryPublishedCommit` |
+| The only member acts on no record older than its log | none | `TransitionsTest.OnlyMemberKeepsALogThatIsNewerThanTheRecord` |
+| Recovery first equalizes both logs | 13 of 60 | No progress after the faults end |
+| Recovery compares epochs before LSNs | none | `TransitionsTest.RestartedPairPrefersTheLaterEpochToTheLongerLog` |
+| Recovery keeps the published LSN of etcd | 29 of 60 | Invariant: recovery keeps the published LSN |
+| A node follows no older epoch | none | `TransitionsTest.SpareTruncatesCopiesOrRefusesAnOlderPrimary` |
+| A returning node truncates its log where it diverges | 14 of 60 | No progress after the faults end |
+| A checkpoint covers only stable positions | 37 of 60 | Invariant: a checkpoint is synced on both members |
+| Replies need a recent acknowledgement | none | `ReplicaTest.PausedPrimarySendsNoReplyAfterTheTakeover` |
+| Clients drop replies of superseded epochs | none | `PairClientTest.IgnoresASupersededPrimary` |
+| A repeated request does not run again | 36 of 60 | A repeated insert fails |
+| An unknown number is rejected | none | `TakeoverTest.RunsARepeatedRequestOnce` |
+| An unfinished statement is undone | 10 of 1500 | Wrong row count after a bulk statement |
+| A repeated statement keeps its time | none | `TakeoverTest.RepeatsAStatementWithTheSameTime` |
+| A role change first checks that etcd answers | none | `ReplicaTest.PairContinuesAfterAPauseWhileEtcdIsDown` |
+| A follower that loses its primary reads etcd | none | `ReplicaTest.FollowerTakesOverWithoutHavingHeardOfItsAdmission` |
+| An isolated node waits longer | none | `TransitionsTest.StandbyThatHearsNobodyWaitsTwiceAsLong` |
+| Locks are mirrored | 56 of 60 | State digests differ |
+| A waiter keeps its position | 9 of 60 | Waiter order |
+| Cursor positions are mirrored | 28 of 60 | Cursor position |
+| Timeouts continue across a takeover | none | `TakeoverTest.RefusesACommitAfterFiveSecondsWithoutAStandby` |
+| A commit's outcome outlives its session | 17 of 60 | A commit is visible that its client was told had failed |
+
+Some rules are caught only by a scripted test. Those about recent acknowledgements and superseded epochs are second layers
+behind the reply rule, so breaking one gives no wrong answer. Others need a schedule that random faults avoid, such as the
+loss of the only member's disk. Two rules have no mutation, because the model shows no violation without them: that a spare
+gets only what the standby has, and that a restarted member follows nobody.
+
+Wrong guesses on the way:
+
+- Six rules first seemed to be caught by exactly one seed of 1,500. That seed failed without any mutation: a damaged page
+  stayed unread for 9 s, until its node was the only member and could not copy its file to anybody. Background verification
+  now narrows that window, and the script first checks that the unchanged sources pass.
+- Five rules survived every test until each got an invariant or a scripted schedule: stable checkpoints, the recent
+  acknowledgement, epochs before LSNs, the check that etcd answers, and a follower's reading of etcd.
+- No seed found the two faults of implicit locks in [versions-and-locks.md](versions-and-locks.md), because the workload has
+  no upsert and never uses the result of a rolled-back insert. The simulator varies schedules, not statements.
+
+## 100,000 seeds
+
+Seeds from 300,000 on at commit 89bc749: 88,000 `overlapping`, 8,000 `single`, 2,000 `no-standby` and 2,000
+`primary-crash`. None failed, in 43.5 million commits and 32,078 refusals. Another 100,000 seeds passed at 086eeb9.
+
+| path | times taken |
+|---|---|
+| takeover | 187089 |
+| eviction | 109084 |
+| admission | 487179 |
+| cancelled admission | 6065 |
+| handover | 21014 |
+| deposed primary | 35385 |
+| recovery | 310823 |
+| wait in pair recovery | 149671 |
+| lost compare-and-swap | 8108 |
+| repeated compare-and-swap | 26679 |
+| log truncation | 49147 |
+| rebuild of a diverged state | 6277 |
+| catch-up from the WAL | 220821 |
+| copy to an empty node | 232010 |
+| copy to a corrupt node | 10654 |
+| copy after WAL recycling | 32072 |
+| copy after a diverged checkpoint | 0 |
+| interrupted copy | 4876 |
+| WAL replaced after an interrupted install | 1419 |
+| checkpoint | 3152461 |
+| exit on a disk fault | 67349 |
+
+A copy after a diverged checkpoint never happened: the rule of stable checkpoints prevents it unless two disks lose data.
