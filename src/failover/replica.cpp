@@ -1,6 +1,7 @@
 #include "failover/replica.h"
 
 #include "common/overloaded.h"
+#include "failover/admin_server.h"
 #include "failover/role_controller.h"
 #include "storage/storage_error.h"
 
@@ -19,6 +20,7 @@ class Replica::Implementation {
   [[nodiscard]] ClientServerHandlers make_client_handlers();
   [[nodiscard]] PeerStatus make_peer_status() const;
   void handle_peer_request(const PeerRequest& request, std::unique_ptr<PeerChannel> channel);
+  AdminReply handle_admin_request(const AdminRequest& request);
   void handle_tick();
   void handle_verification_failure();
   void start_controller();
@@ -33,10 +35,11 @@ class Replica::Implementation {
   ClientServer clients_;
   ReplicaResources resources_;
   ConfigurationTracker tracker_;
-  // These three are absent after a fatal error.
+  // These are absent after a fatal error.
   std::optional<PeerMonitor> peers_;
   std::optional<PeerListener> listener_;
   std::optional<RoleController> controller_;
+  std::optional<AdminServer> admin_server_;
 };
 
 Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaOptions options)
@@ -68,6 +71,8 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
                       handle_peer_request(request, std::move(channel));
                     });
   start_controller();
+  admin_server_.emplace(
+      context_, [this](const AdminRequest& request) { return handle_admin_request(request); });
   tick_timer_.start_after(get_tick_interval(options_));
 }
 
@@ -100,8 +105,17 @@ void Replica::Implementation::handle_peer_request(const PeerRequest& request,
                         },
                         [&](const CopyRequest& copy) {
                           resources_.handle_copy_request(copy, std::move(channel));
+                        },
+                        [&](const AdminEnvelope& envelope) {
+                          admin_server_->accept_request(envelope, std::move(channel));
                         }},
              request);
+}
+
+// Runs in a task. The controller may be replaced whenever it suspends.
+AdminReply Replica::Implementation::handle_admin_request(const AdminRequest& request) {
+  return std::visit(Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); }},
+                    request);
 }
 
 void Replica::Implementation::handle_tick() {
@@ -113,6 +127,7 @@ void Replica::Implementation::handle_tick() {
   resources_.handle_tick(peers_->get_needed_lsn());
   peers_->handle_tick();
   listener_->handle_tick();
+  admin_server_->handle_tick();
   context_.role_event.notify_all();
   handle_verification_failure();
 }
@@ -167,6 +182,7 @@ void Replica::Implementation::stop_node(const std::string& message) {
   tick_timer_.cancel();
   resources_.end_incarnation();
   listener_.reset();
+  admin_server_.reset();
   controller_.reset();
   peers_.reset();
   on_fatal_error_(message);

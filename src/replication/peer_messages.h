@@ -35,7 +35,13 @@ struct CopyRequest {
   Incarnation source_incarnation{};
 };
 
-using PeerRequest = std::variant<WatchRequest, StreamRequest, CopyRequest>;
+// Comes from a command instead of a node, and is answered with one AdminReply. The request is
+// decoded separately, so that an unknown one gets an answer too (failover/admin_messages.h).
+struct AdminEnvelope {
+  std::string encoded_request;
+};
+
+using PeerRequest = std::variant<WatchRequest, StreamRequest, CopyRequest, AdminEnvelope>;
 
 // A heartbeat if it has no frames.
 struct FrameBatch {
