@@ -41,6 +41,10 @@ PageStore::PageStore(Scheduler& scheduler, Disk& disk, const PageStoreOptions& o
 
 PageStore::~PageStore() = default;
 
+void PageStore::prefetch_entries(std::span<const TreeKey> keys) const {
+  components_->trees.prefetch_entries(keys);
+}
+
 void PageStore::drop_tree(TreeId tree_id) { components_->trees.drop_tree(tree_id); }
 
 std::uint64_t PageStore::get_entry_count(TreeId tree_id) const {

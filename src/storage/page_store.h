@@ -50,6 +50,11 @@ struct ResidencyHint {
   std::string_view key;
 };
 
+struct TreeKey {
+  TreeId tree_id;
+  std::string_view key;
+};
+
 // Ordered trees of byte strings in a bounded buffer pool, with copy-on-write checkpoints. After a
 // crash the store reopens exactly as of its last committed checkpoint.
 //
@@ -69,6 +74,10 @@ class PageStore {
   // Defined in storage/tree_access.h:
   //   TreeSlot(PageStore&, TreeId, key, max_value_size)   read and then change one entry
   //   TreeCursor(PageStore&, TreeId)                      point reads and scans
+
+  // Brings what seeks for `keys` will read into the CPU's caches. The descents overlap, so a batch
+  // waits for memory about as long as one seek. Changes nothing, and ignores absent pages.
+  void prefetch_entries(std::span<const TreeKey> keys) const;
 
   // Empties the tree at once; its pages are freed in the background. Idempotent.
   void drop_tree(TreeId tree_id);

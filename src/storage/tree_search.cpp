@@ -84,6 +84,28 @@ FrameIndex TreeSet::find_resident_leaf(TreeId tree_id, std::string_view key) {
   return missing.page_id == kNoPage ? position.frame : kNoFrame;
 }
 
+void TreeSet::prefetch_entries(std::span<const TreeKey> keys) const {
+  absl::InlinedVector<std::pair<FrameIndex, std::string_view>, 16> descents;
+  for (const auto& [tree_id, key] : keys) {
+    const auto tree = trees_.find(tree_id);
+    if (tree == trees_.end()) continue;
+    descents.emplace_back(pool_.find_frame(tree->second.descriptor.root_page_id), key);
+  }
+  for (bool has_progress = true; std::exchange(has_progress, false);) {
+    for (auto& [frame, key] : descents) {
+      if (frame == kNoFrame) continue;
+      const TreeNode& node = get_node(std::exchange(frame, kNoFrame));
+      if (node.is_leaf()) {
+        node.prefetch_cell(node.search_key(key).index);
+        continue;
+      }
+      frame = pool_.find_frame(node.get_child(choose_child(node, {key, SeekMode::kExact})));
+      prefetch_searched_region(pool_.get_page(frame));
+      has_progress = true;
+    }
+  }
+}
+
 MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& request,
                                        LeafPosition& position) {
   const auto tree_iterator = trees_.find(tree_id);

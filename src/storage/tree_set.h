@@ -39,6 +39,8 @@ class TreeSet {
   FrameIndex load_leaf(TreeId tree_id, std::string_view key);
   // Returns the frame of the leaf that covers `key`, or kNoFrame if its path is not resident.
   FrameIndex find_resident_leaf(TreeId tree_id, std::string_view key);
+  // See PageStore::prefetch_entries.
+  void prefetch_entries(std::span<const TreeKey> keys) const;
 
   // `position` is the result of a kExact seek for `key`, with no change or eviction since.
   void put_entry(TreeId tree_id, std::string_view key, LeafPosition position,

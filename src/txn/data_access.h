@@ -58,6 +58,11 @@ class DataAccess {
   DataAccess& operator=(const DataAccess&) = delete;
 
   std::optional<Entry> read_entry(TreeId tree_id, std::string_view key, ReadMode mode);
+  // Makes reads, writes and scans that start at `keys` faster, if they follow soon. Worthwhile for
+  // two or more unrelated keys. Never suspends, and leaves every Entry valid.
+  void prefetch_entries(std::span<const TreeKey> keys) const {
+    manager_.versions.get_pages().prefetch_entries(keys);
+  }
   // Returns whether another transaction has written or erased `key` and published that after the
   // statement's snapshot.
   bool has_changed_since_snapshot(TreeId tree_id, std::string_view key);
