@@ -36,7 +36,7 @@ include(cmake/targets.cmake)
 
 # Each library depends only on libraries that precede it in this list.
 foreach(directory common io protocol stream storage txn sql session engine replication failover
-                  client node gateway bench cli)
+                  client fleet node gateway bench cli)
   add_subdirectory(src/${directory})
 endforeach()
 

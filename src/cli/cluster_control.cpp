@@ -14,6 +14,7 @@
 #include "cli/process.h"
 #include "io/directory.h"
 #include "io/tcp_acceptor.h"
+#include "node/fleet_client.h"
 
 namespace holdfast::cli {
 namespace {
@@ -227,6 +228,12 @@ ClusterLayout start_cluster(const std::filesystem::path& directory,
     started_processes.push_back({process, start_process(layout, *process)});
   }
   wait_until_ready(layout, started_processes);
+  if (!down_processes.empty() && down_processes.front() == &layout.get_etcd()) {
+    FleetClient({.endpoints = {layout.get_etcd().get_client_address()}})
+        .update_directory([&](FleetDirectory& fleet) {
+          if (fleet.nodes.empty()) fleet = layout.build_initial_directory();
+        });
+  }
   std::move(stop_on_failure).Cancel();
   return layout;
 }

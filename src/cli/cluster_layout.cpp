@@ -107,6 +107,9 @@ void ClusterLayout::create_files() const {
     for (const ProcessLayout& node : pair.nodes) write_node_config(pair, node);
   }
   for (const ProcessLayout& gateway : gateways_) write_gateway_config(gateway);
+  write_private_file(get_admin_config_path(),
+                     fmt::format("etcd_endpoints = [\"{}\"]\ncluster_secret_file = \"../{}\"\n",
+                                 etcd_.get_client_address(), kClusterSecretPath));
   store_options();
 }
 
@@ -150,6 +153,27 @@ std::vector<std::string> ClusterLayout::build_command_line(const ProcessLayout& 
   return {program,         "node",
           "--config",      process.config_path,
           "--buffer-pool", format_size(options_.buffer_pool_size)};
+}
+
+std::filesystem::path ClusterLayout::get_admin_config_path() const {
+  return directory_ / "config/admin.toml";
+}
+
+FleetDirectory ClusterLayout::build_initial_directory() const {
+  FleetDirectory directory;
+  for (const PairLayout& pair : pairs_) {
+    directory.pairs[pair.name] = {.spare_count = options_.spare_count};
+    for (const ProcessLayout& node : pair.nodes) {
+      directory.nodes[node.name] = {{.name = node.name,
+                                     .client_address = node.get_client_address(),
+                                     .peer_address = node.get_peer_address(),
+                                     .status_address = node.get_status_address(),
+                                     .machine = node.name},
+                                    NodeState::kAssigned,
+                                    pair.name};
+    }
+  }
+  return directory;
 }
 
 std::string ClusterLayout::build_uri(const PairLayout& pair) const {

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "fleet/directory.h"
+
 namespace holdfast::cli {
 
 struct ClusterOptions {
@@ -60,6 +62,10 @@ class ClusterLayout {
   // Returns etcd, the nodes and the gateways, in that order.
   [[nodiscard]] std::vector<const ProcessLayout*> list_processes() const;
   [[nodiscard]] std::vector<std::string> build_command_line(const ProcessLayout& process) const;
+  // Returns the file with the options of administrative commands.
+  [[nodiscard]] std::filesystem::path get_admin_config_path() const;
+  // Returns the pairs and nodes that the cluster is created with.
+  [[nodiscard]] FleetDirectory build_initial_directory() const;
   // The result contains the password.
   [[nodiscard]] std::string build_uri(const PairLayout& pair) const;
 

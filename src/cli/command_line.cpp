@@ -14,6 +14,7 @@
 #include "cli/bench_options.h"
 #include "cli/cluster_control.h"
 #include "cli/cluster_status.h"
+#include "cli/command.h"
 #include "cli/option_values.h"
 #include "cli/process.h"
 #include "cli/server_options.h"
@@ -24,35 +25,6 @@ namespace holdfast::cli {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
-
-// Adds a command whose options are `definitions`. They are applied before `run_command` is called.
-CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
-                      std::vector<OptionDefinition> definitions,
-                      std::function<void()> run_command) {
-  CLI::App& command = *parent.add_subcommand(name, description);
-  for (const OptionDefinition& definition : definitions) {
-    CLI::Option& option = *command.add_option(definition.get_flag());
-    option.description(definition.description);
-    option.type_name(definition.value_name + (definition.is_required ? " (required)" : ""));
-    if (definition.kind == OptionKind::kList) option.take_all()->allow_extra_args();
-  }
-  command.callback(
-      [&command, definitions = std::move(definitions), run_command = std::move(run_command)] {
-        FlagValues flag_values;
-        for (const OptionDefinition& definition : definitions) {
-          const CLI::Option& option = *command.get_option(definition.get_flag());
-          if (!option.empty()) flag_values[definition.key] = option.results();
-        }
-        std::optional<std::filesystem::path> config_path;
-        if (const CLI::Option* option = command.get_option_no_throw("--config");
-            option != nullptr && !option->empty()) {
-          config_path = option->results().front();
-        }
-        apply_options(definitions, flag_values, config_path);
-        run_command();
-      });
-  return command;
-}
 
 // Log lines are written by another thread, so that a slow disk or pipe never stalls an event loop.
 void start_logging(const std::string& process_name, spdlog::level::level_enum level) {
@@ -79,9 +51,11 @@ void run_command(const GatewayCommand& command) {
 template <typename Command>
 void add_server_command(CLI::App& parent, const std::string& name, const std::string& description) {
   const auto command = std::make_shared<Command>();
-  add_command(parent, name, description, define_options(*command),
-              [command] { run_command(*command); })
-      .add_option("--config")
+  const auto config_path = std::make_shared<std::optional<std::string>>();
+  add_command(
+      parent, name, description, define_options(*command), [command] { run_command(*command); },
+      [config_path] { return *config_path; })
+      .add_option("--config", *config_path)
       ->description("TOML file of options; --data-dir is the key data_dir. Flags override it")
       ->type_name("PATH");
 }

@@ -102,6 +102,14 @@ OptionDefinition define_trusted_networks(TrustedNetworks& networks) {
   return definition;
 }
 
+OptionDefinition define_etcd_endpoints(EtcdOptions& etcd, const TrustedNetworks& networks) {
+  return define_list("etcd_endpoints", "IP:PORT", "Client address of each etcd member",
+                     [&](const std::string& text) {
+                       etcd.endpoints.push_back(
+                           networks.parse_address(std::string(absl::StripPrefix(text, "http://"))));
+                     });
+}
+
 spdlog::level::level_enum parse_log_level(const std::string& text) {
   if (text != "debug" && text != "info" && text != "warning" && text != "error") {
     throw std::invalid_argument(
@@ -160,11 +168,7 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                      networks),
       define_list("peers", "NAME=IP:PORT", "Name and peer address of each other node of the pair",
                   [&](const std::string& text) { add_peer(replica, networks, text); }),
-      define_list("etcd_endpoints", "IP:PORT", "Client address of each etcd member",
-                  [&](const std::string& text) {
-                    node.etcd_endpoints.push_back(
-                        networks.parse_address(std::string(absl::StripPrefix(text, "http://"))));
-                  }),
+      define_etcd_endpoints(node.etcd, networks),
       define_cluster_secret(replica.cluster_secret),
       define_name("user", append_default("Database user", node.user), node.user),
       define_secret("password_file", "the user's password", node.password, 1),
@@ -218,6 +222,14 @@ std::vector<OptionDefinition> define_options(GatewayCommand& command) {
                       gateway.startup_timeout),
       define_path("ready_file", "File to create once connections are accepted", command.ready_file),
       define_log_level(command.log_level),
+  };
+}
+
+std::vector<OptionDefinition> define_options(AdminOptions& options) {
+  return {
+      define_trusted_networks(options.trusted_networks),
+      define_etcd_endpoints(options.etcd, options.trusted_networks),
+      define_cluster_secret(options.cluster_secret),
   };
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
-// The options of `holdfast node` and `holdfast gateway`. The definitions write to the command that
-// they were made for, and their descriptions show its initial values as the defaults.
+// The options of `holdfast node`, `holdfast gateway` and the administrative commands. The
+// definitions write to the object that they were made for, and their descriptions show its initial
+// values as the defaults.
 
 #include <spdlog/common.h>
 
@@ -28,6 +29,14 @@ struct GatewayCommand {
   spdlog::level::level_enum log_level = spdlog::level::info;
 };
 
+// What every administrative command needs to reach a fleet.
+struct AdminOptions {
+  EtcdOptions etcd;
+  std::string cluster_secret;
+  TrustedNetworks trusted_networks;
+};
+
+std::vector<OptionDefinition> define_options(AdminOptions& options);
 std::vector<OptionDefinition> define_options(NodeCommand& command);
 std::vector<OptionDefinition> define_options(GatewayCommand& command);
 

@@ -1,1 +1,2 @@
-holdfast_add_library(node holdfast_io holdfast_engine holdfast_failover nlohmann_json::nlohmann_json)
+holdfast_add_library(node holdfast_io holdfast_engine holdfast_failover holdfast_fleet
+                     nlohmann_json::nlohmann_json)

@@ -65,8 +65,8 @@ void run_node(NodeOptions options) {
   };
   TcpNetwork network(loop);
   SystemRandom random;
-  EtcdConfigurationStore configuration_store(loop, scheduler, options.etcd_endpoints,
-                                             "/holdfast/pairs/" + options.replica.pair_name);
+  EtcdConfigurationStore configuration_store(loop, scheduler, options.etcd,
+                                             make_record_key(options.replica.pair_name));
   Replica replica(
       {.scheduler = scheduler,
        .network = network,

@@ -2,9 +2,9 @@
 
 #include <filesystem>
 #include <string>
-#include <vector>
 
 #include "engine/engine_limits.h"
+#include "node/etcd_client.h"
 #include "replication/replica_options.h"
 
 namespace holdfast {
@@ -13,7 +13,7 @@ struct NodeOptions {
   ReplicaOptions replica;  // run_node sets the logger.
   EngineLimits limits;
   std::filesystem::path data_directory;
-  std::vector<std::string> etcd_endpoints;
+  EtcdOptions etcd;
   std::string status_address;  // Empty: no status endpoint.
   std::string user = "holdfast";
   std::string password;

@@ -28,7 +28,8 @@ class EtcdConfigurationStoreTest : public SystemLoopTest {
          "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
          "--initial-cluster=default=" + peer_url},
         directory / "log", directory / "pid");
-    EtcdConfigurationStore probe(loop, scheduler, {client_port.get_address()}, "probe");
+    EtcdConfigurationStore probe(loop, scheduler, {.endpoints = {client_port.get_address()}},
+                                 "probe");
     run_task([&] {
       while (!probe.read_value(kTimeout)) scheduler.sleep_for(std::chrono::milliseconds(10));
     });
@@ -51,7 +52,10 @@ class EtcdConfigurationStoreTest : public SystemLoopTest {
   ReservedPort peer_port;
   std::optional<cli::Process> etcd;
   EtcdConfigurationStore store{
-      loop, scheduler, {unused_port.get_address(), client_port.get_address()}, "/holdfast/test"};
+      loop,
+      scheduler,
+      {.endpoints = {unused_port.get_address(), client_port.get_address()}},
+      "/holdfast/test"};
 };
 
 TEST_F(EtcdConfigurationStoreTest, WritesOnlyAtTheExpectedRevision) {
@@ -83,8 +87,8 @@ TEST_F(EtcdConfigurationStoreTest, ReturnsNothingWhileEtcdIsPaused) {
 }
 
 TEST_F(EtcdConfigurationStoreTest, UsesLateAnswersWhenEveryRequestTimesOut) {
-  EtcdConfigurationStore single_endpoint_store(loop, scheduler, {client_port.get_address()},
-                                               "late");
+  EtcdConfigurationStore single_endpoint_store(loop, scheduler,
+                                               {.endpoints = {client_port.get_address()}}, "late");
   run_task([&] {
     // etcd runs only between the calls, so no call gets the answer to its own request.
     const auto repeat_call = [&](const auto& call) {

@@ -1,4 +1,4 @@
-#include "node/etcd_configuration_store.h"
+#include "node/etcd_client.h"
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
@@ -33,32 +33,37 @@ StoredValue parse_range_response(const json& response) {
 
 }  // namespace
 
-EtcdConfigurationStore::EtcdConfigurationStore(SystemEventLoop& loop, Scheduler& scheduler,
-                                               std::vector<std::string> endpoints,
-                                               const std::string& key)
+EtcdClient::EtcdClient(SystemEventLoop& loop, Scheduler& scheduler, EtcdOptions options)
     : loop_(loop),
-      endpoints_(std::move(endpoints)),
-      encoded_key_(absl::Base64Escape(key)),
+      endpoints_(std::move(options.endpoints)),
       inbox_(std::make_shared<Inbox>(Signal(scheduler))) {
   HOLDFAST_CHECK(!endpoints_.empty());
 }
 
-std::optional<StoredValue> EtcdConfigurationStore::read_value(Duration timeout) {
-  return call_etcd("/v3/kv/range", {{"key", encoded_key_}}, timeout, parse_range_response);
+std::optional<StoredValue> EtcdClient::read_value(const std::string& key, Duration timeout) {
+  return call_etcd("/v3/kv/range", {{"key", absl::Base64Escape(key)}}, timeout,
+                   parse_range_response);
 }
 
-std::optional<StoredValue> EtcdConfigurationStore::compare_and_swap(std::int64_t expected_revision,
-                                                                    const std::string& value,
-                                                                    Duration timeout) {
+std::optional<StoredValue> EtcdClient::read_revision(const std::string& key, Duration timeout) {
+  return call_etcd("/v3/kv/range", {{"key", absl::Base64Escape(key)}, {"keys_only", true}}, timeout,
+                   parse_range_response);
+}
+
+std::optional<StoredValue> EtcdClient::compare_and_swap(const std::string& key,
+                                                        std::int64_t expected_revision,
+                                                        const std::string& value,
+                                                        Duration timeout) {
+  const std::string encoded_key = absl::Base64Escape(key);
   // etcd ignores unknown fields, so a misspelled comparison would write unconditionally.
   json transaction;
-  transaction["compare"][0] = {{"key", encoded_key_},
+  transaction["compare"][0] = {{"key", encoded_key},
                                {"target", "MOD"},
                                {"result", "EQUAL"},
                                {"mod_revision", std::to_string(expected_revision)}};
-  transaction["success"][0]["request_put"] = {{"key", encoded_key_},
+  transaction["success"][0]["request_put"] = {{"key", encoded_key},
                                               {"value", absl::Base64Escape(value)}};
-  transaction["failure"][0]["request_range"] = {{"key", encoded_key_}};
+  transaction["failure"][0]["request_range"] = {{"key", encoded_key}};
 
   return call_etcd("/v3/kv/txn", transaction, timeout, [&](const json& response) {
     if (!response.value("succeeded", false)) {
@@ -69,9 +74,9 @@ std::optional<StoredValue> EtcdConfigurationStore::compare_and_swap(std::int64_t
   });
 }
 
-std::optional<StoredValue> EtcdConfigurationStore::call_etcd(const std::string& path,
-                                                             const json& body, Duration timeout,
-                                                             const ResponseParser& parse_response) {
+std::optional<StoredValue> EtcdClient::call_etcd(const std::string& path, const json& body,
+                                                 Duration timeout,
+                                                 const ResponseParser& parse_response) {
   const TimePoint deadline = loop_.get_time() + timeout;
   for (std::size_t attempt_count = 0; attempt_count < endpoints_.size(); ++attempt_count) {
     const Duration remaining_time = deadline - loop_.get_time();
@@ -102,7 +107,7 @@ std::optional<StoredValue> EtcdConfigurationStore::call_etcd(const std::string& 
   return std::nullopt;
 }
 
-HttpResult EtcdConfigurationStore::wait_for_result(HttpRequest request) {
+HttpResult EtcdClient::wait_for_result(HttpRequest request) {
   const Duration timeout = request.timeout;
   const TimePoint deadline = loop_.get_time() + timeout;
   const std::string body = request.json_body;
@@ -135,7 +140,7 @@ HttpResult EtcdConfigurationStore::wait_for_result(HttpRequest request) {
 }
 
 // A member that has missed an election may serve an old value.
-void EtcdConfigurationStore::check_raft_term(const json& response) {
+void EtcdClient::check_raft_term(const json& response) {
   const std::int64_t raft_term = parse_integer(response.at("header").at("raft_term"));
   if (raft_term < highest_raft_term_) {
     throw std::runtime_error(

@@ -1,0 +1,23 @@
+#pragma once
+
+// The frame of the commands that administer a fleet. For example:
+//
+//   add_admin_command(program, "count", "Count the pairs", {}, [](const AdminOptions& options) {
+//     FleetClient fleet(options.etcd);
+//     fmt::print("{}\n", fleet.fetch_directory().pairs.size());
+//   });
+
+#include "cli/command.h"
+#include "cli/server_options.h"
+#include "node/fleet_client.h"
+
+namespace holdfast::cli {
+
+// Adds a command with `definitions` and the options of AdminOptions. They come from flags, and from
+// the file that --config names or the one of the local cluster in --data-dir.
+CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
+                            const std::string& description,
+                            std::vector<OptionDefinition> definitions,
+                            std::function<void(const AdminOptions&)> run_command);
+
+}  // namespace holdfast::cli

@@ -1,0 +1,1 @@
+holdfast_add_library(fleet holdfast_common nlohmann_json::nlohmann_json)

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "common/scheduler.h"
+#include "failover/configuration_store.h"
+#include "io/system_event_loop.h"
+#include "node/http_client.h"
+
+namespace holdfast {
+
+// How a process reaches etcd.
+struct EtcdOptions {
+  std::vector<std::string> endpoints;  // The client addresses of one etcd cluster; at least one.
+};
+
+// A client of etcd's v3 JSON gateway. Requests go to one endpoint until it fails, and then to the
+// next, within the same timeout if any of it remains.
+//
+// A request continues after its caller's timeout, and its answer serves the next equal request. So
+// a caller that retries makes progress even if etcd is always slower than that timeout.
+class EtcdClient {
+ public:
+  EtcdClient(SystemEventLoop& loop, Scheduler& scheduler, EtcdOptions options);
+
+  // These have the contracts of ConfigurationStore.
+  std::optional<StoredValue> read_value(const std::string& key, Duration timeout);
+  std::optional<StoredValue> compare_and_swap(const std::string& key,
+                                              std::int64_t expected_revision,
+                                              const std::string& value, Duration timeout);
+  // Like read_value, but leaves the value empty.
+  std::optional<StoredValue> read_revision(const std::string& key, Duration timeout);
+
+ private:
+  // Throws a std::exception if the response is malformed.
+  using ResponseParser = std::function<StoredValue(const nlohmann::json&)>;
+
+  struct LateAnswer {
+    HttpResult result;
+    TimePoint expiry_time;
+  };
+  // Shared with the HTTP callbacks, which still run if a task is cancelled or times out.
+  struct Inbox {
+    Signal result_arrived;
+    std::map<std::string, LateAnswer> late_answers_by_request_body;
+  };
+
+  std::optional<StoredValue> call_etcd(const std::string& path, const nlohmann::json& body,
+                                       Duration timeout, const ResponseParser& parse_response);
+  HttpResult wait_for_result(HttpRequest request);
+  void check_raft_term(const nlohmann::json& response);
+
+  SystemEventLoop& loop_;
+  std::vector<std::string> endpoints_;
+  std::size_t endpoint_index_ = 0;
+  std::int64_t highest_raft_term_ = 0;
+  bool is_failing_ = false;
+  std::shared_ptr<Inbox> inbox_;
+  HttpClient http_client_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,129 @@
+#include "node/fleet_client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "io/system_random.h"
+#include "node/etcd_configuration_store.h"
+#include "node/status_server.h"
+
+namespace holdfast {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr const char* kDirectoryKey = "/holdfast/directory";
+// After this time, the request is repeated at the next endpoint.
+constexpr Duration kAttemptTimeout = milliseconds(500);
+constexpr Duration kRetryDelay = milliseconds(50);
+constexpr Duration kMaxConflictDelay = std::chrono::seconds(2);
+constexpr Duration kStatusTimeout = milliseconds(500);
+
+}  // namespace
+
+FleetClient::FleetClient(EtcdOptions options, Duration timeout)
+    : options_(std::move(options)),
+      timeout_(timeout),
+      scheduler_(loop_, [](const std::exception_ptr& failure) { std::rethrow_exception(failure); }),
+      etcd_(loop_, scheduler_, options_) {}
+
+const FleetDirectory& FleetClient::fetch_directory() {
+  const auto read_revision = [&](Duration timeout) {
+    return etcd_.read_revision(kDirectoryKey, timeout);
+  };
+  if (call_etcd(read_revision).revision > directory_revision_) {
+    learn_directory(
+        call_etcd([&](Duration timeout) { return etcd_.read_value(kDirectoryKey, timeout); }));
+  }
+  return directory_;
+}
+
+const FleetDirectory& FleetClient::update_directory(
+    const std::function<void(FleetDirectory&)>& change) {
+  for (Duration max_delay = kRetryDelay;; max_delay = std::min(2 * max_delay, kMaxConflictDelay)) {
+    FleetDirectory changed_directory = fetch_directory();
+    change(changed_directory);
+    if (changed_directory == directory_) return directory_;
+    const std::string value = format_directory(changed_directory);
+    const StoredValue stored = call_etcd([&](Duration timeout) {
+      return etcd_.compare_and_swap(kDirectoryKey, directory_revision_, value, timeout);
+    });
+    if (stored.revision < directory_revision_) {
+      throw std::runtime_error(
+          fmt::format("the revision of the fleet directory decreased from {} to {}; if etcd was "
+                      "restored or replaced, restart this process",
+                      directory_revision_, stored.revision));
+    }
+    learn_directory(stored);
+    if (stored.value == value) return directory_;
+    // The jitter spreads the writes of nodes that start together.
+    std::this_thread::sleep_for(
+        Duration(SystemRandom().generate_value<std::uint32_t>() % max_delay.count()));
+  }
+}
+
+std::optional<VersionedConfiguration> FleetClient::fetch_record(const std::string& pair_name) {
+  const StoredValue stored = call_etcd(
+      [&](Duration timeout) { return etcd_.read_value(make_record_key(pair_name), timeout); });
+  if (stored.revision == 0) return std::nullopt;
+  return VersionedConfiguration{parse_configuration(stored.value), stored.revision};
+}
+
+bool FleetClient::write_record(const std::string& pair_name, std::int64_t expected_revision,
+                               const Configuration& record) {
+  const std::string value = format_configuration(record);
+  const StoredValue stored = call_etcd([&](Duration timeout) {
+    return etcd_.compare_and_swap(make_record_key(pair_name), expected_revision, value, timeout);
+  });
+  return stored.value == value;
+}
+
+std::vector<nlohmann::json> FleetClient::fetch_statuses(const std::vector<DirectoryNode>& nodes) {
+  if (!status_client_) status_client_.emplace();
+  std::vector<std::future<HttpResult>> results;
+  results.reserve(nodes.size());
+  for (const DirectoryNode& node : nodes) {
+    results.push_back(status_client_->send_request(
+        {.address = node.status_address, .path = kStatusPath, .timeout = kStatusTimeout}));
+  }
+  std::vector<nlohmann::json> statuses(nodes.size());
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    auto status =
+        nlohmann::json::parse(results[index].get().body, nullptr, /*allow_exceptions=*/false);
+    if (status.is_object() && status["name"] == nodes[index].name) {
+      statuses[index] = std::move(status);
+    }
+  }
+  return statuses;
+}
+
+StoredValue FleetClient::call_etcd(
+    const std::function<std::optional<StoredValue>(Duration)>& send_request) {
+  const TimePoint deadline = loop_.get_time() + timeout_;
+  std::optional<StoredValue> answer;
+  const Task task = scheduler_.start_task([&] {
+    for (answer = send_request(kAttemptTimeout); !answer && loop_.get_time() < deadline;
+         answer = send_request(kAttemptTimeout)) {
+      scheduler_.sleep_for(kRetryDelay);
+    }
+    loop_.request_stop();
+  });
+  loop_.run_until_stopped();
+  if (!answer) {
+    throw EtcdUnavailableError(
+        fmt::format("etcd at {} did not answer within {} ms", fmt::join(options_.endpoints, ", "),
+                    std::chrono::duration_cast<milliseconds>(timeout_).count()));
+  }
+  return std::move(*answer);
+}
+
+void FleetClient::learn_directory(const StoredValue& stored) {
+  if (stored.revision <= directory_revision_) return;
+  directory_ = parse_directory(stored.value);
+  directory_revision_ = stored.revision;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "failover/configuration.h"
+#include "fleet/directory.h"
+#include "node/etcd_client.h"
+
+namespace holdfast {
+
+// No etcd endpoint answered in time. A write may still take effect.
+class EtcdUnavailableError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Blocking access to the fleet directory, the pairs' records and the nodes' status endpoints, for
+// commands and background threads. The functions that use etcd throw EtcdUnavailableError after
+// `timeout`. One thread at a time may use the client.
+class FleetClient {
+ public:
+  explicit FleetClient(EtcdOptions options, Duration timeout = std::chrono::seconds(10));
+
+  // Transfers the directory only if it has changed. Never returns an older one than before. The
+  // reference is valid until the next call.
+  const FleetDirectory& fetch_directory();
+  // Applies `change` to the current directory and stores the result, unless it is equal. Repeats
+  // both if another process wrote first. `change` may throw to refuse.
+  const FleetDirectory& update_directory(const std::function<void(FleetDirectory&)>& change);
+
+  // Returns nothing if the pair has no record yet.
+  std::optional<VersionedConfiguration> fetch_record(const std::string& pair_name);
+  // Stores `record` if the pair's record is at `expected_revision`, which is 0 if there is none.
+  // Returns whether `record` is the pair's record afterwards.
+  bool write_record(const std::string& pair_name, std::int64_t expected_revision,
+                    const Configuration& record);
+
+  // Asks `nodes` concurrently, for at most half a second. Returns their status documents in the
+  // same order, with null for each node that does not answer under its name.
+  std::vector<nlohmann::json> fetch_statuses(const std::vector<DirectoryNode>& nodes);
+
+ private:
+  StoredValue call_etcd(const std::function<std::optional<StoredValue>(Duration)>& send_request);
+  void learn_directory(const StoredValue& stored);
+
+  EtcdOptions options_;
+  Duration timeout_;
+  SystemEventLoop loop_;
+  Scheduler scheduler_;
+  EtcdClient etcd_;
+  std::optional<HttpClient> status_client_;  // Has a thread, so it is created on first use.
+  FleetDirectory directory_;
+  std::int64_t directory_revision_ = 0;
+};
+
+}  // namespace holdfast
