@@ -143,6 +143,7 @@ std::vector<std::string> ClusterLayout::build_command_line(const ProcessLayout& 
             "--initial-cluster=holdfast=" + peer_url,
             "--heartbeat-interval=20",
             "--election-timeout=200",
+            "--auto-compaction-retention=1h",
             "--logger=zap"};
   }
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");

@@ -195,6 +195,8 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                       replica.checkpoint_interval),
       define_size("checkpoint_wal_size", "WAL size that starts a checkpoint",
                   replica.checkpoint_wal_size),
+      define_duration("progress_interval", "How often the last commit is recorded in etcd",
+                      replica.progress_interval),
       define_duration("verification_interval", "Pause between verifications of the data file",
                       replica.verification_interval),
       define_size("wal_retention_size", "WAL kept for absent followers",

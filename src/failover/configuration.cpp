@@ -28,7 +28,8 @@ std::string format_configuration(const Configuration& configuration) {
               {"standby", configuration.standby ? format_member(*configuration.standby) : Json()},
               {"start_epoch", configuration.start_position.epoch},
               {"start_lsn", configuration.start_position.lsn},
-              {"published_lsn", configuration.published_lsn}}
+              {"published_lsn", configuration.published_lsn},
+              {"write_time", configuration.write_time.time_since_epoch() / std::chrono::seconds(1)}}
       .dump();
 }
 
@@ -41,12 +42,14 @@ Configuration parse_configuration(std::string_view text) {
                       kConfigurationFormatVersion));
     }
     const Json& standby = json.at("standby");
-    return {.epoch = json.at("epoch"),
-            .data_id = json.at("data_id"),
-            .primary = parse_member(json.at("primary")),
-            .standby = standby.is_null() ? std::nullopt : std::optional(parse_member(standby)),
-            .start_position = {json.at("start_epoch"), json.at("start_lsn")},
-            .published_lsn = json.at("published_lsn")};
+    return {
+        .epoch = json.at("epoch"),
+        .data_id = json.at("data_id"),
+        .primary = parse_member(json.at("primary")),
+        .standby = standby.is_null() ? std::nullopt : std::optional(parse_member(standby)),
+        .start_position = {json.at("start_epoch"), json.at("start_lsn")},
+        .published_lsn = json.at("published_lsn"),
+        .write_time = WallTime(std::chrono::seconds(json.at("write_time").get<std::int64_t>()))};
   } catch (const Json::exception& error) {
     throw std::runtime_error(
         fmt::format("the pair's configuration record is invalid: {}", error.what()));

@@ -5,12 +5,13 @@
 #include <string>
 #include <string_view>
 
+#include "common/event_loop.h"
 #include "common/ids.h"
 #include "replication/member.h"
 
 namespace holdfast {
 
-// A pair's record in the configuration store. Every change increments the epoch.
+// A pair's record in the configuration store. Every change of members increments the epoch.
 struct Configuration {
   Epoch epoch{};
   DataId data_id{};
@@ -18,9 +19,11 @@ struct Configuration {
   std::optional<Member> standby;
   // Durable on every member before the record was written. A pair recovers only from a log that
   // has it; for the only member, a log that ends in its epoch at or after published_lsn suffices.
+  // While there is a standby, it also advances within the epoch (failover/progress_recorder.h).
   Position start_position;
   // Without a standby: the commit records up to this LSN are published, and later ones are void.
   Lsn published_lsn{};
+  WallTime write_time;  // In whole seconds. Only for operators.
 
   friend bool operator==(const Configuration&, const Configuration&) = default;
 };

@@ -33,19 +33,40 @@ bool ConfigurationTracker::check_availability() {
   return has_recent_answer || handle_answer(store_.read_value(context_.options.store_timeout));
 }
 
-bool ConfigurationTracker::write_configuration(const Configuration& next) {
+bool ConfigurationTracker::write_configuration(Configuration next) {
+  set_write_time(next);
   const std::string value = format_configuration(next);
-  for (int attempt_count = 0; get_epoch() < next.epoch; ++attempt_count) {
-    if (attempt_count == 1) {
+  bool has_warned = false;
+  while (get_epoch() < next.epoch) {
+    // No earlier attempt can still land, because it expected an earlier revision.
+    if (latest_ && latest_->configuration.standby &&
+        next.start_position < latest_->configuration.start_position) {
+      return false;
+    }
+    const std::int64_t revision = latest_ ? latest_->revision : 0;
+    handle_answer(store_.compare_and_swap(revision, value, context_.options.store_timeout));
+    if (latest_ && latest_->revision != revision) continue;
+    if (!std::exchange(has_warned, true)) {
       context_.logger.warn(
           "the configuration store has not confirmed epoch {}; repeating the write",
           to_integer(next.epoch));
     }
-    handle_answer(store_.compare_and_swap(latest_ ? latest_->revision : 0, value,
-                                          context_.options.store_timeout));
-    if (get_epoch() < next.epoch) context_.scheduler.sleep_for(get_tick_interval(context_.options));
+    context_.scheduler.sleep_for(get_tick_interval(context_.options));
   }
   return latest_->configuration == next;
+}
+
+void ConfigurationTracker::advance_start_position(Position position) {
+  Configuration next = latest_->configuration;
+  next.start_position = position;
+  set_write_time(next);
+  handle_answer(store_.compare_and_swap(latest_->revision, format_configuration(next),
+                                        context_.options.store_timeout));
+}
+
+void ConfigurationTracker::set_write_time(Configuration& configuration) const {
+  configuration.write_time =
+      std::chrono::floor<std::chrono::seconds>(context_.loop.get_wall_time());
 }
 
 bool ConfigurationTracker::handle_answer(const std::optional<StoredValue>& answer) {

@@ -24,7 +24,10 @@ class ConfigurationTracker {
   bool check_availability();
   // Writes `next` over the record of the preceding epoch, and returns whether it took effect.
   // Suspends until that is certain, however long it takes: an unanswered write may land later.
-  bool write_configuration(const Configuration& next);
+  // Fails if a pair's start position has meanwhile advanced beyond that of `next`.
+  bool write_configuration(Configuration next);
+  // Makes one attempt to write the latest record with a later start position. Suspends.
+  void advance_start_position(Position position);
 
   // Returns whether the store has ever answered. Only then does an absent record mean anything.
   [[nodiscard]] bool has_answer() const { return answer_time_.has_value(); }
@@ -34,6 +37,7 @@ class ConfigurationTracker {
 
  private:
   void poll_store();
+  void set_write_time(Configuration& configuration) const;
   bool handle_answer(const std::optional<StoredValue>& answer);
   void learn_configuration(VersionedConfiguration versioned);
 

@@ -2,6 +2,7 @@
 
 #include "common/overloaded.h"
 #include "failover/admin_server.h"
+#include "failover/progress_recorder.h"
 #include "failover/role_controller.h"
 #include "storage/storage_error.h"
 
@@ -35,6 +36,7 @@ class Replica::Implementation {
   ClientServer clients_;
   ReplicaResources resources_;
   ConfigurationTracker tracker_;
+  ProgressRecorder progress_recorder_{context_, resources_, tracker_};
   // These are absent after a fatal error.
   std::optional<PeerMonitor> peers_;
   std::optional<PeerListener> listener_;
@@ -132,14 +134,19 @@ void Replica::Implementation::handle_tick() {
   handle_verification_failure();
 }
 
-// Damage that only the verification has found waits until a peer can replace this node.
+// Damage that no statement has needed waits until a peer can replace or repair this node.
 void Replica::Implementation::handle_verification_failure() {
   const LocalData* data = resources_.get_data();
   if (data == nullptr || !data->get_verifier().get_failure()) return;
+  const PeerStatus self = make_peer_status();
+  if (self.log.condition != DataCondition::kIntact) return;
   const ReplicaStatus status = get_status();
   const bool is_member =
       status.primary_name == options_.node_name || status.standby_name == options_.node_name;
-  if (is_member && !status.is_in_sync) return;
+  if (is_member && !status.is_in_sync &&
+      !should_repair_only_member(self, peers_->get_live_statuses())) {
+    return;
+  }
   // The copy outlives the data, which the handler closes.
   handle_task_failure(std::exception_ptr(data->get_verifier().get_failure()));
 }

@@ -10,9 +10,18 @@ ReplicaResources::ReplicaResources(NodeContext& context, ClientServer& clients,
 
 void ReplicaResources::open_data() {
   HOLDFAST_CHECK(!data_);
+  has_opened_log_ = false;
   data_ = LocalData::open_directory(context_);
   condition_ = data_ ? DataCondition::kIntact : DataCondition::kEmpty;
   if (data_) source_ = std::make_unique<StreamSource>(context_, *data_);
+}
+
+void ReplicaResources::open_log() {
+  has_opened_log_ = true;
+  data_ = LocalData::open_directory(context_);
+  if (!data_) return;
+  condition_ = DataCondition::kLogOnly;
+  source_ = std::make_unique<StreamSource>(context_, *data_);
 }
 
 void ReplicaResources::end_incarnation() {
@@ -73,7 +82,7 @@ void ReplicaResources::handle_copy_request(const CopyRequest& request,
 }
 
 void ReplicaResources::handle_tick(Lsn needed_lsn) {
-  if (condition_ != DataCondition::kIntact) return;
+  if (!has_log()) return;
   data_->handle_tick();
   if (primary_) primary_->handle_tick();
   if (receiver_) receiver_->handle_tick();
@@ -82,12 +91,17 @@ void ReplicaResources::handle_tick(Lsn needed_lsn) {
 }
 
 LogDescription ReplicaResources::describe_log() const {
-  if (condition_ != DataCondition::kIntact) return {.condition = condition_};
-  return data_->get_log().get_description();
+  LogDescription description = has_log() ? data_->get_log().get_description() : LogDescription{};
+  description.condition = condition_;
+  return description;
+}
+
+bool ReplicaResources::has_log() const {
+  return condition_ == DataCondition::kIntact || condition_ == DataCondition::kLogOnly;
 }
 
 bool ReplicaResources::can_serve(Incarnation incarnation) const {
-  return condition_ == DataCondition::kIntact && incarnation == context_.self.incarnation;
+  return has_log() && incarnation == context_.self.incarnation;
 }
 
 }  // namespace holdfast

@@ -22,6 +22,9 @@ class ReplicaResources {
 
   // Precondition: the data is closed. Suspends.
   void open_data();
+  // Opens corrupt data so that other nodes can follow its log. Suspends, and throws CorruptionError
+  // if the log or the checkpoint's structure is damaged. Precondition: can_open_log().
+  void open_log();
   // Stops serving and following, and renews the incarnation. Does not wait for the disk.
   void end_incarnation();
   // Destroys every part. `condition` is kClosed or kCorrupt.
@@ -45,18 +48,24 @@ class ReplicaResources {
   void handle_tick(Lsn needed_lsn);
 
   [[nodiscard]] LogDescription describe_log() const;
+  // Returns whether the data is corrupt and open_log() has not been tried.
+  [[nodiscard]] bool can_open_log() const {
+    return condition_ == DataCondition::kCorrupt && !has_opened_log_;
+  }
   [[nodiscard]] LocalData* get_data() const { return data_.get(); }
   [[nodiscard]] StreamSource* get_source() const { return source_.get(); }
   [[nodiscard]] StreamReceiver* get_receiver() const { return receiver_.get(); }
   [[nodiscard]] PrimaryStream* get_primary() const { return has_ended_ ? nullptr : primary_.get(); }
 
  private:
+  [[nodiscard]] bool has_log() const;
   [[nodiscard]] bool can_serve(Incarnation incarnation) const;
 
   NodeContext& context_;
   ClientServer& clients_;
   ReplicatedStateFactory create_state_;
   DataCondition condition_ = DataCondition::kClosed;
+  bool has_opened_log_ = false;
   bool has_ended_ = false;  // The open data belongs to an earlier incarnation.
   std::unique_ptr<PrimaryStream> primary_;
   std::unique_ptr<LocalData> data_;

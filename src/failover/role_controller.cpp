@@ -65,6 +65,7 @@ Observation RoleController::observe_node() const {
           .disk_wait_time = data != nullptr ? data->get_disk_wait_time() : Duration{},
           .partner = observe_partner(),
           .source = receiver != nullptr ? std::optional(receiver->get_source()) : std::nullopt,
+          .can_open_log = resources_.can_open_log(),
           .has_candidate = primary != nullptr && now >= next_admission_time_ &&
                            primary->find_candidate() != nullptr,
           .switchover_cause = switchover_cause_};
@@ -139,6 +140,8 @@ void RoleController::execute_transition(const transition::CreateData&) {
   LocalData::initialize_directory(context_, configuration_.data_id);
   resources_.close_data(DataCondition::kClosed);
 }
+
+void RoleController::execute_transition(const transition::OpenLog&) { resources_.open_log(); }
 
 void RoleController::execute_transition(const transition::Recover& recover) {
   set_activity("recovering");
@@ -276,7 +279,8 @@ bool RoleController::serve_alone(Position start_position, Lsn published_lsn, Epo
   const Configuration next =
       make_solo_configuration(configuration_, context_.self, start_position, published_lsn);
   if (!tracker_.write_configuration(next)) {
-    context_.logger.info("another node wrote epoch {} first", to_integer(next.epoch));
+    context_.logger.info("the record changed before this node wrote epoch {}",
+                         to_integer(next.epoch));
     return false;
   }
   resources_.start_epoch(next.epoch, kind, next.published_lsn);

@@ -35,6 +35,7 @@ class RoleController {
   void execute_transition(const transition::Remain& remain);
   void execute_transition(const transition::Bootstrap&);
   void execute_transition(const transition::CreateData&);
+  void execute_transition(const transition::OpenLog&);
   void execute_transition(const transition::Recover& recover);
   void execute_transition(const transition::TakeOver& take_over);
   void execute_transition(const transition::Evict& evict);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace holdfast {
 namespace {
@@ -83,6 +84,25 @@ Transition select_as_standby(const Observation& observation, const Configuration
   return Remain{.activity = "mirroring node " + configuration.primary.node_name};
 }
 
+bool is_corrupt(const LogDescription& log) {
+  return log.condition == DataCondition::kCorrupt || log.condition == DataCondition::kLogOnly;
+}
+
+Lsn find_common_lsn(const LogDescription& log, const LogDescription& source_log) {
+  return log.history.find_common_lsn(log.end_position.lsn, source_log.history);
+}
+
+// Returns why a node with `log` cannot continue from the WAL of `source_log`.
+std::optional<std::string> find_copy_cause(const LogDescription& log,
+                                           const LogDescription& source_log) {
+  if (is_corrupt(log)) return "the data is corrupt";
+  if (log.condition != DataCondition::kIntact) return "there is no data";
+  const Lsn common_lsn = find_common_lsn(log, source_log);
+  if (common_lsn < log.checkpoint_lsn) return "the checkpoint is not in that node's history";
+  if (common_lsn < source_log.base_lsn) return "that node no longer has the WAL";
+  return std::nullopt;
+}
+
 // Precondition: the log of `source` does not end in an older epoch than this node's.
 Transition select_catch_up(const Observation& observation, const PeerStatus& source) {
   const LogDescription& log = observation.self.log;
@@ -90,21 +110,23 @@ Transition select_catch_up(const Observation& observation, const PeerStatus& sou
     return Remain{.activity = "following node " + source.member.node_name,
                   .needs_polling = !source.is_primary};
   }
-  if (log.condition == DataCondition::kEmpty) return CopyData{source.member, "there is no data"};
-  if (log.condition == DataCondition::kCorrupt)
-    return CopyData{source.member, "the data is corrupt"};
-  const Lsn common_lsn = log.history.find_common_lsn(log.end_position.lsn, source.log.history);
-  if (common_lsn < log.checkpoint_lsn) {
-    return CopyData{source.member, "the checkpoint is not in that node's history"};
+  if (auto cause = find_copy_cause(log, source.log)) {
+    return CopyData{source.member, std::move(*cause)};
   }
-  if (common_lsn < source.log.base_lsn) {
-    return CopyData{source.member, "that node no longer has the WAL"};
-  }
-  return Follow{source.member, common_lsn};
+  return Follow{source.member, find_common_lsn(log, source.log)};
+}
+
+// Returns whether a node with `log` would gain commits from the log of corrupt data.
+bool can_salvage_log(const LogDescription& log, const LogDescription& source_log) {
+  return source_log.condition == DataCondition::kLogOnly && source_log.data_id == log.data_id &&
+         log.end_position <= source_log.end_position && !find_copy_cause(log, source_log);
 }
 
 Transition select_as_spare(const Observation& observation, const Configuration& configuration) {
   const PeerStatus* primary = find_live_peer(observation, configuration.primary.node_name);
+  if (primary != nullptr && can_salvage_log(observation.self.log, primary->log)) {
+    return select_catch_up(observation, *primary);
+  }
   if (primary == nullptr || primary->member != configuration.primary || !primary->is_primary ||
       (observation.source != primary->member &&
        primary->log.end_position.epoch < observation.self.log.end_position.epoch)) {
@@ -113,18 +135,51 @@ Transition select_as_spare(const Observation& observation, const Configuration& 
   return select_catch_up(observation, *primary);
 }
 
-bool reaches_start(const LogDescription& log, const Configuration& configuration) {
-  return log.condition == DataCondition::kIntact &&
-         log.contains_position(configuration.start_position);
-}
-
 // Nothing commits without a standby, so every acknowledged commit is at or before published_lsn. A
 // log that ends in the epoch of the start position is a prefix or an extension of the member's.
+bool covers_published_commits(const LogDescription& log, const Configuration& configuration) {
+  return log.data_id == configuration.data_id &&
+         (log.contains_position(configuration.start_position) ||
+          (log.end_position.epoch == configuration.start_position.epoch &&
+           log.end_position.lsn >= configuration.published_lsn));
+}
+
 bool has_published_commits(const LogDescription& log, const Configuration& configuration) {
-  return reaches_start(log, configuration) ||
-         (log.condition == DataCondition::kIntact &&
-          log.end_position.epoch == configuration.start_position.epoch &&
-          log.end_position.lsn >= configuration.published_lsn);
+  return log.condition == DataCondition::kIntact && covers_published_commits(log, configuration);
+}
+
+// A repair may replace the member's log, so the source must have the commits on disk.
+bool can_repair_member(const PeerStatus& peer, const Configuration& configuration) {
+  return !peer.is_primary && has_published_commits(peer.log, configuration) &&
+         peer.log.durable_lsn >= configuration.published_lsn;
+}
+
+bool has_examined_all_peers(const Observation& observation) {
+  const auto examined_count =
+      std::ranges::count_if(observation.live_peers, [](const PeerStatus& peer) {
+        return !peer.is_primary && peer.log.condition != DataCondition::kClosed;
+      });
+  return std::cmp_greater_equal(examined_count, observation.configured_peer_count);
+}
+
+// No node can repair this one yet. A node with intact pages may get the missing commits from here.
+Transition select_with_corrupt_data(const Observation& observation,
+                                    const Configuration& configuration) {
+  if (observation.can_open_log) return OpenLog{};
+  const LogDescription& log = observation.self.log;
+  for (const PeerStatus& peer : observation.live_peers) {
+    if (has_published_commits(peer.log, configuration) ||
+        (covers_published_commits(log, configuration) && can_salvage_log(peer.log, log))) {
+      return wait_for(
+          fmt::format("waiting for node {} to have every commit on disk", peer.member.node_name));
+    }
+  }
+  if (!has_examined_all_peers(observation)) {
+    return wait_for_operator(
+        "cannot recover: this node is the only member and has damaged files; waiting for a node "
+        "that has every commit");
+  }
+  return Stop{"the data is corrupt, and no other node has every commit"};
 }
 
 Transition select_solo_recovery(const Observation& observation,
@@ -137,23 +192,10 @@ Transition select_solo_recovery(const Observation& observation,
                                 to_integer(configuration.epoch)));
   }
   if (has_published_commits(log, configuration)) return Recover{configuration.published_lsn};
-  std::size_t examined_peer_count = 0;
   for (const PeerStatus& peer : observation.live_peers) {
-    if (peer.is_primary || peer.log.condition == DataCondition::kClosed) continue;
-    if (peer.log.data_id == configuration.data_id &&
-        has_published_commits(peer.log, configuration)) {
-      return select_catch_up(observation, peer);
-    }
-    ++examined_peer_count;
+    if (can_repair_member(peer, configuration)) return select_catch_up(observation, peer);
   }
-  if (log.condition == DataCondition::kCorrupt) {
-    if (examined_peer_count < observation.configured_peer_count) {
-      return wait_for_operator(
-          "cannot recover: this node is the only member and has damaged files; waiting for a node "
-          "that has every commit");
-    }
-    return Stop{"the data is corrupt, and no other node has every commit"};
-  }
+  if (is_corrupt(log)) return select_with_corrupt_data(observation, configuration);
   // With this start position the pair has never had a standby, and so has committed nothing.
   if (configuration.start_position == Position{}) return CreateData{};
   return wait_for_operator(fmt::format(
@@ -161,9 +203,26 @@ Transition select_solo_recovery(const Observation& observation,
       format_position(log.end_position), format_position(configuration.start_position)));
 }
 
-// The shorter log copies the longer one. The former primary then recovers, whichever it had.
-Transition select_pair_recovery(const Observation& observation,
-                                const Configuration& configuration) {
+// Returns the node whose log extends furthest beyond `end_position` in the stream that the members
+// last shared. Only a later record could have voided a commit in it, and that fails the recovery.
+const PeerStatus* find_longest_log(const Observation& observation,
+                                   const Configuration& configuration, Position end_position) {
+  const PeerStatus* longest = nullptr;
+  for (const PeerStatus& peer : observation.live_peers) {
+    if (peer.log.condition == DataCondition::kIntact && peer.log.data_id == configuration.data_id &&
+        peer.log.end_position.epoch == configuration.start_position.epoch &&
+        peer.log.end_position > end_position) {
+      longest = &peer;
+      end_position = peer.log.end_position;
+    }
+  }
+  return longest;
+}
+
+// Both members copy the longest log, which is a spare's if both have lost the ends of theirs. The
+// former primary then recovers, whichever log it had.
+Transition select_pair_recovery(const Observation& observation, const Configuration& configuration,
+                                const Timeouts& timeouts) {
   const bool was_primary = configuration.primary.node_name == observation.self.member.node_name;
   const Member& partner = was_primary ? *configuration.standby : configuration.primary;
   const PeerStatus* peer = find_live_peer(observation, partner.node_name);
@@ -176,12 +235,19 @@ Transition select_pair_recovery(const Observation& observation,
   const LogDescription& log = observation.self.log;
   const bool is_behind = log.end_position < peer->log.end_position;
   const LogDescription& longer_log = is_behind ? peer->log : log;
-  if (!reaches_start(longer_log, configuration)) {
+  if (longer_log.condition != DataCondition::kIntact ||
+      !longer_log.contains_position(configuration.start_position)) {
     return wait_for_operator(fmt::format(
         "cannot recover: the longer log of the two members ends at {} without position {}",
         format_position(longer_log.end_position), format_position(configuration.start_position)));
   }
+  if (const auto* spare = find_longest_log(observation, configuration, longer_log.end_position)) {
+    return select_catch_up(observation, *spare);
+  }
   if (is_behind) return select_catch_up(observation, *peer);
+  if (!has_examined_all_peers(observation) && observation.uptime < 4 * timeouts.failure_timeout) {
+    return wait_for("waiting for the spares, whose logs may be longer");
+  }
   if (was_primary && peer->log.end_position == log.end_position &&
       peer->log.durable_lsn >= log.end_position.lsn) {
     return Recover{log.end_position.lsn};
@@ -230,9 +296,21 @@ Transition select_transition(const Observation& observation, const Timeouts& tim
   }
   if (configuration.standby && (configuration.primary.node_name == node_name ||
                                 configuration.standby->node_name == node_name)) {
-    return select_pair_recovery(observation, configuration);
+    return select_pair_recovery(observation, configuration, timeouts);
   }
   return select_as_spare(observation, configuration);
+}
+
+bool should_repair_only_member(const PeerStatus& self, const std::vector<PeerStatus>& live_peers) {
+  if (!self.is_primary || self.configuration->configuration.standby) return false;
+  const auto can_follow = [&](const PeerStatus& peer) {
+    return peer.log.data_id == self.log.data_id && !find_copy_cause(peer.log, self.log);
+  };
+  const auto can_repair = [&](const PeerStatus& peer) {
+    return can_repair_member(peer, self.configuration->configuration);
+  };
+  return std::ranges::none_of(live_peers, can_follow) &&
+         std::ranges::any_of(live_peers, can_repair);
 }
 
 // Frames after the start position are volatile, and a recovery may reuse their LSNs. An unclamped

@@ -8,7 +8,7 @@
 //   Evict       (P, S)      -> (P, none)   by P, once S has failed
 //   TakeOver    (P, S)      -> (S, none)   by S, once P has failed
 //   Recover     (P, none)   -> (P, none)   by P after a restart, once it has every published commit
-//   Recover     (P, S)      -> (P, none)   by P after both restarted and their logs are equal
+//   Recover     (P, S)      -> (P, none)   by P after both restarted and have the longest log
 
 #include <cstdint>
 #include <optional>
@@ -42,6 +42,7 @@ struct Observation {
   Duration disk_wait_time{};
   PartnerHealth partner;         // Meaningful only on a primary with a standby, or on a standby.
   std::optional<Member> source;  // The node that this one follows.
+  bool can_open_log = false;     // The data is corrupt, but its log may be readable.
   bool has_candidate = false;    // Primary: a follower is ready for admission.
   std::optional<std::string> switchover_cause;  // Primary: why it should hand over.
 };
@@ -58,6 +59,8 @@ struct Remain {
 struct Bootstrap {};
 // Creates the data that a bootstrap has named.
 struct CreateData {};
+// Offers the log of corrupt data to the other nodes.
+struct OpenLog {};
 struct Recover {
   Lsn published_lsn{};
 };
@@ -90,13 +93,18 @@ struct Stop {
 
 }  // namespace transition
 
-using Transition = std::variant<transition::Remain, transition::Bootstrap, transition::CreateData,
-                                transition::Recover, transition::TakeOver, transition::Evict,
-                                transition::Admit, transition::HandOver, transition::StepDown,
-                                transition::Follow, transition::CopyData, transition::Stop>;
+using Transition =
+    std::variant<transition::Remain, transition::Bootstrap, transition::CreateData,
+                 transition::OpenLog, transition::Recover, transition::TakeOver, transition::Evict,
+                 transition::Admit, transition::HandOver, transition::StepDown, transition::Follow,
+                 transition::CopyData, transition::Stop>;
 
 // Precondition: the node has examined its data.
 Transition select_transition(const Observation& observation, const Timeouts& timeouts);
+
+// Returns whether a serving only member with a damaged page should give up its sessions to be
+// repaired: no node can follow it without that page, but one has every published commit.
+bool should_repair_only_member(const PeerStatus& self, const std::vector<PeerStatus>& live_peers);
 
 // Returns the record after `current` that names `primary` alone. `start_position` is the end of its
 // synced WAL.

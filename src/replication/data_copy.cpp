@@ -17,21 +17,17 @@ bool is_transferring(const NodeContext& context, const PeerChannel& channel) {
 
 }  // namespace
 
-CopySender::CopySender(NodeContext& context, PageStore& store, std::unique_ptr<PeerChannel> channel,
-                       std::function<bool()> is_repairable)
-    : context_(context),
-      channel_(std::move(channel)),
-      is_repairable_(std::move(is_repairable)),
-      chunk_confirmed_(context.scheduler) {
+CopySender::CopySender(NodeContext& context, LocalData& data, std::unique_ptr<PeerChannel> channel)
+    : context_(context), channel_(std::move(channel)), chunk_confirmed_(context.scheduler) {
   channel_->set_handlers({.on_message = [this](std::string_view) {
     --unconfirmed_chunk_count_;
     chunk_confirmed_.notify_all();
   }});
-  task_ = context.scheduler.start_task([this, &store] {
+  task_ = context.scheduler.start_task([this, &data] {
     try {
-      send_chunks(store);
+      send_chunks(data.get_store());
     } catch (const CorruptionError& error) {
-      if (is_repairable_()) throw;
+      data.get_verifier().record_failure(std::current_exception());
       context_.logger.error("cannot send the data file: {}", error.what());
       close_connection();
     }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "replication/local_data.h"
 #include "replication/peer_channel.h"
 #include "storage/checkpoint_copy.h"
 
@@ -11,10 +12,8 @@ namespace holdfast {
 // Sends the last checkpoint of a running store to one node.
 class CopySender {
  public:
-  // `is_repairable` tells whether another node could replace corrupt data here. If not, corruption
-  // ends the copy instead of stopping this node.
-  CopySender(NodeContext& context, PageStore& store, std::unique_ptr<PeerChannel> channel,
-             std::function<bool()> is_repairable);
+  // Corruption ends the copy and is recorded in the verifier, so the node keeps serving.
+  CopySender(NodeContext& context, LocalData& data, std::unique_ptr<PeerChannel> channel);
 
   void close_connection() { channel_->close_connection(); }
   // Returns false once the receiver has closed the connection or has timed out.
@@ -25,7 +24,6 @@ class CopySender {
 
   NodeContext& context_;
   std::unique_ptr<PeerChannel> channel_;
-  std::function<bool()> is_repairable_;
   int unconfirmed_chunk_count_ = 0;
   Signal chunk_confirmed_;
   Task task_;

@@ -17,7 +17,10 @@ class DataVerifier {
  public:
   DataVerifier(NodeContext& context, PageStore& store);
 
-  // Returns the CorruptionError or DiskError that ended the verification, or null.
+  // Notes damage that a transfer to another node has found.
+  void record_failure(const std::exception_ptr& failure) { failure_ = failure; }
+
+  // Returns the CorruptionError or DiskError that was found, or null.
   [[nodiscard]] const std::exception_ptr& get_failure() const { return failure_; }
   [[nodiscard]] std::uint64_t get_completed_pass_count() const { return completed_pass_count_; }
 

@@ -108,6 +108,10 @@ void FollowerFeed::send_wal_entries() {
     read_wal_entries();
   } catch (const CorruptionError& error) {
     context_.logger.error("cannot send the WAL to node {}: {}", follower_.node_name, error.what());
+    // A data copy does not bypass damage after the checkpoint.
+    if (sent_lsn_ >= data_.get_log().get_description().checkpoint_lsn) {
+      data_.get_verifier().record_failure(std::current_exception());
+    }
     data_.get_log().withdraw_old_entries();
     close_connection();
   }

@@ -52,7 +52,7 @@ class LocalData {
   [[nodiscard]] ReplicatedState* get_state() const { return state_.get(); }
   [[nodiscard]] PageStore& get_store() const { return *store_; }
   [[nodiscard]] LocalLog& get_log() const { return *log_; }
-  [[nodiscard]] const DataVerifier& get_verifier() const { return *verifier_; }
+  [[nodiscard]] DataVerifier& get_verifier() const { return *verifier_; }
   [[nodiscard]] Lsn get_applied_lsn() const { return applied_position_.lsn; }
   [[nodiscard]] Epoch get_applied_epoch() const { return applied_position_.epoch; }
   [[nodiscard]] Lsn get_stable_lsn() const { return stable_lsn_; }

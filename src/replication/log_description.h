@@ -12,9 +12,10 @@ enum class DataCondition : std::uint8_t {
   kEmpty,    // The directory has never held a checkpoint.
   kCorrupt,  // Kept until a peer's copy replaces it.
   kIntact,
+  kLogOnly,  // Corrupt, but the log is readable and other nodes may follow it.
 };
 
-// What a node holds. The fields after `condition` are zero unless the data is intact.
+// What a node holds. The fields after `condition` are zero unless it is kIntact or kLogOnly.
 struct LogDescription {
   // Returns whether the log holds the frame at `position`, and so the whole stream up to it.
   [[nodiscard]] bool contains_position(Position position) const {

@@ -30,10 +30,12 @@ struct ReplicaOptions {
 
   // A member that is silent for this long is replaced.
   Duration failure_timeout = std::chrono::milliseconds(250);
-  // A node stops if a WAL write or sync takes this long while a standby could replace it.
+  // A member is replaced if a disk operation takes this long while the other member's disk works.
   Duration disk_timeout = std::chrono::seconds(2);
   // Limit for one request to the configuration store.
   Duration store_timeout = std::chrono::milliseconds(250);
+  // How often the primary records the last published commit in the configuration store.
+  Duration progress_interval = std::chrono::minutes(1);
 
   std::size_t buffer_pool_size = std::size_t{1} << 30;
   std::function<void(std::span<std::byte>)> prefault_memory;  // See PageStoreOptions.

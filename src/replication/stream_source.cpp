@@ -35,8 +35,7 @@ bool StreamSource::accept_follower(const StreamRequest& request,
 
 void StreamSource::accept_copy(const CopyRequest& request, std::unique_ptr<PeerChannel> channel) {
   context_.logger.info("sending the data file to node {}", request.node_name);
-  copies_[request.node_name] = std::make_unique<CopySender>(
-      context_, data_.get_store(), std::move(channel), [this] { return mirror_.has_value(); });
+  copies_[request.node_name] = std::make_unique<CopySender>(context_, data_, std::move(channel));
 }
 
 void StreamSource::send_frames() {

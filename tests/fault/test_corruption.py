@@ -1,11 +1,10 @@
 """Damage to the files of one node is detected, never served, and repaired from a peer."""
 
 import os
-import re
-import signal
 from pathlib import Path
 
 import pytest
+from disk_faults import COPY_MESSAGE, damage_cold_page, invert_bytes
 from history_checker import Allowances
 from holdfast_tools.cluster import wait_until
 from large_table import LargeTable
@@ -14,6 +13,7 @@ from node_tools import (
     ROLES,
     expect_log_text,
     fetch_role,
+    kill_nodes,
     make_case,
     promote_node,
 )
@@ -25,16 +25,6 @@ FIRST_PAYLOAD_OFFSET = 4096 + 56
 ACTIVE_FLAG_OFFSET = 25  # If the segment number is below 128.
 
 VERIFICATION_MESSAGE = "the verification of the data file failed"
-COPY_MESSAGE = "installed the data copy"
-
-
-def invert_bytes(path, offsets):
-    assert offsets
-    with path.open("r+b", buffering=0) as file:
-        for offset in offsets:
-            [byte] = os.pread(file.fileno(), 1, offset)
-            os.pwrite(file.fileno(), bytes([byte ^ 0xFF]), offset)
-        os.fsync(file.fileno())
 
 
 def list_active_segments(directory):
@@ -43,12 +33,6 @@ def list_active_segments(directory):
             return os.pread(file.fileno(), 1, ACTIVE_FLAG_OFFSET) == b"\1"
 
     return [path for path in sorted(directory.glob("wal-*[0-9]")) if is_active(path)]
-
-
-def damage_cold_page(directory):
-    """Change one row of the large table, in every stored version of its page."""
-    path = directory / "data"
-    invert_bytes(path, [match.end() for match in re.finditer(b"row-2000-", path.read_bytes())])
 
 
 def damage_one_superblock(directory):
@@ -127,14 +111,6 @@ def list_cases(damages, default_cases):
         for role in ROLES
         for damage in damages
     ]
-
-
-def kill_nodes(cluster, nodes):
-    """Kill `nodes` so that none of them reacts to the death of another."""
-    for signal_number in signal.SIGSTOP, signal.SIGKILL:
-        for node in nodes:
-            node.send_signal(signal_number)
-    wait_until(lambda: all(fetch_role(cluster, node) == "down" for node in nodes))
 
 
 @pytest.mark.parametrize(

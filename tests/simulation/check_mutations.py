@@ -79,8 +79,8 @@ MUTATIONS = {
     "an unanswered compare-and-swap is repeated": [
         (
             "failover/configuration_tracker.cpp",
-            "get_epoch() < next.epoch; ++attempt_count",
-            "get_epoch() < next.epoch && (attempt_count < 1 || !latest_); ++attempt_count",
+            "while (get_epoch() < next.epoch)",
+            "while (get_epoch() < next.epoch && (!has_warned || !latest_))",
         ),
         (
             CONTROLLER,
@@ -102,10 +102,21 @@ MUTATIONS = {
         (STREAM, "feed->is_live() && has_state &&", "(has_state || feed->is_live()) &&")
     ],
     "recovery needs the start position": [
-        (TRANSITIONS, "log.contains_position(configuration.start_position)", "&configuration")
+        (TRANSITIONS, "!longer_log.contains_position(configuration.start_position)", "false"),
+        (TRANSITIONS, "(log.contains_position(configuration.start_position)", "(true"),
     ],
     "the only member acts on no record older than its log": [
         (TRANSITIONS, "log.end_position.epoch > configuration.epoch", "false")
+    ],
+    "recovery catches up from a spare": [
+        (TRANSITIONS, "peer.log.end_position > end_position", "peer.log.end_position < Position{}")
+    ],
+    "recovery respects a start position that has advanced": [
+        (
+            "failover/configuration_tracker.cpp",
+            "next.start_position < latest_->configuration.start_position",
+            "false",
+        )
     ],
     "recovery first equalizes both logs": [
         (TRANSITIONS, "if (is_behind) return select_catch_up(observation, *peer);", ""),
@@ -113,7 +124,7 @@ MUTATIONS = {
             TRANSITIONS,
             "was_primary && peer->log.end_position == log.end_position && "
             "peer->log.durable_lsn >= log.end_position.lsn",
-            "was_primary && reaches_start(log, configuration)",
+            "was_primary && log.contains_position(configuration.start_position)",
         ),
     ],
     "recovery compares epochs before LSNs": [

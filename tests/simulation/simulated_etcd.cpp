@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 namespace holdfast::testing {
 
 struct SimulatedEtcd::Call {
@@ -50,6 +52,7 @@ std::optional<Configuration> SimulatedEtcd::get_configuration() const {
 }
 
 void SimulatedEtcd::start_call(const std::string& host, const std::shared_ptr<Call>& call) {
+  if (call->write && faults.is_dropping_writes) return;
   const bool is_late = faults.unreachable_hosts.contains(host) ||
                        random_.generate_bool(faults.late_request_probability);
   if (is_late && (!call->write || random_.generate_bool(0.5))) return;
@@ -71,7 +74,12 @@ void SimulatedEtcd::start_call(const std::string& host, const std::shared_ptr<Ca
 
 StoredValue SimulatedEtcd::execute_call(const Call& call, bool is_answered) {
   if (!call.write) {
-    if (faults.lagging_epoch) return history_.at(to_integer(*faults.lagging_epoch));
+    if (faults.lagging_epoch) {
+      return *std::ranges::find_if(history_, [&](const StoredValue& stored) {
+        return stored.revision != 0 &&
+               parse_configuration(stored.value).epoch == faults.lagging_epoch;
+      });
+    }
     const bool is_stale = random_.generate_bool(faults.stale_read_probability);
     return is_stale ? history_[random_.generate_below(history_.size())] : history_.back();
   }

@@ -19,7 +19,8 @@ struct EtcdFaults {
   double late_request_probability = 0;  // As for an unreachable host.
   double lost_answer_probability = 0;
   double stale_read_probability = 0;   // The read returns any earlier value, or none.
-  std::optional<Epoch> lagging_epoch;  // Every read returns the record of this epoch.
+  std::optional<Epoch> lagging_epoch;  // Every read returns the first record of this epoch.
+  bool is_dropping_writes = false;     // They get no answer, and never land.
   Duration max_write_latency{};        // In addition to the usual latency.
 };
 

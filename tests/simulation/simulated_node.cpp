@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/engine.h"
+#include "storage/page_file.h"
 
 namespace holdfast::testing {
 namespace {
@@ -19,6 +20,7 @@ ReplicaOptions generate_pair_options(SimulatedWorld& world) {
   constexpr std::uint64_t kKibibyte = 1024;
   return {.pair_name = kPairName,
           .cluster_secret = kClusterSecret,
+          .progress_interval = std::chrono::seconds(1),
           .buffer_pool_size = world.generate_magnitude(256 * kKibibyte, 4096 * kKibibyte),
           .wal_segment_size = 64 * kKibibyte << world.random.generate_below(3),
           .checkpoint_wal_size = world.generate_magnitude(8 * kKibibyte, 1024 * kKibibyte),
@@ -88,6 +90,10 @@ void SimulatedNode::set_paused(bool is_paused) {
 
 void SimulatedNode::set_disk_stalled(bool is_stalled) {
   if (process_) process_->disk.set_stalled(is_stalled);
+}
+
+void SimulatedNode::stall_data_file(FileOperation operation) {
+  if (process_) process_->disk.stall_operation(storage::kDataFileName, operation);
 }
 
 void SimulatedNode::set_disk_faults(const DiskFaults& faults) {

@@ -25,6 +25,7 @@ class SimulatedNode {
   // These act on the current process, and have no effect without one.
   void set_paused(bool is_paused);
   void set_disk_stalled(bool is_stalled);
+  void stall_data_file(FileOperation operation);
   void set_disk_faults(const DiskFaults& faults);
   bool start_switchover();
 

@@ -39,7 +39,7 @@ inline constexpr std::array kCoveragePoints = std::to_array<CoveragePoint>({
     {"deposed primary", "deposed by"},
     {"recovery", "recovered at"},
     {"wait in pair recovery", "recovering together"},
-    {"lost compare-and-swap", "another node wrote"},
+    {"lost compare-and-swap", "the record changed before"},
     {"repeated compare-and-swap", "repeating the write"},
     {"log truncation", "truncating the log"},
     {"rebuild of a diverged state", "rebuilding the state"},

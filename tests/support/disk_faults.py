@@ -1,6 +1,7 @@
-"""Makes the disk of one node stall or fail, through tests/fault/disk_fault_injector.cpp."""
+"""Damages a node's files, or makes its disk stall or fail through disk_fault_injector.cpp."""
 
 import os
+import re
 from contextlib import contextmanager
 from enum import IntFlag
 from pathlib import Path
@@ -9,6 +10,7 @@ from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
 
 INJECTOR_LIBRARY = HOLDFAST_PROGRAM.parent / "tests/fault/libdisk_fault_injector.so"
 STALL = 0
+COPY_MESSAGE = "installed the data copy"
 
 
 class Operation(IntFlag):
@@ -40,3 +42,18 @@ def inject_disk_fault(node, operations, error_number, skipped_count=0):
         yield lambda: wait_until(trigger_path.exists)
     finally:
         control_path.unlink()
+
+
+def invert_bytes(path, offsets):
+    assert offsets
+    with path.open("r+b", buffering=0) as file:
+        for offset in offsets:
+            [byte] = os.pread(file.fileno(), 1, offset)
+            os.pwrite(file.fileno(), bytes([byte ^ 0xFF]), offset)
+        os.fsync(file.fileno())
+
+
+def damage_cold_page(directory):
+    """Change one row of the large table, in every stored version of its page."""
+    path = directory / "data"
+    invert_bytes(path, [match.end() for match in re.finditer(b"row-2000-", path.read_bytes())])

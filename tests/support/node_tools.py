@@ -1,11 +1,13 @@
 """Observes nodes and changes their roles."""
 
 import os
+import signal
+import subprocess
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
-from holdfast_tools.cluster import wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
 
 IS_FULL_SUITE = os.environ.get("HOLDFAST_FULL_FAULT_SUITE") == "1"
 FULL_SUITE_ONLY = pytest.mark.skipif(not IS_FULL_SUITE, reason="needs HOLDFAST_FULL_FAULT_SUITE=1")
@@ -50,10 +52,29 @@ def wait_until_settled(cluster):
     wait_until(is_settled)
 
 
+def kill_nodes(cluster, nodes):
+    """Kill `nodes` so that none of them reacts to the death of another."""
+    for signal_number in signal.SIGSTOP, signal.SIGKILL:
+        for node in nodes:
+            node.send_signal(signal_number)
+    wait_until(lambda: all(fetch_role(cluster, node) == "down" for node in nodes))
+
+
 def kill_and_restart(cluster, role):
     node = cluster.kill_node(role)
     wait_until(lambda: fetch_role(cluster, node) == "down")
     cluster.start_processes()
+
+
+@contextmanager
+def start_without_waiting(cluster):
+    """Start whatever is down, for a pair that cannot get in sync by itself. Yields the command."""
+    arguments = [HOLDFAST_PROGRAM, "cluster", "start", "--data-dir", cluster.directory]
+    with subprocess.Popen(arguments, stdout=subprocess.DEVNULL) as command:
+        try:
+            yield command
+        finally:
+            command.kill()
 
 
 def promote_node(cluster, node):

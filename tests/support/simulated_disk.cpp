@@ -194,6 +194,7 @@ class SimulatedDisk::OpenFile final : public File {
   void read_at(std::uint64_t offset, std::span<std::byte> buffer) override {
     check_alignment(offset, buffer);
     ++disk_.read_count;
+    disk_.wait_if_stalled(name_, FileOperation::kRead);
     disk_.run_operation([&] { content_->read_blocks(offset, buffer); });
     disk_.inject_error(disk_.faults.read_error_probability, "read", name_);
   }
@@ -201,6 +202,7 @@ class SimulatedDisk::OpenFile final : public File {
   void write_at(std::uint64_t offset, std::span<const std::byte> buffer) override {
     check_alignment(offset, buffer);
     ++disk_.write_count;
+    disk_.wait_if_stalled(name_, FileOperation::kWrite);
     disk_.run_operation([&] {
       check_capacity(offset + buffer.size());
       content_->write_blocks(offset, buffer);
@@ -210,6 +212,7 @@ class SimulatedDisk::OpenFile final : public File {
 
   void sync_data() override {
     ++disk_.sync_count;
+    disk_.wait_if_stalled(name_, FileOperation::kSync);
     const std::uint64_t change_count = content_->get_change_count();
     disk_.wait_for_completion();
     disk_.inject_error(disk_.faults.sync_error_probability, "sync", name_);
@@ -280,6 +283,16 @@ void SimulatedDisk::sync_directory() {
 void SimulatedDisk::set_stalled(bool is_stalled) {
   is_stalled_ = is_stalled;
   if (!is_stalled) stall_ended_.notify_all();
+}
+
+void SimulatedDisk::stall_operation(std::string file_name, FileOperation operation) {
+  stalled_operation_.emplace(std::move(file_name), operation);
+}
+
+void SimulatedDisk::wait_if_stalled(const std::string& file_name, FileOperation operation) {
+  stall_ended_.wait_until([&] {
+    return !stalled_operation_ || *stalled_operation_ != std::pair(file_name, operation);
+  });
 }
 
 void SimulatedDisk::wait_for_completion() {

@@ -89,6 +89,8 @@ class DiskContent {
   std::vector<DirectoryChange> unsynced_changes_;
 };
 
+enum class FileOperation : std::uint8_t { kRead, kWrite, kSync };
+
 // May be changed at any time through SimulatedDisk::faults.
 struct DiskFaults {
   Duration min_latency{20};
@@ -115,6 +117,8 @@ class SimulatedDisk final : public Disk {
 
   // No operation completes while the disk is stalled.
   void set_stalled(bool is_stalled);
+  // From now on, no such operation on that file completes.
+  void stall_operation(std::string file_name, FileOperation operation);
 
   DiskFaults faults;
   std::uint64_t read_count = 0;
@@ -125,6 +129,7 @@ class SimulatedDisk final : public Disk {
   class OpenFile;
 
   void wait_for_completion();
+  void wait_if_stalled(const std::string& file_name, FileOperation operation);
   template <typename Effect>
   void run_operation(Effect apply_effect);
   void inject_error(double probability, const char* operation, const std::string& name);
@@ -134,6 +139,7 @@ class SimulatedDisk final : public Disk {
   DiskContent& content_;
   SeededRandom random_;
   bool is_stalled_ = false;
+  std::optional<std::pair<std::string, FileOperation>> stalled_operation_;
   Signal stall_ended_;
 };
 

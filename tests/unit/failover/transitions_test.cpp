@@ -115,7 +115,40 @@ TEST_F(TransitionsTest, OnlyMemberKeepsALogThatIsNewerThanTheRecord) {
   EXPECT_TRUE(select_step<Remain>().value().needs_polling);
 }
 
+TEST_F(TransitionsTest, CorruptOnlyMemberOffersItsLogUntilAPeerHasSyncedEveryCommit) {
+  configuration.standby.reset();
+  observation.self = make_status(make_restarted("a"), {.condition = DataCondition::kCorrupt});
+  observation.live_peers = {make_status(make_member("b"), make_log(30)),
+                            make_status(make_member("c"), empty_log)};
+  observation.can_open_log = true;
+  EXPECT_TRUE(select_step<OpenLog>());
+  observation.can_open_log = false;
+  observation.self.log = make_log(100);
+  observation.self.log.condition = DataCondition::kLogOnly;
+  EXPECT_FALSE(select_step<Remain>().value().needs_operator);
+  std::swap(observation.self, observation.live_peers[0]);
+  EXPECT_EQ(select_step<Follow>().value().source, make_restarted("a"));
+  std::swap(observation.self, observation.live_peers[0]);
+  observation.live_peers[0].log.end_position.lsn = Lsn{100};
+  EXPECT_TRUE(select_step<Remain>());
+  observation.live_peers[0].log.durable_lsn = Lsn{40};
+  EXPECT_EQ(select_step<CopyData>().value().source, make_member("b"));
+}
+
+TEST_F(TransitionsTest, RestartedPairUsesASpareOnlyToExtendTheSharedStream) {
+  observation.self = make_status(make_restarted("a"));
+  observation.live_peers = {make_status(make_restarted("b"))};
+  EXPECT_TRUE(select_step<Remain>());
+  observation.live_peers.push_back(make_status(make_member("c"), make_log(120, Epoch{1})));
+  EXPECT_TRUE(select_step<Recover>());
+  observation.live_peers[1].log = make_log(120);
+  EXPECT_EQ(select_step<Follow>().value().source, make_member("c"));
+  observation.self.log = observation.live_peers[0].log = make_log(49);
+  EXPECT_TRUE(select_step<Remain>().value().needs_operator);
+}
+
 TEST_F(TransitionsTest, RestartedPairEqualizesItsLogsBeforeRecovery) {
+  observation.configured_peer_count = 1;
   observation.self = make_status(make_restarted("a"));
   observation.live_peers = {make_status(make_restarted("b"), make_log(120))};
   EXPECT_EQ(select_step<Follow>().value().source, make_restarted("b"));

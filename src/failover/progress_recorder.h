@@ -1,0 +1,25 @@
+#pragma once
+
+#include "failover/configuration_tracker.h"
+#include "failover/replica_resources.h"
+
+namespace holdfast {
+
+// On a primary with a standby, advances the record's start position to the last published commit
+// every progress_interval. If both members later restart from older disks, they then refuse to
+// recover instead of serving old data. Nothing waits for the write, and an idle pair makes none.
+class ProgressRecorder {
+ public:
+  ProgressRecorder(NodeContext& context, const ReplicaResources& resources,
+                   ConfigurationTracker& tracker);
+
+ private:
+  void record_progress();
+
+  NodeContext& context_;
+  const ReplicaResources& resources_;
+  ConfigurationTracker& tracker_;
+  Task task_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulation/invariant_monitor.h"
+#include "simulation/suite/cluster.h"
+
+namespace holdfast::testing {
+
+// The parameter is the seed. Each test starts with sale 1 committed on a primary, a standby and a
+// spare.
+class SalesFixture : public ::testing::TestWithParam<std::uint64_t> {
+ protected:
+  void SetUp() override {
+    cluster.start_nodes();
+    ASSERT_TRUE(cluster.wait_until_healthy());
+    primary = cluster.pair.find_node(Role::kPrimary);
+    standby = cluster.pair.find_node(Role::kStandby);
+    spare = cluster.pair.find_node(Role::kSpare);
+    ASSERT_EQ(run_query("CREATE TABLE sales (id int PRIMARY KEY)").command_tag, "CREATE TABLE");
+    commit_sale(1);
+    run_monitored(std::chrono::seconds(1));
+  }
+
+  void TearDown() override { EXPECT_THAT(cluster.world.violations, ::testing::IsEmpty()); }
+
+  std::string generate_host() { return fmt::format("app{}", ++host_count); }
+
+  QueryResult run_query(const std::string& text) {
+    return BlockingClient(cluster, generate_host()).run_query(text);
+  }
+
+  void commit_sale(int id) {
+    ASSERT_EQ(run_query(fmt::format("INSERT INTO sales VALUES ({})", id)).command_tag,
+              "INSERT 0 1");
+  }
+
+  std::vector<std::int64_t> list_sales() {
+    std::vector<std::int64_t> ids;
+    for (const auto& row : run_query("SELECT id FROM sales ORDER BY id").rows) {
+      ids.push_back(row.at(0));
+    }
+    return ids;
+  }
+
+  void run_monitored(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += std::chrono::milliseconds(1)) {
+      cluster.world.clock.run_for(std::chrono::milliseconds(1));
+      monitor.check_invariants();
+    }
+  }
+
+  // Inserts sale 100 and kills the standby `delay` later, so that the primary evicts it with the
+  // commit at any stage. Returns whether the commit was acknowledged, and otherwise expects 40000.
+  bool kill_standby_during_commit(Duration delay) {
+    ClientProcess process(cluster.world, generate_host(), {primary->get_client_address()});
+    SqlConnection connection(cluster.world, process, "agent");
+    bool is_connected = false;
+    QueryResult result;
+    const Task task = process.scheduler.start_task([&] {
+      connection.run_query("SELECT 1");
+      is_connected = true;
+      result = connection.run_query("INSERT INTO sales VALUES (100)");
+    });
+    EXPECT_TRUE(
+        cluster.world.clock.run_until([&] { return is_connected; }, std::chrono::seconds(1)));
+    cluster.world.clock.run_for(delay);
+    standby->kill_process();
+    run_monitored(std::chrono::seconds(6));
+    EXPECT_FALSE(task.is_active());
+    EXPECT_THAT(result.sqlstate, ::testing::AnyOf("", "40000"));
+    return result.sqlstate.empty();
+  }
+
+  [[nodiscard]] Configuration get_configuration() const {
+    return cluster.world.etcd.get_configuration().value();
+  }
+
+  Cluster cluster{GetParam(), 3};
+  InvariantMonitor monitor{cluster.world, cluster.pair};
+  SimulatedNode* primary = nullptr;
+  SimulatedNode* standby = nullptr;
+  SimulatedNode* spare = nullptr;
+  int host_count = 0;
+};
+
+}  // namespace holdfast::testing
