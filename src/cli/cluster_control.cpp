@@ -113,14 +113,14 @@ Process start_process(const ClusterLayout& cluster, const ProcessLayout& layout)
 }
 
 // Stops the gateways first, so that they close their sessions, and then etcd, so that the nodes
-// exit without a change of roles.
+// exit without a change of roles. Unlike SIGTERM, SIGINT starts no drain and no handover.
 void stop_processes(const std::vector<ClusterProcess>& processes) {
   for (const ProcessKind kind : {ProcessKind::kGateway, ProcessKind::kEtcd, ProcessKind::kNode}) {
     auto group = processes | std::views::filter([kind](const ClusterProcess& entry) {
                    return entry.layout->kind == kind;
                  });
     for (const ClusterProcess& entry : group) {
-      entry.process.send_signal(SIGTERM);
+      entry.process.send_signal(SIGINT);
       entry.process.send_signal(SIGCONT);
     }
     const auto deadline = Clock::now() + kTerminationTimeout;

@@ -190,6 +190,8 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
       define_duration("failure_timeout", "Silence after which a member is replaced",
                       replica.failure_timeout),
       define_duration("disk_timeout", "Limit for one WAL write or sync", replica.disk_timeout),
+      define_duration("shutdown_timeout", "Limit for giving up a role after SIGTERM",
+                      replica.shutdown_timeout),
       define_duration("etcd_timeout", "Limit for one request to etcd", replica.store_timeout),
       define_duration("checkpoint_interval", "Longest time between checkpoints",
                       replica.checkpoint_interval),
@@ -222,6 +224,8 @@ std::vector<OptionDefinition> define_options(GatewayCommand& command) {
           [](const std::string& text) { return parse_integer(text, 1, kMaxThreadCount); }),
       define_duration("startup_timeout", "Limit for an application to log in",
                       gateway.startup_timeout),
+      define_duration("drain_timeout", "Limit for open transactions after SIGTERM",
+                      gateway.drain_timeout),
       define_path("ready_file", "File to create once connections are accepted", command.ready_file),
       define_log_level(command.log_level),
   };

@@ -108,6 +108,15 @@ class Engine final : public ReplicatedState {
 
   void start_image_round() override { mirror_.start_image_round(); }
 
+  void mirror_all_changes() override { mirror_.mark_all_changes(); }
+
+  void become_follower() override {
+    mirror_.become_follower();
+    server_.reset();
+    transactions_.locks.get_state().drop_primary_state();
+    transactions_.wait_for_stream_capacity = [] {};
+  }
+
   void handle_message(ClientId client_id, ClientMessage message) override {
     server_->handle_message(client_id, std::move(message));
   }

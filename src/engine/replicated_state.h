@@ -45,9 +45,9 @@ struct EngineStatistics {
 };
 
 // The state machine that a pair replicates. It begins as a follower at a checkpoint, and becomes
-// primary at start_epoch(). It never becomes a follower again: a deposed primary is destroyed and
-// rebuilt from disk. Functions do not suspend unless stated, and are never called from inside a
-// call to PrimaryHost.
+// primary at start_epoch(). A primary that hands over calls become_follower(); a deposed one is
+// destroyed and rebuilt from disk. Functions do not suspend unless stated, and are never called
+// from inside a call to PrimaryHost.
 class ReplicatedState {
  public:
   virtual ~ReplicatedState() = default;
@@ -89,6 +89,11 @@ class ReplicatedState {
   virtual void finish_frame() = 0;
   // Starts, or restarts, writing an image of every session into the stream, in slices.
   virtual void start_image_round() = 0;
+  // Puts every session change that followers lack into the frame being built.
+  virtual void mirror_all_changes() = 0;
+  // Cancels all execution, and leaves the state that a follower has after the last sealed frame.
+  // Precondition: mirror_all_changes() was called and its frame sealed, and no task has run since.
+  virtual void become_follower() = 0;
 
   virtual void handle_message(ClientId client_id, ClientMessage message) = 0;
   // The sessions of a client that stays disconnected for the grace period are closed. Every client

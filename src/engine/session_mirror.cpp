@@ -113,6 +113,29 @@ void SessionMirror::run_image_round() {
   writer_->append_record(RecordClass::kSession, SessionRecord(RoundEndRecord{}));
 }
 
+void SessionMirror::mark_all_changes() {
+  for (const auto& [session_id, session] : sessions_.get_sessions()) {
+    if (session->is_changed()) mark_changed(*session);
+  }
+}
+
+// An unfinished step has output that followers never got, and it changes its session while it
+// unwinds. So such a session is rebuilt from its image, as a follower would build it.
+void SessionMirror::become_follower() {
+  image_task_ = {};
+  for (const auto& [session_id, session] : sessions_.get_sessions()) {
+    if (!session->is_request_in_progress()) continue;
+    buffer_.clear();
+    session->append_image(buffer_);
+    SessionState mirrored_state;
+    mirrored_state.apply_changes(buffer_, statement_pool_);
+    session->drop_primary_state();
+    static_cast<SessionState&>(*session) = std::move(mirrored_state);
+  }
+  completeness_ = Completeness::kComplete;
+  writer_ = nullptr;
+}
+
 void SessionMirror::apply_record(const Record& record) {
   if (record.record_class == RecordClass::kSession) {
     apply_session_record(record.body);

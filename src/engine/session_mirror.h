@@ -28,6 +28,10 @@ class SessionMirror {
   // Appends the changes of the marked sessions.
   void finish_frame();
   void start_image_round();
+  // Marks the sessions that a step has changed without marking them yet.
+  void mark_all_changes();
+  // Cancels the sessions' tasks. Precondition: no session has changed since finish_frame().
+  void become_follower();
 
   // Follower.
 

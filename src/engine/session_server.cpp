@@ -93,7 +93,9 @@ SessionServer::SessionServer(PrimaryHost& host, const EngineOptions& options,
   }
 }
 
-SessionServer::~SessionServer() { sessions_.clear_sessions(); }
+SessionServer::~SessionServer() {
+  for (const auto& [session_id, session] : sessions_.get_sessions()) session->drop_primary_state();
+}
 
 void SessionServer::handle_message(ClientId client_id, ClientMessage message) {
   std::visit(Overloaded{

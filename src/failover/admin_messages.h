@@ -3,6 +3,7 @@
 // Administrative requests to a node, on its peer address, and their replies. A connection carries
 // one request. The index of an alternative is part of the protocol, so new ones go at the end.
 
+#include <optional>
 #include <string>
 #include <variant>
 
@@ -14,7 +15,11 @@ namespace holdfast {
 // Answered with ReplicaStatus.
 struct StatusRequest {};
 
-using AdminRequest = std::variant<StatusRequest>;
+// Asks a primary to hand over to its standby. Answered with SwitchoverReply once commits have
+// resumed, or have waited for as long as they may.
+struct SwitchoverRequest {};
+
+using AdminRequest = std::variant<StatusRequest, SwitchoverRequest>;
 
 // The node refused the request or could not complete it. A client also reports a connection
 // failure or a timeout in this form.
@@ -22,6 +27,13 @@ struct AdminError {
   std::string message;
 };
 
-using AdminReply = std::variant<AdminError, ReplicaStatus>;
+struct SwitchoverReply {
+  std::string primary_name;
+  std::optional<std::string> standby_name;
+  Epoch epoch{};
+  Duration duration{};  // From the request until the node learned of that epoch.
+};
+
+using AdminReply = std::variant<AdminError, ReplicaStatus, SwitchoverReply>;
 
 }  // namespace holdfast

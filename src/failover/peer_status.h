@@ -1,19 +1,29 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
+#include <string>
 
 #include "failover/configuration.h"
 #include "replication/log_description.h"
 
 namespace holdfast {
 
+// A primary has stopped executing, and its standby has received the whole stream.
+struct HandoverOffer {
+  Epoch epoch{};
+  std::string cause;
+};
+
 // What a node tells the other nodes of its pair, periodically and after each change of role.
 struct PeerStatus {
   Member member;
   std::optional<VersionedConfiguration> configuration;  // The newest that it knows.
   bool is_primary = false;
-  bool hears_clients = false;
+  std::uint32_t heard_client_count = 0;  // Within failure_timeout.
   LogDescription log;
+  bool is_stopping = false;  // The node exits as soon as it is not a member.
+  std::optional<HandoverOffer> handover;
 };
 
 }  // namespace holdfast

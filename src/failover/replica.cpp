@@ -1,5 +1,9 @@
 #include "failover/replica.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
+
 #include "common/overloaded.h"
 #include "failover/admin_server.h"
 #include "failover/progress_recorder.h"
@@ -7,6 +11,12 @@
 #include "storage/storage_error.h"
 
 namespace holdfast {
+namespace {
+
+// Commits are refused after this time without a standby.
+constexpr Duration kMaxAdmissionWaitTime = std::chrono::seconds(5);
+
+}  // namespace
 
 class Replica::Implementation {
  public:
@@ -15,6 +25,7 @@ class Replica::Implementation {
   void handle_task_failure(const std::exception_ptr& failure);
   [[nodiscard]] ReplicaStatus get_status() const;
   bool start_switchover();
+  void start_shutdown(std::function<void()> on_finished);
   [[nodiscard]] ReplicatedState* get_state() const;
 
  private:
@@ -22,6 +33,8 @@ class Replica::Implementation {
   [[nodiscard]] PeerStatus make_peer_status() const;
   void handle_peer_request(const PeerRequest& request, std::unique_ptr<PeerChannel> channel);
   AdminReply handle_admin_request(const AdminRequest& request);
+  AdminReply run_switchover();
+  [[nodiscard]] bool must_wait_for_successor() const;
   void handle_tick();
   void handle_verification_failure();
   void start_controller();
@@ -31,7 +44,9 @@ class Replica::Implementation {
   ReplicaOptions options_;
   std::function<void(const std::string&)> on_fatal_error_;
   NodeContext context_;
-  bool hears_clients_ = false;
+  std::uint32_t heard_client_count_ = 0;
+  RoleLog role_log_{context_};
+  SwitchoverPolicy switchover_{context_};
   Timer tick_timer_;
   ClientServer clients_;
   ReplicaResources resources_;
@@ -42,6 +57,7 @@ class Replica::Implementation {
   std::optional<PeerListener> listener_;
   std::optional<RoleController> controller_;
   std::optional<AdminServer> admin_server_;
+  Task shutdown_task_;
 };
 
 Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaOptions options)
@@ -93,8 +109,10 @@ PeerStatus Replica::Implementation::make_peer_status() const {
   return {.member = context_.self,
           .configuration = tracker_.get_latest(),
           .is_primary = resources_.get_primary() != nullptr,
-          .hears_clients = hears_clients_,
-          .log = resources_.describe_log()};
+          .heard_client_count = heard_client_count_,
+          .log = resources_.describe_log(),
+          .is_stopping = switchover_.is_stopping(),
+          .handover = switchover_.get_offer()};
 }
 
 void Replica::Implementation::handle_peer_request(const PeerRequest& request,
@@ -116,16 +134,63 @@ void Replica::Implementation::handle_peer_request(const PeerRequest& request,
 
 // Runs in a task. The controller may be replaced whenever it suspends.
 AdminReply Replica::Implementation::handle_admin_request(const AdminRequest& request) {
-  return std::visit(Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); }},
+  return std::visit(Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); },
+                               [&](const SwitchoverRequest&) { return run_switchover(); }},
                     request);
+}
+
+AdminReply Replica::Implementation::run_switchover() {
+  const TimePoint start_time = context_.loop.get_time();
+  if (!start_switchover()) {
+    return AdminError{fmt::format(resources_.get_primary() == nullptr
+                                      ? fmt::runtime("node {} is not the primary")
+                                      : fmt::runtime("node {} has no standby in sync"),
+                                  options_.node_name)};
+  }
+  context_.role_event.wait_until([&] { return !switchover_.get_cause(); });
+  const auto get_configuration = [&] { return tracker_.get_latest()->configuration; };
+  if (get_configuration().primary.node_name == options_.node_name) {
+    return AdminError{fmt::format("node {} remains the primary, because {}", options_.node_name,
+                                  switchover_.get_last_failure())};
+  }
+  while (!get_configuration().standby &&
+         context_.role_event.wait_until_deadline(start_time + kMaxAdmissionWaitTime)) {
+  }
+  const Configuration configuration = get_configuration();
+  return SwitchoverReply{
+      configuration.primary.node_name,
+      configuration.standby ? std::optional(configuration.standby->node_name) : std::nullopt,
+      configuration.epoch, context_.loop.get_time() - start_time};
+}
+
+void Replica::Implementation::start_shutdown(std::function<void()> on_finished) {
+  if (!controller_ || switchover_.is_stopping()) return;
+  switchover_.start_stopping();
+  peers_->broadcast_status();
+  shutdown_task_ = context_.scheduler.start_task([this, on_finished = std::move(on_finished)] {
+    const TimePoint deadline = context_.loop.get_time() + options_.shutdown_timeout;
+    while (must_wait_for_successor() && context_.role_event.wait_until_deadline(deadline)) {
+    }
+    if (role_log_.get_role() != Role::kSpare) {
+      context_.logger.warn("stopping as {}, because no other node has taken that role",
+                           get_role_name(role_log_.get_role()));
+    }
+    on_finished();
+  });
+}
+
+bool Replica::Implementation::must_wait_for_successor() const {
+  return role_log_.get_role() != Role::kSpare &&
+         !std::ranges::all_of(peers_->get_live_statuses(), &PeerStatus::is_stopping);
 }
 
 void Replica::Implementation::handle_tick() {
   tick_timer_.start_after(get_tick_interval(options_));
   context_.clock.record_tick();
-  const std::optional<TimePoint> client_time = clients_.get_last_receive_time();
-  hears_clients_ =
-      client_time && context_.clock.get_time_since(*client_time) < options_.failure_timeout;
+  heard_client_count_ = std::ranges::count_if(clients_.get_connected_clients(), [&](ClientId id) {
+    return context_.clock.get_time_since(*clients_.get_last_receive_time(id)) <
+           options_.failure_timeout;
+  });
   resources_.handle_tick(peers_->get_needed_lsn());
   peers_->handle_tick();
   listener_->handle_tick();
@@ -152,7 +217,7 @@ void Replica::Implementation::handle_verification_failure() {
 }
 
 void Replica::Implementation::start_controller() {
-  controller_.emplace(context_, resources_, tracker_, *peers_,
+  controller_.emplace(context_, resources_, tracker_, *peers_, role_log_, switchover_,
                       [this] { return make_peer_status(); });
 }
 
@@ -175,8 +240,8 @@ void Replica::Implementation::handle_task_failure(const std::exception_ptr& fail
 
 // To the other nodes this is a restart with an unusable disk.
 void Replica::Implementation::discard_corrupt_data(const std::string& cause) {
-  context_.logger.error("role spare in epoch {}: the data is corrupt: {}",
-                        to_integer(tracker_.get_epoch()), cause);
+  context_.logger.error("the data is corrupt: {}", cause);
+  role_log_.record_role(Role::kSpare, tracker_.get_epoch(), "gave up the role to replace its data");
   controller_.reset();
   resources_.end_incarnation();
   resources_.close_data(DataCondition::kCorrupt);
@@ -190,6 +255,7 @@ void Replica::Implementation::stop_node(const std::string& message) {
   resources_.end_incarnation();
   listener_.reset();
   admin_server_.reset();
+  shutdown_task_ = {};
   controller_.reset();
   peers_.reset();
   on_fatal_error_(message);
@@ -237,7 +303,7 @@ ReplicaStatus Replica::Implementation::get_status() const {
 
 bool Replica::Implementation::start_switchover() {
   if (resources_.get_primary() == nullptr || !controller_->is_in_sync()) return false;
-  controller_->request_switchover("a switchover was requested");
+  switchover_.request_switchover(tracker_.get_epoch());
   return true;
 }
 
@@ -259,6 +325,10 @@ void Replica::handle_task_failure(const std::exception_ptr& failure) {
 ReplicaStatus Replica::get_status() const { return implementation_->get_status(); }
 
 bool Replica::start_switchover() { return implementation_->start_switchover(); }
+
+void Replica::start_shutdown(std::function<void()> on_finished) {
+  implementation_->start_shutdown(std::move(on_finished));
+}
 
 ReplicatedState* Replica::get_state() { return implementation_->get_state(); }
 

@@ -33,7 +33,7 @@ struct ReplicaEnvironment {
 
 // One node of a pair, in whichever role the configuration record gives it. It recovers its data,
 // follows or serves, and changes role by itself. Destruction is equivalent to a crash of the
-// process: no orderly shutdown is needed.
+// process: an orderly shutdown only shortens the stall.
 class Replica {
  public:
   // Binds both listen addresses, or throws std::runtime_error. All other work runs in tasks.
@@ -50,6 +50,10 @@ class Replica {
   // Starts handing the primary role to the standby. Returns false, and does nothing, unless this
   // node is a primary that is in sync. get_status() shows when the role has changed.
   bool start_switchover();
+  // Gives up this node's role without waiting for a timeout: a primary hands over, and a standby is
+  // evicted. `on_finished` is called once, on the loop, when the process should exit: the node is
+  // no longer a member, no other node could take its role, or shutdown_timeout has passed.
+  void start_shutdown(std::function<void()> on_finished);
 
   // Returns the state machine, or null while the data is closed. For diagnostics and tests.
   [[nodiscard]] ReplicatedState* get_state();

@@ -70,6 +70,11 @@ void ReplicaResources::start_epoch(Epoch epoch, EpochKind kind, Lsn published_ls
   primary_->start_epoch(epoch, kind, published_lsn);
 }
 
+void ReplicaResources::demote_primary() {
+  primary_->demote_state();
+  primary_.reset();
+}
+
 void ReplicaResources::handle_stream_request(const StreamRequest& request,
                                              std::unique_ptr<PeerChannel> channel) {
   if (can_serve(request.source_incarnation) && source_->accept_follower(request, channel)) return;

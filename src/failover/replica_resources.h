@@ -41,6 +41,8 @@ class ReplicaResources {
   Position prepare_promotion();
   // Precondition: prepare_promotion() has returned, or the node is primary.
   void start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn);
+  // Makes the primary a follower without a source. Its standby still gets the remaining frames.
+  void demote_primary();
 
   void handle_stream_request(const StreamRequest& request, std::unique_ptr<PeerChannel> channel);
   void handle_copy_request(const CopyRequest& request, std::unique_ptr<PeerChannel> channel);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/ids.h"
@@ -16,6 +17,11 @@ enum class Role : std::uint8_t {
   kStandby,
   kPrimary,
 };
+
+inline std::string_view get_role_name(Role role) {
+  if (role == Role::kPrimary) return "primary";
+  return role == Role::kStandby ? "standby" : "spare";
+}
 
 struct FollowerStatus {
   std::string node_name;

@@ -9,20 +9,18 @@
 namespace holdfast {
 
 RoleController::RoleController(NodeContext& context, ReplicaResources& resources,
-                               ConfigurationTracker& tracker, PeerMonitor& peers,
+                               ConfigurationTracker& tracker, PeerMonitor& peers, RoleLog& role_log,
+                               SwitchoverPolicy& switchover,
                                std::function<PeerStatus()> make_status)
     : context_(context),
       resources_(resources),
       tracker_(tracker),
       peers_(peers),
+      role_log_(role_log),
+      switchover_(switchover),
       make_status_(std::move(make_status)),
       creation_time_(context.loop.get_time()),
       task_(context.scheduler.start_task([this] { run_transitions(); })) {}
-
-void RoleController::request_switchover(std::string cause) {
-  switchover_cause_ = std::move(cause);
-  context_.role_event.notify_all();
-}
 
 bool RoleController::is_in_sync() const {
   const PrimaryStream* primary = resources_.get_primary();
@@ -44,9 +42,8 @@ void RoleController::run_transitions() {
     if (tracker_.get_latest()) configuration_ = tracker_.get_latest()->configuration;
     transition_start_time_ = context_.loop.get_time();
     log_standby_change();
-    const Observation observation = observe_node();
-    detect_unreachable_clients(observation);
-    const Transition transition = select_transition(observation, get_timeouts());
+    switchover_.observe_pair(configuration_, make_status_(), peers_.get_live_statuses());
+    const Transition transition = select_transition(observe_node(), get_timeouts());
     std::visit([this](const auto& step) { this->execute_transition(step); }, transition);
     if (!std::holds_alternative<transition::Remain>(transition)) peers_.broadcast_status();
   }
@@ -66,9 +63,9 @@ Observation RoleController::observe_node() const {
           .partner = observe_partner(),
           .source = receiver != nullptr ? std::optional(receiver->get_source()) : std::nullopt,
           .can_open_log = resources_.can_open_log(),
-          .has_candidate = primary != nullptr && now >= next_admission_time_ &&
-                           primary->find_candidate() != nullptr,
-          .switchover_cause = switchover_cause_};
+          .has_candidate =
+              primary != nullptr && now >= next_admission_time_ && find_candidate() != nullptr,
+          .switchover_cause = switchover_.get_cause()};
 }
 
 // A working stream outranks evidence of death, which may be about an earlier process.
@@ -90,20 +87,10 @@ Timeouts RoleController::get_timeouts() const {
   return {context_.options.failure_timeout, context_.options.disk_timeout};
 }
 
-void RoleController::detect_unreachable_clients(const Observation& observation) {
-  const bool is_unreachable =
-      observation.self.is_primary && !observation.self.hears_clients &&
-      std::ranges::any_of(observation.live_peers, [&](const PeerStatus& peer) {
-        return peer.member == configuration_.standby && peer.hears_clients;
-      });
-  if (!is_unreachable) {
-    clients_unreachable_time_.reset();
-  } else if (!clients_unreachable_time_) {
-    clients_unreachable_time_ = context_.loop.get_time();
-  } else if (context_.clock.get_time_since(*clients_unreachable_time_) >
-             context_.options.failure_timeout) {
-    switchover_cause_ = "clients reach only the standby";
-  }
+const FollowerFeed* RoleController::find_candidate() const {
+  return resources_.get_primary()->find_candidate([this](const Member& member) {
+    return switchover_.may_admit(member, peers_.get_live_statuses());
+  });
 }
 
 // These two changes are made by the primary, so this node only learns of them.
@@ -111,9 +98,9 @@ void RoleController::log_standby_change() {
   const bool is_standby = configuration_.standby == context_.self;
   if (std::exchange(is_standby_, is_standby) == is_standby) return;
   if (configuration_.primary == context_.self) return;
-  context_.logger.info("role {} in epoch {}: {} by node {}", is_standby ? "standby" : "spare",
-                       to_integer(configuration_.epoch), is_standby ? "admitted" : "evicted",
-                       configuration_.primary.node_name);
+  role_log_.record_role(is_standby ? Role::kStandby : Role::kSpare, configuration_.epoch,
+                        fmt::format("{} by node {}", is_standby ? "admitted" : "evicted",
+                                    configuration_.primary.node_name));
 }
 
 void RoleController::execute_transition(const transition::Remain& remain) {
@@ -147,9 +134,9 @@ void RoleController::execute_transition(const transition::Recover& recover) {
   set_activity("recovering");
   const Position start_position = resources_.prepare_promotion();
   if (!serve_alone(start_position, recover.published_lsn, EpochKind::kRecovery)) return;
-  context_.logger.info("role primary in epoch {}: recovered at {} in {:.1f} ms",
-                       to_integer(tracker_.get_epoch()), format_position(start_position),
-                       get_elapsed_milliseconds());
+  role_log_.record_role(Role::kPrimary, tracker_.get_epoch(),
+                        fmt::format("recovered at {} in {:.1f} ms, because no member was running",
+                                    format_position(start_position), get_elapsed_milliseconds()));
 }
 
 void RoleController::execute_transition(const transition::TakeOver& take_over) {
@@ -161,26 +148,27 @@ void RoleController::execute_transition(const transition::TakeOver& take_over) {
   const Lsn published_lsn =
       std::max(data.get_state()->get_published_lsn(), data.get_log().get_flush_marker());
   if (!serve_alone(start_position, published_lsn, EpochKind::kContinuation)) return;
-  context_.logger.info("role primary in epoch {}: took over at {} in {:.1f} ms, because {}",
-                       to_integer(tracker_.get_epoch()), format_position(start_position),
-                       get_elapsed_milliseconds(), take_over.cause);
+  if (take_over.is_handover) switchover_.prefer_candidate(configuration_.primary);
+  role_log_.record_role(
+      Role::kPrimary, tracker_.get_epoch(),
+      fmt::format("took over at {} in {:.1f} ms, because {}", format_position(start_position),
+                  get_elapsed_milliseconds(), take_over.cause));
 }
 
 void RoleController::execute_transition(const transition::Evict& evict) {
   if (!confirm_transition<transition::Evict>()) return;
   set_activity("evicting the standby");
-  switchover_cause_.reset();
   const Lsn published_lsn = resources_.get_primary()->disable_commits();
   const Position start_position = resources_.get_data()->get_log().sync_entries();
   if (!serve_alone(start_position, published_lsn, EpochKind::kContinuation)) return;
-  context_.logger.info("role primary in epoch {}: evicted the standby in {:.1f} ms, because {}",
+  context_.logger.info("epoch {}: evicted the standby in {:.1f} ms, because {}",
                        to_integer(tracker_.get_epoch()), get_elapsed_milliseconds(), evict.cause);
 }
 
 void RoleController::execute_transition(const transition::Admit&) {
   if (!confirm_transition<transition::Admit>()) return;
   PrimaryStream& primary = *resources_.get_primary();
-  const FollowerFeed* candidate = primary.find_candidate();
+  const FollowerFeed* candidate = find_candidate();
   if (candidate == nullptr) return;
   const Member member = candidate->get_follower();
   set_activity("admitting node " + member.node_name);
@@ -195,25 +183,38 @@ void RoleController::execute_transition(const transition::Admit&) {
   if (!tracker_.write_configuration(make_pair_configuration(configuration_, member, barrier)))
     return;
   primary.enable_commits();
-  context_.logger.info("role primary in epoch {}: admitted node {} at {} in {:.1f} ms",
+  context_.logger.info("epoch {}: admitted node {} at {} in {:.1f} ms",
                        to_integer(tracker_.get_epoch()), member.node_name, format_position(barrier),
                        get_elapsed_milliseconds());
 }
 
+// The standby's takeover is the same as after a crash, so it needs no safety argument of its own.
+// If it does not happen, this node takes the role back with the compare-and-swap of an eviction.
 void RoleController::execute_transition(const transition::HandOver& hand_over) {
-  const bool is_confirmed = confirm_transition<transition::HandOver>();
-  switchover_cause_.reset();
-  if (!is_confirmed) return;
-  context_.logger.info("role spare in epoch {}: handing over to node {}, because {}",
-                       to_integer(configuration_.epoch), configuration_.standby->node_name,
-                       hand_over.cause);
-  discard_state();
+  if (!confirm_transition<transition::HandOver>()) {
+    switchover_.record_failure("etcd or the standby did not answer");
+    return;
+  }
+  const std::string standby_name = configuration_.standby->node_name;
+  set_activity("handing over to node " + standby_name);
+  resources_.demote_primary();
+  if (!offer_handover(hand_over.cause)) {
+    const Lsn published_lsn = resources_.get_data()->get_state()->get_published_lsn();
+    if (serve_alone(resources_.prepare_promotion(), published_lsn, EpochKind::kContinuation)) {
+      switchover_.record_failure(fmt::format("node {} did not take over", standby_name));
+      return;
+    }
+  }
+  resources_.get_source()->set_mirror(nullptr);
+  switchover_.record_success();
+  role_log_.record_role(Role::kSpare, tracker_.get_epoch(),
+                        fmt::format("handed over to node {} in {:.1f} ms, because {}", standby_name,
+                                    get_elapsed_milliseconds(), hand_over.cause));
 }
 
 void RoleController::execute_transition(const transition::StepDown&) {
-  context_.logger.info("role spare in epoch {}: deposed by node {}",
-                       to_integer(configuration_.epoch), configuration_.primary.node_name);
-  switchover_cause_.reset();
+  role_log_.record_role(Role::kSpare, configuration_.epoch,
+                        "deposed by node " + configuration_.primary.node_name);
   discard_state();
 }
 
@@ -299,6 +300,33 @@ bool RoleController::wait_for_barrier(Position barrier) {
     context_.role_event.wait_for_notification();
   }
   return true;
+}
+
+// Returns whether the epoch has ended. The offer waits until the standby has the last frame, so
+// that this node's log is a prefix of the next primary's and its state stays usable.
+bool RoleController::offer_handover(const std::string& cause) {
+  StreamSource& source = *resources_.get_source();
+  const Member standby = *configuration_.standby;
+  const auto has_epoch_ended = [&] { return tracker_.get_epoch() > configuration_.epoch; };
+  const auto wait_until = [&](Duration timeout, const auto& is_done) {
+    const TimePoint start_time = context_.loop.get_time();
+    context_.role_event.wait_until([&] {
+      return is_done() || has_epoch_ended() || peers_.is_known_dead(standby) ||
+             context_.clock.get_time_since(start_time) > timeout;
+    });
+    return is_done();
+  };
+
+  source.set_observer([&event = context_.role_event](FollowerFeed&) { event.notify_all(); });
+  const bool is_drained = wait_until(context_.options.failure_timeout, [&] {
+    return source.get_mirror()->progress.received_lsn ==
+           resources_.get_data()->get_log().get_end_lsn();
+  });
+  source.set_observer(nullptr);
+  if (!is_drained) return has_epoch_ended();
+  switchover_.set_offer({configuration_.epoch, cause});
+  peers_.broadcast_status();
+  return wait_until(4 * context_.options.failure_timeout, has_epoch_ended);
 }
 
 // Freeing a large state blocks the loop, so the peers and the clients are told first.

@@ -6,6 +6,8 @@
 #include "failover/configuration_tracker.h"
 #include "failover/peer_monitor.h"
 #include "failover/replica_resources.h"
+#include "failover/role_log.h"
+#include "failover/switchover_policy.h"
 #include "failover/transitions.h"
 
 namespace holdfast {
@@ -16,9 +18,8 @@ namespace holdfast {
 class RoleController {
  public:
   RoleController(NodeContext& context, ReplicaResources& resources, ConfigurationTracker& tracker,
-                 PeerMonitor& peers, std::function<PeerStatus()> make_status);
-
-  void request_switchover(std::string cause);
+                 PeerMonitor& peers, RoleLog& role_log, SwitchoverPolicy& switchover,
+                 std::function<PeerStatus()> make_status);
 
   [[nodiscard]] const std::string& get_activity() const { return activity_; }
   // Returns whether this node is a member whose partner answers and, on a primary, can commit.
@@ -29,7 +30,7 @@ class RoleController {
   [[nodiscard]] Observation observe_node() const;
   [[nodiscard]] Timeouts get_timeouts() const;
   [[nodiscard]] PartnerHealth observe_partner() const;
-  void detect_unreachable_clients(const Observation& observation);
+  [[nodiscard]] const FollowerFeed* find_candidate() const;
   void log_standby_change();
 
   void execute_transition(const transition::Remain& remain);
@@ -50,6 +51,7 @@ class RoleController {
   bool confirm_transition();
   bool serve_alone(Position start_position, Lsn published_lsn, EpochKind kind);
   bool wait_for_barrier(Position barrier);
+  bool offer_handover(const std::string& cause);
   void discard_state();
   void set_activity(std::string activity, spdlog::level::level_enum level = spdlog::level::debug);
   void sleep_for_tick();
@@ -59,6 +61,8 @@ class RoleController {
   ReplicaResources& resources_;
   ConfigurationTracker& tracker_;
   PeerMonitor& peers_;
+  RoleLog& role_log_;
+  SwitchoverPolicy& switchover_;
   std::function<PeerStatus()> make_status_;
   TimePoint creation_time_;
   std::string activity_ = "opening the data directory";
@@ -67,9 +71,7 @@ class RoleController {
   Configuration configuration_;
   TimePoint transition_start_time_;
 
-  bool is_standby_ = false;  // As last logged.
-  std::optional<std::string> switchover_cause_;
-  std::optional<TimePoint> clients_unreachable_time_;
+  bool is_standby_ = false;  // In configuration_.
   TimePoint next_admission_time_;
   Task task_;
 };

@@ -35,7 +35,7 @@ std::optional<std::string> find_failure(const Observation& observation, const Me
                                         const Timeouts& timeouts) {
   if (observation.partner.is_known_dead) return fmt::format("node {} is dead", partner.node_name);
   const bool hears_others =
-      observation.self.hears_clients ||
+      observation.self.heard_client_count > 0 ||
       std::ranges::any_of(observation.live_peers, [&](const PeerStatus& peer) {
         return peer.member.node_name != partner.node_name;
       });
@@ -66,6 +66,10 @@ Transition select_as_primary(const Observation& observation, const Configuration
     return Evict{fmt::format("the disk of node {} has not answered for {} ms", standby.node_name,
                              to_milliseconds(health.disk_wait_time))};
   }
+  if (const PeerStatus* peer = find_live_member(observation.live_peers, standby);
+      peer != nullptr && peer->is_stopping) {
+    return Evict{fmt::format("node {} is stopping", standby.node_name)};
+  }
   if (health.silence < timeouts.failure_timeout / 2) {
     if (is_only_stalled_disk(observation.disk_wait_time, health.disk_wait_time, timeouts)) {
       return Stop{fmt::format("the disk has not answered for {} ms, which exceeds disk_timeout",
@@ -80,6 +84,10 @@ Transition select_as_standby(const Observation& observation, const Configuration
                              const Timeouts& timeouts) {
   if (auto cause = find_failure(observation, configuration.primary, timeouts)) {
     return TakeOver{std::move(*cause)};
+  }
+  const PeerStatus* primary = find_live_member(observation.live_peers, configuration.primary);
+  if (primary != nullptr && primary->handover && primary->handover->epoch == configuration.epoch) {
+    return TakeOver{.cause = primary->handover->cause, .is_handover = true};
   }
   return Remain{.activity = "mirroring node " + configuration.primary.node_name};
 }
@@ -311,6 +319,12 @@ bool should_repair_only_member(const PeerStatus& self, const std::vector<PeerSta
   };
   return std::ranges::none_of(live_peers, can_follow) &&
          std::ranges::any_of(live_peers, can_repair);
+}
+
+const PeerStatus* find_live_member(const std::vector<PeerStatus>& live_peers,
+                                   const Member& member) {
+  const auto peer = std::ranges::find(live_peers, member, &PeerStatus::member);
+  return peer == live_peers.end() ? nullptr : &*peer;
 }
 
 // Frames after the start position are volatile, and a recovery may reuse their LSNs. An unclamped

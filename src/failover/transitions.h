@@ -5,8 +5,9 @@
 //
 //   Bootstrap   no record   -> (P, none)   every node that answers is empty
 //   Admit       (P, none)   -> (P, F)      by P, once F has the volatile state and has caught up
-//   Evict       (P, S)      -> (P, none)   by P, once S has failed
-//   TakeOver    (P, S)      -> (S, none)   by S, once P has failed
+//   Evict       (P, S)      -> (P, none)   by P, once S has failed or is stopping
+//   TakeOver    (P, S)      -> (S, none)   by S, once P has failed or has offered a handover
+//   HandOver    (P, S)      -> (P, none)   by P, only if S does not accept the offer in time
 //   Recover     (P, none)   -> (P, none)   by P after a restart, once it has every published commit
 //   Recover     (P, S)      -> (P, none)   by P after both restarted and have the longest log
 
@@ -66,12 +67,13 @@ struct Recover {
 };
 struct TakeOver {
   std::string cause;
+  bool is_handover = false;
 };
 struct Evict {
   std::string cause;
 };
 struct Admit {};
-// Ends this incarnation, so that the standby takes over.
+// Stops executing, and offers the primary role to the standby.
 struct HandOver {
   std::string cause;
 };
@@ -105,6 +107,9 @@ Transition select_transition(const Observation& observation, const Timeouts& tim
 // Returns whether a serving only member with a damaged page should give up its sessions to be
 // repaired: no node can follow it without that page, but one has every published commit.
 bool should_repair_only_member(const PeerStatus& self, const std::vector<PeerStatus>& live_peers);
+
+// Returns the status of `member` if that incarnation is among `live_peers`.
+const PeerStatus* find_live_member(const std::vector<PeerStatus>& live_peers, const Member& member);
 
 // Returns the record after `current` that names `primary` alone. `start_position` is the end of its
 // synced WAL.

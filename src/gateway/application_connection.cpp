@@ -63,6 +63,9 @@ void ApplicationConnection::process_events(std::string_view bytes) {
       fail_connection(exception.get_error());
       is_input_invalid = true;
     }
+    if (owner_.get_drain_error() && !is_finished_ && input_.get_bytes().empty() && is_idle()) {
+      fail_connection(*owner_.get_drain_error());
+    }
   }
   if (!is_finished_) {
     input_.retain_bytes();
@@ -114,6 +117,11 @@ void ApplicationConnection::start_timeout(Duration timeout) {
 void ConnectionSet::destroy_connection(ApplicationConnection& connection) {
   connections_.erase_and_dispose(connections_.iterator_to(connection),
                                  std::default_delete<ApplicationConnection>());
+}
+
+void ConnectionSet::start_draining(SqlError error) {
+  drain_error_ = std::move(error);
+  for (auto entry = connections_.begin(); entry != connections_.end();) (entry++)->process_events();
 }
 
 void ConnectionSet::fail_all_connections(const SqlError& error) {

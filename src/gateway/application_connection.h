@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "common/event_loop.h"
@@ -35,6 +36,8 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   virtual void process_input(std::string_view& input) = 0;
   // Returns whether the phase continues, although the application has closed the socket.
   virtual bool outlives_socket(std::string_view /*input*/) { return false; }
+  // Returns whether ending the connection now would interrupt no login, request or transaction.
+  [[nodiscard]] virtual bool is_idle() const { return false; }
 
   // These three are valid also without a socket.
   void send_bytes(std::string_view bytes);
@@ -75,12 +78,16 @@ class ConnectionSet {
   }
   void destroy_connection(ApplicationConnection& connection);
   void fail_all_connections(const SqlError& error);
+  // From now on, fails each connection with `error` as soon as it is idle.
+  void start_draining(SqlError error);
 
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+  [[nodiscard]] const std::optional<SqlError>& get_drain_error() const { return drain_error_; }
 
  private:
   EventLoop& loop_;
+  std::optional<SqlError> drain_error_;
   boost::intrusive::list<ApplicationConnection> connections_;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <deque>
 #include <optional>
 #include <stdexcept>
@@ -45,20 +46,23 @@ void check_options(const GatewayOptions& options) {
 // Listens from construction on. Destruction shuts the worker down and joins its thread.
 class GatewayThread {
  public:
-  explicit GatewayThread(const GatewayOptions& options)
+  // `on_stopped` is called on the thread when it has shut down.
+  GatewayThread(const GatewayOptions& options, std::function<void()> on_stopped)
       : network_(loop_),
         worker_(loop_, network_, random_, options),
         acceptor_(std::in_place, loop_, options.listen_address, PortSharing::kShared,
                   [this](auto socket) { worker_.serve_socket(std::move(socket)); }),
-        thread_([this] { loop_.run_until_stopped(); }) {}
+        thread_([this, on_stopped = std::move(on_stopped)] {
+          loop_.run_until_stopped();
+          on_stopped();
+        }) {}
 
-  ~GatewayThread() { request_shutdown(); }
+  ~GatewayThread() { request_shutdown(Duration::zero()); }
 
-  void request_shutdown() {
-    loop_.post_callback([this] {
-      if (!acceptor_) return;
+  void request_shutdown(Duration drain_timeout) {
+    loop_.post_callback([this, drain_timeout] {
       acceptor_.reset();
-      worker_.start_shutdown([this] { loop_.request_stop(); });
+      worker_.start_shutdown(drain_timeout, [this] { loop_.request_stop(); });
     });
   }
 
@@ -76,16 +80,23 @@ class GatewayThread {
 void run_gateway(const GatewayOptions& options, const std::function<void()>& on_listening) {
   check_options(options);
   SystemEventLoop signal_loop;
-  const TerminationSignals signals(signal_loop, [&] { signal_loop.request_stop(); });
+  std::atomic<std::size_t> running_count = options.thread_count;
   std::deque<GatewayThread> threads;
-  while (threads.size() < options.thread_count) threads.emplace_back(options);
+  const TerminationSignals signals(signal_loop, [&](StopMode mode) {
+    const Duration timeout = mode == StopMode::kGraceful ? options.drain_timeout : Duration::zero();
+    spdlog::info("gateway is shutting down; open transactions have {} ms", timeout.count() / 1000);
+    for (GatewayThread& thread : threads) thread.request_shutdown(timeout);
+  });
+  while (threads.size() < options.thread_count) {
+    threads.emplace_back(options, [&] {
+      if (--running_count == 0) signal_loop.request_stop();
+    });
+  }
   spdlog::info("gateway listens on {} with {} threads for {} pairs", options.listen_address,
                options.thread_count, options.pairs.size());
   if (on_listening) on_listening();
 
   signal_loop.run_until_stopped();
-  spdlog::info("gateway is shutting down");
-  for (GatewayThread& thread : threads) thread.request_shutdown();
 }
 
 }  // namespace holdfast

@@ -20,9 +20,12 @@ struct GatewayOptions {
   std::map<std::string, std::vector<std::string>> pairs;
   // A connection that has not logged in after this time is closed.
   Duration startup_timeout = std::chrono::seconds(60);
+  // After SIGTERM, open transactions may continue for this long.
+  Duration drain_timeout = std::chrono::seconds(30);
 };
 
 // Serves PostgreSQL connections until SIGTERM or SIGINT, then closes its sessions and returns.
+// After the first SIGTERM it accepts no connections, and closes each session once that is idle.
 // Calls `on_listening`, if given, once every thread accepts connections. Throws an exception that
 // names the cause if an option is invalid or the address cannot be bound.
 void run_gateway(const GatewayOptions& options, const std::function<void()>& on_listening = {});

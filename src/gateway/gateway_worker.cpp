@@ -31,19 +31,24 @@ void GatewayWorker::serve_socket(std::unique_ptr<TcpSocket> socket) {
                                                  startup_timeout_);
 }
 
-void GatewayWorker::start_shutdown(std::function<void()> on_stopped) {
-  connections_.fail_all_connections(
+void GatewayWorker::start_shutdown(Duration drain_timeout, std::function<void()> on_stopped) {
+  connections_.start_draining(
       {.sqlstate = sqlstate::kAdminShutdown,
        .message = "terminating connection because the gateway is shutting down"});
   on_stopped_ = std::move(on_stopped);
-  shutdown_deadline_ = loop_.get_time() + kShutdownTimeout;
+  drain_deadline_ = std::min(drain_deadline_, loop_.get_time() + drain_timeout);
   shutdown_timer_.start_soon();
 }
 
 void GatewayWorker::poll_shutdown() {
+  const TimePoint now = loop_.get_time();
+  if (!shutdown_deadline_ && (now >= drain_deadline_ || get_connection_count() == 0)) {
+    connections_.fail_all_connections(*connections_.get_drain_error());
+    shutdown_deadline_ = now + kShutdownTimeout;
+  }
   const auto is_idle = [](const auto& entry) { return entry.second.get_pending_call_count() == 0; };
   if ((get_connection_count() == 0 && std::ranges::all_of(clients_, is_idle)) ||
-      loop_.get_time() >= shutdown_deadline_) {
+      (shutdown_deadline_ && now >= *shutdown_deadline_)) {
     on_stopped_();
   } else {
     shutdown_timer_.start_after(kShutdownPollInterval);

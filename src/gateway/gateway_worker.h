@@ -17,9 +17,10 @@ class GatewayWorker {
   GatewayWorker(EventLoop& loop, Network& network, Random& random, const GatewayOptions& options);
 
   void serve_socket(std::unique_ptr<TcpSocket> socket);
-  // Ends every connection with 57P01. Calls `on_stopped` once the pairs have confirmed the end of
-  // the sessions and the output is delivered, or after one second.
-  void start_shutdown(std::function<void()> on_stopped);
+  // Ends each connection with 57P01 once it is idle, and the others after `drain_timeout`. Calls
+  // `on_stopped` once the pairs have confirmed the end of the sessions and the output is delivered,
+  // or one second after that timeout. A later call can only shorten the timeout.
+  void start_shutdown(Duration drain_timeout, std::function<void()> on_stopped);
 
   [[nodiscard]] std::size_t get_connection_count() const {
     return connections_.get_connection_count();
@@ -34,7 +35,8 @@ class GatewayWorker {
   PairClients clients_;
   ConnectionSet connections_;
   std::function<void()> on_stopped_;
-  TimePoint shutdown_deadline_;
+  TimePoint drain_deadline_ = TimePoint::max();
+  std::optional<TimePoint> shutdown_deadline_;  // Set when the drain ends.
   Timer shutdown_timer_;
 };
 

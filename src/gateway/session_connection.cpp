@@ -15,6 +15,8 @@ constexpr std::size_t kBlockedReadAheadSize = kMaxPostgresMessageSize;
 // The messages before Terminate run although the socket has closed, but a request that takes
 // longer than this ends the session, so that it does not keep its locks while it waits for others.
 constexpr Duration kOrphanedRequestTimeout = std::chrono::seconds(1);
+// No other message that can end a complete reply ends with these bytes.
+constexpr std::string_view kIdleReadyForQuery("Z\0\0\0\5I", postgres::kHeaderSize + 1);
 
 }  // namespace
 
@@ -59,6 +61,7 @@ void SessionConnection::handle_open_reply(const OpenReply& /*reply*/) { HOLDFAST
 void SessionConnection::handle_reply(ReplyStatus status, std::string_view payload) {
   send_bytes(payload);
   has_partial_reply_ = status == ReplyStatus::kPartial;
+  is_in_transaction_ = has_partial_reply_ || !payload.ends_with(kIdleReadyForQuery);
   if (!has_partial_reply_ && status != ReplyStatus::kComplete) finish_phase();
   if (!has_socket()) start_timeout(kOrphanedRequestTimeout);
   process_events();

@@ -16,6 +16,9 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
  private:
   void process_input(std::string_view& input) override;
   bool outlives_socket(std::string_view input) override;
+  [[nodiscard]] bool is_idle() const override {
+    return !is_in_transaction_ && !session_.has_request();
+  }
   void handle_open_reply(const OpenReply& reply) override;
   void handle_reply(ReplyStatus status, std::string_view payload) override;
 
@@ -24,6 +27,7 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   ClientSession session_;
   RequestSplitter splitter_;
   bool has_partial_reply_ = false;
+  bool is_in_transaction_ = false;  // Also an implicit one, before its Sync.
   bool has_reached_terminate_ = false;
 };
 

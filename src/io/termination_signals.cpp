@@ -3,6 +3,7 @@
 #include <sys/signalfd.h>
 
 #include <csignal>
+#include <utility>
 
 namespace holdfast {
 namespace {
@@ -22,7 +23,8 @@ void block_termination_signals() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
-TerminationSignals::TerminationSignals(SystemEventLoop& loop, std::function<void()> on_signal)
+TerminationSignals::TerminationSignals(SystemEventLoop& loop,
+                                       std::function<void(StopMode)> on_signal)
     : PolledDescriptor(loop), on_signal_(std::move(on_signal)) {
   block_termination_signals();
   const sigset_t signals = get_termination_signals();
@@ -33,7 +35,10 @@ TerminationSignals::TerminationSignals(SystemEventLoop& loop, std::function<void
 
 void TerminationSignals::handle_events(std::uint32_t /*events*/) {
   signalfd_siginfo information{};
-  if (read(get_descriptor(), &information, sizeof(information)) > 0) on_signal_();
+  if (read(get_descriptor(), &information, sizeof(information)) <= 0) return;
+  const bool is_first = !std::exchange(has_received_signal_, true);
+  on_signal_(is_first && information.ssi_signo == SIGTERM ? StopMode::kGraceful
+                                                          : StopMode::kImmediate);
 }
 
 }  // namespace holdfast

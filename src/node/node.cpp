@@ -53,8 +53,14 @@ void run_node(NodeOptions options) {
   options.replica.logger = spdlog::default_logger();
 
   SystemEventLoop loop;
-  const TerminationSignals signals(loop, [&] { loop.request_stop(); });
   Replica* replica_pointer = nullptr;
+  const TerminationSignals signals(loop, [&](StopMode mode) {
+    if (mode == StopMode::kGraceful) {
+      replica_pointer->start_shutdown([&] { loop.request_stop(); });
+    } else {
+      loop.request_stop();
+    }
+  });
   Scheduler scheduler(loop, [&](const std::exception_ptr& failure) {
     replica_pointer->handle_task_failure(failure);
   });

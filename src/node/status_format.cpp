@@ -2,24 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "common/check.h"
-
 namespace holdfast {
 namespace {
 
 using nlohmann::json;
-
-const char* get_role_name(Role role) {
-  switch (role) {
-    case Role::kPrimary:
-      return "primary";
-    case Role::kStandby:
-      return "standby";
-    case Role::kSpare:
-      return "spare";
-  }
-  HOLDFAST_UNREACHABLE();
-}
 
 json format_optional_name(const std::optional<std::string>& name) {
   return name ? json(*name) : json();

@@ -60,14 +60,6 @@ std::vector<ClientId> ClientServer::get_connected_clients() const {
   return client_ids;
 }
 
-std::optional<TimePoint> ClientServer::get_last_receive_time() const {
-  std::optional<TimePoint> latest_time;
-  for (const auto& [client_id, peer] : peers_by_client_id_) {
-    latest_time = std::max(latest_time, std::optional(peer->connection->get_last_receive_time()));
-  }
-  return latest_time;
-}
-
 std::optional<TimePoint> ClientServer::get_last_receive_time(ClientId client_id) const {
   const auto entry = peers_by_client_id_.find(client_id);
   if (entry == peers_by_client_id_.end()) return std::nullopt;

@@ -56,9 +56,7 @@ class ClientServer {
 
   // Returns the connected clients in ascending order.
   [[nodiscard]] std::vector<ClientId> get_connected_clients() const;
-  // Returns when a connected client, or the given one, was last heard. A live client is heard about
-  // every 100 ms.
-  [[nodiscard]] std::optional<TimePoint> get_last_receive_time() const;
+  // Returns when a connected client was last heard. A live client is heard about every 100 ms.
   [[nodiscard]] std::optional<TimePoint> get_last_receive_time(ClientId client_id) const;
 
  private:

@@ -59,7 +59,8 @@ void PrimaryStream::start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn) 
   }
 }
 
-const FollowerFeed* PrimaryStream::find_candidate() const {
+const FollowerFeed* PrimaryStream::find_candidate(
+    const std::function<bool(const Member&)>& is_eligible) const {
   const FrameBuffer& frames = log_.get_frames();
   const TimePoint now = context_.loop.get_time();
   const Duration max_delay = context_.options.failure_timeout / 2;
@@ -71,7 +72,8 @@ const FollowerFeed* PrimaryStream::find_candidate() const {
                                progress.disk_wait_time < context_.options.disk_timeout / 2;
     if (feed->is_live() && has_state && is_responsive && !progress.is_congested &&
         progress.received_lsn >= frames.get_base_lsn() &&
-        frames.get_size_after(progress.received_lsn) <= kMaxCandidateLagSize) {
+        frames.get_size_after(progress.received_lsn) <= kMaxCandidateLagSize &&
+        is_eligible(feed->get_follower())) {
       return feed.get();
     }
   }
@@ -139,6 +141,15 @@ void PrimaryStream::stop_serving() {
   seal_timer_.cancel();
   throttle_timer_.cancel();
   residency_task_ = {};
+}
+
+void PrimaryStream::demote_state() {
+  state_.mirror_all_changes();
+  seal_sync_frame();
+  stop_serving();
+  data_.get_store().set_residency_observer(nullptr);
+  state_.become_follower();
+  HOLDFAST_CHECK(!writer_.is_pending());
 }
 
 void PrimaryStream::send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) {

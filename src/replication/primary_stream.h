@@ -23,8 +23,9 @@ class PrimaryStream final : public PrimaryHost {
   // configuration record of `epoch` names this node alone.
   void start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn);
 
-  // Returns a follower that has the volatile state and is nearly caught up.
-  [[nodiscard]] const FollowerFeed* find_candidate() const;
+  // Returns an eligible follower that has the volatile state and is nearly caught up.
+  [[nodiscard]] const FollowerFeed* find_candidate(
+      const std::function<bool(const Member&)>& is_eligible) const;
   // Holds all further replies for `candidate`. Returns the barrier, which is the end of the stream.
   Position begin_admission(const FollowerFeed& candidate);
   // Returns whether both nodes have synced their logs up to `barrier`.
@@ -41,6 +42,9 @@ class PrimaryStream final : public PrimaryHost {
   void handle_tick();
   // Sends, seals and publishes nothing from now on. Idempotent.
   void stop_serving();
+  // Seals the last frame, stops serving, and turns the state into that of a follower. The object
+  // may then be destroyed before the state.
+  void demote_state();
 
   [[nodiscard]] bool are_commits_enabled() const { return are_commits_enabled_; }
 

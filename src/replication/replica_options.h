@@ -36,6 +36,8 @@ struct ReplicaOptions {
   Duration store_timeout = std::chrono::milliseconds(250);
   // How often the primary records the last published commit in the configuration store.
   Duration progress_interval = std::chrono::minutes(1);
+  // A member that is asked to stop waits at most this long for another node to take its role.
+  Duration shutdown_timeout = std::chrono::seconds(10);
 
   std::size_t buffer_pool_size = std::size_t{1} << 30;
   std::function<void(std::span<std::byte>)> prefault_memory;  // See PageStoreOptions.

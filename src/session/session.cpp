@@ -52,6 +52,19 @@ void Session::settle_advisory_locks(LockTable& locks) {
   }
 }
 
+void Session::drop_primary_state() {
+  task = {};
+  idle_timer.reset();
+  snapshot_pin.reset();
+  interrupts.clear_error();
+  script.clear();
+  has_unsettled_advisory_locks = false;
+  queued_request.reset();
+  is_queued_request_cancelled = false;
+  is_terminated = false;
+  cancel_time.reset();
+}
+
 void Session::check_new_object(std::size_t count, std::string_view description) const {
   constexpr std::size_t kMaxObjectCount = 100'000;
   if (count >= kMaxObjectCount) {

@@ -47,6 +47,8 @@ struct Session : SessionState {
   // Throws 54000 if `count` of `description`, such as "savepoints", leaves no room for another, and
   // 53200 if the node's memory budget does not.
   void check_new_object(std::size_t count, std::string_view description) const;
+  // Cancels the task and resets everything below that a follower's session does not have.
+  void drop_primary_state();
   void discard_unfinished_chunks() { row_chunks.erase_from(counters->row_chunk_count); }
 
   [[nodiscard]] bool is_request_in_progress() const { return !reply.get_status(); }

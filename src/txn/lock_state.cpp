@@ -169,6 +169,16 @@ void LockState::clear_locks() {
   waiter_count_ = 0;
 }
 
+void LockState::drop_primary_state() {
+  for (const auto& [session_id, locks] : sessions_) {
+    locks->dependent_ids.clear();
+    if (!locks->waiter) continue;
+    locks->waiter->grant_signal = nullptr;
+    locks->waiter->blocker_id.reset();
+    locks->waiter->may_pass_queue = false;
+  }
+}
+
 SessionLocks* LockState::find_session(SessionId session_id) const {
   const auto entry = sessions_.find(session_id);
   return entry == sessions_.end() ? nullptr : entry->second.get();

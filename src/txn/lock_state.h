@@ -58,6 +58,8 @@ class LockState {
   void apply_record(const LockRecord& record);
   // Releases every lock and drops every waiter.
   void clear_locks();
+  // Resets the fields that are not mirrored, for a primary that becomes a follower.
+  void drop_primary_state();
 
   // Returns nullptr if the session neither holds nor awaits a lock.
   [[nodiscard]] SessionLocks* find_session(SessionId session_id) const;

@@ -8,29 +8,14 @@ namespace holdfast::testing {
 
 const char* get_fault_name(Fault fault) {
   static constexpr std::array<const char*, to_integer(kLastFault) + 1> kNames = {
-      "kill",
-      "power loss",
-      "pause",
-      "isolation",
-      "peer cut",
-      "connection reset",
-      "switchover",
-      "disk stall",
-      "disk errors",
-      "full disk",
-      "empty disk",
-      "old disk",
-      "etcd outage",
-      "client cut",
-      "etcd cut",
-      "unreliable etcd",
-      "slow network",
-      "brief cut",
-      "cut then kill",
-      "corruption",
-      "kill all",
-      "power loss of all",
-      "power loss of all with disk loss"};
+      "kill",        "power loss",        "pause",
+      "isolation",   "peer cut",          "connection reset",
+      "switchover",  "shutdown",          "disk stall",
+      "disk errors", "full disk",         "empty disk",
+      "old disk",    "etcd outage",       "client cut",
+      "etcd cut",    "unreliable etcd",   "slow network",
+      "brief cut",   "cut then kill",     "corruption",
+      "kill all",    "power loss of all", "power loss of all with disk loss"};
   return kNames.at(to_integer(fault));
 }
 
@@ -96,6 +81,12 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
     case Fault::kSwitchover:
       node.start_switchover();
       world_.scheduler.sleep_for(duration);
+      break;
+    case Fault::kShutdown:
+      stopped_hosts_.insert(host);
+      node.start_shutdown();
+      world_.scheduler.sleep_for(duration);
+      stopped_hosts_.extract(host);
       break;
     case Fault::kDiskStall:
       impaired_disk_hosts_.insert(host);

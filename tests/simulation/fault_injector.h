@@ -18,6 +18,7 @@ enum class Fault : std::uint8_t {
   kPeerCut,    // From one other node, in one or both directions.
   kConnectionReset,
   kSwitchover,
+  kShutdown,
   kDiskStall,
   kDiskErrors,
   kFullDisk,

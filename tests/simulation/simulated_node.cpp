@@ -102,6 +102,10 @@ void SimulatedNode::set_disk_faults(const DiskFaults& faults) {
 
 bool SimulatedNode::start_switchover() { return process_ && process_->replica.start_switchover(); }
 
+void SimulatedNode::start_shutdown() {
+  if (process_) process_->replica.start_shutdown([this] { exit_timer_.start_soon(); });
+}
+
 std::uint64_t SimulatedNode::compute_digest() {
   std::optional<std::uint64_t> digest;
   Signal computed(world_.scheduler);

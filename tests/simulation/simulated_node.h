@@ -28,6 +28,8 @@ class SimulatedNode {
   void stall_data_file(FileOperation operation);
   void set_disk_faults(const DiskFaults& faults);
   bool start_switchover();
+  // As on SIGTERM: the process exits by itself.
+  void start_shutdown();
 
   // Suspends. Precondition: the state is loaded and idle, and no fault is injected meanwhile.
   std::uint64_t compute_digest();

@@ -20,16 +20,19 @@ constexpr Duration kPollInterval = milliseconds(20);
 constexpr Duration kProgressTimeout = seconds(30);
 
 // Log lines that begin a step which a second fault should sometimes interrupt.
-constexpr std::array<std::string_view, 10> kFaultTriggers = {
-    "taking over", "took over",        "evicting",          "admitting",  "admitted node",
-    "recover",     "copying the data", "replaying the WAL", "truncating", "checkpoint at"};
+constexpr auto kFaultTriggers = std::to_array<std::string_view>(
+    {"handing over", "handed over", "taking over", "took over", "evicting", "admitting",
+     "admitted node", "recover", "copying the data", "replaying the WAL", "truncating",
+     "checkpoint at"});
 
 Duration get_stall_limit(Fault fault) {
   switch (fault) {
+    case Fault::kSwitchover:
+    case Fault::kShutdown:
+      return milliseconds(100);
     case Fault::kKill:
     case Fault::kEmptyDisk:
     case Fault::kOldDisk:
-    case Fault::kSwitchover:
     case Fault::kDiskErrors:
     case Fault::kFullDisk:
     case Fault::kEtcdOutage:
@@ -71,7 +74,9 @@ class Simulation {
 
  private:
   std::size_t choose_node_count() {
-    if (scenario_ == Scenario::kOverlappingFaults) return world_.random.generate_between(2, 3);
+    if (scenario_ == Scenario::kOverlappingFaults || scenario_ == Scenario::kSwitchovers) {
+      return world_.random.generate_between(2, 3);
+    }
     return scenario_ == Scenario::kNoStandby ? 2 : 3;
   }
 
@@ -103,6 +108,9 @@ class Simulation {
       case Scenario::kOverlappingFaults:
         run_overlapping_faults(seconds(15));
         break;
+      case Scenario::kSwitchovers:
+        run_switchovers();
+        break;
     }
     if (!wait_until_healthy() || !check_digests()) return;
     const std::size_t commit_count = workload_.get_commit_count();
@@ -130,6 +138,28 @@ class Simulation {
           get_fault_name(fault), statistics.max_commit_latency.count() / 1000,
           statistics.refusal_count, world_.recovery_count - 1));
     }
+  }
+
+  void run_switchovers() {
+    has_replayed_wal_ = false;
+    for (int count = 0; count < 3; ++count) {
+      const SimulatedNode* standby = pair_.find_node(Role::kStandby);
+      run_single_fault(Fault::kSwitchover, Role::kPrimary);
+      if (pair_.find_node(Role::kPrimary) != standby) {
+        world_.report_violation("a switchover did not make the standby primary");
+      }
+    }
+    if (has_replayed_wal_) world_.report_violation("a switchover rebuilt a node's state");
+    if (!check_digests()) return;
+    Task task = world_.scheduler.start_task([this] {
+      while (true) {
+        world_.scheduler.sleep_for(world_.generate_duration(milliseconds(1), seconds(1)));
+        if (SimulatedNode* node = pair_.find_node(Role::kPrimary)) node->start_switchover();
+      }
+    });
+    run_overlapping_faults(seconds(8));
+    task = {};
+    world_.scheduler.sleep_for(seconds(3));
   }
 
   void run_without_standby() {
@@ -187,6 +217,7 @@ class Simulation {
     for (std::size_t index = 0; index < kCoveragePoints.size(); ++index) {
       if (is_in_line(kCoveragePoints.at(index).log_text)) ++result_.coverage_counts.at(index);
     }
+    has_replayed_wal_ |= is_in_line("replayed the WAL");
     if (is_in_line("recovered at")) ++world_.recovery_count;
     if (is_in_line("the data is corrupt") && !injector_.has_corrupted_disk()) {
       world_.report_violation(fmt::format("{} without an injected fault: {}", host, line));
@@ -301,6 +332,7 @@ class Simulation {
   Digest log_digest_;
   std::vector<Fault> enabled_faults_;
   double trigger_probability_ = 0;
+  bool has_replayed_wal_ = false;
   SimulatedWorld world_;
   SimulatedPair pair_;
   Workload workload_;

@@ -22,6 +22,9 @@ enum class Scenario : std::uint8_t {
   kNoStandby,
   // Faults of every kind overlap, and some are aimed at role changes, copies and checkpoints.
   kOverlappingFaults,
+  // Three switchovers stall no commit for 100 ms and rebuild no state. Many more then overlap with
+  // faults of every kind.
+  kSwitchovers,
 };
 
 // A code path, recognized by its log line.
@@ -35,7 +38,10 @@ inline constexpr std::array kCoveragePoints = std::to_array<CoveragePoint>({
     {"eviction", "evicted the standby"},
     {"admission", "admitted node"},
     {"cancelled admission", "cancelled the admission"},
-    {"handover", "handing over"},
+    {"handover", "handed over"},
+    {"abandoned handover", "did not take over"},
+    {"handover for clients", "the standby heard"},
+    {"stopping member", "is stopping"},
     {"deposed primary", "deposed by"},
     {"recovery", "recovered at"},
     {"wait in pair recovery", "recovering together"},

@@ -68,6 +68,7 @@ int run_command(int argument_count, char** arguments) {
   const std::map<std::string, Scenario> scenarios = {{"primary-crash", Scenario::kPrimaryCrash},
                                                      {"single", Scenario::kSingleFaults},
                                                      {"no-standby", Scenario::kNoStandby},
+                                                     {"switchover", Scenario::kSwitchovers},
                                                      {"overlapping", Scenario::kOverlappingFaults}};
   SimulationOptions options{.seed = 1};
   std::string scenario_name = "overlapping";

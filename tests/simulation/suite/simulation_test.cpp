@@ -31,6 +31,10 @@ TEST(SimulationTest, PromisesHoldUnderOverlappingFaults) {
   expect_no_violations(Scenario::kOverlappingFaults, 60);
 }
 
+TEST(SimulationTest, SwitchoversKeepTheStateAndSurviveFaults) {
+  expect_no_violations(Scenario::kSwitchovers, 20);
+}
+
 TEST(SimulationTest, SeedDeterminesTheRun) {
   const std::uint64_t log_hash = run_simulation({.seed = 1}).log_hash;
   EXPECT_EQ(run_simulation({.seed = 1}).log_hash, log_hash);

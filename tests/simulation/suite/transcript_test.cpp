@@ -1,5 +1,6 @@
 // Replays every transcript on real replicas through the client library. After each step it compares
-// the nodes' digests and kills the primary, so each statement runs on another node than the last.
+// the nodes' digests and replaces the primary, so each statement runs on another node than the
+// last.
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -44,10 +45,13 @@ std::vector<std::string> list_client_addresses(const SimulatedPair& pair) {
   return addresses;
 }
 
+enum class RoleChange { kKill, kSwitchover };
+
 class TakeoverRunner final : public TranscriptRunner {
  public:
-  TakeoverRunner(SimulatedWorld& world, std::size_t node_count)
+  TakeoverRunner(SimulatedWorld& world, std::size_t node_count, RoleChange role_change)
       : world_(world),
+        role_change_(role_change),
         pair_(world, node_count),
         process_(world, "app", list_client_addresses(pair_)) {
     start_nodes();
@@ -59,7 +63,13 @@ class TakeoverRunner final : public TranscriptRunner {
     session.send_input(input);
     wait_until([this] { return is_quiescent(); }, "every session is idle or waits for a lock");
     compare_digests(input);
-    pair_.find_node(Role::kPrimary)->kill_process();
+    SimulatedNode& primary = *pair_.find_node(Role::kPrimary);
+    if (role_change_ == RoleChange::kKill) {
+      primary.kill_process();
+    } else {
+      primary.start_switchover();
+      wait_until([&] { return pair_.find_node(Role::kStandby) == &primary; }, "the members swap");
+    }
     start_nodes();
   }
 
@@ -105,6 +115,7 @@ class TakeoverRunner final : public TranscriptRunner {
   }
 
   SimulatedWorld& world_;
+  RoleChange role_change_;
   SimulatedPair pair_;
   ClientProcess process_;
   std::map<std::string, TranscriptSession> sessions_;
@@ -118,11 +129,20 @@ TEST_P(TranscriptTest, IsUnchangedByATakeoverAfterEveryStatement) {
   for (const std::size_t node_count : {2, 3}) {
     SCOPED_TRACE(node_count);
     SimulatedWorld world(steps.size() + node_count, false);
-    TakeoverRunner runner(world, node_count);
+    TakeoverRunner runner(world, node_count, RoleChange::kKill);
     EXPECT_EQ(replay_transcript(steps, runner), "");
     EXPECT_GT(to_integer(world.etcd.get_configuration().value().epoch), steps.size());
     EXPECT_THAT(world.violations, ::testing::IsEmpty());
   }
+}
+
+// Every second statement runs on a node that has been primary before, and has kept its memory.
+TEST_P(TranscriptTest, IsUnchangedByASwitchoverAfterEveryStatement) {
+  const std::vector<TranscriptStep> steps = read_transcript(GetParam());
+  SimulatedWorld world(steps.size(), false);
+  TakeoverRunner runner(world, 2, RoleChange::kSwitchover);
+  EXPECT_EQ(replay_transcript(steps, runner), "");
+  EXPECT_THAT(world.violations, ::testing::IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Transcripts, TranscriptTest,

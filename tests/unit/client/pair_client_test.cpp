@@ -121,7 +121,8 @@ TEST_F(PairClientTest, NodeReportsASilentClientAsDisconnected) {
   const TimePoint cut_time = loop.get_time();
   loop.run_for(4s);
   EXPECT_LE(pair.nodes[0]->get_last_receive_time(client.get_client_id()).value(), cut_time);
-  EXPECT_GE(pair.nodes[0]->get_last_receive_time(), loop.get_time() - 101ms);
+  EXPECT_GE(pair.nodes[0]->get_last_receive_time(other_client.get_client_id()),
+            loop.get_time() - 101ms);
   pair.connection_events.clear();
   loop.run_for(2s);
   EXPECT_THAT(pair.connection_events, ElementsAre(false, false));

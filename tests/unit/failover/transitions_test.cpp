@@ -56,11 +56,29 @@ TEST_F(TransitionsTest, StandbyThatHearsNobodyWaitsTwiceAsLong) {
   observation.self = make_status(make_member("b"));
   observation.partner.silence = milliseconds(300);
   EXPECT_TRUE(select_step<Remain>());
-  observation.self.hears_clients = true;
+  observation.self.heard_client_count = 1;
   EXPECT_TRUE(select_step<TakeOver>());
-  observation.self.hears_clients = false;
+  observation.self.heard_client_count = 0;
   observation.partner.silence = milliseconds(500);
   EXPECT_TRUE(select_step<TakeOver>());
+}
+
+TEST_F(TransitionsTest, StandbyAcceptsOnlyAHandoverOfTheCurrentEpoch) {
+  observation.self = make_status(make_member("b"));
+  observation.live_peers = {make_status(make_member("a"))};
+  observation.live_peers[0].handover = {Epoch{1}, "an earlier switchover"};
+  EXPECT_TRUE(select_step<Remain>());
+  observation.live_peers[0].handover = {configuration.epoch, "a switchover"};
+  EXPECT_EQ(select_step<TakeOver>().value().cause, "a switchover");
+}
+
+TEST_F(TransitionsTest, StoppingStandbyIsEvictedAndGetsNoHandover) {
+  observation.self = make_status(make_member("a"));
+  observation.switchover_cause = "a switchover";
+  observation.live_peers = {make_status(make_member("b"))};
+  EXPECT_TRUE(select_step<HandOver>());
+  observation.live_peers[0].is_stopping = true;
+  EXPECT_TRUE(select_step<Evict>());
 }
 
 TEST_F(TransitionsTest, OnlyTheNamedIncarnationTakesOver) {

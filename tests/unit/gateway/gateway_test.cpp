@@ -197,7 +197,7 @@ TEST_F(GatewayTest, ForwardsTheEndOfASession) {
 TEST_F(GatewayTest, ShutdownClosesSessions) {
   application.log_in();
   bool is_stopped = false;
-  worker.start_shutdown([&] { is_stopped = true; });
+  worker.start_shutdown(1h, [&] { is_stopped = true; });
   run_until(loop, [&] { return is_stopped; });
   EXPECT_TRUE(pair.sessions.empty());
   EXPECT_EQ(application.read_error(), "FATAL 57P01");

@@ -1,0 +1,99 @@
+#include "failover/switchover_policy.h"
+
+#include <fmt/core.h>
+
+#include "failover/transitions.h"
+
+namespace holdfast {
+namespace {
+
+constexpr const char* kRequestCause = "a switchover was requested";
+constexpr int kBackoffFactor = 40;  // Of failure_timeout.
+constexpr int kPreferenceTickCount = 2;
+
+}  // namespace
+
+void SwitchoverPolicy::request_switchover(Epoch epoch) {
+  requested_epoch_ = epoch;
+  cause_ = kRequestCause;
+  context_.role_event.notify_all();
+}
+
+void SwitchoverPolicy::start_stopping() {
+  is_stopping_ = true;
+  context_.role_event.notify_all();
+}
+
+void SwitchoverPolicy::observe_pair(const Configuration& configuration, const PeerStatus& self,
+                                    const std::vector<PeerStatus>& live_peers) {
+  if (requested_epoch_ && (*requested_epoch_ != configuration.epoch || !self.is_primary)) {
+    record_failure("the members of the pair changed meanwhile");
+  }
+  const PeerStatus* standby = self.is_primary && configuration.standby
+                                  ? find_live_member(live_peers, *configuration.standby)
+                                  : nullptr;
+  cause_ = compare_client_counts(self, standby);
+  if (requested_epoch_) cause_ = kRequestCause;
+  if (is_stopping_ && standby != nullptr) {
+    cause_ = fmt::format("node {} is stopping", self.member.node_name);
+  }
+}
+
+// The counts differ briefly whenever a client starts or stops, so the difference must last.
+std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerStatus& self,
+                                                                   const PeerStatus* standby) {
+  if (standby == nullptr || standby->heard_client_count <= self.heard_client_count) {
+    client_deficit_time_.reset();
+    return std::nullopt;
+  }
+  const TimePoint now = context_.loop.get_time();
+  if (!client_deficit_time_) client_deficit_time_ = now;
+  if (now < backoff_end_time_ ||
+      context_.clock.get_time_since(*client_deficit_time_) <= context_.options.failure_timeout) {
+    return std::nullopt;
+  }
+  return fmt::format("the standby heard {} clients and the primary {}", standby->heard_client_count,
+                     self.heard_client_count);
+}
+
+void SwitchoverPolicy::record_success() { end_attempt(); }
+
+void SwitchoverPolicy::record_failure(std::string cause) {
+  // A stopping node tries again at every tick.
+  if (requested_epoch_ || offer_ || cause != last_failure_) {
+    context_.logger.warn("abandoned the handover, because {}", cause);
+  }
+  last_failure_ = std::move(cause);
+  if (offer_) {
+    backoff_end_time_ =
+        context_.loop.get_time() + kBackoffFactor * context_.options.failure_timeout;
+  }
+  end_attempt();
+}
+
+void SwitchoverPolicy::end_attempt() {
+  cause_.reset();
+  offer_.reset();
+  requested_epoch_.reset();
+  client_deficit_time_.reset();
+  context_.role_event.notify_all();
+}
+
+void SwitchoverPolicy::prefer_candidate(const Member& member) {
+  preferred_candidate_ = member;
+  preference_end_time_ =
+      context_.loop.get_time() + kPreferenceTickCount * get_tick_interval(context_.options);
+}
+
+bool SwitchoverPolicy::may_admit(const Member& member,
+                                 const std::vector<PeerStatus>& live_peers) const {
+  const PeerStatus* status = find_live_member(live_peers, member);
+  if (status != nullptr && status->is_stopping) return false;
+  if (member == preferred_candidate_ || context_.loop.get_time() >= preference_end_time_) {
+    return true;
+  }
+  const PeerStatus* preferred = find_live_member(live_peers, preferred_candidate_);
+  return preferred == nullptr || preferred->is_stopping;
+}
+
+}  // namespace holdfast

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "failover/peer_status.h"
+#include "replication/node_context.h"
+
+namespace holdfast {
+
+// Decides when a working primary hands over, and whom the next primary admits. A handover is due if
+// an operator asks for it, if the node is stopping, or if the standby hears more clients.
+//
+// The last rule cannot flap. Each such handover strictly raises the number of clients that the
+// primary hears, so it repeats only after the network has changed; one that fails backs off.
+class SwitchoverPolicy {
+ public:
+  explicit SwitchoverPolicy(NodeContext& context) : context_(context) {}
+
+  // The request lapses with `epoch`.
+  void request_switchover(Epoch epoch);
+  void start_stopping();
+  // Called before each selection of a transition.
+  void observe_pair(const Configuration& configuration, const PeerStatus& self,
+                    const std::vector<PeerStatus>& live_peers);
+
+  // Each of these ends an attempt, and withdraws the offer.
+  void record_success();
+  void record_failure(std::string cause);
+  void set_offer(HandoverOffer offer) { offer_ = std::move(offer); }
+
+  // Briefly reserves the standby's role for the node that has handed over, so that a switchover
+  // swaps the two members and leaves the spare a spare.
+  void prefer_candidate(const Member& member);
+  [[nodiscard]] bool may_admit(const Member& member,
+                               const std::vector<PeerStatus>& live_peers) const;
+
+  // Returns why a handover is due or in progress.
+  [[nodiscard]] const std::optional<std::string>& get_cause() const { return cause_; }
+  [[nodiscard]] const std::optional<HandoverOffer>& get_offer() const { return offer_; }
+  [[nodiscard]] const std::string& get_last_failure() const { return last_failure_; }
+  [[nodiscard]] bool is_stopping() const { return is_stopping_; }
+
+ private:
+  std::optional<std::string> compare_client_counts(const PeerStatus& self,
+                                                   const PeerStatus* standby);
+  void end_attempt();
+
+  NodeContext& context_;
+  std::optional<std::string> cause_;
+  std::optional<HandoverOffer> offer_;
+  std::string last_failure_;
+  std::optional<Epoch> requested_epoch_;
+  bool is_stopping_ = false;
+  std::optional<TimePoint> client_deficit_time_;  // Since when the standby hears more clients.
+  TimePoint backoff_end_time_;
+  Member preferred_candidate_;
+  TimePoint preference_end_time_;
+};
+
+}  // namespace holdfast

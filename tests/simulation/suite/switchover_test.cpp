@@ -1,0 +1,137 @@
+// Scripted handovers: requested, before a shutdown, and toward the clients.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "simulation/suite/cluster.h"
+
+namespace holdfast::testing {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+// Each test starts with a transaction that holds an uncommitted row.
+class SwitchoverTest : public ::testing::Test {
+ protected:
+  SwitchoverTest() {
+    cluster.start_nodes();
+    client.run_query("CREATE TABLE entries (id int PRIMARY KEY)");
+    client.run_query("BEGIN; INSERT INTO entries VALUES (1)");
+    EXPECT_TRUE(cluster.wait_until_healthy());
+    primary = cluster.pair.find_node(Role::kPrimary);
+    standby = cluster.pair.find_node(Role::kStandby);
+    spare = cluster.pair.find_node(Role::kSpare);
+    cluster.world.on_log_line = [this](const std::string& host, std::string_view line) {
+      if (line.find("role ") != line.npos) role_lines[host].emplace_back(line);
+    };
+  }
+  ~SwitchoverTest() override { cluster.world.on_log_line = nullptr; }
+
+  void expect_commit_within(Duration limit) {
+    const TimePoint start_time = cluster.world.clock.get_time();
+    EXPECT_EQ(client.run_query("COMMIT").command_tag, "COMMIT");
+    EXPECT_LE(cluster.world.clock.get_time() - start_time, limit);
+    EXPECT_THAT(client.run_query("SELECT id FROM entries").rows, ElementsAre(ElementsAre(1)));
+    EXPECT_THAT(cluster.world.violations, IsEmpty());
+  }
+
+  void cut_link(const std::string& first_host, const std::string& second_host) {
+    cluster.world.network.cut_one_way(first_host, second_host, CutMode::kLoss);
+    cluster.world.network.cut_one_way(second_host, first_host, CutMode::kLoss);
+  }
+
+  Cluster cluster{1, 3};
+  BlockingClient client{cluster, "app"};
+  SimulatedNode* primary = nullptr;
+  SimulatedNode* standby = nullptr;
+  SimulatedNode* spare = nullptr;
+  std::map<std::string, std::vector<std::string>> role_lines;
+};
+
+TEST_F(SwitchoverTest, SwapsTheMembersAndLogsEachRoleChangeOnce) {
+  EXPECT_FALSE(standby->start_switchover());
+  ASSERT_TRUE(primary->start_switchover());
+  cluster.world.clock.run_for(seconds(1));
+  EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), standby);
+  EXPECT_EQ(cluster.pair.find_node(Role::kStandby), primary);
+  EXPECT_THAT(role_lines[standby->get_name()],
+              ElementsAre(HasSubstr("ms, because a switchover was requested")));
+  EXPECT_THAT(role_lines[primary->get_name()],
+              ElementsAre(HasSubstr("as primary: handed over"), HasSubstr("as spare: admitted")));
+  EXPECT_THAT(role_lines[spare->get_name()], IsEmpty());
+  expect_commit_within(milliseconds(100));
+}
+
+TEST_F(SwitchoverTest, PrimaryResumesIfTheStandbyCannotReachEtcd) {
+  cluster.world.etcd.faults.unreachable_hosts.insert(standby->get_name());
+  ASSERT_TRUE(primary->start_switchover());
+  cluster.world.clock.run_for(milliseconds(10));
+  expect_commit_within(milliseconds(1200));
+  EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), primary);
+  EXPECT_THAT(role_lines[primary->get_name()], IsEmpty());
+}
+
+TEST_F(SwitchoverTest, PrimaryKeepsServingIfItCannotReachEtcd) {
+  cluster.world.etcd.faults.unreachable_hosts.insert(primary->get_name());
+  cluster.world.clock.run_for(seconds(1));
+  ASSERT_TRUE(primary->start_switchover());
+  expect_commit_within(milliseconds(100));
+  cluster.world.clock.run_for(seconds(1));
+  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.clock.run_for(seconds(1));
+  EXPECT_THAT(role_lines, IsEmpty());
+}
+
+TEST_F(SwitchoverTest, StoppingMembersPassTheirRolesToTheSpare) {
+  primary->start_shutdown();
+  standby->start_shutdown();
+  cluster.world.clock.run_for(milliseconds(500));
+  EXPECT_FALSE(primary->is_running() || standby->is_running());
+  EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), spare);
+  cluster.start_nodes();
+  expect_commit_within(seconds(1));
+}
+
+TEST_F(SwitchoverTest, NodesThatAllStopDoNotWaitForEachOther) {
+  for (const auto& node : cluster.pair.nodes) node->start_shutdown();
+  cluster.world.clock.run_for(milliseconds(100));
+  EXPECT_FALSE(primary->is_running() || standby->is_running() || spare->is_running());
+}
+
+TEST_F(SwitchoverTest, StoppingPrimaryExitsAtItsTimeoutWhileEtcdIsDown) {
+  cluster.world.etcd.faults.unreachable_hosts.insert(primary->get_name());
+  cluster.world.clock.run_for(seconds(1));
+  primary->start_shutdown();
+  cluster.world.clock.run_for(seconds(9));
+  EXPECT_TRUE(primary->is_running());
+  cluster.world.clock.run_for(seconds(2));
+  EXPECT_FALSE(primary->is_running());
+  expect_commit_within(milliseconds(100));
+}
+
+TEST_F(SwitchoverTest, ClientThatLosesOnlyThePrimaryCausesOneHandover) {
+  const BlockingClient other_client(cluster, "other");
+  cluster.world.clock.run_for(seconds(1));
+  cut_link("app", primary->get_name());
+  expect_commit_within(seconds(1));
+  cluster.world.clock.run_for(seconds(30));
+  EXPECT_THAT(role_lines[standby->get_name()],
+              ElementsAre(HasSubstr("because the standby heard 2 clients and the primary 1")));
+}
+
+TEST_F(SwitchoverTest, ClientsThatEachLoseAnotherMemberCauseNoHandover) {
+  const BlockingClient other_client(cluster, "other");
+  cluster.world.clock.run_for(seconds(1));
+  cut_link("other", primary->get_name());
+  cut_link("app", standby->get_name());
+  cluster.world.clock.run_for(seconds(30));
+  EXPECT_THAT(role_lines, IsEmpty());
+  expect_commit_within(milliseconds(100));
+}
+
+}  // namespace
+}  // namespace holdfast::testing
