@@ -62,7 +62,7 @@ class Engine final : public ReplicatedState {
             .transaction_count = transactions_.locks.get_state().get_transaction_count(),
             .lock_count = transactions_.locks.get_state().get_lock_count(),
             .waiter_count = transactions_.locks.get_state().get_waiter_count(),
-            .used_memory_size = transactions_.memory_budget.get_used_size()};
+            .used_memory_size = transactions_.memory_budget.get_used_size(), .requests = environment_.statistics};
   }
 
   void apply_frame(const Frame& frame) override {

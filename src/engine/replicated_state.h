@@ -9,6 +9,7 @@
 #include "common/ids.h"
 #include "common/process_notice.h"
 #include "protocol/session_messages.h"
+#include "session/request_statistics.h"
 #include "storage/page_store.h"
 #include "stream/frame.h"
 #include "stream/record_writer.h"
@@ -42,6 +43,7 @@ struct EngineStatistics {
   std::uint64_t lock_count = 0;
   std::uint64_t waiter_count = 0;
   std::uint64_t used_memory_size = 0;  // Of total_memory_limit.
+  RequestStatistics requests;
 };
 
 // The state machine that a pair replicates. It begins as a follower at a checkpoint, and becomes

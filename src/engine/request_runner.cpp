@@ -123,7 +123,9 @@ void RequestRunner::finish_reply(ReplyStatus status) {
   if (status == ReplyStatus::kPartial) return;
 
   session_.request.reset();
-  session_.request_start_time = loop_.get_time();
+  const TimePoint now = loop_.get_time();
+  environment_.statistics.request_latency.record_duration(now - session_.request_start_time);
+  session_.request_start_time = now;
   const RequestProgress& progress = *session_.progress;
   if (progress.is_skipping_to_sync || progress.statement_index) {
     session_.progress.edit() = {.statement_index = progress.statement_index,
@@ -135,6 +137,7 @@ void RequestRunner::finish_reply(ReplyStatus status) {
 }
 
 void RequestRunner::handle_error(SqlError error) {
+  ++environment_.statistics.error_count;
   convert_error_position(error);
   session_.reply.discard_unaccepted_output();
   postgres::append_error(session_.reply.get_output(), error);
@@ -147,6 +150,9 @@ void RequestRunner::handle_error(SqlError error) {
   const bool is_commit =
       progress.phase == Phase::kPrepareCommit || progress.phase == Phase::kAwaitCommit;
   if (is_commit) {
+    if (error.sqlstate == sqlstate::kTransactionRollback) {
+      ++environment_.statistics.refused_commit_count;
+    }
     block_.roll_back(false);
   } else {
     block_.fail_transaction();

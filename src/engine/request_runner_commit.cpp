@@ -54,6 +54,7 @@ void RequestRunner::await_commit() {
     commits_.commit_transaction(session_, session_.request_start_time +
                                               progress.timeout_start_offset - progress.initial_age);
     is_reply_implied_by_commit_ = is_last;
+    ++environment_.statistics.commit_count;
   }
 
   // The transaction is committed, so nothing below may fail.

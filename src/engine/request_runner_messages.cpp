@@ -146,6 +146,7 @@ void RequestRunner::run_portal() {
     progress.phase = Phase::kPrepareCommit;
     progress.commit = {.is_chained = outcome.is_chained};
     postgres::append_command_complete(progress.commit.pending_output, outcome.command_tag);
+    ++environment_.statistics.statement_count;
   }
 }
 
@@ -181,6 +182,7 @@ void RequestRunner::deliver_rows(const std::string& portal_name, const sql::Stat
 
 void RequestRunner::complete_statement(std::string_view tag,
                                        std::optional<std::uint64_t> row_count) {
+  ++environment_.statistics.statement_count;
   statement_timer_.cancel();
   RequestProgress& progress = session_.progress.edit();
   // Like PostgreSQL, report the last statement of a Query only once its transaction has committed.

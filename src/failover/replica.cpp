@@ -265,7 +265,8 @@ ReplicaStatus Replica::Implementation::get_status() const {
   if (!controller_) return {.activity = "stopped"};
   ReplicaStatus status{.activity = controller_->get_activity(),
                        .epoch = tracker_.get_epoch(),
-                       .is_in_sync = controller_->is_in_sync()};
+                       .is_in_sync = controller_->is_in_sync(),
+.role_change_count = role_log_.get_change_count()};
   std::optional<Member> standby;
   if (const auto& latest = tracker_.get_latest()) {
     standby = latest->configuration.standby;
@@ -276,11 +277,13 @@ ReplicaStatus Replica::Implementation::get_status() const {
   // A deposed primary may learn of the next epoch some time before it steps down.
   if (resources_.get_primary() != nullptr && status.primary_name == options_.node_name) {
     status.role = Role::kPrimary;
+    const FrameBuffer& frames = resources_.get_data()->get_log().get_frames();
     for (const auto& [node_name, feed] : resources_.get_source()->get_feeds()) {
       const Acknowledgement& progress = feed->get_progress();
       status.followers.push_back(
           {node_name, standby == feed->get_follower() ? Role::kStandby : Role::kSpare,
-           progress.received_lsn, progress.durable_lsn, progress.has_volatile_state});
+           progress.received_lsn, progress.durable_lsn, progress.has_volatile_state,
+           progress.applied_lsn >= frames.get_base_lsn() ? std::optional(frames.get_size_after(progress.applied_lsn)) : std::nullopt});
     }
   }
   if (const LocalData* data = resources_.get_data()) {
@@ -298,6 +301,11 @@ ReplicaStatus Replica::Implementation::get_status() const {
     status.published_lsn = state->get_published_lsn();
     status.engine = state->get_statistics();
   }
+  const StreamReceiver* receiver = resources_.get_receiver();
+  const bool is_following = receiver != nullptr && receiver->is_established() &&
+                            receiver->get_silence() < options_.failure_timeout;
+  status.is_ready = !switchover_.is_stopping() &&
+                    (status.is_in_sync || (is_following && status.has_volatile_state));
   return status;
 }
 

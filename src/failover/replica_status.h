@@ -29,6 +29,8 @@ struct FollowerStatus {
   Lsn received_lsn{};
   Lsn durable_lsn{};
   bool has_volatile_state = false;
+  // Stream bytes that it has not applied. Absent while it is behind the frames in memory.
+  std::optional<std::uint64_t> lag_size;
 };
 
 struct ReplicaStatus {
@@ -39,6 +41,9 @@ struct ReplicaStatus {
   bool is_in_sync = false;
   // The node holds the sessions, locks and cursors, so it could be admitted without delay.
   bool has_volatile_state = false;
+  // The node is a member in sync or a spare that could become one, and is not stopping.
+  bool is_ready = false;
+  std::uint64_t role_change_count = 0;
   std::optional<std::string> primary_name;
   std::optional<std::string> standby_name;
 

@@ -7,8 +7,9 @@ namespace {
 
 using nlohmann::json;
 
-json format_optional_name(const std::optional<std::string>& name) {
-  return name ? json(*name) : json();
+template <typename T>
+json format_optional(const std::optional<T>& value) {
+  return value ? json(*value) : json();
 }
 
 json format_followers(const std::vector<FollowerStatus>& followers) {
@@ -18,9 +19,19 @@ json format_followers(const std::vector<FollowerStatus>& followers) {
                       {"role", get_role_name(follower.role)},
                       {"received_lsn", follower.received_lsn},
                       {"durable_lsn", follower.durable_lsn},
-                      {"has_volatile_state", follower.has_volatile_state}});
+                      {"has_volatile_state", follower.has_volatile_state},
+{"lag_size", format_optional(follower.lag_size)}});
   }
   return result;
+}
+
+json format_requests(const RequestStatistics& requests) {
+  return {{"statement_count", requests.statement_count},
+          {"error_count", requests.error_count},
+          {"commit_count", requests.commit_count},
+          {"refused_commit_count", requests.refused_commit_count},
+          {"latency_bucket_counts", requests.request_latency.bucket_counts},
+          {"total_latency_us", requests.request_latency.total_duration.count()}};
 }
 
 }  // namespace
@@ -33,9 +44,11 @@ json format_status(const ReplicaOptions& options, const ReplicaStatus& status) {
       {"activity", status.activity},
       {"epoch", status.epoch},
       {"in_sync", status.is_in_sync},
+      {"ready", status.is_ready},
+      {"role_change_count", status.role_change_count},
       {"has_volatile_state", status.has_volatile_state},
-      {"primary", format_optional_name(status.primary_name)},
-      {"standby", format_optional_name(status.standby_name)},
+      {"primary", format_optional(status.primary_name)},
+      {"standby", format_optional(status.standby_name)},
       {"followers", format_followers(status.followers)},
       {"stream",
        {{"end_lsn", status.end_position.lsn},
@@ -51,6 +64,7 @@ json format_status(const ReplicaOptions& options, const ReplicaStatus& status) {
         {"lock_count", status.engine.lock_count},
         {"waiter_count", status.engine.waiter_count},
         {"used_memory_size", status.engine.used_memory_size}}},
+      {"requests", format_requests(status.engine.requests)},
       {"buffer_pool",
        {{"hit_count", status.page_store.hit_count},
         {"miss_count", status.page_store.miss_count},

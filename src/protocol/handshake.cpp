@@ -19,7 +19,8 @@ constexpr std::string_view kMagic = "HOLDFAST";
 
 using Nonce = std::array<std::uint8_t, 32>;
 
-// Follows the magic and the version, whose encoding no later version may change.
+// Follows the magic and the version, whose encoding no later version may change. For kReplication
+// the format version follows. Further bytes are ignored, so that a later release can add fields.
 struct Greeting {
   ConnectionPurpose purpose;
   std::string pair_name;
@@ -36,16 +37,24 @@ std::string_view get_purpose_name(ConnectionPurpose purpose) {
   return "unknown";
 }
 
+std::optional<HandshakeFailure> check_version(Decoder& decoder, std::string_view kind,
+                                              const VersionSupport& support) {
+  const auto version = decoder.read_value<std::uint32_t>();
+  if (support.can_read(version)) return std::nullopt;
+  return HandshakeFailure{
+      HandshakeError::kVersionMismatch,
+      fmt::format("peer writes {} version {}, but this process reads only versions {} to {}; "
+                  "upgrade {}",
+                  kind, version, support.min_readable, support.max_readable,
+                  version < support.min_readable ? "the peer" : "this process")};
+}
+
 std::optional<HandshakeFailure> check_greeting(std::string_view message,
                                                const HandshakeOptions& options) try {
   Decoder decoder(message);
   if (decoder.read_bytes(kMagic.size()) != kMagic) throw DecodeError("wrong magic");
-  if (const auto version = decoder.read_value<std::uint32_t>(); version != kProtocolVersion) {
-    return HandshakeFailure{
-        HandshakeError::kVersionMismatch,
-        fmt::format("peer uses protocol version {}, expected {}", version, kProtocolVersion)};
-  }
-  const auto greeting = decode_value<Greeting>(decoder.get_remaining_bytes());
+  if (auto failure = check_version(decoder, "protocol", options.protocol_versions)) return failure;
+  const auto greeting = decoder.read_value<Greeting>();
   if (greeting.purpose != options.purpose) {
     return HandshakeFailure{
         HandshakeError::kPurposeMismatch,
@@ -57,7 +66,8 @@ std::optional<HandshakeFailure> check_greeting(std::string_view message,
                             fmt::format(R"(peer names pair "{}", expected "{}")",
                                         absl::CEscape(greeting.pair_name), options.pair_name)};
   }
-  return std::nullopt;
+  if (options.purpose != ConnectionPurpose::kReplication) return std::nullopt;
+  return check_version(decoder, "data format", options.format_versions);
 } catch (const DecodeError& error) {
   return HandshakeFailure{HandshakeError::kMalformedMessage,
                           fmt::format("peer sent no Holdfast greeting: {}", error.what())};
@@ -71,8 +81,11 @@ class AuthenticatedConnection final : public Connection {
       : transport_(std::move(transport)),
         handshake_(std::make_unique<Handshake>(*this, loop, role, options, std::move(handlers))) {
     handshake_->greeting = kMagic;
-    append_encoded(handshake_->greeting, kProtocolVersion);
+    append_encoded(handshake_->greeting, options.protocol_versions.written);
     append_encoded(handshake_->greeting, Greeting{options.purpose, options.pair_name, nonce});
+    if (options.purpose == ConnectionPurpose::kReplication) {
+      append_encoded(handshake_->greeting, options.format_versions.written);
+    }
     transport_->set_handlers({
         .on_message = [this](std::string_view message) { handle_message(message); },
         .on_closed = [this](CloseReason reason) { handle_closure(reason); },

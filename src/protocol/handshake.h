@@ -12,10 +12,9 @@
 #include "common/event_loop.h"
 #include "common/network.h"
 #include "common/random.h"
+#include "common/versions.h"
 
 namespace holdfast {
-
-inline constexpr std::uint32_t kProtocolVersion = 1;
 
 enum class ConnectionPurpose : std::uint8_t {
   kSession,      // Client to node.
@@ -30,6 +29,8 @@ struct HandshakeOptions {
   ConnectionPurpose purpose = ConnectionPurpose::kSession;
   // Counted from the call to authenticate_connection(), so it includes connecting.
   Duration timeout = std::chrono::seconds(2);
+  VersionSupport protocol_versions = kProtocolVersions;
+  VersionSupport format_versions = kFormatVersions;  // Checked only for kReplication.
 };
 
 enum class HandshakeError : std::uint8_t {

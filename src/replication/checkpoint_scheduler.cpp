@@ -2,26 +2,22 @@
 
 #include <fmt/core.h>
 
+#include "common/versions.h"
 #include "storage/storage_error.h"
 
 namespace holdfast {
-namespace {
-
-constexpr std::uint32_t kMetadataFormatVersion = 1;
-
-}  // namespace
 
 std::string encode_checkpoint_metadata(const CheckpointMetadata& metadata) {
-  std::string bytes = encode_value(kMetadataFormatVersion);
+  std::string bytes = encode_value(kFormatVersions.written);
   append_encoded(bytes, metadata);
   return bytes;
 }
 
 CheckpointMetadata decode_checkpoint_metadata(std::string_view bytes) {
   Decoder decoder(bytes);
-  if (const auto version = decoder.read_value<std::uint32_t>(); version != kMetadataFormatVersion) {
+  if (const auto version = decoder.read_value<std::uint32_t>(); !kFormatVersions.can_read(version)) {
     throw FormatVersionError(fmt::format("checkpoint metadata has format version {}, expected {}",
-                                         version, kMetadataFormatVersion));
+                                         version, kFormatVersions.written));
   }
   return decode_value<CheckpointMetadata>(decoder.get_remaining_bytes());
 }

@@ -3,6 +3,8 @@
 #include <spdlog/logger.h>
 
 #include <deque>
+#include <map>
+#include <string>
 
 #include "common/network.h"
 #include "common/random.h"
@@ -34,6 +36,7 @@ struct NodeContext {
   Signal role_event;
   // From the latest crash notices of the other nodes.
   std::deque<TaskLabel> crash_labels;
+  std::map<std::string, TimePoint> handshake_warning_times;  // By peer name.
 };
 
 }  // namespace holdfast

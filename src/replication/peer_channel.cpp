@@ -9,6 +9,8 @@ namespace {
 
 // A frame holds whole engine steps, and one step may hold several copies of the largest value.
 constexpr std::size_t kMaxPeerMessageSize = std::size_t{1} << 31;
+// An incompatible peer reconnects many times a second.
+constexpr Duration kMinWarningInterval = std::chrono::seconds(10);
 
 // Exceeds failure_timeout, so that a connection outlives any delay that does not change roles.
 Duration get_connection_timeout(const ReplicaOptions& options) {
@@ -18,13 +20,19 @@ Duration get_connection_timeout(const ReplicaOptions& options) {
 }  // namespace
 
 PeerChannel::PeerChannel(NodeContext& context, std::unique_ptr<Connection> transport,
-                         HandshakeRole role)
+                         HandshakeRole role, const std::string& peer_name)
     : context_(context), creation_time_(context.loop.get_time()) {
   const HandshakeOptions options{.cluster_secret = context.options.cluster_secret,
                                  .pair_name = context.options.pair_name,
                                  .purpose = ConnectionPurpose::kReplication};
-  const auto log_failure = [&logger = context.logger](const HandshakeFailure& failure) {
-    logger.warn("peer authentication failed: {}", failure.message);
+  const auto log_failure = [&context, peer_name](const HandshakeFailure& failure) {
+    const TimePoint now = context.loop.get_time();
+    const auto [entry, is_first] = context.handshake_warning_times.try_emplace(peer_name, now);
+    if (!is_first && now - entry->second < kMinWarningInterval) return;
+    entry->second = now;
+    context.logger.warn("the handshake with {} failed: {}",
+                        peer_name.empty() ? "a connecting peer" : "node " + peer_name,
+                        failure.message);
   };
   connection_ = authenticate_connection(std::move(transport), role, options, context.loop,
                                         context.random, {.on_failed = log_failure});
@@ -40,7 +48,7 @@ std::unique_ptr<PeerChannel> PeerChannel::connect_to(NodeContext& context,
   const auto peer = std::ranges::find(context.options.peers, node_name, &PeerAddress::node_name);
   HOLDFAST_CHECK(peer != context.options.peers.end());
   auto channel = std::make_unique<PeerChannel>(context, context.network.connect_to(peer->address),
-                                               HandshakeRole::kInitiator);
+                                               HandshakeRole::kInitiator, node_name);
   channel->send_message(encode_value(request));
   return channel;
 }

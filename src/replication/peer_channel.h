@@ -15,7 +15,8 @@ namespace holdfast {
 // violation, which is logged and closes the connection.
 class PeerChannel {
  public:
-  PeerChannel(NodeContext& context, std::unique_ptr<Connection> transport, HandshakeRole role);
+  // `peer_name` is for the log, and is empty if unknown.
+  PeerChannel(NodeContext& context, std::unique_ptr<Connection> transport, HandshakeRole role, const std::string& peer_name = {});
 
   // Connects to a configured peer and sends `request`.
   static std::unique_ptr<PeerChannel> connect_to(NodeContext& context, const std::string& node_name,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/random.h"
+#include "session/request_statistics.h"
 #include "session/session_state.h"
 #include "txn/transaction_manager.h"
 
@@ -26,6 +27,7 @@ struct SessionEnvironment {
   std::function<void(Session&)> mark_changed;
   // See SessionServices::signal_session().
   std::function<bool(const Session& sender, SessionId, sql::SessionSignal)> signal_session;
+  RequestStatistics statistics;
 };
 
 // The mirrored state of a session, and what this node derives from it.

@@ -6,17 +6,13 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/encoding.h"
+#include "common/versions.h"
 
 namespace holdfast {
-namespace {
-
-constexpr std::uint8_t kFrameFormatVersion = 1;
-
-}  // namespace
 
 void append_frame(std::string& output, const Frame& frame) {
   const std::size_t start = output.size();
-  append_encoded(output, kFrameFormatVersion);
+  append_encoded(output, kFormatVersions.written);
   append_encoded(output, frame.header);
   output.append(frame.records);
   const std::size_t end = output.size();
@@ -34,9 +30,9 @@ Frame decode_frame(std::string_view bytes) {
     throw DecodeError("frame checksum does not match");
   }
   Decoder decoder(content);
-  if (const auto version = decoder.read_value<std::uint8_t>(); version != kFrameFormatVersion) {
+  if (const auto version = decoder.read_value<std::uint32_t>(); !kFormatVersions.can_read(version)) {
     throw DecodeError(
-        fmt::format("frame has format version {}, expected {}", version, kFrameFormatVersion));
+        fmt::format("frame has format version {}, expected {}", version, kFormatVersions.written));
   }
   const auto header = decoder.read_value<FrameHeader>();
   return {header, decoder.get_remaining_bytes()};

@@ -25,6 +25,7 @@ class ConstantRandom final : public Random {
 struct HandshakeEnd : RecordedConnection {
   bool is_authenticated = false;
   std::optional<HandshakeError> error;
+  std::string error_message;
 };
 
 class HandshakeTest : public ::testing::Test {
@@ -35,7 +36,7 @@ class HandshakeTest : public ::testing::Test {
     end.adopt_connection(authenticate_connection(
         std::move(transport), role, options, loop, random,
         {.on_authenticated = [&end] { end.is_authenticated = true; },
-         .on_failed = [&end](const HandshakeFailure& failure) { end.error = failure.error; }}));
+         .on_failed = [&end](const HandshakeFailure& failure) { end.error = failure.error; end.error_message = failure.message; }}));
     end.connection->set_max_message_size(10000);
     end.connection->send_message(large_message);
   }
@@ -54,7 +55,7 @@ class HandshakeTest : public ::testing::Test {
     loop.run_for(3s);
   }
 
-  const HandshakeOptions acceptor_options{.cluster_secret = "secret", .pair_name = "main"};
+  HandshakeOptions acceptor_options{.cluster_secret = "secret", .pair_name = "main"};
   const std::string large_message = std::string(5000, 'x');
   VirtualEventLoop loop;
   ConstantRandom random;
@@ -99,6 +100,37 @@ TEST_F(HandshakeTest, RejectsSilenceGarbageAndOtherVersions) {
   EXPECT_EQ(acceptor.error, HandshakeError::kMalformedMessage);
   send_raw_messages({"HOLDFAST\x02"});
   EXPECT_EQ(acceptor.error, HandshakeError::kVersionMismatch);
+}
+
+TEST_F(HandshakeTest, OnlyAdjacentStepsOfARollingUpgradeConnect) {
+  const VersionSupport steps[] = {{1, 1, 1}, {1, 1, 2}, {2, 1, 2}, {2, 2, 2}};
+  acceptor_options.purpose = ConnectionPurpose::kReplication;
+  for (const auto kind : {&HandshakeOptions::protocol_versions, &HandshakeOptions::format_versions}) {
+    HandshakeOptions initiator_options = acceptor_options;
+    for (int first = 0; first < 4; ++first) {
+      for (int second = 0; second < 4; ++second) {
+        acceptor_options.*kind = steps[first];
+        initiator_options.*kind = steps[second];
+        connect_with(initiator_options);
+        EXPECT_EQ(initiator.is_authenticated && acceptor.is_authenticated,
+                  std::abs(first - second) <= 1)
+            << "steps " << first << " and " << second;
+      }
+    }
+  }
+}
+
+TEST_F(HandshakeTest, VersionMismatchSaysWhichProcessToUpgrade) {
+  acceptor_options.purpose = ConnectionPurpose::kReplication;
+  HandshakeOptions initiator_options = acceptor_options;
+  initiator_options.format_versions = {3, 2, 3};
+  connect_with(initiator_options);
+  EXPECT_EQ(acceptor.error_message,
+            "peer writes data format version 3, but this process reads only versions 1 to 1; "
+            "upgrade this process");
+  EXPECT_EQ(initiator.error_message,
+            "peer writes data format version 1, but this process reads only versions 2 to 3; "
+            "upgrade the peer");
 }
 
 TEST_F(HandshakeTest, PassesOnARefusal) {

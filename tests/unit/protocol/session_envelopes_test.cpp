@@ -1,4 +1,4 @@
-// Pins the wire format of docs/session-protocol.md. A change here needs a new kProtocolVersion.
+// Pins the wire format of docs/session-protocol.md. A change here needs a new protocol version.
 
 #include "protocol/session_envelopes.h"
 

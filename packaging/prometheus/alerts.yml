@@ -1,0 +1,71 @@
+# Example alert rules. They assume that nodes and gateways are scraped under the job "holdfast".
+groups:
+  - name: holdfast
+    rules:
+      - alert: HoldfastProcessDown
+        expr: up{job="holdfast"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: HoldfastPairCannotCommit
+        expr: max by (pair) (holdfast_in_sync{pair!=""}) == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Pair {{ $labels.pair }} has no primary with a standby in sync"
+          description: "Commits are refused after 5 s. `holdfast status` shows what each node waits for."
+
+      - alert: HoldfastPairUnreachable
+        expr: holdfast_gateway_pair_reachable == 0
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} reaches no primary of pair {{ $labels.pair }}"
+
+      - alert: HoldfastCommitsRefused
+        expr: sum by (pair) (increase(holdfast_refused_commits_total[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Pair {{ $labels.pair }} has refused commits for lack of a standby"
+
+      - alert: HoldfastNoReadySpare
+        expr: sum by (pair) (holdfast_ready{pair!=""}) == 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Commits of pair {{ $labels.pair }} would wait after the next failure"
+
+      - alert: HoldfastFrequentRoleChanges
+        expr: max by (pair) (increase(holdfast_role_changes_total[10m])) > 8
+        labels: {severity: warning}
+        annotations:
+          summary: "The roles of pair {{ $labels.pair }} change repeatedly"
+          description: "The log lines that begin with `role` name the causes."
+
+      - alert: HoldfastFollowerLagging
+        expr: holdfast_follower_lag_bytes > 8 * 1024 * 1024
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.follower }} is {{ $value | humanize1024 }}B behind its primary"
+
+      - alert: HoldfastStandbyCacheCold
+        expr: >
+          max by (pair) (holdfast_buffer_pool_resident_pages and on (node) holdfast_role{role="standby"} == 1)
+          < 0.5 *
+          max by (pair) (holdfast_buffer_pool_resident_pages and on (node) holdfast_role{role="primary"} == 1)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby of pair {{ $labels.pair }} caches less than half as much as its primary"
+
+      - alert: HoldfastSlowRequests
+        expr: >
+          histogram_quantile(0.99, sum by (pair, le) (rate(holdfast_request_duration_seconds_bucket[5m])))
+          > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "1% of the requests of pair {{ $labels.pair }} take over 250 ms, lock waits included"

@@ -1,0 +1,148 @@
+#include "node/metrics_format.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <nlohmann/json.hpp>
+#include <span>
+
+namespace holdfast {
+namespace {
+
+using nlohmann::json;
+
+constexpr double kMicrosecondsPerSecond = 1e6;
+
+struct Metric {
+  std::string_view name;  // Without the prefix. The suffix _total makes it a counter.
+  const char* pointer;    // To its value in the status document.
+  std::string_view help;
+};
+
+constexpr auto kNodeMetrics = std::to_array<Metric>({
+    {"epoch", "/epoch", "Epoch of the newest configuration that the node knows."},
+    {"in_sync", "/in_sync", "Whether the node is a member whose pair can commit."},
+    {"ready", "/ready", "Whether the node is a member in sync, or a spare that could become one."},
+    {"role_changes_total", "/role_change_count", "Changes of the node's role."},
+    {"statements_total", "/requests/statement_count", "Statements that completed."},
+    {"errors_total", "/requests/error_count", "Errors sent to sessions."},
+    {"commits_total", "/requests/commit_count", "Commits of transactions that wrote."},
+    {"refused_commits_total", "/requests/refused_commit_count",
+     "Commits refused for lack of a standby."},
+    {"sessions", "/engine/session_count", "Open sessions."},
+    {"transactions", "/engine/transaction_count", "Open transactions that hold a lock."},
+    {"locks", "/engine/lock_count", "Held locks."},
+    {"lock_waiters", "/engine/waiter_count", "Sessions that wait for a lock."},
+    {"session_memory_bytes", "/engine/used_memory_size", "Used part of total_memory_limit."},
+    {"stream_bytes_total", "/stream/byte_count", "Bytes of the mirror stream produced or received."},
+    {"buffer_pool_hits_total", "/buffer_pool/hit_count", "Leaf accesses served from memory."},
+    {"buffer_pool_misses_total", "/buffer_pool/miss_count", "Leaf accesses that read the disk."},
+    {"buffer_pool_resident_pages", "/buffer_pool/resident_page_count", "Pages in memory."},
+    {"buffer_pool_dirty_pages", "/buffer_pool/dirty_page_count", "Pages not yet written."},
+    {"buffer_pool_capacity_pages", "/buffer_pool/capacity_page_count", "Size of the buffer pool."},
+    {"verifications_total", "/verification_count", "Completed verifications of the data file."},
+});
+
+constexpr auto kGatewayMetrics = std::to_array<Metric>({
+    {"gateway_ready", "/ready", "Whether the gateway accepts connections."},
+    {"gateway_connections", "/connection_count", "Open connections of applications."},
+    {"gateway_accepted_connections_total", "/accepted_count", "Accepted connections."},
+});
+
+// JSON's escapes are those of label values, for text without control characters.
+std::string format_label(std::string_view name, const json& value) {
+  return fmt::format("{}={}", name, value.dump());
+}
+
+class MetricsWriter {
+ public:
+  // Every sample gets `labels`.
+  explicit MetricsWriter(std::vector<std::string> labels) : labels_(std::move(labels)) {}
+
+  void start_family(std::string_view name, std::string_view help, std::string_view type = {}) {
+    name_ = fmt::format("holdfast_{}", name);
+    if (type.empty()) type = name.ends_with("_total") ? "counter" : "gauge";
+    text_ += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name_, help, type);
+  }
+
+  // Skips a null value.
+  void add_sample(const json& value, std::vector<std::string> labels = {},
+                  std::string_view suffix = {}) {
+    if (value.is_null()) return;
+    labels.insert(labels.begin(), labels_.begin(), labels_.end());
+    text_ += fmt::format("{}{}", name_, suffix);
+    if (!labels.empty()) text_ += fmt::format("{{{}}}", fmt::join(labels, ","));
+    text_ += fmt::format(" {}\n", (value.is_boolean() ? json(value ? 1 : 0) : value).dump());
+  }
+
+  void add_metrics(std::span<const Metric> metrics, const json& status) {
+    for (const Metric& metric : metrics) {
+      start_family(metric.name, metric.help);
+      add_sample(status.value(json::json_pointer(metric.pointer), json()));
+    }
+  }
+
+  void add_versions(const json& status) {
+    start_family("build_info", "The release, and the versions that the process writes.");
+    add_sample(1, {format_label("release", status.at("release")),
+                   format_label("protocol_version", status.at("protocol_version").dump()),
+                   format_label("format_version", status.at("format_version").dump())});
+  }
+
+  [[nodiscard]] const std::string& get_text() const { return text_; }
+
+ private:
+  std::vector<std::string> labels_;
+  std::string name_;
+  std::string text_;
+};
+
+void add_latency_histogram(MetricsWriter& writer, const json& requests) {
+  writer.start_family("request_duration_seconds",
+                      "Time from the start of a request to its complete reply.", "histogram");
+  const json& counts = requests.at("latency_bucket_counts");
+  std::uint64_t total_count = 0;
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    total_count += counts[index].get<std::uint64_t>();
+    const double limit = static_cast<double>(std::uint64_t{1} << index) / kMicrosecondsPerSecond;
+    const std::string text = index + 1 == counts.size() ? "+Inf" : fmt::format("{}", limit);
+    writer.add_sample(total_count, {format_label("le", text)}, "_bucket");
+  }
+  writer.add_sample(requests.at("total_latency_us").get<double>() / kMicrosecondsPerSecond, {},
+                    "_sum");
+  writer.add_sample(total_count, {}, "_count");
+}
+
+}  // namespace
+
+std::string format_node_metrics(const json& status) {
+  const json& pair = status.at("pair");
+  MetricsWriter writer({format_label("pair", pair.is_null() ? json("") : pair),
+                        format_label("node", status.at("name"))});
+  writer.add_versions(status);
+  writer.start_family("role", "Whether the node has the role.");
+  for (const char* role : {"primary", "standby", "spare"}) {
+    writer.add_sample(status.at("role") == role, {format_label("role", role)});
+  }
+  writer.add_metrics(kNodeMetrics, status);
+  if (status.contains("requests")) add_latency_histogram(writer, status.at("requests"));
+  writer.start_family("follower_lag_bytes", "Bytes of the stream that a follower has not applied.");
+  for (const json& follower : status.value("followers", json::array())) {
+    writer.add_sample(follower.at("lag_size"), {format_label("follower", follower.at("name"))});
+  }
+  return writer.get_text();
+}
+
+std::string format_gateway_metrics(const json& status) {
+  MetricsWriter writer({});
+  writer.add_versions(status);
+  writer.add_metrics(kGatewayMetrics, status);
+  writer.start_family("gateway_pair_reachable",
+                      "Whether every thread of the gateway reaches a serving primary of the pair.");
+  for (const auto& [name, is_reachable] : status.at("reachable_pairs").items()) {
+    writer.add_sample(is_reachable, {format_label("pair", name)});
+  }
+  return writer.get_text();
+}
+
+}  // namespace holdfast
