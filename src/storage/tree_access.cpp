@@ -60,6 +60,20 @@ bool TreeCursor::seek_exact(std::string_view key) {
   return seek_entry({key, SeekMode::kExact});
 }
 
+std::uint32_t TreeCursor::find_suffix(std::string_view suffix, std::uint32_t index,
+                                      std::uint32_t end_index) const {
+  const char last_byte = suffix.back();
+  for (; index < end_index; ++index) {
+    const std::string_view key = leaf_->get_key(index);
+    if (key.size() >= suffix.size() && key.back() == last_byte &&
+        std::ranges::mismatch(suffix, key.substr(key.size() - suffix.size())).in1 == suffix.end()) {
+      break;
+    }
+    prefetch_ahead(index, kSkipPrefetchDistance);
+  }
+  return index;
+}
+
 bool TreeCursor::move_by_key(SeekMode mode) {
   const storage::TreeNode* const previous_leaf = leaf_;
   if (previous_leaf == nullptr) return false;
@@ -75,6 +89,7 @@ bool TreeCursor::move_by_key(SeekMode mode) {
 
 bool TreeCursor::seek_entry(const storage::SeekRequest& request) {
   leaf_entry_count_ = 0;
+  run_end_index_ = 0;
   store_->trees.find_entry(tree_id_, request, entry_);
   const storage::LeafPosition& position = entry_.position;
   if (!position.has_entry) return false;

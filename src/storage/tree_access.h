@@ -55,25 +55,55 @@ class TreeCursor {
   // Moves to the entry with exactly `key`, without reading a neighbouring leaf.
   bool seek_exact(std::string_view key);
   // These two return false if the cursor has never been on an entry.
-  bool move_next() {
-    return try_move_in_leaf(entry_.position.index + 1) || move_by_key(storage::SeekMode::kAfter);
-  }
-  // Like move_next(), but may pass over some entries whose keys do not end with `suffix`, which is
-  // not empty. It stops at the latest after kMaxSkipCount of them.
-  bool move_next_toward_suffix(std::string_view suffix) {
-    std::uint32_t index = entry_.position.index + 1;
-    if (is_index_valid(index)) {
-      const std::uint32_t last_index = std::min(index + kMaxSkipCount, leaf_entry_count_ - 1);
-      for (; index < last_index; ++index) {
-        const std::string_view key = leaf_->get_key(index);
-        if (!key.empty() && key.back() == suffix.back() && key.ends_with(suffix)) break;
-        leaf_->prefetch_cell(index + kSkipPrefetchDistance);
-      }
-    }
-    return try_move_in_leaf(index) || move_next();
-  }
+  bool move_next() { return try_move_next_in_leaf() || move_by_key(storage::SeekMode::kAfter); }
   bool move_previous() {
     return try_move_in_leaf(entry_.position.index - 1) || move_by_key(storage::SeekMode::kBefore);
+  }
+  // Like move_next(), but fails instead of searching, as it must after a change of the leaf.
+  bool try_move_next_in_leaf() { return try_move_in_leaf(entry_.position.index + 1); }
+
+  // A run is the entries that follow the cursor in its leaf, up to a bound. It ends when the leaf
+  // changes, before a value that is not stored in the leaf, and at the next seek.
+
+  // Precondition: the cursor has just moved to an entry.
+  void start_run(std::optional<std::string_view> end_key) {
+    run_end_index_ = end_key ? leaf_->search_key(*end_key).index : leaf_entry_count_;
+  }
+  void end_run() { run_end_index_ = 0; }
+  [[nodiscard]] bool has_run_entries() const {
+    return entry_.position.index + 1 < run_end_index_ && is_leaf_unchanged();
+  }
+  // Moves to the first entry of the run whose key ends with `suffix` and for which
+  // `is_selected(key, value)` holds. Returns false if it stopped earlier, at the end of the run or
+  // after kMaxRunStepCount entries. Never suspends. Precondition: has_run_entries().
+  template <typename Predicate>
+  [[gnu::always_inline]] bool advance_in_run(std::string_view suffix,
+                                             const Predicate& is_selected) {
+    const storage::TreeNode& leaf = *leaf_;
+    std::uint32_t index = entry_.position.index + 1;
+    const std::uint32_t end_index = std::min(index + kMaxRunStepCount, run_end_index_);
+    for (; index < end_index; ++index) {
+      if (!suffix.empty() && (index = find_suffix(suffix, index, end_index)) == end_index) break;
+      prefetch_ahead(index, kPrefetchDistance);
+      const storage::NodeEntry entry = leaf.get_entry(index);
+      if (entry.is_overflow) [[unlikely]] {
+        end_run();
+        break;
+      }
+      if (is_selected(entry.key, entry.value)) {
+        set_position(index, entry);
+        return true;
+      }
+    }
+    set_position(index - 1, {.key = leaf.get_key(index - 1)});
+    return false;
+  }
+  // Returns the entry `offset` positions from the cursor, if it is stored in the same leaf.
+  [[nodiscard]] std::optional<storage::NodeEntry> peek_entry(std::int32_t offset) const {
+    const std::uint32_t index = entry_.position.index + offset;
+    if (!is_index_valid(index)) return std::nullopt;
+    const storage::NodeEntry entry = leaf_->get_entry(index);
+    return entry.is_overflow ? std::nullopt : std::optional(entry);
   }
 
   // The key is the cursor's own copy, so it also stays valid until the cursor moves.
@@ -83,28 +113,39 @@ class TreeCursor {
  private:
   static constexpr std::size_t kPrefetchDistance = 24;
   static constexpr std::size_t kSkipPrefetchDistance = 96;
-  static constexpr std::uint32_t kMaxSkipCount = 32;
+  static constexpr std::uint32_t kMaxRunStepCount = 64;
 
-  // Returns whether `leaf_` is unchanged since the last seek and has an entry at `index`.
+  [[nodiscard]] bool is_leaf_unchanged() const {
+    return *leaf_version_ + *drop_count_ == expected_version_;
+  }
   [[nodiscard]] bool is_index_valid(std::uint32_t index) const {
-    return index < leaf_entry_count_ && *leaf_version_ + *drop_count_ == expected_version_;
+    return index < leaf_entry_count_ && is_leaf_unchanged();
   }
   bool try_move_in_leaf(std::uint32_t index) {
     if (!is_index_valid(index)) return false;
     const storage::NodeEntry entry = leaf_->get_entry(index);
     if (entry.is_overflow) [[unlikely]]
       return false;
-    leaf_->prefetch_cell(index + kPrefetchDistance);
+    prefetch_ahead(index, kPrefetchDistance);
+    set_position(index, entry);
+    return true;
+  }
+  // Returns the first index from `index` whose key ends with `suffix`, or else `end_index`.
+  [[nodiscard]] std::uint32_t find_suffix(std::string_view suffix, std::uint32_t index,
+                                          std::uint32_t end_index) const;
+  [[gnu::always_inline]] void prefetch_ahead(std::uint32_t index, std::size_t distance) const {
+    leaf_->prefetch_cell(index + distance);
     // One cache line per entry, so that the next leaf arrives while this one is processed.
     __builtin_prefetch(prefetched_page_ + index * storage::kCacheLineSize % storage::kPageSize, 0,
                        2);
+  }
+  [[gnu::always_inline]] void set_position(std::uint32_t index, const storage::NodeEntry& entry) {
     entry_.position.index = index;
     // A copy of the view as a whole would reload it from the stack, and stall.
     entry_.value = {entry.value.data(), entry.value.size()};
     copy_key(entry.key);
-    return true;
   }
-  void copy_key(std::string_view key) {
+  [[gnu::always_inline]] void copy_key(std::string_view key) {
     key_size_ = key.size();
     copy_short_bytes(key, key_.data());
   }
@@ -120,6 +161,7 @@ class TreeCursor {
   const storage::TreeNode* leaf_ = nullptr;
   const char* prefetched_page_ = nullptr;  // The next leaf if its frame is known, else `leaf_`.
   std::uint32_t leaf_entry_count_ = 0;     // Zero if the next move must search by key.
+  std::uint32_t run_end_index_ = 0;
   std::uint32_t crossed_leaf_count_ = 0;
   storage::FoundEntry entry_;
   std::size_t key_size_ = 0;

@@ -332,6 +332,7 @@ void DataAccess::sleep_for(Duration duration) {
 Scanner::Scanner(DataAccess& access, TreeId tree_id, KeyRange range, ScanDirection direction,
                  ReadMode mode)
     : access_(access),
+      transactions_(access.manager_.versions.get_table()),
       tree_id_(tree_id),
       range_(std::move(range)),
       direction_(direction),
@@ -348,47 +349,46 @@ bool Scanner::seek_to_start() {
                                         : std::nullopt);
 }
 
-[[gnu::always_inline]] inline bool Scanner::move_cursor() {
-  if (!is_positioned_) return seek_to_start();
-  if (direction_ == ScanDirection::kBackward) return cursor_.move_previous();
-  return key_suffix_hint_.empty() ? cursor_.move_next()
-                                  : cursor_.move_next_toward_suffix(key_suffix_hint_);
+bool Scanner::is_past_range(std::string_view key) const {
+  return direction_ == ScanDirection::kForward ? range_.end && !is_key_less(key, *range_.end)
+                                               : is_key_less(key, range_.begin);
+}
+
+// Returns whether the cursor is on an entry of the range.
+bool Scanner::move_cursor() {
+  if (!is_positioned_) return seek_to_start() && !is_past_range(cursor_.get_key());
+  if (direction_ == ScanDirection::kBackward) {
+    return cursor_.move_previous() && !is_past_range(cursor_.get_key());
+  }
+  // A run costs a search, which is wasted on a range of one entry or a leaf that keeps changing.
+  const bool is_same_leaf = cursor_.try_move_next_in_leaf();
+  if ((!is_same_leaf && !cursor_.move_next()) || is_past_range(cursor_.get_key())) return false;
+  if (is_same_leaf) {
+    cursor_.start_run(range_.end ? std::optional(truncate_bound(*range_.end)) : std::nullopt);
+  }
+  return true;
+}
+
+// Completes `entry_` if it is visible. After a wait for its writer, the next move finds it again.
+bool Scanner::resolve_entry() {
+  const DataAccess::Resolution resolution =
+      access_.resolve_version(tree_id_, cursor_.get_value(), mode_, entry_);
+  if (resolution.kind != DataAccess::Resolution::Kind::kBlocked) {
+    return resolution.kind == DataAccess::Resolution::Kind::kVisible;
+  }
+  if (direction_ == ScanDirection::kForward) {
+    range_.begin = entry_.key;
+  } else {
+    range_.end = get_next_key(entry_.key);
+  }
+  is_positioned_ = false;
+  cursor_.end_run();
+  access_.wait_for_transaction(resolution.blocking_write_set->transaction_id, mode_);
+  return false;
 }
 
 const Entry* Scanner::read_next() {
-  const bool is_forward = direction_ == ScanDirection::kForward;
-  while (!is_finished_) {
-    access_.check_interrupts();
-    if (!move_cursor()) break;
-    entry_.key = cursor_.get_key();
-    if (is_forward ? range_.end && !is_key_less(entry_.key, *range_.end)
-                   : is_key_less(entry_.key, range_.begin)) {
-      break;
-    }
-
-    // Most entries are older than every write set, and so visible in every mode.
-    const Version version = decode_version(cursor_.get_value());
-    if (access_.manager_.versions.get_table().find_write_set(version.write_id) == nullptr) {
-      if (version.is_tombstone) continue;
-      entry_.value = {version.payload.data(), version.payload.size()};
-      entry_.is_newer_than_snapshot = false;
-      entry_.is_from_current_command = false;
-      return &entry_;
-    }
-    const DataAccess::Resolution resolution =
-        access_.resolve_version(tree_id_, cursor_.get_value(), mode_, entry_);
-    if (resolution.kind == DataAccess::Resolution::Kind::kVisible) return &entry_;
-    if (resolution.kind == DataAccess::Resolution::Kind::kAbsent) continue;
-    if (is_forward) {
-      range_.begin = entry_.key;
-    } else {
-      range_.end = get_next_key(entry_.key);
-    }
-    is_positioned_ = false;
-    access_.wait_for_transaction(resolution.blocking_write_set->transaction_id, mode_);
-  }
-  is_finished_ = true;
-  return nullptr;
+  return read_next([](std::string_view /*key*/, std::string_view /*value*/) { return true; });
 }
 
 }  // namespace holdfast

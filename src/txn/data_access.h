@@ -177,12 +177,27 @@ class Scanner {
   void set_key_suffix_hint(std::string_view suffix) { key_suffix_hint_ = suffix; }
   // Returns the next entry, or nullptr at the end.
   const Entry* read_next();
+  // Returns the next entry for which `filter(key, value)` holds. Its last call is for that entry.
+  // `filter` must not suspend or call the DataAccess, because it runs on the leaf itself.
+  template <typename Filter>
+  [[gnu::always_inline]] const Entry* read_next(const Filter& filter);
+  // For prefetching. Calls `visit(key, value)` for some of the `count` entries that follow the one
+  // just read, and returns how many of them it has considered. Never suspends.
+  template <typename Visitor>
+  std::size_t preview_entries(std::size_t count, const Visitor& visit) const;
 
  private:
+  // Most versions are older than every write set, and so visible in every mode.
+  [[nodiscard]] bool is_settled(const Version& version) const {
+    return transactions_.find_write_set(version.write_id) == nullptr;
+  }
+  [[nodiscard]] bool is_past_range(std::string_view key) const;
   bool seek_to_start();
   bool move_cursor();
+  bool resolve_entry();
 
   DataAccess& access_;
+  const TransactionTable& transactions_;
   TreeId tree_id_;
   KeyRange range_;  // Narrowed to the remaining keys before a wait.
   ScanDirection direction_;
@@ -193,5 +208,48 @@ class Scanner {
   bool is_finished_ = false;
   Entry entry_;
 };
+
+template <typename Filter>
+inline const Entry* Scanner::read_next(const Filter& filter) {
+  bool is_accepted = false;
+  const auto is_selected = [&](std::string_view key, std::string_view stored_entry)
+                               __attribute__((always_inline)) {
+                                 const Version version = decode_version(stored_entry);
+                                 if (!is_settled(version)) return true;
+                                 if (version.is_tombstone || !filter(key, version.payload))
+                                   return false;
+                                 entry_.value = {version.payload.data(), version.payload.size()};
+                                 return is_accepted = true;
+                               };
+  while (!is_finished_) {
+    access_.check_interrupts();
+    if (!cursor_.has_run_entries()) {
+      if (!move_cursor()) break;
+    } else if (!cursor_.advance_in_run(key_suffix_hint_, is_selected)) {
+      continue;
+    }
+    entry_.key = cursor_.get_key();
+    if (is_accepted) {
+      entry_.is_newer_than_snapshot = false;
+      entry_.is_from_current_command = false;
+      return &entry_;
+    }
+    if (resolve_entry() && filter(entry_.key, entry_.value)) return &entry_;
+  }
+  is_finished_ = true;
+  return nullptr;
+}
+
+template <typename Visitor>
+std::size_t Scanner::preview_entries(std::size_t count, const Visitor& visit) const {
+  const std::int32_t step = direction_ == ScanDirection::kForward ? 1 : -1;
+  for (std::size_t index = 0; index < count; ++index) {
+    const auto entry = cursor_.peek_entry(step * static_cast<std::int32_t>(index + 1));
+    if (!entry || is_past_range(entry->key)) return index;
+    const Version version = decode_version(entry->value);
+    if (is_settled(version) && !version.is_tombstone) visit(entry->key, version.payload);
+  }
+  return count;
+}
 
 }  // namespace holdfast

@@ -104,11 +104,11 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   bool find_next_row() {
     while (true) {
       while (scanner_) {
-        const Entry* entry = scanner_->read_next();
+        const Entry* entry = is_secondary_ ? scanner_->read_next() : load_next_row();
         if (entry == nullptr) {
           scanner_.reset();
           if (unlocked_range_) open_next_segment();
-        } else if (accept_entry(*entry)) {
+        } else if (is_secondary_ ? accept_index_entry(*entry) : accept_table_entry(*entry)) {
           return true;
         }
       }
@@ -121,6 +121,13 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         return true;
       }
     }
+  }
+
+  // Precondition: `scanner_` reads the table's own tree.
+  const Entry* load_next_row() {
+    return scanner_->read_next(
+        [this](std::string_view key, std::string_view value)
+            __attribute__((always_inline)) { return filter_.load_row(key, value, key_prefix_); });
   }
 
   void choose_locking() {
@@ -202,7 +209,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       return false;
     }
     const std::optional<Entry> entry = read_entry(tree_id_, key);
-    return entry && accept_entry(*entry);
+    if (!entry) return false;
+    if (is_secondary_) return accept_index_entry(*entry);
+    return filter_.load_row(entry->key, entry->value, key_prefix_) && accept_table_entry(*entry);
   }
 
   std::optional<Entry> read_entry(TreeId tree_id, std::string_view key) {
@@ -214,15 +223,18 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     return access.read_entry(tree_id, key, read_mode_);
   }
 
-  bool accept_entry(const Entry& entry) {
-    if (is_secondary_) return accept_index_entry(entry) && accept_loaded_row();
-    if (!filter_.load_row(entry.key, entry.value, key_prefix_)) return false;
+  // Precondition: the entry's row is loaded.
+  [[gnu::always_inline]] bool accept_table_entry(const Entry& entry) {
     if (position_ != nullptr) copy_key(entry.key, position_->last_key);
     if (node_.target.key_slot || (node_.lock && !range_lock_)) copy_key(entry.key, row_key_);
     return accept_loaded_row();
   }
 
   bool accept_index_entry(const Entry& entry) {
+    return load_indexed_row(entry) && accept_loaded_row();
+  }
+
+  bool load_indexed_row(const Entry& entry) {
     if (position_ != nullptr) position_->last_key = entry.key;
     if (read_mode_ == ReadMode::kLatest) index_entry_key_ = entry.key;
     row_key_ = get_indexed_row_key(*node_.index, entry.key, entry.value);
@@ -242,7 +254,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     return filter_.load_row(row_key_, {});
   }
 
-  bool accept_loaded_row() {
+  [[gnu::always_inline]] bool accept_loaded_row() {
     if (node_.target.key_slot) slots_[*node_.target.key_slot].assign_string(row_key_);
     if (!filter_.test_loaded_row()) return false;
     // Under two-phase locking the row is locked already, unless only its index entry was read.

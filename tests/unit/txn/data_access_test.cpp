@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "support/simulated_disk.h"
 #include "support/virtual_event_loop.h"
 
@@ -123,6 +125,53 @@ TEST_F(DataAccessTest, MakesALockingReadWaitForAnUncommittedInsert) {
   run_task([&] { commit_transaction(kFirst); });
   loop.run_for(1s);
   EXPECT_EQ(rows, (Rows{{"a", "1"}}));
+}
+
+TEST_F(DataAccessTest, FiltersTheSnapshotOfARangeWhileAnotherSessionChangesItsLeaves) {
+  std::mt19937 generator(1);
+  const auto choose_key = [&] { return std::to_string(generator() % 3000); };
+  Rows rows;
+  const auto write_rows = [&](int write_count) {
+    DataAccess access = start_statement(kFirst);
+    for (int count = 0; count < write_count; ++count) {
+      const std::string key = choose_key();
+      if (generator() % 4 == 0) {
+        access.erase_entry(kTree, key);
+        rows.erase(key);
+      } else {
+        // One value in a hundred is too large for a leaf.
+        rows[key].assign(generator() % 100 == 0 ? 5000 : generator() % 9, 'x');
+        access.put_entry(kTree, key, rows[key]);
+      }
+    }
+    commit_transaction(kFirst);
+  };
+
+  run_task([&] { write_rows(3000); });
+  for (int round = 0; round < 60; ++round) {
+    loop.run_for(1s);  // Lets the cleaner forget the write sets.
+    run_task([&] {
+      const KeyRange range{choose_key(), choose_key()};
+      const std::string suffix = std::string("17").substr(round % 3);
+      const auto filter = [&](std::string_view key, std::string_view value) {
+        return key.ends_with(suffix) && value.size() % 2 == 0;
+      };
+      std::vector<Rows::value_type> expected_rows;
+      std::ranges::copy_if(rows, std::back_inserter(expected_rows), [&](const auto& row) {
+        return row.first >= range.begin && row.first < range.end && filter(row.first, row.second);
+      });
+
+      DataAccess access = start_statement(kSecond);
+      Scanner scanner(access, kTree, range, ScanDirection::kForward, ReadMode::kSnapshot);
+      scanner.set_key_suffix_hint(suffix);
+      std::vector<Rows::value_type> scanned_rows;
+      while (const Entry* entry = scanner.read_next(filter)) {
+        scanned_rows.emplace_back(entry->key, entry->value);
+        if (generator() % 20 == 0) write_rows(5);
+      }
+      EXPECT_EQ(scanned_rows, expected_rows);
+    });
+  }
 }
 
 TEST_F(DataAccessTest, BlocksAnInsertIntoALockedRange) {
