@@ -1,1 +1,1 @@
-holdfast_add_library(io holdfast_common OpenSSL::Crypto)
+holdfast_add_library(io holdfast_common OpenSSL::SSL)

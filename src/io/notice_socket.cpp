@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "io/tls_stream.h"
 
 namespace holdfast {
 namespace {
@@ -18,6 +19,7 @@ enum class SlotState : std::uint8_t { kUnused, kExcluded, kAllowed, kSendingNoti
 struct Slot {
   std::atomic<SlotState> state = SlotState::kUnused;
   int descriptor = -1;
+  TlsStream* tls = nullptr;
 };
 
 // A node has one for each peer. Global, because a signal handler reads them.
@@ -38,14 +40,24 @@ bool acquire_slot(Slot& slot) {
   return false;
 }
 
+void send_notice(const Slot& slot, std::string_view bytes) {
+  std::array<char, 256> record{};
+  if (slot.tls != nullptr) bytes = slot.tls->encrypt_notice(bytes, record);
+  const ssize_t size = send(slot.descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (size > 0 && size == std::ssize(bytes)) return;
+  // No message can follow part of a notice, or a TLS record that was skipped.
+  if (size > 0 || slot.tls != nullptr) shutdown(slot.descriptor, SHUT_RDWR);
+}
+
 }  // namespace
 
-NoticeSocket::NoticeSocket(int descriptor) {
+NoticeSocket::NoticeSocket(int descriptor, TlsStream* tls) {
   while (!change_state(slots[slot_index_], SlotState::kUnused, SlotState::kExcluded)) {
     ++slot_index_;
     HOLDFAST_CHECK(slot_index_ < slots.size());
   }
   slots[slot_index_].descriptor = descriptor;
+  slots[slot_index_].tls = tls;
 }
 
 NoticeSocket::~NoticeSocket() {
@@ -67,9 +79,7 @@ void NoticeSocket::allow_notices() {
 void broadcast_notice(std::string_view bytes) {
   for (Slot& slot : slots) {
     if (!acquire_slot(slot)) continue;
-    const ssize_t size = send(slot.descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    // No message can follow part of a notice.
-    if (size > 0 && size < std::ssize(bytes)) shutdown(slot.descriptor, SHUT_RDWR);
+    send_notice(slot, bytes);
     slot.state = SlotState::kAllowed;
   }
 }

@@ -5,12 +5,15 @@
 
 namespace holdfast {
 
+class TlsStream;
+
 // Registers a connected socket for broadcast_notice(), which may write to it from any thread. The
 // owner excludes notices from the start of a write until it has written a whole number of messages.
 class NoticeSocket {
  public:
-  // Notices are excluded at first. `descriptor` must stay open until destruction.
-  explicit NoticeSocket(int descriptor);
+  // Notices are excluded at first. `descriptor` must stay open until destruction. Notices are
+  // encrypted by `tls`, if given, so the owner also excludes them while it encrypts or decrypts.
+  explicit NoticeSocket(int descriptor, TlsStream* tls = nullptr);
   NoticeSocket(const NoticeSocket&) = delete;
   NoticeSocket& operator=(const NoticeSocket&) = delete;
   ~NoticeSocket();

@@ -124,15 +124,29 @@ class TcpConnection final : public Connection {
 
 }  // namespace
 
+TcpNetwork::TcpNetwork(SystemEventLoop& loop, std::filesystem::path tls_directory,
+                       std::string client_address)
+    : loop_(loop),
+      tls_directory_(std::move(tls_directory)),
+      client_address_(std::move(client_address)),
+      connecting_context_(load_tls_context(tls_directory_, TlsPurpose::kConnectToNode)) {}
+
 std::unique_ptr<Connection> TcpNetwork::connect_to(const std::string& address) {
-  return std::make_unique<TcpConnection>(loop_, std::make_unique<TcpSocket>(loop_, address));
+  auto socket = std::make_unique<TcpSocket>(loop_, address);
+  if (connecting_context_) socket->start_tls(*connecting_context_);
+  return std::make_unique<TcpConnection>(loop_, std::move(socket));
 }
 
 std::unique_ptr<Listener> TcpNetwork::listen_on(
     const std::string& address, std::function<void(std::unique_ptr<Connection>)> on_accept) {
+  const std::optional<TlsContext> context =
+      load_tls_context(tls_directory_, address == client_address_ ? TlsPurpose::kAcceptClients
+                                                                  : TlsPurpose::kAcceptPeers);
   return std::make_unique<TcpAcceptor>(
       loop_, address, PortSharing::kExclusive,
-      [&loop = loop_, on_accept = std::move(on_accept)](std::unique_ptr<TcpSocket> socket) {
+      [&loop = loop_, context,
+       on_accept = std::move(on_accept)](std::unique_ptr<TcpSocket> socket) {
+        if (context) socket->start_tls(*context);
         on_accept(std::make_unique<TcpConnection>(loop, std::move(socket)));
       });
 }

@@ -3,13 +3,17 @@
 #include "common/network.h"
 #include "common/process_notice.h"
 #include "io/system_event_loop.h"
+#include "io/tls_context.h"
 
 namespace holdfast {
 
 // Size-prefixed messages over TcpSocket. Addresses are numeric, as SocketAddress requires.
 class TcpNetwork final : public Network {
  public:
-  explicit TcpNetwork(SystemEventLoop& loop) : loop_(loop) {}
+  // With a `tls_directory`, every connection uses mutual TLS and leads to a node, and only a
+  // listener on `client_address` accepts gateways. Throws as TlsContext does.
+  explicit TcpNetwork(SystemEventLoop& loop, std::filesystem::path tls_directory = {},
+                      std::string client_address = {});
 
   std::unique_ptr<Connection> connect_to(const std::string& address) override;
   std::unique_ptr<Listener> listen_on(
@@ -18,6 +22,9 @@ class TcpNetwork final : public Network {
 
  private:
   SystemEventLoop& loop_;
+  std::filesystem::path tls_directory_;
+  std::string client_address_;
+  std::optional<TlsContext> connecting_context_;
 };
 
 // Returns the argument of broadcast_notice() for `notice`.

@@ -59,17 +59,19 @@ TcpSocket::TcpSocket(SystemEventLoop& loop, const std::string& address,
   try {
     start_connecting(SocketAddress(address), source_host);
   } catch (const std::system_error& error) {
-    connect_failure_ = get_close_reason(error.code().value());
+    pending_closure_ = get_close_reason(error.code().value());
   } catch (const std::invalid_argument& error) {
     spdlog::error("cannot connect: {}", error.what());
-    connect_failure_ = CloseReason::kFailed;
+    pending_closure_ = CloseReason::kFailed;
   }
-  if (connect_failure_) request_flush();
+  if (pending_closure_) request_flush();
 }
 
 TcpSocket::~TcpSocket() {
+  notices_.reset();
+  if (tls_ && is_open()) tls_->close_stream();
   for (std::size_t count = later_outputs_.size() + 1; count > 0; --count) {
-    if (is_open() && get_unsent_size() > 0) write_output();
+    if (is_open() && get_output_size() > 0) write_output();
   }
 }
 
@@ -79,12 +81,45 @@ void TcpSocket::set_handlers(SocketHandlers handlers) {
 
 void TcpSocket::send_bytes(std::string_view bytes) {
   if (!is_open() || bytes.empty()) return;
+  if (get_unsent_size() == 0 && !is_connecting_) request_flush();
+  if (!tls_) {
+    append_output(bytes);
+    return;
+  }
+  if (notices_ && tls_->get_queued_size() + bytes.size() >= TlsStream::kMaxRecordSize) {
+    notices_->exclude_notices();
+  }
+  tls_->queue_plaintext(bytes);
+}
+
+void TcpSocket::start_tls(const TlsContext& context, std::string_view input) {
+  if (!is_open()) return;
+  tls_ = std::make_unique<TlsStream>(context, [this](auto bytes) { append_output(bytes); });
+  // Deferred while connecting, so that a refused attempt costs no key generation.
+  if (!is_connecting_) decrypt_input(input);
+}
+
+std::string_view TcpSocket::decrypt_input(std::string_view ciphertext) {
+  if (notices_) notices_->exclude_notices();
+  const std::string_view plaintext = tls_->decrypt_input(ciphertext);
+  if (tls_->get_state() == TlsStream::State::kFailed) {
+    log_tls_failure(*tls_, get_descriptor());
+    pending_closure_ = CloseReason::kFailed;
+  } else if (tls_->get_state() == TlsStream::State::kClosedByPeer) {
+    pending_closure_ = CloseReason::kClosed;
+  } else if (notices_ && get_output_size() == 0) {
+    notices_->allow_notices();
+  }
+  if (pending_closure_ || get_unsent_size() > 0) request_flush();
+  return plaintext;
+}
+
+void TcpSocket::append_output(std::string_view bytes) {
   if (output_.empty()) {
     if (auto& spare_outputs = get_shared_buffers().spare_outputs; !spare_outputs.empty()) {
       output_ = std::move(spare_outputs.back());
       spare_outputs.pop_back();
     }
-    if (!is_connecting_) request_flush();
   }
   if (later_outputs_.empty() && output_.size() < kLargeOutputSize) {
     output_.append(bytes);
@@ -109,7 +144,7 @@ void TcpSocket::resume_reading() {
 
 void TcpSocket::enable_notices() {
   if (!is_open()) return;
-  notices_ = std::make_unique<NoticeSocket>(get_descriptor());
+  notices_ = std::make_unique<NoticeSocket>(get_descriptor(), tls_.get());
   if (get_unsent_size() == 0) notices_->allow_notices();
 }
 
@@ -127,11 +162,16 @@ void TcpSocket::handle_events(std::uint32_t events) {
 }
 
 void TcpSocket::flush_output() {
-  if (connect_failure_) {
-    report_closure(*std::exchange(connect_failure_, std::nullopt));
+  if (pending_closure_) {
+    if (is_open() && get_output_size() > 0) write_output();  // A TLS alert.
+    report_closure(*pending_closure_);
     return;
   }
-  if (get_unsent_size() == 0) return;
+  if (tls_ && tls_->get_queued_size() > 0) {
+    if (notices_) notices_->exclude_notices();
+    tls_->flush_plaintext();
+  }
+  if (get_output_size() == 0) return;
   write_output();
   update_polled_events();
   if (get_unsent_size() == 0 && handlers_->on_drained) std::shared_ptr(handlers_)->on_drained();
@@ -167,6 +207,7 @@ void TcpSocket::finish_connecting() {
     return;
   }
   is_connecting_ = false;
+  if (tls_) decrypt_input({});
   update_polled_events();
   request_flush();
 }
@@ -176,7 +217,9 @@ void TcpSocket::read_input() {
   std::vector<char>& buffer = get_shared_buffers().input;
   const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), 0);
   if (size > 0) {
-    std::shared_ptr(handlers_)->on_data({buffer.data(), static_cast<std::size_t>(size)});
+    std::string_view bytes(buffer.data(), size);
+    if (tls_) bytes = decrypt_input(bytes);
+    if (!bytes.empty()) std::shared_ptr(handlers_)->on_data(bytes);
   } else if (size == 0) {
     report_closure(CloseReason::kClosed);
   } else if (errno != EAGAIN && errno != EINTR) {
@@ -194,7 +237,7 @@ void TcpSocket::write_output() {
     // The read path reports the closure, after the input that preceded it.
     shutdown(get_descriptor(), SHUT_RDWR);
   }
-  is_send_buffer_full_ = get_unsent_size() > 0;
+  is_send_buffer_full_ = get_output_size() > 0;
   if (!is_send_buffer_full_) {
     if (notices_) notices_->allow_notices();
     release_output();
@@ -227,6 +270,8 @@ void TcpSocket::update_polled_events() {
 
 void TcpSocket::report_closure(CloseReason reason) {
   notices_.reset();
+  tls_.reset();
+  pending_closure_.reset();
   close_descriptor();
   release_output();
   std::shared_ptr(handlers_)->on_closed(reason);

@@ -12,6 +12,7 @@
 #include "io/notice_socket.h"
 #include "io/socket_address.h"
 #include "io/system_event_loop.h"
+#include "io/tls_stream.h"
 
 namespace holdfast {
 
@@ -45,8 +46,15 @@ class TcpSocket final : private PolledDescriptor {
   void send_bytes(std::string_view bytes);
   // Returns the bytes queued and not yet accepted by the operating system.
   [[nodiscard]] std::size_t get_unsent_size() const {
-    return output_.size() - sent_size_ + later_output_size_;
+    return get_output_size() + (tls_ ? tls_->get_queued_size() : 0);
   }
+
+  // Encrypts everything from here on; bytes that are already queued stay plaintext. `input` is what
+  // on_data has already delivered of the peer's handshake. A failure is logged, and reported
+  // through on_closed as kFailed.
+  void start_tls(const TlsContext& context, std::string_view input = {});
+  // Returns null on a plaintext socket.
+  [[nodiscard]] const TlsStream* get_tls_stream() const { return tls_.get(); }
 
   // While reading is paused, on_data is not called. If the peer closes the connection meanwhile,
   // on_closed is called and the unread input is discarded. A change costs one system call.
@@ -64,6 +72,11 @@ class TcpSocket final : private PolledDescriptor {
   void start_connecting(const SocketAddress& address, const std::string& source_host);
   void finish_connecting();
   void read_input();
+  std::string_view decrypt_input(std::string_view ciphertext);
+  void append_output(std::string_view bytes);
+  [[nodiscard]] std::size_t get_output_size() const {
+    return output_.size() - sent_size_ + later_output_size_;
+  }
   void write_output();
   void release_output();
   void update_polled_events();
@@ -76,7 +89,8 @@ class TcpSocket final : private PolledDescriptor {
   // What follows a large output_, which appending would copy.
   std::list<std::string> later_outputs_;
   std::size_t later_output_size_ = 0;
-  std::optional<CloseReason> connect_failure_;
+  std::optional<CloseReason> pending_closure_;  // Reported by the next flush.
+  std::unique_ptr<TlsStream> tls_;
   std::unique_ptr<NoticeSocket> notices_;
   bool is_connecting_ = false;
   bool is_reading_paused_ = false;

@@ -1,0 +1,150 @@
+#include "io/tls_context.h"
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <array>
+#include <stdexcept>
+#include <system_error>
+
+namespace holdfast {
+namespace {
+
+// Indexed by CertificateRole.
+constexpr std::array<std::string_view, 4> kRoleNames = {"node", "gateway", "etcd", "administrator"};
+
+// In ALPN's format, preceded by its length.
+constexpr std::string_view kPostgresProtocol = "\x0apostgresql";
+
+std::optional<CertificateRole> get_certificate_role(const X509* certificate) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, index) >= 0) {
+    return std::nullopt;
+  }
+  const ASN1_STRING* unit = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return find_role({reinterpret_cast<const char*>(ASN1_STRING_get0_data(unit)),
+                    static_cast<std::size_t>(ASN1_STRING_length(unit))});
+}
+
+template <CertificateRole... kAllowedRoles>
+int verify_role(int is_chain_valid, X509_STORE_CTX* store) {
+  if (is_chain_valid != 1 || X509_STORE_CTX_get_error_depth(store) > 0) return is_chain_valid;
+  const auto role = get_certificate_role(X509_STORE_CTX_get_current_cert(store));
+  if (((role == kAllowedRoles) || ...)) return 1;
+  X509_STORE_CTX_set_error(store, X509_V_ERR_APPLICATION_VERIFICATION);
+  return 0;
+}
+
+SSL_verify_cb get_role_verifier(TlsPurpose purpose) {
+  using enum CertificateRole;
+  if (purpose == TlsPurpose::kConnectToNode) return verify_role<kNode>;
+  if (purpose == TlsPurpose::kConnectToEtcd) return verify_role<kEtcd>;
+  if (purpose == TlsPurpose::kAcceptClients) return verify_role<kGateway, kNode, kAdministrator>;
+  return verify_role<kNode, kAdministrator>;
+}
+
+int select_postgres_protocol(SSL* /*connection*/, const unsigned char** selection,
+                             unsigned char* selection_size, const unsigned char* offers,
+                             unsigned int offers_size, void* /*argument*/) {
+  const int result =
+      SSL_select_next_proto(const_cast<unsigned char**>(selection), selection_size,
+                            reinterpret_cast<const unsigned char*>(kPostgresProtocol.data()),
+                            kPostgresProtocol.size(), offers, offers_size);
+  return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+void check_loaded(int result, const std::filesystem::path& path) {
+  if (result == 1) return;
+  throw std::runtime_error(fmt::format("cannot load {}: {}", path.string(), take_openssl_error()));
+}
+
+void load_identity(SSL_CTX* context, const std::filesystem::path& directory) {
+  const std::filesystem::path certificate_path = directory / kCertificateFileName;
+  check_loaded(SSL_CTX_use_certificate_chain_file(context, certificate_path.c_str()),
+               certificate_path);
+  if (X509_cmp_current_time(X509_get0_notAfter(SSL_CTX_get0_certificate(context))) <= 0) {
+    throw std::runtime_error(certificate_path.string() + " has expired; issue a new certificate");
+  }
+
+  const std::filesystem::path key_path = directory / kKeyFileName;
+  // An encrypted key is an error, instead of a prompt on the terminal.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
+  check_loaded(SSL_CTX_use_PrivateKey_file(context, key_path.c_str(), SSL_FILETYPE_PEM), key_path);
+  check_loaded(SSL_CTX_check_private_key(context), key_path);
+  using std::filesystem::perms;
+  if ((status(key_path).permissions() & (perms::group_all | perms::others_all)) != perms::none) {
+    throw std::runtime_error(
+        fmt::format("other users can access {0}; run: chmod 600 {0}", key_path.string()));
+  }
+}
+
+}  // namespace
+
+std::string_view get_role_name(CertificateRole role) {
+  return kRoleNames.at(static_cast<std::size_t>(role));
+}
+
+std::optional<CertificateRole> find_role(std::string_view name) {
+  const auto* entry = std::ranges::find(kRoleNames, name);
+  if (entry == kRoleNames.end()) return std::nullopt;
+  return static_cast<CertificateRole>(entry - kRoleNames.begin());
+}
+
+std::string take_openssl_error() {
+  const auto code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::system_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason != nullptr ? reason : "unknown OpenSSL error";
+}
+
+TlsContext::TlsContext(const std::filesystem::path& directory, TlsPurpose purpose)
+    : purpose_(purpose), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+  SSL_CTX* context = context_.get();
+  if (context == nullptr) throw std::runtime_error("cannot set up TLS: " + take_openssl_error());
+  load_identity(context, directory);
+  // Connections are long-lived, and a resumed one would skip the verification of its peer.
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+
+  if (purpose == TlsPurpose::kAcceptApplications) {
+    SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+    SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
+    SSL_CTX_set_alpn_select_cb(context, select_postgres_protocol, nullptr);
+    // Most of a gateway's connections are idle.
+    SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+    return;
+  }
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384");
+  const std::filesystem::path authorities_path = directory / kAuthoritiesFileName;
+  check_loaded(SSL_CTX_load_verify_file(context, authorities_path.c_str()), authorities_path);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                     get_role_verifier(purpose));
+}
+
+std::optional<CertificateRole> TlsContext::get_own_role() const {
+  return get_certificate_role(SSL_CTX_get0_certificate(context_.get()));
+}
+
+std::optional<TlsContext> load_tls_context(const std::filesystem::path& directory,
+                                           TlsPurpose purpose) {
+  if (directory.empty()) return std::nullopt;
+  return TlsContext(directory, purpose);
+}
+
+std::optional<std::string> describe_verification_failure(const SSL& connection) {
+  const auto result = SSL_get_verify_result(&connection);
+  if (result == X509_V_OK) return std::nullopt;
+  return fmt::format("the peer's certificate was rejected: {}",
+                     result == X509_V_ERR_APPLICATION_VERIFICATION
+                         ? "its role (OU) is not allowed on this connection"
+                         : X509_verify_cert_error_string(result));
+}
+
+}  // namespace holdfast

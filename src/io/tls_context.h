@@ -1,0 +1,74 @@
+#pragma once
+
+// TLS credentials, and the rule that says who may connect to what. docs/security.md describes both.
+
+#include <openssl/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace holdfast {
+
+// The files of a TLS directory, which holds the credentials of one process. All are PEM.
+inline constexpr const char* kCertificateFileName = "tls.crt";
+inline constexpr const char* kKeyFileName = "tls.key";
+inline constexpr const char* kAuthoritiesFileName = "ca.crt";
+
+// The organizational unit (OU) of a certificate's subject.
+enum class CertificateRole : std::uint8_t { kNode, kGateway, kEtcd, kAdministrator };
+
+std::string_view get_role_name(CertificateRole role);
+std::optional<CertificateRole> find_role(std::string_view name);
+
+enum class TlsPurpose : std::uint8_t {
+  kConnectToNode,
+  kConnectToEtcd,
+  kAcceptClients,       // Gateways, nodes and administrators.
+  kAcceptPeers,         // Nodes and administrators.
+  kAcceptApplications,  // Anybody, without a certificate, and also with TLS 1.2.
+};
+
+template <auto kFree>
+struct OpensslDeleter {
+  template <typename Object>
+  void operator()(Object* object) const {
+    kFree(object);
+  }
+};
+
+template <typename Object, auto kFree>
+using OpensslPointer = std::unique_ptr<Object, OpensslDeleter<kFree>>;
+
+// Returns the cause of the thread's oldest OpenSSL error, and clears its error queue.
+std::string take_openssl_error();
+
+// The settings of all connections with one purpose. Except for applications, both sides use TLS 1.3
+// and present a certificate, and the peer's must have a role that the purpose allows.
+// Thread safety: immutable.
+class TlsContext {
+ public:
+  // Throws std::runtime_error, naming the file, if one is unreadable, if other users can access the
+  // key, or if the certificate has expired or does not match the key.
+  TlsContext(const std::filesystem::path& directory, TlsPurpose purpose);
+
+  [[nodiscard]] bool is_server() const { return purpose_ >= TlsPurpose::kAcceptClients; }
+  [[nodiscard]] std::optional<CertificateRole> get_own_role() const;
+  [[nodiscard]] SSL_CTX* get_native_handle() const { return context_.get(); }
+
+ private:
+  TlsPurpose purpose_;
+  std::shared_ptr<SSL_CTX> context_;
+};
+
+// Returns nothing, which stands for plaintext, if `directory` is empty.
+std::optional<TlsContext> load_tls_context(const std::filesystem::path& directory,
+                                           TlsPurpose purpose);
+
+// Returns why the peer's certificate was rejected, or nothing if it was not.
+std::optional<std::string> describe_verification_failure(const SSL& connection);
+
+}  // namespace holdfast

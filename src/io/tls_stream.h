@@ -1,0 +1,77 @@
+#pragma once
+
+#include <openssl/bio.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "io/tls_context.h"
+
+namespace holdfast {
+
+// One TLS connection as a filter without I/O: the owner supplies the ciphertext that arrived, and
+// sends the ciphertext that it is given.
+class TlsStream {
+ public:
+  enum class State : std::uint8_t { kHandshake, kOpen, kClosedByPeer, kFailed };
+
+  static constexpr std::size_t kMaxRecordSize = 16384;
+
+  // `send_ciphertext` is called from within the functions below.
+  TlsStream(const TlsContext& context, std::function<void(std::string_view)> send_ciphertext);
+  TlsStream(const TlsStream&) = delete;
+  TlsStream& operator=(const TlsStream&) = delete;
+  ~TlsStream();
+
+  [[nodiscard]] State get_state() const { return state_; }
+  // Precondition: the state is kFailed.
+  [[nodiscard]] const std::string& get_failure() const { return failure_; }
+  // Returns whether the handshake selected a protocol with ALPN.
+  [[nodiscard]] bool has_application_protocol() const;
+
+  // Advances the handshake, and returns the plaintext of all records that are now complete. The
+  // result is valid until the thread's next call on any stream.
+  std::string_view decrypt_input(std::string_view ciphertext);
+
+  // Collects `plaintext`, so that consecutive calls share a record. Encrypts only once the
+  // collected size reaches kMaxRecordSize.
+  void queue_plaintext(std::string_view plaintext);
+  [[nodiscard]] std::size_t get_queued_size() const { return queued_plaintext_.size(); }
+  // Encrypts the queued plaintext, unless the handshake is incomplete.
+  void flush_plaintext();
+  // Flushes, and tells the peer that nothing follows.
+  void close_stream();
+
+  // Encrypts `notice` into `buffer`, ahead of the queued plaintext, and returns the record, or an
+  // empty view after a failure. On a thread that has used the stream it allocates no memory, so a
+  // handler of a fatal signal may call it. Any thread may, while no other function runs, apart from
+  // a queue_plaintext() that encrypts nothing. Precondition: the purpose is not
+  // kAcceptApplications, and a record has been sent.
+  std::string_view encrypt_notice(std::string_view notice, std::span<char> buffer);
+
+ private:
+  static int read_ciphertext(BIO* bio, char* buffer, std::size_t capacity, std::size_t* size);
+  static int write_ciphertext(BIO* bio, const char* bytes, std::size_t size, std::size_t* written);
+  static const BIO_METHOD* get_bio_method();
+
+  void encrypt_plaintext(std::string_view plaintext);
+  void handle_error(int result);
+
+  std::function<void(std::string_view)> send_ciphertext_;
+  std::unique_ptr<SSL, void (*)(SSL*)> connection_;
+  State state_ = State::kHandshake;
+  std::string failure_;
+  std::string queued_plaintext_;
+  std::string_view unread_ciphertext_;  // During decrypt_input().
+  std::span<char> notice_space_;        // During encrypt_notice(): the rest of its buffer.
+};
+
+// Logs a warning about `stream`, at most once in 10 s for the thread.
+void log_tls_failure(const TlsStream& stream, int descriptor);
+
+}  // namespace holdfast
