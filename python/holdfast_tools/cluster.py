@@ -1,9 +1,11 @@
 """A local cluster, controlled through `holdfast cluster` and signals."""
 
+import functools
 import http.client
 import json
 import os
 import signal
+import ssl
 import subprocess
 import time
 from collections.abc import Callable, Iterator
@@ -38,6 +40,23 @@ def run_holdfast(*arguments: object, timeout_s: float = 120) -> subprocess.Compl
     return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
 
 
+@functools.cache
+def load_tls_context(tls_directory: Path) -> ssl.SSLContext:
+    """Return a client context with the credentials in `tls_directory`."""
+    context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
+    context.load_cert_chain(tls_directory / "tls.crt", tls_directory / "tls.key")
+    return context
+
+
+def create_http_connection(
+    address: str, tls_directory: Path | None, timeout_s: float
+) -> http.client.HTTPConnection:
+    if tls_directory is None:
+        return http.client.HTTPConnection(address, timeout=timeout_s)
+    context = load_tls_context(tls_directory)
+    return http.client.HTTPSConnection(address, timeout=timeout_s, context=context)
+
+
 @dataclass(frozen=True)
 class Node:
     """A node as one `holdfast cluster status` described it."""
@@ -48,6 +67,8 @@ class Node:
     data_directory: str
     client_address: str
     status_address: str
+    # An administrator's credentials, if the node uses TLS.
+    tls_directory: Path | None = None
 
     def send_signal(self, signal_number: signal.Signals) -> None:
         if self.pid is None:
@@ -56,7 +77,8 @@ class Node:
 
     def fetch_status(self) -> Any:
         """Return the document of the node's status endpoint."""
-        with closing(http.client.HTTPConnection(self.status_address, timeout=10)) as connection:
+        connection = create_http_connection(self.status_address, self.tls_directory, timeout_s=10)
+        with closing(connection):
             connection.request("GET", "/status")
             return json.load(connection.getresponse())
 
@@ -77,10 +99,14 @@ class Cluster:
         self.directory = directory
         self.port = port
         self.uris: list[str] = []
+        self.has_tls = False
 
     @property
     def uri(self) -> str:
         return self.uris[0]
+
+    def get_tls_directory(self, role: str) -> Path:
+        return self.directory / f"secrets/tls/{role}-local"
 
     def run_command(self, name: str, *arguments: object) -> str:
         result = run_holdfast("cluster", name, "--data-dir", self.directory, *arguments)
@@ -100,7 +126,9 @@ class Cluster:
 
     def fetch_pair(self, pair_index: int = 0) -> Pair:
         fields = self.fetch_status()["pairs"][pair_index]
-        return Pair(**fields | {"nodes": [Node(**node) for node in fields["nodes"]]})
+        tls_directory = self.get_tls_directory("administrator") if self.has_tls else None
+        nodes = [Node(**node, tls_directory=tls_directory) for node in fields["nodes"]]
+        return Pair(**fields | {"nodes": nodes})
 
     def find_node(self, role: str, pair_index: int = 0) -> Node:
         """Wait until a node has `role`, and return it."""
@@ -151,17 +179,24 @@ class Cluster:
 
 @contextmanager
 def run_cluster(
-    directory: Path, pairs: int = 1, spares: int = 1, gateways: int = 1, buffer_pool: str = "256MB"
+    directory: Path,
+    pairs: int = 1,
+    spares: int = 1,
+    gateways: int = 1,
+    buffer_pool: str = "256MB",
+    has_tls: bool = False,
 ) -> Iterator[Cluster]:
     """Create a cluster on free ports, and stop it afterwards."""
     with reserve_ports(3 + 3 * pairs * (2 + spares)) as port:
         cluster = Cluster(directory, port)
+        cluster.has_tls = has_tls
         try:
             cluster.start_processes(
                 f"--pairs={pairs}",
                 f"--spares={spares}",
                 f"--gateways={gateways}",
                 f"--buffer-pool={buffer_pool}",
+                *(["--tls"] if has_tls else []),
             )
             yield cluster
         finally:

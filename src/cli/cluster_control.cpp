@@ -66,6 +66,12 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
   apply_fixed_flag("--pairs", flags.pair_count, options.pair_count);
   apply_fixed_flag("--spares", flags.spare_count, options.spare_count);
   apply_fixed_flag("--gateways", flags.gateway_count, options.gateway_count);
+  if (stored_options && flags.has_tls && !options.has_tls) {
+    throw std::runtime_error(
+        "the cluster was created without --tls, which cannot change; omit --tls or choose another "
+        "--data-dir");
+  }
+  options.has_tls = options.has_tls || flags.has_tls;
   options.buffer_pool_size = flags.buffer_pool_size.value_or(options.buffer_pool_size);
   return options;
 }
@@ -166,15 +172,16 @@ bool is_cluster_ready(const std::vector<PairStatus>& pairs,
          });
 }
 
-bool is_etcd_healthy(const ProcessLayout& etcd, HttpClient& client) {
+bool is_etcd_healthy(const EtcdOptions& etcd) {
+  HttpClient client(load_tls_context(etcd.tls_directory, TlsPurpose::kConnectToEtcd));
   const HttpRequest request{
-      .address = etcd.get_client_address(), .path = "/health", .timeout = milliseconds(500)};
+      .address = etcd.endpoints.front(), .path = "/health", .timeout = milliseconds(500)};
   return client.send_request(request).get().error.empty();
 }
 
 void wait_until_ready(const ClusterLayout& layout,
                       const std::vector<ClusterProcess>& started_processes) {
-  HttpClient client;
+  HttpClient client(layout.load_status_tls_context());
   const bool has_started_etcd = std::ranges::any_of(
       started_processes, [&](const auto& entry) { return entry.layout == &layout.get_etcd(); });
   const auto deadline = Clock::now() + kStartTimeout;
@@ -189,7 +196,7 @@ void wait_until_ready(const ClusterLayout& layout,
     }
     const std::vector<PairStatus> pairs = fetch_cluster_status(layout, client);
     if (is_cluster_ready(pairs, started_processes) &&
-        (!has_started_etcd || is_etcd_healthy(layout.get_etcd(), client))) {
+        (!has_started_etcd || is_etcd_healthy(layout.build_etcd_options()))) {
       return;
     }
     if (Clock::now() > deadline) {
@@ -229,10 +236,9 @@ ClusterLayout start_cluster(const std::filesystem::path& directory,
   }
   wait_until_ready(layout, started_processes);
   if (!down_processes.empty() && down_processes.front() == &layout.get_etcd()) {
-    FleetClient({.endpoints = {layout.get_etcd().get_client_address()}})
-        .update_directory([&](FleetDirectory& fleet) {
-          if (fleet.nodes.empty()) fleet = layout.build_initial_directory();
-        });
+    FleetClient(layout.build_etcd_options()).update_directory([&](FleetDirectory& fleet) {
+      if (fleet.nodes.empty()) fleet = layout.build_initial_directory();
+    });
   }
   std::move(stop_on_failure).Cancel();
   return layout;

@@ -15,6 +15,7 @@ struct ClusterStartFlags {
   std::optional<std::uint64_t> spare_count;
   std::optional<std::uint64_t> gateway_count;
   std::optional<std::uint64_t> buffer_pool_size;
+  bool has_tls = false;
 };
 
 // Creates the cluster if needed, starts the processes that are down, and returns when every pair is

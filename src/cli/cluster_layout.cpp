@@ -9,6 +9,7 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 
+#include "cli/certificates.h"
 #include "cli/option_values.h"
 #include "cli/text_file.h"
 #include "io/directory.h"
@@ -17,13 +18,15 @@
 namespace holdfast::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOptions, port, pair_count, spare_count, gateway_count,
-                                   buffer_pool_size)
+                                   buffer_pool_size, has_tls)
 
 namespace {
 
 constexpr const char* kOptionsFileName = "cluster.json";
 constexpr const char* kClusterSecretPath = "secrets/cluster_secret";
 constexpr const char* kPasswordPath = "secrets/password";
+constexpr const char* kCertificatesPath = "secrets/tls";
+constexpr const char* kCertificateName = "local";
 constexpr const char* kUser = "holdfast";
 constexpr int kFormatVersion = 1;
 
@@ -31,6 +34,16 @@ constexpr int kFormatVersion = 1;
 std::string generate_secret() {
   const auto bytes = SystemRandom().generate_value<std::array<char, 16>>();
   return absl::BytesToHexString({bytes.data(), bytes.size()});
+}
+
+std::string escape_uri_component(std::string_view text) {
+  std::string escaped_text;
+  for (const char character : text) {
+    escaped_text += absl::ascii_isalnum(character) || character == '.' || character == '-'
+                        ? std::string(1, character)
+                        : fmt::format("%{:02X}", static_cast<std::uint8_t>(character));
+  }
+  return escaped_text;
 }
 
 }  // namespace
@@ -103,13 +116,15 @@ void ClusterLayout::create_files() const {
   }
   write_private_file(directory_ / kClusterSecretPath, generate_secret() + '\n');
   write_private_file(directory_ / kPasswordPath, generate_secret() + '\n');
+  write_certificates();
   for (const PairLayout& pair : pairs_) {
     for (const ProcessLayout& node : pair.nodes) write_node_config(pair, node);
   }
   for (const ProcessLayout& gateway : gateways_) write_gateway_config(gateway);
   write_private_file(get_admin_config_path(),
-                     fmt::format("etcd_endpoints = [\"{}\"]\ncluster_secret_file = \"../{}\"\n",
-                                 etcd_.get_client_address(), kClusterSecretPath));
+                     fmt::format("etcd_endpoints = [\"{}\"]\ncluster_secret_file = \"../{}\"\n{}\n",
+                                 etcd_.get_client_address(), kClusterSecretPath,
+                                 format_tls_option(CertificateRole::kAdministrator)));
   store_options();
 }
 
@@ -130,8 +145,12 @@ std::vector<const ProcessLayout*> ClusterLayout::list_processes() const {
 
 std::vector<std::string> ClusterLayout::build_command_line(const ProcessLayout& process) const {
   if (process.kind == ProcessKind::kEtcd) {
-    const std::string client_url = "http://" + process.get_client_address();
-    const std::string peer_url = "http://" + process.get_peer_address();
+    const std::string client_url = "https://" + process.get_client_address();
+    const std::string peer_url = "https://" + process.get_peer_address();
+    const std::filesystem::path tls_directory = get_tls_directory(CertificateRole::kEtcd);
+    const std::string certificate_path = tls_directory / kCertificateFileName;
+    const std::string key_path = tls_directory / kKeyFileName;
+    const std::string authorities_path = tls_directory / kAuthoritiesFileName;
     // A single member has no rival, so a short election timeout only makes it start sooner.
     return {"etcd",
             "--name=holdfast",
@@ -141,6 +160,14 @@ std::vector<std::string> ClusterLayout::build_command_line(const ProcessLayout& 
             "--listen-peer-urls=" + peer_url,
             "--initial-advertise-peer-urls=" + peer_url,
             "--initial-cluster=holdfast=" + peer_url,
+            "--client-cert-auth",
+            "--cert-file=" + certificate_path,
+            "--key-file=" + key_path,
+            "--trusted-ca-file=" + authorities_path,
+            "--peer-client-cert-auth",
+            "--peer-cert-file=" + certificate_path,
+            "--peer-key-file=" + key_path,
+            "--peer-trusted-ca-file=" + authorities_path,
             "--heartbeat-interval=20",
             "--election-timeout=200",
             "--auto-compaction-retention=1h",
@@ -177,15 +204,26 @@ FleetDirectory ClusterLayout::build_initial_directory() const {
   return directory;
 }
 
+EtcdOptions ClusterLayout::build_etcd_options() const {
+  return {.endpoints = {etcd_.get_client_address()},
+          .tls_directory = get_tls_directory(CertificateRole::kAdministrator)};
+}
+
+std::optional<TlsContext> ClusterLayout::load_status_tls_context() const {
+  if (!options_.has_tls) return std::nullopt;
+  return TlsContext(get_tls_directory(CertificateRole::kAdministrator), TlsPurpose::kConnectToNode);
+}
+
 std::string ClusterLayout::build_uri(const PairLayout& pair) const {
-  std::string escaped_password;
-  for (const char character : read_secret_file(directory_ / kPasswordPath, 1)) {
-    escaped_password += absl::ascii_isalnum(character)
-                            ? std::string(1, character)
-                            : fmt::format("%{:02X}", static_cast<std::uint8_t>(character));
+  std::string uri =
+      fmt::format("postgresql://{}:{}@{}/{}", kUser,
+                  escape_uri_component(read_secret_file(directory_ / kPasswordPath, 1)),
+                  gateways_.at(0).get_client_address(), pair.name);
+  if (options_.has_tls) {
+    uri += "?sslmode=verify-full&sslrootcert=" +
+           escape_uri_component((directory_ / kCertificatesPath / kGatewayAuthorityPath).string());
   }
-  return fmt::format("postgresql://{}:{}@{}/{}", kUser, escaped_password,
-                     gateways_.at(0).get_client_address(), pair.name);
+  return uri;
 }
 
 ProcessLayout ClusterLayout::make_process(ProcessKind kind, const std::string& name,
@@ -198,6 +236,26 @@ ProcessLayout ClusterLayout::make_process(ProcessKind kind, const std::string& n
           .config_path = directory_ / "config" / (name + ".toml"),
           .data_directory = directory_ / "data" / name,
           .ready_path = directory_ / "run" / (name + ".ready")};
+}
+
+std::filesystem::path ClusterLayout::get_tls_directory(CertificateRole role) const {
+  return directory_ / kCertificatesPath / make_tls_directory_name(role, kCertificateName);
+}
+
+std::string ClusterLayout::format_tls_option(CertificateRole role) const {
+  return fmt::format("{} = \"../{}\"", options_.has_tls ? "tls_directory" : "etcd_tls_directory",
+                     get_tls_directory(role).lexically_relative(directory_).string());
+}
+
+// Keeps the certificates of an attempt that was interrupted.
+void ClusterLayout::write_certificates() const {
+  CertificateRequest request{.output_directory = directory_ / kCertificatesPath};
+  for (const CertificateRole role : {CertificateRole::kNode, CertificateRole::kGateway,
+                                     CertificateRole::kEtcd, CertificateRole::kAdministrator}) {
+    if (std::filesystem::exists(get_tls_directory(role))) continue;
+    request.identities.push_back({role, kCertificateName, {"127.0.0.1", "localhost"}});
+  }
+  if (!request.identities.empty()) create_certificates(request);
 }
 
 void ClusterLayout::write_node_config(const PairLayout& pair, const ProcessLayout& node) const {
@@ -218,10 +276,11 @@ etcd_endpoints = ["{6}"]
 cluster_secret_file = "../{7}"
 user = "{8}"
 password_file = "../{9}"
+{10}
 )",
                   pair.name, node.name, node.get_client_address(), node.get_peer_address(),
                   node.get_status_address(), peers, etcd_.get_client_address(), kClusterSecretPath,
-                  kUser, kPasswordPath));
+                  kUser, kPasswordPath, format_tls_option(CertificateRole::kNode)));
 }
 
 void ClusterLayout::write_gateway_config(const ProcessLayout& gateway) const {
@@ -232,13 +291,16 @@ void ClusterLayout::write_gateway_config(const ProcessLayout& gateway) const {
     for (const ProcessLayout& node : pair.nodes) addresses.push_back(node.get_client_address());
     pair_lines += fmt::format("  \"{}={}\",\n", pair.name, fmt::join(addresses, ","));
   }
-  write_private_file(gateway.config_path,
-                     fmt::format(R"(listen_address = "{}"
+  write_private_file(
+      gateway.config_path,
+      fmt::format(R"(listen_address = "{}"
 cluster_secret_file = "../{}"
 pairs = [
 {}]
+{}
 )",
-                                 gateway.get_client_address(), kClusterSecretPath, pair_lines));
+                  gateway.get_client_address(), kClusterSecretPath, pair_lines,
+                  options_.has_tls ? format_tls_option(CertificateRole::kGateway) : ""));
 }
 
 }  // namespace holdfast::cli

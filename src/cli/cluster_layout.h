@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "fleet/directory.h"
+#include "node/etcd_client.h"
 
 namespace holdfast::cli {
 
@@ -16,6 +17,7 @@ struct ClusterOptions {
   std::uint64_t spare_count = 1;  // Per pair.
   std::uint64_t gateway_count = 1;
   std::uint64_t buffer_pool_size = std::uint64_t{1} << 30;
+  bool has_tls = false;  // etcd has TLS regardless, because it has no other authentication.
 };
 
 enum class ProcessKind { kEtcd, kNode, kGateway };
@@ -66,12 +68,18 @@ class ClusterLayout {
   [[nodiscard]] std::filesystem::path get_admin_config_path() const;
   // Returns the pairs and nodes that the cluster is created with.
   [[nodiscard]] FleetDirectory build_initial_directory() const;
+  // How an administrator reaches etcd and the status endpoints.
+  [[nodiscard]] EtcdOptions build_etcd_options() const;
+  [[nodiscard]] std::optional<TlsContext> load_status_tls_context() const;
   // The result contains the password.
   [[nodiscard]] std::string build_uri(const PairLayout& pair) const;
 
  private:
   [[nodiscard]] ProcessLayout make_process(ProcessKind kind, const std::string& name,
                                            std::vector<std::string> listen_addresses) const;
+  [[nodiscard]] std::filesystem::path get_tls_directory(CertificateRole role) const;
+  [[nodiscard]] std::string format_tls_option(CertificateRole role) const;
+  void write_certificates() const;
   void write_node_config(const PairLayout& pair, const ProcessLayout& node) const;
   void write_gateway_config(const ProcessLayout& gateway) const;
 

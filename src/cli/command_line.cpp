@@ -12,6 +12,7 @@
 
 #include "bench/benchmark.h"
 #include "cli/bench_options.h"
+#include "cli/certificates.h"
 #include "cli/cluster_control.h"
 #include "cli/cluster_status.h"
 #include "cli/command.h"
@@ -112,7 +113,7 @@ void print_uris(const ClusterLayout& layout) {
 
 void print_cluster_status(const ClusterCommand& command) {
   const ClusterLayout layout = ClusterLayout::open_existing(command.directory);
-  HttpClient client;
+  HttpClient client(layout.load_status_tls_context());
   const std::vector<PairStatus> pairs = fetch_cluster_status(layout, client);
   fmt::print("{}", command.is_json ? format_status_json(layout, pairs)
                                    : format_status_table(layout, pairs));
@@ -134,12 +135,26 @@ void add_cluster_commands(CLI::App& parent) {
   add_command(cluster, "start",
               "Create a cluster, or start its processes that are down; print its URIs",
               std::move(start_options),
-              [command] { print_uris(start_cluster(command->directory, command->start_flags)); });
+              [command] { print_uris(start_cluster(command->directory, command->start_flags)); })
+      .add_flag("--tls", command->start_flags.has_tls,
+                "Use TLS on every connection, not only on those to etcd");
   add_command(cluster, "status", "Show the role of each node", {directory_option}, [command] {
     print_cluster_status(*command);
   }).add_flag("--json", command->is_json, "Print JSON, which includes the URIs");
   add_command(cluster, "stop", "Stop every process of the cluster", {directory_option},
               [command] { stop_cluster(command->directory); });
+}
+
+void add_certificates_command(CLI::App& parent) {
+  const auto request = std::make_shared<CertificateRequest>();
+  CLI::App& certificates = *parent.add_subcommand("certificates", "Manage TLS certificates");
+  certificates.require_subcommand(1);
+  add_command(certificates, "create", "Create a TLS directory for each process; print the paths",
+              define_options(*request), [request] {
+                for (const auto& path : create_certificates(*request)) {
+                  fmt::print("{}\n", path.string());
+                }
+              });
 }
 
 void add_bench_command(CLI::App& parent) {
@@ -158,6 +173,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_cluster_commands(program);
   add_server_command<NodeCommand>(program, "node", "Run one node of a pair");
   add_server_command<GatewayCommand>(program, "gateway", "Serve PostgreSQL connections");
+  add_certificates_command(program);
   add_bench_command(program);
   try {
     raise_descriptor_limit();

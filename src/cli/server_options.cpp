@@ -2,12 +2,12 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "cli/option_values.h"
+#include "cli/tls_options.h"
 
 namespace holdfast::cli {
 namespace {
@@ -44,10 +44,10 @@ OptionDefinition define_name(const std::string& key, const std::string& descript
 }
 
 OptionDefinition define_address(const std::string& key, const std::string& description,
-                                std::string& target, const TrustedNetworks& networks) {
-  return define_scalar(key, "IP:PORT", description, target, [&networks](const std::string& text) {
-    return networks.parse_address(text);
-  });
+                                std::string& target, const std::filesystem::path& tls_directory) {
+  return define_scalar(
+      key, "HOST:PORT", description, target,
+      [&tls_directory](const std::string& text) { return parse_address(text, tls_directory); });
 }
 
 OptionDefinition define_duration(const std::string& key, const std::string& description,
@@ -93,20 +93,10 @@ OptionDefinition define_list(const std::string& key, const std::string& value_na
           .apply_value = std::move(add_value)};
 }
 
-// Must precede the addresses, because options apply in the order of their definitions.
-OptionDefinition define_trusted_networks(TrustedNetworks& networks) {
-  OptionDefinition definition = define_list(
-      "trusted_networks", "IP/BITS", "Private networks that may carry unencrypted traffic",
-      [&networks](const std::string& text) { networks.add_network(text); });
-  definition.is_required = false;
-  return definition;
-}
-
-OptionDefinition define_etcd_endpoints(EtcdOptions& etcd, const TrustedNetworks& networks) {
-  return define_list("etcd_endpoints", "IP:PORT", "Client address of each etcd member",
+OptionDefinition define_etcd_endpoints(EtcdOptions& etcd) {
+  return define_list("etcd_endpoints", "HOST:PORT", "Client address of each etcd member",
                      [&](const std::string& text) {
-                       etcd.endpoints.push_back(
-                           networks.parse_address(std::string(absl::StripPrefix(text, "http://"))));
+                       etcd.endpoints.push_back(parse_etcd_endpoint(text, etcd.tls_directory));
                      });
 }
 
@@ -125,17 +115,18 @@ OptionDefinition define_log_level(spdlog::level::level_enum& target) {
       target, parse_log_level);
 }
 
-void add_peer(ReplicaOptions& options, const TrustedNetworks& networks, const std::string& text) {
+void add_peer(ReplicaOptions& options, const std::filesystem::path& tls_directory,
+              const std::string& text) {
   const auto [name, address] = parse_named_value(text, "NAME=IP:PORT");
   if (name == options.node_name ||
       std::ranges::count(options.peers, name, &PeerAddress::node_name) > 0) {
     throw std::invalid_argument(
         fmt::format("node name \"{}\" is used twice; list each other node once", name));
   }
-  options.peers.push_back({name, networks.parse_address(address)});
+  options.peers.push_back({name, parse_address(address, tls_directory)});
 }
 
-void add_pair(GatewayOptions& options, const TrustedNetworks& networks, const std::string& text) {
+void add_pair(GatewayOptions& options, const std::string& text) {
   const auto [name, address_list] = parse_named_value(text, "NAME=IP:PORT,IP:PORT");
   if (options.pairs.contains(name)) {
     throw std::invalid_argument(
@@ -143,7 +134,7 @@ void add_pair(GatewayOptions& options, const TrustedNetworks& networks, const st
   }
   for (const auto address : absl::StrSplit(address_list, ',')) {
     options.pairs[name].push_back(
-        networks.parse_address(std::string(absl::StripAsciiWhitespace(address))));
+        parse_address(std::string(absl::StripAsciiWhitespace(address)), options.tls_directory));
   }
 }
 
@@ -152,23 +143,23 @@ void add_pair(GatewayOptions& options, const TrustedNetworks& networks, const st
 std::vector<OptionDefinition> define_options(NodeCommand& command) {
   NodeOptions& node = command.options;
   ReplicaOptions& replica = node.replica;
-  TrustedNetworks& networks = command.trusted_networks;
   return {
       mark_required(define_name("pair", "Name of the pair and of its database", replica.pair_name)),
       mark_required(
           define_name("name", "Name of this node, unique in the pair", replica.node_name)),
       mark_required(
           define_path("data_dir", "Data directory; created if missing", node.data_directory)),
-      define_trusted_networks(networks),
+      define_tls_directory(CertificateRole::kNode, node.tls_directory, node.etcd.tls_directory),
+      define_etcd_tls_directory(node.etcd.tls_directory),
       mark_required(define_address("client_address", "Listen address for gateways",
-                                   replica.client_address, networks)),
+                                   replica.client_address, node.tls_directory)),
       mark_required(define_address("peer_address", "Listen address for the other nodes",
-                                   replica.peer_address, networks)),
+                                   replica.peer_address, node.tls_directory)),
       define_address("status_address", "Listen address for GET /status", node.status_address,
-                     networks),
+                     node.tls_directory),
       define_list("peers", "NAME=IP:PORT", "Name and peer address of each other node of the pair",
-                  [&](const std::string& text) { add_peer(replica, networks, text); }),
-      define_etcd_endpoints(node.etcd, networks),
+                  [&](const std::string& text) { add_peer(replica, node.tls_directory, text); }),
+      define_etcd_endpoints(node.etcd),
       define_cluster_secret(replica.cluster_secret),
       define_name("user", append_default("Database user", node.user), node.user),
       define_secret("password_file", "the user's password", node.password, 1),
@@ -209,14 +200,15 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
 
 std::vector<OptionDefinition> define_options(GatewayCommand& command) {
   GatewayOptions& gateway = command.options;
-  TrustedNetworks& networks = command.trusted_networks;
   return {
-      define_trusted_networks(networks),
+      define_tls_directory(CertificateRole::kGateway, gateway.tls_directory,
+                           gateway.application_tls_directory),
+      define_application_tls_directory(gateway.application_tls_directory),
       define_address("listen_address",
                      append_default("Listen address for applications", gateway.listen_address),
-                     gateway.listen_address, networks),
+                     gateway.listen_address, gateway.application_tls_directory),
       define_list("pairs", "NAME=IP:PORT,...", "Name of each pair and its nodes' client addresses",
-                  [&](const std::string& text) { add_pair(gateway, networks, text); }),
+                  [&](const std::string& text) { add_pair(gateway, text); }),
       define_cluster_secret(gateway.cluster_secret),
       define_scalar(
           "threads", "COUNT", append_default("Number of threads", gateway.thread_count),
@@ -233,8 +225,10 @@ std::vector<OptionDefinition> define_options(GatewayCommand& command) {
 
 std::vector<OptionDefinition> define_options(AdminOptions& options) {
   return {
-      define_trusted_networks(options.trusted_networks),
-      define_etcd_endpoints(options.etcd, options.trusted_networks),
+      define_tls_directory(CertificateRole::kAdministrator, options.tls_directory,
+                           options.etcd.tls_directory),
+      define_etcd_tls_directory(options.etcd.tls_directory),
+      define_etcd_endpoints(options.etcd),
       define_cluster_secret(options.cluster_secret),
   };
 }

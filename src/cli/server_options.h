@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "cli/option_set.h"
-#include "cli/trusted_networks.h"
 #include "gateway/gateway.h"
 #include "node/node.h"
 
@@ -18,13 +17,11 @@ namespace holdfast::cli {
 
 struct NodeCommand {
   NodeOptions options;
-  TrustedNetworks trusted_networks;
   spdlog::level::level_enum log_level = spdlog::level::info;
 };
 
 struct GatewayCommand {
   GatewayOptions options;
-  TrustedNetworks trusted_networks;
   std::filesystem::path ready_file;  // Empty: none.
   spdlog::level::level_enum log_level = spdlog::level::info;
 };
@@ -33,7 +30,7 @@ struct GatewayCommand {
 struct AdminOptions {
   EtcdOptions etcd;
   std::string cluster_secret;
-  TrustedNetworks trusted_networks;
+  std::filesystem::path tls_directory;  // For connections to nodes. Empty: plaintext.
 };
 
 std::vector<OptionDefinition> define_options(AdminOptions& options);

@@ -51,6 +51,8 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   // Closes the socket and ends the phase after `timeout`. Replaces an earlier timeout.
   void start_timeout(Duration timeout);
 
+  // Precondition: has_socket().
+  [[nodiscard]] TcpSocket& get_socket() const { return *socket_; }
   [[nodiscard]] bool has_socket() const { return socket_ != nullptr; }
   [[nodiscard]] ConnectionSet& get_owner() const { return owner_; }
 

@@ -23,11 +23,10 @@ namespace {
 constexpr std::size_t kMaxThreadCount = 256;
 
 void check_options(const GatewayOptions& options) {
-  if (!SocketAddress(options.listen_address).is_loopback()) {
-    throw std::invalid_argument(
-        fmt::format("listen address {} is not a loopback address: the gateway has no TLS, so it "
-                    "must run on the application's host",
-                    options.listen_address));
+  if (!SocketAddress(options.listen_address).is_loopback() &&
+      options.application_tls_directory.empty()) {
+    throw std::invalid_argument(fmt::format(
+        "listen address {} is not a loopback address, so it requires TLS", options.listen_address));
   }
   if (options.thread_count < 1 || options.thread_count > kMaxThreadCount) {
     throw std::invalid_argument(fmt::format("thread count is {}, but must be between 1 and {}",
@@ -48,7 +47,7 @@ class GatewayThread {
  public:
   // `on_stopped` is called on the thread when it has shut down.
   GatewayThread(const GatewayOptions& options, std::function<void()> on_stopped)
-      : network_(loop_),
+      : network_(loop_, options.tls_directory),
         worker_(loop_, network_, random_, options),
         acceptor_(std::in_place, loop_, options.listen_address, PortSharing::kShared,
                   [this](auto socket) { worker_.serve_socket(std::move(socket)); }),

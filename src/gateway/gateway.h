@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <string>
@@ -11,10 +12,13 @@
 namespace holdfast {
 
 struct GatewayOptions {
-  // "host:port" on a loopback interface. Several gateways may share it.
+  // Several gateways may share it. Unless it is a loopback address, logins require TLS.
   std::string listen_address = "127.0.0.1:5432";
   std::size_t thread_count = 1;
   std::string cluster_secret;
+  // The credentials for connections to nodes, and from applications. Empty: plaintext.
+  std::filesystem::path tls_directory;
+  std::filesystem::path application_tls_directory;
   // The client addresses of each pair's nodes. The key is the pair's name, which applications give
   // as the database name.
   std::map<std::string, std::vector<std::string>> pairs;

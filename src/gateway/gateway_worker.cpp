@@ -15,7 +15,10 @@ GatewayWorker::GatewayWorker(EventLoop& loop, Network& network, Random& random,
                              const GatewayOptions& options)
     : loop_(loop),
       random_(random),
-      startup_timeout_(options.startup_timeout),
+      startup_options_{.timeout = options.startup_timeout,
+                       .tls_context = load_tls_context(options.application_tls_directory,
+                                                       TlsPurpose::kAcceptApplications),
+                       .is_tls_required = !SocketAddress(options.listen_address).is_loopback()},
       connections_(loop),
       shutdown_timer_(loop, [this] { poll_shutdown(); }) {
   for (const auto& [name, addresses] : options.pairs) {
@@ -28,7 +31,7 @@ GatewayWorker::GatewayWorker(EventLoop& loop, Network& network, Random& random,
 
 void GatewayWorker::serve_socket(std::unique_ptr<TcpSocket> socket) {
   connections_.add_connection<StartupConnection>(std::move(socket), clients_, random_,
-                                                 startup_timeout_);
+                                                 startup_options_);
 }
 
 void GatewayWorker::start_shutdown(Duration drain_timeout, std::function<void()> on_stopped) {

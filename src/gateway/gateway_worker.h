@@ -31,7 +31,7 @@ class GatewayWorker {
 
   EventLoop& loop_;
   Random& random_;
-  Duration startup_timeout_;
+  StartupOptions startup_options_;
   PairClients clients_;
   ConnectionSet connections_;
   std::function<void()> on_stopped_;

@@ -15,6 +15,8 @@ using postgres::AuthenticationStep;
 
 // A client may try GSSAPI and then TLS.
 constexpr int kMaxEncryptionRequestCount = 2;
+// Starts a ClientHello. No startup packet is long enough to start with it.
+constexpr char kTlsHandshakeByte = 0x16;
 
 // Removes the first message from `input` and returns its body, or nothing if it is incomplete.
 std::optional<std::string_view> take_sasl_message(std::string_view& input) {
@@ -42,9 +44,13 @@ std::string take_parameter(StartupParameters& parameters, const std::string& nam
 }  // namespace
 
 StartupConnection::StartupConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket,
-                                     PairClients& clients, Random& random, Duration startup_timeout)
-    : ApplicationConnection(owner, std::move(socket)), clients_(clients), random_(random) {
-  start_timeout(startup_timeout);
+                                     PairClients& clients, Random& random,
+                                     const StartupOptions& options)
+    : ApplicationConnection(owner, std::move(socket)),
+      clients_(clients),
+      random_(random),
+      options_(options) {
+  start_timeout(options.timeout);
 }
 
 StartupConnection::~StartupConnection() {
@@ -66,17 +72,13 @@ void StartupConnection::process_input(std::string_view& input) {
 bool StartupConnection::run_step(std::string_view& input) {
   if (step_ == Step::kPairAnswer) return false;
   if (step_ == Step::kStartupPacket) {
+    if (start_direct_tls(input)) return false;
     std::optional<postgres::StartupPacket> packet = postgres::take_startup_packet(input);
     if (!packet) return false;
     const Overloaded handle_packet{
         [&](postgres::StartupMessage& message) { start_login(std::move(message)); },
         [&](const postgres::BackendKeyData& key) { start_cancel(key); },
-        [&](postgres::EncryptionRequest) {
-          if (++encryption_request_count_ > kMaxEncryptionRequestCount) {
-            throw_sql_error(sqlstate::kProtocolViolation, "too many encryption requests");
-          }
-          send_bytes("N");
-        }};
+        [&](postgres::EncryptionRequest request) { answer_encryption_request(request, input); }};
     std::visit(handle_packet, *packet);
     return true;
   }
@@ -94,7 +96,51 @@ bool StartupConnection::run_step(std::string_view& input) {
   return true;
 }
 
+// Returns whether `input` was the start of a handshake that no SSLRequest preceded.
+bool StartupConnection::start_direct_tls(std::string_view& input) {
+  if (!input.starts_with(kTlsHandshakeByte) || !options_.tls_context ||
+      encryption_request_count_ > 0 || is_tls_direct_) {
+    return false;
+  }
+  is_tls_direct_ = true;
+  get_socket().start_tls(*options_.tls_context, std::exchange(input, {}));
+  return true;
+}
+
+// `input` is what follows the request.
+void StartupConnection::answer_encryption_request(postgres::EncryptionRequest request,
+                                                  std::string_view input) {
+  if (++encryption_request_count_ > kMaxEncryptionRequestCount ||
+      get_socket().get_tls_stream() != nullptr) {
+    throw_sql_error(sqlstate::kProtocolViolation, "too many encryption requests");
+  }
+  if (request != postgres::EncryptionRequest::kTls || !options_.tls_context) {
+    send_bytes("N");
+    return;
+  }
+  // A third party may have inserted it, and it would be taken for encrypted input.
+  if (!input.empty()) {
+    throw_sql_error(sqlstate::kProtocolViolation, "received unencrypted data after SSL request");
+  }
+  send_bytes("S");
+  get_socket().start_tls(*options_.tls_context);
+}
+
+void StartupConnection::check_encryption() const {
+  const TlsStream* tls = get_socket().get_tls_stream();
+  if (tls == nullptr && options_.is_tls_required) {
+    throw SqlException({.sqlstate = sqlstate::kInvalidAuthorizationSpecification,
+                        .message = "this gateway accepts only TLS connections",
+                        .hint = "Connect with sslmode=verify-full."});
+  }
+  if (tls != nullptr && is_tls_direct_ && !tls->has_application_protocol()) {
+    throw_sql_error(sqlstate::kProtocolViolation,
+                    "a direct TLS connection must offer the ALPN protocol \"postgresql\"");
+  }
+}
+
 void StartupConnection::start_login(postgres::StartupMessage message) {
+  check_encryption();
   std::string negotiation;
   postgres::negotiate_protocol_version(negotiation, message);
   send_bytes(negotiation);

@@ -13,11 +13,17 @@ namespace holdfast {
 
 using PairClients = std::map<std::string, PairClient>;
 
+struct StartupOptions {
+  Duration timeout;
+  std::optional<TlsContext> tls_context;  // Absent: SSLRequest is declined.
+  bool is_tls_required = false;           // For a login. A CancelRequest may be plaintext.
+};
+
 // A new connection, until it has logged in or delivered a CancelRequest.
 class StartupConnection final : public ApplicationConnection, private SessionObserver {
  public:
   StartupConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket, PairClients& clients,
-                    Random& random, Duration startup_timeout);
+                    Random& random, const StartupOptions& options);
   ~StartupConnection() override;
 
  private:
@@ -42,6 +48,9 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
 
   // Returns false if the step needs more input or an answer.
   bool run_step(std::string_view& input);
+  bool start_direct_tls(std::string_view& input);
+  void answer_encryption_request(postgres::EncryptionRequest request, std::string_view input);
+  void check_encryption() const;
   void start_login(postgres::StartupMessage message);
   void start_cancel(const postgres::BackendKeyData& key);
   void start_exchange(std::string_view body);
@@ -50,8 +59,10 @@ class StartupConnection final : public ApplicationConnection, private SessionObs
 
   PairClients& clients_;
   Random& random_;
+  const StartupOptions& options_;
   Step step_ = Step::kStartupPacket;
   int encryption_request_count_ = 0;
+  bool is_tls_direct_ = false;
   PairClient* client_ = nullptr;
   std::string user_;
   StartupParameters parameters_;

@@ -20,7 +20,9 @@ struct AdminCall {
 // failed call: a refused connection, a failed handshake and a timeout each yield an AdminError.
 class AdminClient {
  public:
-  explicit AdminClient(std::string cluster_secret) : cluster_secret_(std::move(cluster_secret)) {}
+  // An empty `tls_directory` stands for plaintext. Throws as TlsContext does.
+  explicit AdminClient(std::string cluster_secret, const std::filesystem::path& tls_directory = {})
+      : cluster_secret_(std::move(cluster_secret)), network_(loop_, tls_directory) {}
 
   AdminReply send_request(const AdminCall& call, Duration timeout);
   // Runs the calls concurrently. The replies are in the order of `calls`.
@@ -29,7 +31,7 @@ class AdminClient {
  private:
   std::string cluster_secret_;
   SystemEventLoop loop_;
-  TcpNetwork network_{loop_};
+  TcpNetwork network_;
   SystemRandom random_;
 };
 

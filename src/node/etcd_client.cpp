@@ -36,7 +36,8 @@ StoredValue parse_range_response(const json& response) {
 EtcdClient::EtcdClient(SystemEventLoop& loop, Scheduler& scheduler, EtcdOptions options)
     : loop_(loop),
       endpoints_(std::move(options.endpoints)),
-      inbox_(std::make_shared<Inbox>(Signal(scheduler))) {
+      inbox_(std::make_shared<Inbox>(Signal(scheduler))),
+      http_client_(load_tls_context(options.tls_directory, TlsPurpose::kConnectToEtcd)) {
   HOLDFAST_CHECK(!endpoints_.empty());
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
@@ -15,7 +16,8 @@ namespace holdfast {
 
 // How a process reaches etcd.
 struct EtcdOptions {
-  std::vector<std::string> endpoints;  // The client addresses of one etcd cluster; at least one.
+  std::vector<std::string> endpoints;   // The client addresses of one etcd cluster; at least one.
+  std::filesystem::path tls_directory;  // Empty: plaintext.
 };
 
 // A client of etcd's v3 JSON gateway. Requests go to one endpoint until it fails, and then to the

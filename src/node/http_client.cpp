@@ -10,6 +10,7 @@
 
 #include "io/socket_address.h"
 #include "node/asio_thread.h"
+#include "node/http_stream.h"
 
 namespace holdfast {
 
@@ -35,6 +36,9 @@ http::request<http::string_body> build_message(const HttpRequest& request) {
 
 class HttpClient::Implementation {
  public:
+  explicit Implementation(std::optional<TlsContext> tls_context)
+      : tls_context_(std::move(tls_context)) {}
+
   void start_request(HttpRequest request, std::function<void(HttpResult)> on_result) {
     const TimePoint deadline =
         std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()) + request.timeout;
@@ -48,17 +52,18 @@ class HttpClient::Implementation {
     for (;;) {
       auto idle_entry = idle_streams_.extract(request.address);
       const bool is_reused = !idle_entry.empty();
-      beast::tcp_stream stream =
-          is_reused ? std::move(idle_entry.mapped()) : beast::tcp_stream(context_);
+      std::unique_ptr<HttpStream> stream =
+          is_reused ? std::move(idle_entry.mapped())
+                    : std::make_unique<HttpStream>(beast::tcp_stream(context_));
       HttpResult result;
       try {
-        stream.expires_at(deadline);
-        if (!is_reused) co_await connect_stream(stream, request.address);
-        result = co_await exchange_messages(stream, request);
+        stream->get_tcp_stream().expires_at(deadline);
+        if (!is_reused) co_await connect_stream(*stream, request.address);
+        result = co_await exchange_messages(std::move(stream), request);
       } catch (const boost::system::system_error& error) {
         if (is_reused && error.code() != beast::error::timeout) continue;
         result.error = error.code().message();
-      } catch (const std::invalid_argument& error) {
+      } catch (const std::exception& error) {
         result.error = error.what();
       }
       on_result(std::move(result));
@@ -66,22 +71,23 @@ class HttpClient::Implementation {
     }
   }
 
-  static asio::awaitable<void> connect_stream(beast::tcp_stream& stream, std::string address_text) {
+  asio::awaitable<void> connect_stream(HttpStream& stream, std::string address_text) {
     const SocketAddress address(address_text);
     const asio::ip::tcp::endpoint endpoint(asio::ip::make_address(address.get_host()),
                                            address.get_port());
-    co_await stream.async_connect(endpoint, asio::use_awaitable);
-    stream.socket().set_option(asio::ip::tcp::no_delay(true));
+    co_await stream.get_tcp_stream().async_connect(endpoint, asio::use_awaitable);
+    stream.get_tcp_stream().socket().set_option(asio::ip::tcp::no_delay(true));
+    co_await stream.start_tls(tls_context_);
   }
 
   // Moves `stream` to idle_streams_ if it can carry another request.
-  asio::awaitable<HttpResult> exchange_messages(beast::tcp_stream& stream,
+  asio::awaitable<HttpResult> exchange_messages(std::unique_ptr<HttpStream> stream,
                                                 const HttpRequest& request) {
     const auto message = build_message(request);
-    co_await http::async_write(stream, message, asio::use_awaitable);
+    co_await http::async_write(*stream, message, asio::use_awaitable);
     beast::flat_buffer buffer;
     http::response<http::string_body> response;
-    co_await http::async_read(stream, buffer, response, asio::use_awaitable);
+    co_await http::async_read(*stream, buffer, response, asio::use_awaitable);
     if (response.keep_alive()) idle_streams_.emplace(request.address, std::move(stream));
 
     HttpResult result;
@@ -93,12 +99,14 @@ class HttpClient::Implementation {
     co_return result;
   }
 
+  std::optional<TlsContext> tls_context_;
   asio::io_context context_;
-  std::multimap<std::string, beast::tcp_stream> idle_streams_;
+  std::multimap<std::string, std::unique_ptr<HttpStream>> idle_streams_;
   AsioThread thread_{context_, "http-client"};
 };
 
-HttpClient::HttpClient() : implementation_(std::make_unique<Implementation>()) {}
+HttpClient::HttpClient(std::optional<TlsContext> tls_context)
+    : implementation_(std::make_unique<Implementation>(std::move(tls_context))) {}
 
 HttpClient::~HttpClient() = default;
 

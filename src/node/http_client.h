@@ -7,6 +7,7 @@
 #include <string>
 
 #include "common/event_loop.h"
+#include "io/tls_context.h"
 
 namespace holdfast {
 
@@ -26,7 +27,8 @@ struct HttpResult {
 // An HTTP/1.1 client with its own thread, which keeps connections alive between requests.
 class HttpClient {
  public:
-  HttpClient();
+  // Every connection uses `tls_context`, if given.
+  explicit HttpClient(std::optional<TlsContext> tls_context = {});
   // Abandons the requests in progress; their callbacks do not run afterwards.
   ~HttpClient();
 

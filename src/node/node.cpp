@@ -69,7 +69,7 @@ void run_node(NodeOptions options) {
   options.replica.prefault_memory = [&](std::span<std::byte> memory) {
     prefaulter.prefault_memory(memory);
   };
-  TcpNetwork network(loop);
+  TcpNetwork network(loop, options.tls_directory, options.replica.client_address);
   SystemRandom random;
   EtcdConfigurationStore configuration_store(loop, scheduler, options.etcd,
                                              make_record_key(options.replica.pair_name));
@@ -87,6 +87,7 @@ void run_node(NodeOptions options) {
   std::optional<StatusServer> status_server;
   if (!options.status_address.empty()) {
     status_server.emplace(loop, options.status_address,
+                          load_tls_context(options.tls_directory, TlsPurpose::kAcceptPeers),
                           [&] { return format_status(options.replica, replica.get_status()); });
   }
 

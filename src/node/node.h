@@ -14,7 +14,8 @@ struct NodeOptions {
   EngineLimits limits;
   std::filesystem::path data_directory;
   EtcdOptions etcd;
-  std::string status_address;  // Empty: no status endpoint.
+  std::string status_address;           // Empty: no status endpoint.
+  std::filesystem::path tls_directory;  // Empty: plaintext.
   std::string user = "holdfast";
   std::string password;
 };

@@ -1,5 +1,6 @@
 #include "node/status_server.h"
 
+#include <spdlog/spdlog.h>
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
@@ -12,6 +13,7 @@
 #include "io/socket_address.h"
 #include "io/tcp_acceptor.h"
 #include "node/asio_thread.h"
+#include "node/http_stream.h"
 
 namespace holdfast {
 
@@ -32,8 +34,8 @@ constexpr int kHandlerCount = 32;
 class StatusServer::Implementation : public std::enable_shared_from_this<Implementation> {
  public:
   Implementation(SystemEventLoop& loop, const std::string& address,
-                 std::function<nlohmann::json()> get_status)
-      : loop_(loop), get_status_(std::move(get_status)) {
+                 std::optional<TlsContext> tls_context, std::function<nlohmann::json()> get_status)
+      : loop_(loop), tls_context_(std::move(tls_context)), get_status_(std::move(get_status)) {
     acceptor_.assign(SocketAddress(address).get_family() == AF_INET6 ? tcp::v6() : tcp::v4(),
                      open_listening_socket(address, PortSharing::kExclusive).release_value());
   }
@@ -52,14 +54,24 @@ class StatusServer::Implementation : public std::enable_shared_from_this<Impleme
         asio::steady_timer timer(context_, kAcceptRetryDelay);
         co_await timer.async_wait(asio::use_awaitable);
       } else {
-        beast::tcp_stream stream(std::move(socket));
-        co_await answer_request(stream);
+        HttpStream stream(beast::tcp_stream(std::move(socket)));
+        stream.get_tcp_stream().expires_after(kRequestTimeout);
+        if (co_await accept_tls(stream)) co_await answer_request(stream);
       }
     }
   }
 
-  asio::awaitable<void> answer_request(beast::tcp_stream& stream) {
-    stream.expires_after(kRequestTimeout);
+  asio::awaitable<bool> accept_tls(HttpStream& stream) {
+    try {
+      co_await stream.start_tls(tls_context_);
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("TLS on the status address failed: {}", error.what());
+      co_return false;
+    }
+    co_return true;
+  }
+
+  asio::awaitable<void> answer_request(HttpStream& stream) {
     beast::flat_buffer buffer;
     http::request<http::empty_body> request;
     const auto [error, size] =
@@ -99,6 +111,7 @@ class StatusServer::Implementation : public std::enable_shared_from_this<Impleme
   }
 
   SystemEventLoop& loop_;
+  std::optional<TlsContext> tls_context_;
   std::function<nlohmann::json()> get_status_;
   asio::io_context context_;
   tcp::acceptor acceptor_{context_};
@@ -106,8 +119,10 @@ class StatusServer::Implementation : public std::enable_shared_from_this<Impleme
 };
 
 StatusServer::StatusServer(SystemEventLoop& loop, const std::string& address,
+                           std::optional<TlsContext> tls_context,
                            std::function<nlohmann::json()> get_status)
-    : implementation_(std::make_shared<Implementation>(loop, address, std::move(get_status))) {
+    : implementation_(std::make_shared<Implementation>(loop, address, std::move(tls_context),
+                                                       std::move(get_status))) {
   implementation_->start_handlers();
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "io/system_event_loop.h"
+#include "io/tls_context.h"
 
 namespace holdfast {
 
@@ -18,7 +19,7 @@ class StatusServer {
  public:
   // Throws an exception that names `address` if it cannot be bound.
   StatusServer(SystemEventLoop& loop, const std::string& address,
-               std::function<nlohmann::json()> get_status);
+               std::optional<TlsContext> tls_context, std::function<nlohmann::json()> get_status);
   ~StatusServer();
 
  private:

@@ -47,6 +47,12 @@ def disable_sanitizer_segv_handler(monkeypatch):
         monkeypatch.setenv(name, os.environ.get(name, "") + ":handle_segv=0")
 
 
+@pytest.fixture(params=[False, True], ids=["plaintext", "tls"])
+def cluster(create_cluster, request):
+    """The crash handler writes its notice into a peer connection of either kind."""
+    return create_cluster(has_tls=request.param)
+
+
 @pytest.fixture
 def connection(cluster):
     with cluster.open_connection() as connection:

@@ -1,12 +1,13 @@
 """A proxy in front of one etcd member of a NetworkedCluster, which makes it slow or stale."""
 
-import http.client
 import json
+import ssl
 import threading
 import time
 from contextlib import closing, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+from holdfast_tools.cluster import create_http_connection
 from networked_cluster import ETCD_CLIENT_PORT, ETCD_MEMBERS
 
 PROXY_PORT = 12379
@@ -22,7 +23,9 @@ class RequestHandler(BaseHTTPRequestHandler):
         if is_stale_read:
             body["serializable"], headers = True, {}
         time.sleep(proxy.delay_s)
-        upstream = http.client.HTTPConnection(proxy.upstream_address, timeout=UPSTREAM_TIMEOUT_S)
+        upstream = create_http_connection(
+            proxy.upstream_address, proxy.tls_directory, UPSTREAM_TIMEOUT_S
+        )
         with suppress(OSError), closing(upstream):
             upstream.request("POST", self.path, json.dumps(body), headers)
             response = upstream.getresponse()
@@ -45,9 +48,17 @@ class EtcdProxy(ThreadingHTTPServer):
     is_stale = False
     stale_read_count = 0
 
-    def __init__(self, host, upstream_address):
+    def __init__(self, host, upstream_address, tls_directory):
         super().__init__((host, PROXY_PORT), RequestHandler)
         self.upstream_address = upstream_address
+        self.tls_directory = tls_directory
+        self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self.tls_context.load_cert_chain(tls_directory / "tls.crt", tls_directory / "tls.key")
+
+    def finish_request(self, request, client_address):
+        """Runs on the connection's own thread, so that a handshake delays no other connection."""
+        with suppress(OSError), self.tls_context.wrap_socket(request, server_side=True) as stream:
+            super().finish_request(stream, client_address)
 
     def server_bind(self):
         """The inherited method also resolves the address, and the hosts have no resolver."""
@@ -59,7 +70,8 @@ def run_etcd_proxy(cluster, member):
     """Precondition: no node has started."""
     host = cluster.network.get_address(member)
     with cluster.network.enter_host(member):
-        proxy = EtcdProxy(host, cluster.get_address(member, ETCD_CLIENT_PORT))
+        tls_directory = cluster.directory / f"secrets/tls/etcd-{member}"
+        proxy = EtcdProxy(host, cluster.get_address(member, ETCD_CLIENT_PORT), tls_directory)
         threading.Thread(target=proxy.serve_forever, args=[0.02], daemon=True).start()
     cluster.etcd_endpoints[ETCD_MEMBERS.index(member)] = f"{host}:{PROXY_PORT}"
     with proxy:

@@ -1,7 +1,6 @@
 """A pair, two gateways and a three-member etcd, with each process on its own Network host."""
 
 import base64
-import http.client
 import json
 import secrets
 import signal
@@ -10,8 +9,16 @@ import time
 from contextlib import closing, contextmanager, suppress
 
 import psycopg
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, Node, Pair, wait_until
-from network_namespaces import NETWORK, Network, list_two_way_links
+from holdfast_tools.cluster import (
+    HOLDFAST_PROGRAM,
+    Cluster,
+    Node,
+    Pair,
+    create_http_connection,
+    run_holdfast,
+    wait_until,
+)
+from network_namespaces import Network, list_two_way_links
 
 ETCD_MEMBERS = ["etcd1", "etcd2", "etcd3"]
 GATEWAYS = ["gateway1", "gateway2"]
@@ -24,16 +31,8 @@ STATUS_TIMEOUT_S = 0.5
 OBSERVATION_S = 2
 
 
-def request_json(address, method, path, body=None):
-    """Return None if the server does not answer within STATUS_TIMEOUT_S."""
-    connection = http.client.HTTPConnection(address, timeout=STATUS_TIMEOUT_S)
-    with suppress(OSError), closing(connection):
-        connection.request(method, path, body)
-        return json.load(connection.getresponse())
-
-
 class NetworkedCluster(Cluster):
-    """A process has the name of its host."""
+    """A process has the name of its host. All connections between hosts use TLS."""
 
     def __init__(self, directory, spares):
         super().__init__(directory, GATEWAY_PORT)
@@ -45,9 +44,27 @@ class NetworkedCluster(Cluster):
         self.etcd_endpoints = [self.get_address(name, ETCD_CLIENT_PORT) for name in ETCD_MEMBERS]
         for name in ["data", "logs", "secrets"]:
             (directory / name).mkdir(mode=0o700)
+        self.create_certificates()
         self.write_secret("cluster_secret")
         password = self.write_secret("password")
         self.uris = [f"postgresql://holdfast:{password}@127.0.0.1:{GATEWAY_PORT}/{PAIR_NAME}"]
+
+    def create_certificates(self):
+        options = [f"--output-directory={self.directory}/secrets/tls", "--administrators=local"]
+        flags = {"nodes": self.node_names, "gateways": GATEWAYS, "etcd-members": ETCD_MEMBERS}
+        for flag, names in flags.items():
+            options += [
+                f"--{flag}={name}={self.network.get_address(name)},127.0.0.1" for name in names
+            ]
+        run_holdfast("certificates", "create", *options).check_returncode()
+
+    def request_json(self, address, method, path, body=None):
+        """Return None if the server does not answer within STATUS_TIMEOUT_S."""
+        tls_directory = self.get_tls_directory("administrator")
+        connection = create_http_connection(address, tls_directory, STATUS_TIMEOUT_S)
+        with suppress(OSError), closing(connection):
+            connection.request(method, path, body)
+            return json.load(connection.getresponse())
 
     def write_secret(self, name):
         path, secret = self.directory / "secrets" / name, secrets.token_hex(16)
@@ -59,12 +76,19 @@ class NetworkedCluster(Cluster):
         return f"{self.network.get_address(host)}:{port}"
 
     def build_etcd_command(self, name):
-        client_url = f"http://{self.get_address(name, ETCD_CLIENT_PORT)}"
+        client_url = f"https://{self.get_address(name, ETCD_CLIENT_PORT)}"
         peer_urls = {
-            member: f"http://{self.get_address(member, ETCD_PEER_PORT)}" for member in ETCD_MEMBERS
+            member: f"https://{self.get_address(member, ETCD_PEER_PORT)}" for member in ETCD_MEMBERS
         }
+        tls_options = [
+            "client-cert-auth",
+            f"cert-file=secrets/tls/etcd-{name}/tls.crt",
+            f"key-file=secrets/tls/etcd-{name}/tls.key",
+            f"trusted-ca-file=secrets/tls/etcd-{name}/ca.crt",
+        ]
         return [
             "etcd",
+            *[prefix + option for prefix in ["--", "--peer-"] for option in tls_options],
             f"--name={name}",
             f"--data-dir=data/{name}",
             f"--listen-client-urls={client_url}",
@@ -80,7 +104,10 @@ class NetworkedCluster(Cluster):
     def build_command(self, name):
         if name in ETCD_MEMBERS:
             return self.build_etcd_command(name)
-        options = [f"--trusted-networks={NETWORK}", "--cluster-secret-file=secrets/cluster_secret"]
+        options = [
+            f"--tls-directory=secrets/tls/{'gateway' if name in GATEWAYS else 'node'}-{name}",
+            "--cluster-secret-file=secrets/cluster_secret",
+        ]
         if name in GATEWAYS:
             addresses = ",".join(self.get_address(node, CLIENT_PORT) for node in self.node_names)
             options += [f"--pairs={PAIR_NAME}={addresses}", f"--ready-file=data/{name}.ready"]
@@ -105,14 +132,17 @@ class NetworkedCluster(Cluster):
     def is_running(self, name):
         return name in self.processes and self.processes[name].poll() is None
 
-    def start_process(self, name):
+    def start_process(self, name, *options):
         ready_path = self.directory / f"data/{name}.ready"
         ready_path.unlink(missing_ok=True)
         log_name = "etcd" if name in ETCD_MEMBERS else name
         with (self.directory / f"logs/{log_name}.log").open("a") as log:
             with self.network.enter_host(name):
                 self.processes[name] = subprocess.Popen(
-                    self.build_command(name), cwd=self.directory, stdout=log, stderr=log
+                    self.build_command(name) + list(options),
+                    cwd=self.directory,
+                    stdout=log,
+                    stderr=log,
                 )
         if name in GATEWAYS:
             wait_until(ready_path.exists)
@@ -144,7 +174,7 @@ class NetworkedCluster(Cluster):
 
     def fetch_node_status(self, name):
         """Return an empty document if the node does not answer."""
-        return request_json(self.get_address(name, STATUS_PORT), "GET", "/status") or {}
+        return self.request_json(self.get_address(name, STATUS_PORT), "GET", "/status") or {}
 
     def fetch_pair(self, pair_index=0):
         """A node that is cut off may report a role from an old epoch, which counts as spare."""
@@ -161,7 +191,9 @@ class NetworkedCluster(Cluster):
                 role = status["role"]
                 in_sync_count += status["in_sync"]
             addresses = [self.get_address(name, port) for port in [CLIENT_PORT, STATUS_PORT]]
-            nodes.append(Node(name, role, pid, str(self.directory / "data" / name), *addresses))
+            data_directory = str(self.directory / "data" / name)
+            tls_directory = self.get_tls_directory("administrator")
+            nodes.append(Node(name, role, pid, data_directory, *addresses, tls_directory))
         return Pair(PAIR_NAME, self.uri, epoch, in_sync_count == 2, nodes)
 
     def wait_until_all_nodes_follow(self):
@@ -190,7 +222,7 @@ class NetworkedCluster(Cluster):
 
     def call_etcd(self, name, path, body):
         address = self.get_address(name, ETCD_CLIENT_PORT)
-        return request_json(address, "POST", path, json.dumps(body)) or {}
+        return self.request_json(address, "POST", path, json.dumps(body)) or {}
 
     def find_etcd_leader(self):
         def find_member_that_leads():

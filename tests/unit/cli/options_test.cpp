@@ -1,6 +1,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "cli/certificates.h"
 #include "cli/option_values.h"
 #include "cli/server_options.h"
 #include "cli/text_file.h"
@@ -56,11 +57,24 @@ TEST_F(OptionsTest, ReadsAFileWithAByteOrderMarkAndCrlf) {
   EXPECT_EQ(read_node_options(config).replica.pair_name, "sales");
 }
 
-TEST_F(OptionsTest, AcceptsAnAddressInATrustedNetwork) {
-  const std::string config = absl::StrReplaceAll(
-      kNodeConfig,
-      {{"\"127.0.0.1:7001\"", "\"10.1.2.4:7001\"\ntrusted_networks = [\"10.1.2.0/24\"]"}});
-  EXPECT_EQ(read_node_options(config).replica.client_address, "10.1.2.4:7001");
+TEST_F(OptionsTest, AcceptsAnyAddressWithTheCertificateOfANode) {
+  create_certificates(
+      {directory, {{CertificateRole::kNode, "a"}, {CertificateRole::kGateway, "a"}}});
+  const std::string config =
+      absl::StrReplaceAll(kNodeConfig, {{"127.0.0.1:7001", "10.1.2.4:7001"}, {"http:", "https:"}});
+  const NodeOptions options = read_node_options(config + "tls_directory = \"node-a\"");
+  EXPECT_EQ(options.replica.client_address, "10.1.2.4:7001");
+  EXPECT_EQ(options.etcd.tls_directory, options.tls_directory);
+
+  EXPECT_THAT([&] { read_node_options(config + "tls_directory = \"gateway-a\""); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("not a certificate with the role node")));
+  EXPECT_THAT([&] { read_node_options(config + "etcd_tls_directory = \"node-a\""); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("requires TLS")));
+}
+
+TEST_F(OptionsTest, ResolvesAHostName) {
+  const std::string config = absl::StrReplaceAll(kNodeConfig, {{"127.0.0.1", "localhost"}});
+  EXPECT_EQ(read_node_options(config).replica.client_address, "127.0.0.1:7001");
 }
 
 TEST_F(OptionsTest, NamesTheLineAndTheFixOfAnError) {
@@ -77,10 +91,10 @@ TEST_F(OptionsTest, NamesTheLineAndTheFixOfAnError) {
       {"\"1.5s\"", "1.5s", "node.toml:10: invalid TOML"},
       {"127.0.0.1:7001", "0.0.0.0:7001",
        "node.toml:4: client_address: 0.0.0.0:7001 is not a loopback"},
-      {"\"127.0.0.1:7001\"", "\"10.1.3.4:7001\"\ntrusted_networks = [\"10.1.2.0/24\"]",
-       "node.toml:4: client_address: 10.1.3.4:7001 is not a loopback"},
-      {"\"1.5s\"", "\"1.5s\"\ntrusted_networks = [\"10.1.2.0\"]",
-       "node.toml:11: trusted_networks: \"10.1.2.0\" is not an IPv4 network"},
+      {"127.0.0.1:7005", "10.1.3.4:7005", "etcd_endpoints: 10.1.3.4:7005 is not a loopback"},
+      {"http:", "https:", "node.toml:7: etcd_endpoints: the scheme of https://127.0.0.1:7005"},
+      {"\"1.5s\"", "\"1.5s\"\ntls_directory = \"absent\"",
+       "node.toml:11: tls_directory: cannot load"},
       {"127.0.0.1:7001", "127.0.0.1:70001",
        "node.toml:4: client_address: \"127.0.0.1:70001\" is not an address"},
       {"b=", "a=", "node.toml:6: peers: node name \"a\" is used twice"},

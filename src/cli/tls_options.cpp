@@ -1,0 +1,113 @@
+#include "cli/tls_options.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <netdb.h>
+
+#include <algorithm>
+#include <array>
+#include <stdexcept>
+
+#include "io/socket_address.h"
+
+namespace holdfast::cli {
+namespace {
+
+OptionDefinition define_directory(std::string key, std::string description,
+                                  std::function<void(const std::string&)> apply_value) {
+  return {.key = std::move(key),
+          .value_name = "PATH",
+          .description = std::move(description),
+          .kind = OptionKind::kPath,
+          .apply_value = std::move(apply_value)};
+}
+
+// Prefers IPv4, so that every process chooses the same address of a host that has both kinds.
+std::string resolve_host(const std::string& host) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &results); error != 0) {
+    throw std::invalid_argument(
+        fmt::format("cannot resolve host name \"{}\": {}", host, gai_strerror(error)));
+  }
+  const addrinfo* result = results;
+  while (result != nullptr && result->ai_family != AF_INET) result = result->ai_next;
+  const bool is_ipv4 = result != nullptr;
+  if (!is_ipv4) result = results;
+  std::array<char, NI_MAXHOST> text{};
+  getnameinfo(result->ai_addr, result->ai_addrlen, text.data(), text.size(), nullptr, 0,
+              NI_NUMERICHOST);
+  freeaddrinfo(results);
+  return is_ipv4 ? text.data() : fmt::format("[{}]", text.data());
+}
+
+std::string resolve_address(const std::string& text) {
+  const std::size_t colon_index = text.find(':');
+  const std::string host = text.substr(0, colon_index);
+  if (colon_index == std::string::npos || colon_index != text.rfind(':') ||
+      std::ranges::none_of(host, absl::ascii_isalpha)) {
+    return text;
+  }
+  return resolve_host(host) + text.substr(colon_index);
+}
+
+}  // namespace
+
+OptionDefinition define_tls_directory(CertificateRole role, std::filesystem::path& directory,
+                                      std::filesystem::path& other_directory) {
+  return define_directory(
+      "tls_directory", "Directory with tls.crt, tls.key and ca.crt; required beyond loopback",
+      [role, &directory, &other_directory](const std::string& text) {
+        if (TlsContext(text, TlsPurpose::kConnectToNode).get_own_role() != role) {
+          throw std::invalid_argument(fmt::format(
+              "{0}/{1} is not a certificate with the role {2}: its subject must have OU={2}", text,
+              kCertificateFileName, get_role_name(role)));
+        }
+        directory = other_directory = text;
+      });
+}
+
+OptionDefinition define_etcd_tls_directory(std::filesystem::path& directory) {
+  return define_directory("etcd_tls_directory", "Credentials for etcd (default: tls_directory)",
+                          [&directory](const std::string& text) {
+                            load_tls_context(text, TlsPurpose::kConnectToEtcd);
+                            directory = text;
+                          });
+}
+
+OptionDefinition define_application_tls_directory(std::filesystem::path& directory) {
+  return define_directory("application_tls_directory",
+                          "Certificate and key shown to applications (default: tls_directory)",
+                          [&directory](const std::string& text) {
+                            load_tls_context(text, TlsPurpose::kAcceptApplications);
+                            directory = text;
+                          });
+}
+
+std::string parse_address(const std::string& text, const std::filesystem::path& tls_directory) {
+  std::string address = resolve_address(text);
+  if (!SocketAddress(address).is_loopback() && tls_directory.empty()) {
+    throw std::invalid_argument(
+        fmt::format("{} is not a loopback address, so it requires TLS; set tls_directory to a "
+                    "directory from \"holdfast certificates create\"",
+                    text));
+  }
+  return address;
+}
+
+std::string parse_etcd_endpoint(const std::string& text,
+                                const std::filesystem::path& tls_directory) {
+  if (text.starts_with(tls_directory.empty() ? "https://" : "http://")) {
+    throw std::invalid_argument(fmt::format(
+        "the scheme of {} is wrong: etcd is reached with TLS exactly if tls_directory or "
+        "etcd_tls_directory is set",
+        text));
+  }
+  return parse_address(
+      std::string(absl::StripPrefix(absl::StripPrefix(text, "http://"), "https://")),
+      tls_directory);
+}
+
+}  // namespace holdfast::cli

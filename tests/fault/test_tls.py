@@ -1,0 +1,155 @@
+"""Who can connect to what, with the certificates that `holdfast certificates create` makes."""
+
+import json
+import socket
+import ssl
+import struct
+import subprocess
+from contextlib import closing
+
+import psycopg
+import pytest
+from holdfast_tools.cluster import create_http_connection, run_holdfast, wait_until
+from postgres_tools import query_value
+from psycopg.conninfo import conninfo_to_dict
+
+TIMEOUT_S = 20
+SSL_REQUEST = struct.pack(">II", 8, 80877103)
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(has_tls=True, buffer_pool="32MB")
+
+
+def encode_startup_message():
+    body = struct.pack(">I", 3 << 16) + b"user\0holdfast\0database\0pair1\0\0"
+    return struct.pack(">I", 4 + len(body)) + body
+
+
+def connect_to_gateway(cluster):
+    return socket.create_connection(("127.0.0.1", cluster.port), TIMEOUT_S)
+
+
+def start_application_tls(cluster, connection, alpn_protocols=()):
+    context = ssl.create_default_context(cafile=conninfo_to_dict(cluster.uri)["sslrootcert"])
+    context.set_alpn_protocols(alpn_protocols)
+    return context.wrap_socket(connection, server_hostname="localhost")
+
+
+def read_etcd_keys(cluster, role):
+    """Without a `role`, the client has no certificate."""
+    context = ssl.create_default_context(cafile=cluster.get_tls_directory("etcd") / "ca.crt")
+    if role:
+        directory = cluster.get_tls_directory(role)
+        context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
+    connection = create_http_connection(f"127.0.0.1:{cluster.port + 1}", None, TIMEOUT_S)
+    with closing(connection):
+        connection.connect()
+        connection.sock = context.wrap_socket(connection.sock, server_hostname="127.0.0.1")
+        connection.request("POST", "/v3/kv/range", json.dumps({"key": "AA==", "range_end": "AA=="}))
+        return json.load(connection.getresponse())["kvs"]
+
+
+def test_etcd_of_a_default_cluster_serves_only_nodes_and_administrators(create_cluster):
+    cluster = create_cluster(buffer_pool="32MB")
+    for role in ["node", "administrator"]:
+        assert read_etcd_keys(cluster, role)
+    for role in [None, "gateway"]:
+        with pytest.raises(OSError):
+            read_etcd_keys(cluster, role)
+    for port in [cluster.port + 1, cluster.port + 2]:
+        connection = create_http_connection(f"127.0.0.1:{port}", None, TIMEOUT_S)
+        with closing(connection), pytest.raises((OSError, AssertionError)):
+            connection.request("GET", "/version")
+            assert connection.getresponse().status == 200
+
+
+def test_gateway_certificate_opens_only_the_client_address(cluster):
+    def is_greeted(port, role):
+        """A node sends its greeting as soon as it has accepted the certificate."""
+        connection = create_http_connection(
+            f"127.0.0.1:{port}", cluster.get_tls_directory(role), TIMEOUT_S
+        )
+        with closing(connection):
+            connection.connect()
+            assert connection.sock.version() == "TLSv1.3"
+            try:
+                return b"HOLDFAST" in connection.sock.recv(100)
+            except (ssl.SSLError, ConnectionResetError):
+                return False
+
+    node = cluster.find_node("primary")
+    client_port = int(node.client_address.split(":")[1])
+    assert is_greeted(client_port, "gateway")
+    assert is_greeted(client_port + 1, "administrator")
+    assert not is_greeted(client_port + 1, "gateway")
+    wait_until(lambda: "its role (OU) is not allowed" in cluster.get_log_path(node).read_text())
+
+
+def test_gateway_rejects_plaintext_that_follows_an_ssl_request(cluster):
+    with connect_to_gateway(cluster) as connection:
+        connection.sendall(SSL_REQUEST + encode_startup_message())
+        assert b"unencrypted data after SSL request" in connection.recv(1000)
+
+
+def test_gateway_rejects_an_ssl_request_inside_tls(cluster):
+    with connect_to_gateway(cluster) as connection:
+        connection.sendall(SSL_REQUEST)
+        assert connection.recv(1) == b"S"
+        with start_application_tls(cluster, connection) as stream:
+            stream.sendall(SSL_REQUEST)
+            assert b"too many encryption requests" in stream.recv(1000)
+
+
+def test_direct_tls_requires_alpn(cluster):
+    for protocols, expected_text in [(["postgresql"], b"SCRAM-SHA-256"), ([], b"ALPN")]:
+        with start_application_tls(cluster, connect_to_gateway(cluster), protocols) as stream:
+            stream.sendall(encode_startup_message())
+            assert expected_text in stream.recv(1000)
+    with pytest.raises(ssl.SSLError):
+        start_application_tls(cluster, connect_to_gateway(cluster), ["h2"])
+
+
+def test_gateway_beyond_loopback_refuses_a_plaintext_login(networked_cluster):
+    cluster = networked_cluster
+    host = cluster.network.get_address("gateway1")
+    cluster.kill_processes("gateway1")
+    cluster.start_process("gateway1", f"--listen-address={host}:5432")
+    authority_path = cluster.directory / "secrets/tls/authorities/gateway.crt"
+    parameters = {"gateway": "gateway2", "host": host, "sslrootcert": str(authority_path)}
+    with cluster.open_connection(sslmode="verify-full", **parameters) as connection:
+        assert query_value(connection, "SELECT 1") == 1
+    with pytest.raises(psycopg.OperationalError, match="accepts only TLS connections"):
+        cluster.open_connection(sslmode="disable", **parameters)
+
+
+def test_certificates_are_private_valid_and_never_overwritten(tmp_path):
+    def create_certificates(*arguments):
+        return run_holdfast("certificates", "create", "--output-directory", tmp_path, *arguments)
+
+    def read_files():
+        return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+
+    result = create_certificates("--nodes", "db1.example", "db2=10.0.0.2,::1", "--days=30")
+    assert result.stdout.split() == [f"{tmp_path}/node-db1.example", f"{tmp_path}/node-db2"]
+    initial_files = read_files()
+    assert {path.stat().st_mode & 0o777 for path in initial_files} == {0o600}
+
+    for arguments, expected_error in [
+        (["--nodes", "db3", "db2"], "node-db2 exists and is never overwritten"),
+        (["--nodes", "db3", "db3"], "node-db3 is requested twice"),
+        (["--gateways", "../app"], "is not a host name"),
+        ([], "no certificate was requested"),
+    ]:
+        assert expected_error in create_certificates(*arguments).stderr
+        assert read_files() == initial_files
+
+    create_certificates("--gateways", "app.example").check_returncode()
+    assert initial_files.items() <= read_files().items()
+    verify_command = ["openssl", "verify", "-x509_strict", "-CAfile", "node-db2/ca.crt"]
+    for arguments in [
+        ["-verify_ip", "::1", "node-db2/tls.crt"],
+        ["-verify_hostname", "app.example", "gateway-app.example/tls.crt"],
+    ]:
+        subprocess.run(verify_command + arguments, cwd=tmp_path, check=True)

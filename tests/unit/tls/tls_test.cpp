@@ -1,0 +1,250 @@
+#include <gmock/gmock.h>
+#include <openssl/crypto.h>
+
+#include <array>
+#include <atomic>
+#include <thread>
+
+#include "cli/certificates.h"
+#include "cli/text_file.h"
+#include "io/notice_socket.h"
+#include "io/tcp_network.h"
+#include "io/tls_stream.h"
+#include "nlohmann/json.hpp"
+#include "node/http_client.h"
+#include "node/status_server.h"
+#include "support/reserved_port.h"
+#include "support/system_loop_test.h"
+
+namespace holdfast {
+namespace {
+
+using enum CertificateRole;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+std::atomic<std::size_t> openssl_allocation_count = 0;
+
+// OpenSSL accepts the functions only before its first allocation.
+const bool kAreAllocationsCounted =
+    CRYPTO_set_mem_functions(
+        [](std::size_t size, const char*, int) {
+          ++openssl_allocation_count;
+          return std::malloc(size);
+        },
+        [](void* block, std::size_t size, const char*, int) {
+          ++openssl_allocation_count;
+          return std::realloc(block, size);
+        },
+        [](void* block, const char*, int) { std::free(block); }) == 1;
+
+// One end of a connection, and what it has received.
+struct Endpoint {
+  std::unique_ptr<Connection> connection;
+  std::vector<std::string> messages;
+  std::optional<CloseReason> close_reason;
+
+  void adopt_connection(std::unique_ptr<Connection> new_connection) {
+    *this = {std::move(new_connection)};
+    connection->set_max_message_size(std::size_t{32} << 20);
+    connection->set_handlers({[this](std::string_view message) { messages.emplace_back(message); },
+                              [this](CloseReason reason) { close_reason = reason; }});
+  }
+};
+
+class TlsTest : public SystemLoopTest {
+ protected:
+  TlsTest() {
+    cli::CertificateRequest request{directory};
+    for (const CertificateRole role : {kNode, kGateway, kEtcd, kAdministrator}) {
+      request.identities.push_back({role, "a", {"127.0.0.1"}});
+    }
+    cli::create_certificates(request);
+    // A node that trusts this cluster, but has its certificate from another.
+    request.output_directory = directory / "other";
+    cli::create_certificates(request);
+    cli::write_private_file(directory / "other/node-a/ca.crt",
+                            cli::read_text_file(directory / "node-a/ca.crt"));
+  }
+
+  // An empty name stands for plaintext.
+  void open_connection(const std::string& client_name, const std::string& server_name = "node-a",
+                       bool is_client_address = false) {
+    listener.reset();
+    server = {};
+    listener =
+        TcpNetwork(loop, directory / server_name, is_client_address ? port.get_address() : "")
+            .listen_on(port.get_address(), [this](auto accepted) {
+              server.adopt_connection(std::move(accepted));
+              server.connection->send_message("from server");
+            });
+    client.adopt_connection(TcpNetwork(loop, client_name.empty() ? "" : directory / client_name)
+                                .connect_to(port.get_address()));
+    client.connection->send_message("from client");
+    run_until([&] {
+      return (client.close_reason && server.close_reason) ||
+             (!client.messages.empty() && !server.messages.empty());
+    });
+  }
+
+  ReservedPort port;
+  std::unique_ptr<Listener> listener;
+  Endpoint client;
+  Endpoint server;
+};
+
+TEST_F(TlsTest, ExchangesMessagesOnlyBetweenAllowedRoles) {
+  struct TestCase {
+    std::string client_name;
+    std::string server_name;
+    bool is_client_address;
+    bool is_allowed;
+  };
+  const TestCase test_cases[] = {
+      {"node-a", "node-a", false, true},
+      {"administrator-a", "node-a", false, true},
+      {"gateway-a", "node-a", true, true},
+      {"gateway-a", "node-a", false, false},
+      {"etcd-a", "node-a", true, false},
+      {"other/node-a", "node-a", true, false},
+      {"", "node-a", true, false},
+      {"node-a", "gateway-a", true, false},
+      {"node-a", "other/node-a", false, false},
+      {"node-a", "administrator-a", false, false},
+  };
+  for (const auto& [client_name, server_name, is_client_address, is_allowed] : test_cases) {
+    SCOPED_TRACE(testing::Message() << client_name << " to " << server_name);
+    open_connection(client_name, server_name, is_client_address);
+    EXPECT_EQ(client.messages.size(), is_allowed ? 1 : 0);
+    EXPECT_EQ(server.messages.size(), is_allowed ? 1 : 0);
+    // Only a host without a listener may count as proof that a node is dead.
+    EXPECT_NE(client.close_reason, CloseReason::kRefused);
+  }
+}
+
+TEST_F(TlsTest, ReportsARefusalAndAClosure) {
+  open_connection("node-a");
+  server.connection->send_message("last");
+  server.connection.reset();
+  listener.reset();
+  run_until([&] { return client.close_reason.has_value(); });
+  EXPECT_THAT(client.messages, ElementsAre("from server", "last"));
+  EXPECT_EQ(client.close_reason, CloseReason::kClosed);
+
+  client.adopt_connection(TcpNetwork(loop, directory / "node-a").connect_to(port.get_address()));
+  run_until([&] { return client.close_reason.has_value(); });
+  EXPECT_EQ(client.close_reason, CloseReason::kRefused);
+}
+
+TEST_F(TlsTest, DeliversMessagesOfAnySizeBetweenNoticesOfAnotherThread) {
+  open_connection("node-a");
+  server.connection->enable_notices();
+  client.messages.clear();
+  const std::string notice = encode_notice(BusyNotice{});
+  const std::string notice_message = notice.substr(sizeof(std::uint32_t));
+  std::jthread watchdog([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      broadcast_notice(notice);
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    }
+  });
+  std::vector<std::string> expected_messages;
+  for (std::size_t index = 1; index <= 300; ++index) {
+    expected_messages.emplace_back(index * 211, static_cast<char>(index));
+    server.connection->send_message(expected_messages.back());
+    client.connection->send_message(expected_messages.back());
+    if (index % 3 == 0) run_until([&] { return std::erase(client.messages, notice_message) > 0; });
+  }
+  watchdog = {};
+  expected_messages.emplace_back(std::size_t{20} << 20, 'x');
+  server.connection->send_message(expected_messages.back());
+  run_until([&] {
+    std::erase(client.messages, notice_message);
+    return client.messages.size() == expected_messages.size();
+  });
+  EXPECT_TRUE(client.messages == expected_messages);
+  EXPECT_EQ(server.close_reason, std::nullopt);
+}
+
+// The crash handler sends notices on the loop's thread, which may have crashed in the allocator.
+TEST_F(TlsTest, EncryptsANoticeWithoutAllocating) {
+  ASSERT_TRUE(kAreAllocationsCounted);
+  open_connection("node-a");
+  server.connection->enable_notices();
+  const std::string notice = encode_notice(CrashNotice{});
+  const std::size_t initial_count = openssl_allocation_count;
+  broadcast_notice(notice);
+  EXPECT_EQ(openssl_allocation_count, initial_count);
+  run_until([&] { return client.messages.size() == 2; });
+  EXPECT_TRUE(notice.ends_with(client.messages.back()));
+}
+
+TEST_F(TlsTest, DecryptsByteByByteAndDetectsAModifiedByte) {
+  std::string to_server;
+  std::string to_client;
+  TlsStream sender(TlsContext(directory / "node-a", TlsPurpose::kConnectToNode),
+                   [&](std::string_view bytes) { to_server += bytes; });
+  TlsStream receiver(TlsContext(directory / "node-a", TlsPurpose::kAcceptPeers),
+                     [&](std::string_view bytes) { to_client += bytes; });
+  const std::string expected_text(2 * TlsStream::kMaxRecordSize + 1, 'p');
+  sender.queue_plaintext(expected_text);
+  std::string text;
+  for (int round = 0; round < 2; ++round) {
+    sender.decrypt_input(std::exchange(to_client, {}));
+    sender.flush_plaintext();
+    EXPECT_THAT(to_server, testing::Not(HasSubstr("pppppppp")));
+    for (const char byte : std::exchange(to_server, {})) text += receiver.decrypt_input({&byte, 1});
+  }
+  EXPECT_TRUE(text == expected_text);
+
+  sender.queue_plaintext("modified");
+  sender.flush_plaintext();
+  to_server.back() ^= 1;
+  EXPECT_EQ(receiver.decrypt_input(to_server), "");
+  EXPECT_EQ(receiver.get_state(), TlsStream::State::kFailed);
+}
+
+TEST_F(TlsTest, ServesTheStatusToAdministratorsOnly) {
+  const StatusServer status_server(loop, port.get_address(),
+                                   TlsContext(directory / "node-a", TlsPurpose::kAcceptPeers),
+                                   [] { return nlohmann::json{{"role", "primary"}}; });
+  const auto fetch_status = [&](const std::string& name, TlsPurpose purpose) {
+    HttpClient http_client(load_tls_context(name.empty() ? "" : directory / name, purpose));
+    auto result = http_client.send_request(
+        {.address = port.get_address(), .path = kStatusPath, .timeout = std::chrono::minutes(1)});
+    run_until([&] { return result.wait_for(Duration{}) == std::future_status::ready; });
+    return result.get();
+  };
+  EXPECT_THAT(fetch_status("administrator-a", TlsPurpose::kConnectToNode).body,
+              HasSubstr("primary"));
+  EXPECT_THAT(fetch_status("administrator-a", TlsPurpose::kConnectToEtcd).error,
+              HasSubstr("its role"));
+  for (const char* name : {"gateway-a", "other/node-a", ""}) {
+    EXPECT_NE(fetch_status(name, TlsPurpose::kConnectToNode).error, "") << name;
+  }
+}
+
+TEST_F(TlsTest, NamesTheFileOfInvalidCredentials) {
+  const auto expect_error = [&](const std::string& message) {
+    EXPECT_THAT([&] { load_tls_context(directory / "node-a", TlsPurpose::kAcceptPeers); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(message)));
+  };
+  const auto replace_file = [&](const char* name, const std::string& content) {
+    cli::write_private_file(directory / "node-a" / name, content);
+  };
+  replace_file("ca.crt", "not PEM");
+  expect_error("node-a/ca.crt: no certificate");
+  std::filesystem::permissions(directory / "node-a/tls.key", std::filesystem::perms::group_read,
+                               std::filesystem::perm_options::add);
+  expect_error("run: chmod 600");
+  replace_file("tls.key", cli::read_text_file(directory / "etcd-a/tls.key"));
+  expect_error("node-a/tls.key: key values mismatch");
+  const auto authority = cli::create_authority("expired", std::chrono::days(0));
+  replace_file("tls.crt",
+               cli::issue_certificate(authority, {kNode, "a"}, std::chrono::days(9)).certificate);
+  expect_error("node-a/tls.crt has expired");
+}
+
+}  // namespace
+}  // namespace holdfast
