@@ -16,6 +16,7 @@ namespace holdfast {
 namespace {
 
 constexpr std::array kFatalSignals = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGABRT};
+constexpr unsigned kNoticeTimeoutSeconds = 1;
 
 // Set before the handlers are installed. The label is the end of the notice.
 std::array<char, 64> notice_template;
@@ -30,7 +31,10 @@ void handle_fatal_signal(int signal_number, siginfo_t* information, void* /*cont
   if (const TaskLabel* label = get_running_task_label()) {
     auto notice = notice_template;
     std::ranges::copy(*label, notice.begin() + notice_size - label->size());
+    // Encrypting allocates, which can deadlock if the fault was in the allocator.
+    alarm(kNoticeTimeoutSeconds);
     broadcast_notice({notice.data(), notice_size});
+    alarm(0);
     write_to_log("fatal signal while running a request; the next primary will fail that request\n");
   }
   sigaction(signal_number, &previous_actions[signal_number], nullptr);

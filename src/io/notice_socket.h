@@ -27,8 +27,8 @@ class NoticeSocket {
   bool are_notices_excluded_ = true;
 };
 
-// Writes `bytes` to each registered socket that allows notices. Async-signal-safe; never blocks on
-// a peer.
+// Writes `bytes` to each registered socket that allows notices. Never blocks on a peer.
+// Async-signal-safe, except that OpenSSL allocates memory for a TLS socket.
 void broadcast_notice(std::string_view bytes);
 
 }  // namespace holdfast

@@ -48,10 +48,8 @@ class TlsStream {
   void close_stream();
 
   // Encrypts `notice` into `buffer`, ahead of the queued plaintext, and returns the record, or an
-  // empty view after a failure. On a thread that has used the stream it allocates no memory, so a
-  // handler of a fatal signal may call it. Any thread may, while no other function runs, apart from
-  // a queue_plaintext() that encrypts nothing. Precondition: the purpose is not
-  // kAcceptApplications, and a record has been sent.
+  // empty view after a failure. Any thread may call it while no other function runs, apart from a
+  // queue_plaintext() that encrypts nothing. Precondition: the handshake is complete.
   std::string_view encrypt_notice(std::string_view notice, std::span<char> buffer);
 
  private:

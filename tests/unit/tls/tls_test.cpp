@@ -1,8 +1,6 @@
 #include <gmock/gmock.h>
-#include <openssl/crypto.h>
 
-#include <array>
-#include <atomic>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "cli/certificates.h"
@@ -10,7 +8,6 @@
 #include "io/notice_socket.h"
 #include "io/tcp_network.h"
 #include "io/tls_stream.h"
-#include "nlohmann/json.hpp"
 #include "node/http_client.h"
 #include "node/status_server.h"
 #include "support/reserved_port.h"
@@ -23,21 +20,6 @@ using enum CertificateRole;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
-
-std::atomic<std::size_t> openssl_allocation_count = 0;
-
-// OpenSSL accepts the functions only before its first allocation.
-const bool kAreAllocationsCounted =
-    CRYPTO_set_mem_functions(
-        [](std::size_t size, const char*, int) {
-          ++openssl_allocation_count;
-          return std::malloc(size);
-        },
-        [](void* block, std::size_t size, const char*, int) {
-          ++openssl_allocation_count;
-          return std::realloc(block, size);
-        },
-        [](void* block, const char*, int) { std::free(block); }) == 1;
 
 // One end of a connection, and what it has received.
 struct Endpoint {
@@ -165,19 +147,6 @@ TEST_F(TlsTest, DeliversMessagesOfAnySizeBetweenNoticesOfAnotherThread) {
   });
   EXPECT_TRUE(client.messages == expected_messages);
   EXPECT_EQ(server.close_reason, std::nullopt);
-}
-
-// The crash handler sends notices on the loop's thread, which may have crashed in the allocator.
-TEST_F(TlsTest, EncryptsANoticeWithoutAllocating) {
-  ASSERT_TRUE(kAreAllocationsCounted);
-  open_connection("node-a");
-  server.connection->enable_notices();
-  const std::string notice = encode_notice(CrashNotice{});
-  const std::size_t initial_count = openssl_allocation_count;
-  broadcast_notice(notice);
-  EXPECT_EQ(openssl_allocation_count, initial_count);
-  run_until([&] { return client.messages.size() == 2; });
-  EXPECT_TRUE(notice.ends_with(client.messages.back()));
 }
 
 TEST_F(TlsTest, DecryptsByteByByteAndDetectsAModifiedByte) {
