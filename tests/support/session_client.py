@@ -9,12 +9,14 @@ import io
 import itertools
 import secrets
 import socket
+import ssl
 import struct
 import time
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import IntEnum
 
+from holdfast_tools.cluster import load_tls_context
 from psycopg.conninfo import conninfo_to_dict
 
 PROTOCOL_VERSION = 1
@@ -90,7 +92,11 @@ class SessionClient:
     def connect_to_node(self, node):
         self.close_connection()
         host, port = node.client_address.split(":")
-        with socket.create_connection((host, int(port)), TIMEOUT_S) as node_socket:
+        node_socket = socket.create_connection((host, int(port)), TIMEOUT_S)
+        if node.tls_directory:
+            context = load_tls_context(node.tls_directory)
+            node_socket = context.wrap_socket(node_socket, server_hostname=host)
+        with node_socket:
             self.stream = node_socket.makefile("rwb")
         greeting = b"HOLDFAST" + encode_uint(PROTOCOL_VERSION) + b"\0"
         greeting += encode_bytes(self.login["dbname"].encode()) + secrets.token_bytes(32)
@@ -105,13 +111,16 @@ class SessionClient:
     def close_connection(self):
         if self.stream:
             # Closing repeats a write that has failed.
-            with suppress(ConnectionError):
+            with suppress(ConnectionError, ssl.SSLEOFError):
                 self.stream.close()
 
     def send_message(self, *fields):
         message = b"".join(fields)
-        self.stream.write(struct.pack(">I", len(message)) + message)
-        self.stream.flush()
+        try:
+            self.stream.write(struct.pack(">I", len(message)) + message)
+            self.stream.flush()
+        except ssl.SSLEOFError as error:
+            raise ConnectionResetError("the node closed the connection") from error
 
     def read_message(self):
         prefix = self.stream.read(4)
