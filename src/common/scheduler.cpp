@@ -10,7 +10,9 @@
 namespace holdfast {
 namespace {
 
-constexpr Duration kSliceBudget{200};
+// A ready task gets the largest slice, so that an ordinary statement never yields.
+constexpr Duration kMaxSliceBudget{200};
+constexpr Duration kMinSliceBudget{50};
 constexpr Duration kRoundBudget{400};
 constexpr int kCallsPerClockCheck = 32;
 constexpr Duration kJobInterruptInterval = std::chrono::milliseconds(10);
@@ -63,9 +65,10 @@ Scheduler::Scheduler(EventLoop& loop, std::function<void(std::exception_ptr)> on
       on_failure_(std::move(on_failure)),
       round_timer_(loop, [this] { run_round(); }) {}
 
-Task Scheduler::start_task(std::function<void()> body) {
+Task Scheduler::start_task(std::function<void()> body, TaskPriority priority) {
   Task task;
   task.state_ = std::make_unique<TaskState>(*this, std::move(body));
+  task.state_->priority = priority;
   make_ready(*task.state_);
   return task;
 }
@@ -125,12 +128,13 @@ void Scheduler::suspend_in(TaskList& list) {
 
 void Scheduler::make_ready(TaskState& task) {
   task.unlink();
-  ready_tasks_.push_back(task);
+  ready_tasks_.insert(
+      task.priority == TaskPriority::kHigh ? ready_tasks_.begin() : ready_tasks_.end(), task);
   round_timer_.start_soon();
 }
 
 void Scheduler::yield_if_budget_is_used() {
-  if (loop_.has_used_budget(slice_start_time_, kSliceBudget)) {
+  if (loop_.has_used_budget(slice_start_time_, slice_budget_)) {
     yield_now();
     // The calls of this task may be far apart, such as one per large value.
     calls_per_clock_check_ = 1;
@@ -141,23 +145,32 @@ void Scheduler::yield_if_budget_is_used() {
 }
 
 void Scheduler::run_round() {
-  const TimePoint round_start_time = loop_.get_time();
-  if (!yielded_tasks_.empty()) run_first_task(yielded_tasks_);
-  while (!ready_tasks_.empty()) {
-    run_first_task(ready_tasks_);
-    if (loop_.has_used_budget(round_start_time, kRoundBudget)) break;
-  }
-  if (ready_tasks_.empty() && yielded_tasks_.empty()) {
-    round_timer_.cancel();
+  if (!yielded_tasks_.empty() && (ready_round_time_ || ready_tasks_.empty())) {
+    // Yielded tasks get a third of a saturated thread, and delay a lightly loaded one little.
+    const Duration share = std::exchange(ready_round_time_, std::nullopt).value_or(Duration{}) / 2;
+    run_first_task(yielded_tasks_, std::clamp(share, kMinSliceBudget, kMaxSliceBudget));
   } else {
-    round_timer_.start_soon();
+    run_ready_tasks();
   }
+  // The next round follows the timers that this one has started.
+  round_timer_.cancel();
+  if (!ready_tasks_.empty() || !yielded_tasks_.empty()) round_timer_.start_soon();
 }
 
-void Scheduler::run_first_task(TaskList& list) {
+void Scheduler::run_ready_tasks() {
+  const TimePoint start_time = loop_.get_time();
+  while (!ready_tasks_.empty()) {
+    run_first_task(ready_tasks_, kMaxSliceBudget);
+    if (loop_.has_used_budget(start_time, kRoundBudget)) break;
+  }
+  ready_round_time_ = loop_.get_time() - start_time;
+}
+
+void Scheduler::run_first_task(TaskList& list, Duration slice_budget) {
   TaskState& task = list.front();
   list.pop_front();
   slice_start_time_ = loop_.get_time();
+  slice_budget_ = slice_budget;
   calls_until_clock_check_ = calls_per_clock_check_ = kCallsPerClockCheck;
   resume_task(task);
   if (task.failure) on_failure_(std::exchange(task.failure, nullptr));

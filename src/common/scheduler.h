@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <boost/intrusive/list.hpp>
+#include <cstdint>
 #include <exception>
 #include <functional>
 #include <memory>
@@ -14,6 +15,12 @@
 namespace holdfast {
 
 class Scheduler;
+
+enum class TaskPriority : std::uint8_t {
+  kNormal,
+  // Runs before the other ready tasks. For short steps that many other tasks wait for.
+  kHigh,
+};
 
 namespace scheduler_detail {
 
@@ -28,6 +35,7 @@ struct TaskState
   Fiber fiber;
   std::exception_ptr failure;
   std::optional<TaskLabel> label;
+  TaskPriority priority = TaskPriority::kNormal;
   bool is_running = false;
   bool is_cancelled = false;
 };
@@ -67,13 +75,15 @@ class Scheduler {
   Scheduler& operator=(const Scheduler&) = delete;
 
   // `body` starts in a later loop iteration, after the tasks that are ready now.
-  [[nodiscard]] Task start_task(std::function<void()> body);
+  [[nodiscard]] Task start_task(std::function<void()> body,
+                                TaskPriority priority = TaskPriority::kNormal);
 
   // The next five functions must be called from a task.
 
   // Suspends until I/O and the ready tasks have had a turn.
   void yield_now();
-  // Yields if the task has run for about 200 microseconds. Cheap enough to call for each row.
+  // Yields if the task has used its time slice, which is at most 200 microseconds. Cheap enough to
+  // call for each row.
   void yield_if_due() {
     if (--calls_until_clock_check_ <= 0) yield_if_budget_is_used();
   }
@@ -96,16 +106,21 @@ class Scheduler {
   void make_ready(TaskState& task);
   void yield_if_budget_is_used();
   void run_round();
-  void run_first_task(TaskList& list);
+  void run_ready_tasks();
+  void run_first_task(TaskList& list, Duration slice_budget);
   void resume_task(TaskState& task);
 
   EventLoop& loop_;
   std::function<void(std::exception_ptr)> on_failure_;
   TaskList ready_tasks_;
-  // Long-running tasks share one time slice per round, so their number does not affect latency.
+  // A round runs either the ready tasks or one slice of a yielded task, in turn. So the number of
+  // long-running tasks does not affect latency, and the output of a round precedes the next slice.
   TaskList yielded_tasks_;
+  // The duration of the last round, if it ran the ready tasks.
+  std::optional<Duration> ready_round_time_;
   TaskState* current_task_ = nullptr;
   TimePoint slice_start_time_;
+  Duration slice_budget_{};
   int calls_until_clock_check_ = 0;
   int calls_per_clock_check_ = 0;
   Timer round_timer_;

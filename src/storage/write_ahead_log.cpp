@@ -30,7 +30,7 @@ WriteAheadLog::WriteAheadLog(Scheduler& scheduler, Disk& disk, const WalOptions&
   segments_ = std::move(log.segments);
   write_segment_ = segments_.back();
   end_position_ = durable_position_ = log.end_position;
-  writer_task_ = scheduler_.start_task([this] { run_writer(); });
+  writer_task_ = scheduler_.start_task([this] { run_writer(); }, TaskPriority::kHigh);
 }
 
 WriteAheadLog::~WriteAheadLog() = default;

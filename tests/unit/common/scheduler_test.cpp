@@ -30,6 +30,30 @@ TEST_F(SchedulerTest, WakesWaitersInTheirOrder) {
   EXPECT_EQ(order, "abc");
 }
 
+TEST_F(SchedulerTest, RunsAHighPriorityTaskBeforeEarlierOnes) {
+  std::string order;
+  const Task normal_task = scheduler.start_task([&] { order += "normal;"; });
+  const Task high_task = scheduler.start_task([&] { order += "high;"; }, TaskPriority::kHigh);
+  loop.run_for(1ms);
+  EXPECT_EQ(order, "high;normal;");
+}
+
+TEST_F(SchedulerTest, RunsTheTimersOfARoundBeforeTheNextSlice) {
+  std::string order;
+  Timer output_timer(loop, [&] { order += "output;"; });
+  Task request_task;
+  run_task([&] {
+    scheduler.yield_now();
+    request_task = scheduler.start_task([&] {
+      order += "request;";
+      output_timer.start_soon();
+    });
+    scheduler.yield_now();
+    order += "slice;";
+  });
+  EXPECT_EQ(order, "request;output;slice;");
+}
+
 TEST_F(SchedulerTest, ReportsWhetherADeadlinePassed) {
   Signal signal(scheduler);
   Timer notifier(loop, [&] { signal.notify_all(); });
