@@ -6,6 +6,7 @@
 
 #include "bench/connection_uri.h"
 #include "common/event_loop.h"
+#include "io/polling_policy.h"
 
 namespace holdfast::bench {
 
@@ -26,6 +27,7 @@ struct BenchmarkOptions {
   QueryProtocol protocol = QueryProtocol::kPrepared;
   BookingIsolation isolation = BookingIsolation::kSerializable;
   BookingEnd booking_end = BookingEnd::kCommit;
+  PollingMode polling_mode = choose_polling_mode();
   std::uint64_t seed = 1;
   std::filesystem::path timeline_path;
 };

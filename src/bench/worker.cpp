@@ -334,7 +334,7 @@ class Worker {
   TimePoint end_time_;
   std::optional<ArrivalSchedule> schedule_;  // Absent at saturation.
 
-  SystemEventLoop loop_;
+  SystemEventLoop loop_{options_.polling_mode};
   Timer start_poll_timer_{loop_, [this] { wait_for_start(); }};
   Timer timeout_timer_{loop_, [this] { abandon_transactions(); }};
   PreciseTimer send_timer_{loop_, [this] { send_due_statements(loop_.get_time()); }};

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "cli/option_values.h"
+#include "cli/server_options.h"
 
 namespace holdfast::cli {
 namespace {
@@ -83,6 +84,7 @@ std::vector<OptionDefinition> define_options(bench::BenchmarkOptions& options) {
                     "read-committed"),
       define_choice("booking_end", "Last statement of a booking", options.booking_end, "commit",
                     "rollback"),
+      define_polling(options.polling_mode),
       define_integer("seed",
                      fmt::format("Seed of arrivals and parameters (default: {})", options.seed),
                      options.seed, 0, std::numeric_limits<std::uint64_t>::max()),

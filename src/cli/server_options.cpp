@@ -140,6 +140,19 @@ void add_pair(GatewayOptions& options, const std::string& text) {
 
 }  // namespace
 
+OptionDefinition define_polling(PollingMode& target) {
+  const auto parse_mode = [](const std::string& text) {
+    if (text != "adaptive" && text != "off") {
+      throw std::invalid_argument(fmt::format("\"{}\" is neither adaptive nor off", text));
+    }
+    return text == "off" ? PollingMode::kOff : PollingMode::kAdaptive;
+  };
+  return define_scalar("polling", "adaptive|off",
+                       append_default("Polling under load, for lower latency",
+                                      target == PollingMode::kOff ? "off" : "adaptive"),
+                       target, parse_mode);
+}
+
 std::vector<OptionDefinition> define_options(NodeCommand& command) {
   NodeOptions& node = command.options;
   ReplicaOptions& replica = node.replica;
@@ -194,6 +207,7 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                       replica.verification_interval),
       define_size("wal_retention_size", "WAL kept for absent followers",
                   replica.wal_retention_size),
+      define_polling(node.polling_mode),
       define_log_level(command.log_level),
   };
 }
@@ -214,6 +228,7 @@ std::vector<OptionDefinition> define_options(GatewayCommand& command) {
           "threads", "COUNT", append_default("Number of threads", gateway.thread_count),
           gateway.thread_count,
           [](const std::string& text) { return parse_integer(text, 1, kMaxThreadCount); }),
+      define_polling(gateway.polling_mode),
       define_duration("startup_timeout", "Limit for an application to log in",
                       gateway.startup_timeout),
       define_duration("drain_timeout", "Limit for open transactions after SIGTERM",

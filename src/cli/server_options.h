@@ -37,4 +37,6 @@ std::vector<OptionDefinition> define_options(AdminOptions& options);
 std::vector<OptionDefinition> define_options(NodeCommand& command);
 std::vector<OptionDefinition> define_options(GatewayCommand& command);
 
+OptionDefinition define_polling(PollingMode& target);
+
 }  // namespace holdfast::cli

@@ -47,7 +47,8 @@ class GatewayThread {
  public:
   // `on_stopped` is called on the thread when it has shut down.
   GatewayThread(const GatewayOptions& options, std::function<void()> on_stopped)
-      : network_(loop_, options.tls_directory),
+      : loop_(options.polling_mode),
+        network_(loop_, options.tls_directory),
         worker_(loop_, network_, random_, options),
         acceptor_(std::in_place, loop_, options.listen_address, PortSharing::kShared,
                   [this](auto socket) { worker_.serve_socket(std::move(socket)); }),

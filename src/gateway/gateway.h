@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "io/polling_policy.h"
 
 namespace holdfast {
 
@@ -15,6 +16,7 @@ struct GatewayOptions {
   // Several gateways may share it. Unless it is a loopback address, logins require TLS.
   std::string listen_address = "127.0.0.1:5432";
   std::size_t thread_count = 1;
+  PollingMode polling_mode = choose_polling_mode();
   std::string cluster_secret;
   // The credentials for connections to nodes, and from applications. Empty: plaintext.
   std::filesystem::path tls_directory;

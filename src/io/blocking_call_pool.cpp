@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 
+#include <atomic>
 #include <exception>
 
 namespace holdfast {
@@ -17,16 +18,18 @@ struct BlockingCallPool::Call {
 
 struct BlockingCallPool::Worker {
   std::condition_variable wakeup;
-  bool is_idle = false;
+  std::atomic<bool> is_idle = false;  // Written under mutex_.
   std::jthread thread;
 };
 
 BlockingCallPool::BlockingCallPool(SystemEventLoop& loop, Scheduler& scheduler,
-                                   std::string thread_name, std::size_t max_thread_count)
+                                   std::string thread_name, std::size_t max_thread_count,
+                                   PollingMode polling_mode)
     : loop_(loop),
       scheduler_(scheduler),
       thread_name_(std::move(thread_name)),
-      max_thread_count_(max_thread_count) {}
+      max_thread_count_(max_thread_count),
+      polling_mode_(polling_mode) {}
 
 BlockingCallPool::~BlockingCallPool() {
   std::unique_lock lock(mutex_);
@@ -70,12 +73,19 @@ void BlockingCallPool::withdraw_call(const std::shared_ptr<Call>& call) {
 
 void BlockingCallPool::run_worker(Worker& worker) {
   pthread_setname_np(pthread_self(), thread_name_.c_str());
+  PollingPolicy polling_policy(polling_mode_);
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
     if (queued_calls_.empty()) {
       worker.is_idle = true;
       idle_workers_.push_back(&worker);
-      worker.wakeup.wait(lock, [&] { return !worker.is_idle || is_stopping_; });
+      lock.unlock();
+      poll_then_block(
+          polling_policy, [&] { return !worker.is_idle && lock.try_lock(); },
+          [&] {
+            lock.lock();
+            worker.wakeup.wait(lock, [&] { return !worker.is_idle || is_stopping_; });
+          });
       continue;
     }
     std::shared_ptr<Call> call = std::move(queued_calls_.front());

@@ -18,8 +18,9 @@ namespace holdfast {
 // call queues only while `max_thread_count` others are running. The pool must outlive its callers.
 class BlockingCallPool {
  public:
+  // `polling_mode` says how an idle thread waits for its next call.
   BlockingCallPool(SystemEventLoop& loop, Scheduler& scheduler, std::string thread_name,
-                   std::size_t max_thread_count);
+                   std::size_t max_thread_count, PollingMode polling_mode = PollingMode::kOff);
   ~BlockingCallPool();
 
   // Suspends the calling task until `function` has returned, and rethrows its exception. If the
@@ -38,6 +39,7 @@ class BlockingCallPool {
   Scheduler& scheduler_;
   std::string thread_name_;
   std::size_t max_thread_count_;
+  PollingMode polling_mode_;
   std::vector<std::unique_ptr<Worker>> workers_;
 
   std::mutex mutex_;

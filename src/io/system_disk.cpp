@@ -54,7 +54,7 @@ class SystemDisk::DirectFile final : public File {
   }
 
   void write_and_sync_at(std::uint64_t offset, std::span<const std::byte> buffer) override {
-    disk_.write_pool_.run_call([&] {
+    disk_.log_pool_.run_call([&] {
       write_fully(offset, buffer);
       sync_blocking();
     });
@@ -95,7 +95,8 @@ SystemDisk::SystemDisk(SystemEventLoop& loop, Scheduler& scheduler,
                        const std::filesystem::path& directory)
     : directory_(directory),
       read_pool_(loop, scheduler, "disk-read", kMaxReadThreadCount),
-      write_pool_(loop, scheduler, "disk-write", kMaxWriteThreadCount) {
+      write_pool_(loop, scheduler, "disk-write", kMaxWriteThreadCount),
+      log_pool_(loop, scheduler, "disk-log", kMaxWriteThreadCount, loop.get_polling_mode()) {
   create_private_directory(directory);
   directory_descriptor_ = try_lock_directory(directory);
   if (!directory_descriptor_.is_valid()) {

@@ -29,6 +29,7 @@ class SystemDisk final : public Disk {
   std::once_flag direct_io_warning_;
   BlockingCallPool read_pool_;
   BlockingCallPool write_pool_;
+  BlockingCallPool log_pool_;  // For write_and_sync_at, whose callers wait for commits.
 };
 
 }  // namespace holdfast

@@ -82,7 +82,8 @@ struct SystemEventLoop::JobThreads {
   boost::asio::thread_pool pool{kThreadCount};
 };
 
-SystemEventLoop::SystemEventLoop() : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
+SystemEventLoop::SystemEventLoop(PollingMode polling_mode)
+    : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)), polling_policy_(polling_mode) {
   if (!epoll_descriptor_.is_valid()) throw_system_error("cannot create an epoll instance");
   callback_queue_ = std::make_unique<CallbackQueue>(*this);
 }
@@ -150,8 +151,7 @@ void SystemEventLoop::run_iteration() {
   iteration_count_.store(get_iteration_count() + 1, std::memory_order_relaxed);
   const TimePoint now = get_time();
   if (sweep_event_count_ == 0) sweep_start_time_ = now;
-  const int event_count = epoll_wait(epoll_descriptor_.get_value(), events_.data(),
-                                     kMaxEventsPerPoll, get_poll_timeout_ms(now));
+  const int event_count = wait_for_events(get_poll_timeout_ms(now));
   if (event_count < 0) {
     if (errno == EINTR) return;  // Such as after SIGCONT.
     throw_system_error("cannot poll descriptors");
@@ -176,6 +176,23 @@ void SystemEventLoop::run_iteration() {
   }
   run_due_timers();
   flush_descriptors();
+}
+
+int SystemEventLoop::wait_for_events(int timeout_ms) {
+  int result = 0;
+  const auto poll_descriptors = [&](int poll_timeout_ms) {
+    result = epoll_wait(epoll_descriptor_.get_value(), events_.data(), kMaxEventsPerPoll,
+                        poll_timeout_ms);
+    return result != 0;
+  };
+  if (timeout_ms == 0) {
+    poll_descriptors(0);
+  } else {
+    poll_then_block(
+        polling_policy_, [&] { return poll_descriptors(0); },
+        [&] { poll_descriptors(timeout_ms); });
+  }
+  return result;
 }
 
 int SystemEventLoop::get_poll_timeout_ms(TimePoint now) const {
@@ -212,6 +229,7 @@ void SystemEventLoop::run_due_timers() {
     const std::function<void()> callback = std::move(due_timers_.front().callback);
     due_timers_.pop_front();
     if (callback) callback();
+    flush_descriptors();
   }
 }
 

@@ -16,6 +16,7 @@
 
 #include "common/event_loop.h"
 #include "io/file_descriptor.h"
+#include "io/polling_policy.h"
 
 namespace holdfast {
 
@@ -56,7 +57,8 @@ class PolledDescriptor : public boost::intrusive::list_base_hook<
 };
 
 // The EventLoop of a real process, on epoll (see journal/event-loop.md). An iteration polls,
-// handles ready descriptors, flushes output, runs timers, and flushes output again.
+// handles ready descriptors, flushes output, and runs timers. Each timer that was due at once is
+// followed by a flush, so that its output does not wait for the next one.
 //
 // A timer expires only after every descriptor has been polled since its deadline. So after a
 // process pause, a timeout never precedes input that arrived during the pause.
@@ -65,7 +67,7 @@ class PolledDescriptor : public boost::intrusive::list_base_hook<
 // another thread.
 class SystemEventLoop final : public EventLoop {
  public:
-  SystemEventLoop();
+  explicit SystemEventLoop(PollingMode polling_mode = PollingMode::kOff);
   ~SystemEventLoop() override;
 
   // Returns after request_stop, and may be called again. An exception from a callback propagates.
@@ -73,6 +75,7 @@ class SystemEventLoop final : public EventLoop {
   void request_stop();
   // Runs `callback` on the loop's thread.
   void post_callback(std::function<void()> callback);
+  [[nodiscard]] PollingMode get_polling_mode() const { return polling_policy_.get_mode(); }
   // Increases before each poll.
   [[nodiscard]] std::uint64_t get_iteration_count() const {
     return iteration_count_.load(std::memory_order_relaxed);
@@ -98,12 +101,15 @@ class SystemEventLoop final : public EventLoop {
   static constexpr int kMaxEventsPerPoll = 256;
 
   void run_iteration();
+  // Fills events_, and returns the result of epoll_wait.
+  int wait_for_events(int timeout_ms);
   [[nodiscard]] int get_poll_timeout_ms(TimePoint now) const;
   void flush_descriptors();
   void run_expired_timers();
   void run_due_timers();
 
   FileDescriptor epoll_descriptor_;
+  PollingPolicy polling_policy_;
   std::size_t descriptor_count_ = 0;
   std::array<epoll_event, kMaxEventsPerPoll> events_{};
   std::span<epoll_event> unhandled_events_;

@@ -52,7 +52,7 @@ EngineOptions make_engine_options(const NodeOptions& options) {
 void run_node(NodeOptions options) {
   options.replica.logger = spdlog::default_logger();
 
-  SystemEventLoop loop;
+  SystemEventLoop loop(options.polling_mode);
   Replica* replica_pointer = nullptr;
   const TerminationSignals signals(loop, [&](StopMode mode) {
     if (mode == StopMode::kGraceful) {

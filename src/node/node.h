@@ -4,6 +4,7 @@
 #include <string>
 
 #include "engine/engine_limits.h"
+#include "io/polling_policy.h"
 #include "node/etcd_client.h"
 #include "replication/replica_options.h"
 
@@ -18,6 +19,7 @@ struct NodeOptions {
   std::filesystem::path tls_directory;  // Empty: plaintext.
   std::string user = "holdfast";
   std::string password;
+  PollingMode polling_mode = choose_polling_mode();
 };
 
 // Runs one node of a pair until SIGTERM or SIGINT. Throws std::runtime_error if it cannot start.

@@ -61,6 +61,21 @@ TEST_F(SystemEventLoopTest, DoesNotRunCancelledTimers) {
   EXPECT_THAT(order, testing::UnorderedElementsAre(2, 5));
 }
 
+TEST_F(SystemEventLoopTest, FlushesTheOutputOfATimerBeforeTheNextTimer) {
+  struct Output final : PolledDescriptor {
+    explicit Output(SystemEventLoop& loop) : PolledDescriptor(loop) {}
+    using PolledDescriptor::request_flush;
+    void handle_events(std::uint32_t /*events*/) override {}
+    void flush_output() override { is_flushed = true; }
+    bool is_flushed = false;
+  } output(loop);
+  std::optional<bool> was_flushed;
+  loop.start_timer({}, [&] { output.request_flush(); });
+  loop.start_timer({}, [&] { was_flushed = output.is_flushed; });
+  run_until([&] { return was_flushed.has_value(); });
+  EXPECT_EQ(was_flushed, true);
+}
+
 TEST_F(SystemEventLoopTest, HandlesInputBetweenTheYieldsOfATask) {
   int event_count = 0;
   const ReadyDescriptor descriptor(loop, [&] { ++event_count; });

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <optional>
+
+namespace holdfast {
+
+// Returns the CPU quota in a cgroup v2 `cpu.max` file, rounded up to whole cores, or nothing if the
+// file is missing or sets no quota. The default path is that of a container's own cgroup.
+std::optional<std::size_t> read_cpu_quota(
+    const std::filesystem::path& path = "/sys/fs/cgroup/cpu.max");
+
+// Returns the number of cores that the affinity mask and the CPU quota allow this process.
+std::size_t get_usable_core_count();
+
+}  // namespace holdfast

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+
+#include "common/event_loop.h"
+
+namespace holdfast {
+
+enum class PollingMode : std::uint8_t { kAdaptive, kOff };
+
+// Returns kOff under a CPU quota, which polling would use up, and otherwise kAdaptive.
+PollingMode choose_polling_mode();
+
+// Decides whether a thread polls for its next event before it blocks. Waking a blocked thread costs
+// the waker an interrupt and the event tens of microseconds; see journal/busy-polling.md.
+//
+// A thread polls only while its recent waits were short, so an idle or lightly loaded process does
+// not poll. It stops for a while if other threads need its core.
+class PollingPolicy {
+ public:
+  static constexpr Duration kMaxPollTime{500};
+
+  explicit PollingPolicy(PollingMode mode) : mode_(mode) {}
+
+  [[nodiscard]] PollingMode get_mode() const { return mode_; }
+  // Returns whether a wait that starts at `now` polls, for up to kMaxPollTime.
+  [[nodiscard]] bool should_poll(TimePoint now) const;
+  // Records a whole wait, whether it polled or blocked.
+  void record_wait(Duration wait_time);
+  // Records that the thread polled for `poll_time`, during which other threads had its core for
+  // `displaced_time`.
+  void record_polling(TimePoint now, Duration poll_time, Duration displaced_time);
+
+ private:
+  PollingMode mode_;
+  Duration mean_wait_time_ = kMaxPollTime;
+  // The totals of the current sample.
+  Duration poll_time_{};
+  Duration displaced_time_{};
+  Duration suspension_time_{};
+  TimePoint resume_time_;
+};
+
+// Waits for an event on the calling thread: calls `poll_once` for as long as `policy` allows, and
+// then `block`, unless `poll_once` has returned true.
+void poll_then_block(PollingPolicy& policy, absl::FunctionRef<bool()> poll_once,
+                     absl::FunctionRef<void()> block);
+
+}  // namespace holdfast
