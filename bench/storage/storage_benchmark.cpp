@@ -19,21 +19,24 @@ namespace holdfast {
 namespace {
 
 constexpr TreeId kTree{1};
+constexpr TreeId kTextTree{2};
 constexpr std::uint64_t kRowCount = 16'000'000;
 constexpr std::uint64_t kRowsPerGroup = 20'000;
 constexpr std::uint64_t kRangeRowCount = 250;
 constexpr std::size_t kClientCount = 32;
 
-// A 16-byte key of two big-endian integers, and a 40-byte value that starts with the row number.
+// A key of two big-endian 16-bit integers and a constant, as compact as SQL's integer keys, and a
+// 40-byte value that starts with the row number.
 struct Row {
   explicit Row(std::uint64_t number)
-      : key{__builtin_bswap64(number / kRowsPerGroup), __builtin_bswap64(number % kRowsPerGroup)},
+      : key{__builtin_bswap16(number / kRowsPerGroup), __builtin_bswap16(number % kRowsPerGroup),
+            1},
         value{number} {}
 
   [[nodiscard]] std::string_view get_key() const { return storage::get_object_bytes(key); }
   [[nodiscard]] std::string_view get_value() const { return storage::get_object_bytes(value); }
 
-  std::array<std::uint64_t, 2> key;
+  std::array<std::uint16_t, 3> key;
   std::array<std::uint64_t, 5> value;
 };
 
@@ -54,13 +57,20 @@ class StorageBenchmark {
                       [&](std::uint64_t) { scan_rows(generator_() % kRowCount, 1); });
     measure_operation("skewed read", 2'000'000, kClientCount,
                       [&](std::uint64_t) { scan_rows(generate_skewed_row(), 1); });
+    measure_operation("4 prefetched reads", 500'000, kClientCount,
+                      [&](std::uint64_t) { read_prefetched_rows(); });
     measure_operation("uniform update", 2'000'000, kClientCount,
                       [&](std::uint64_t) { put_row(generator_() % kRowCount); });
+    measure_operation("growing update", 1'000'000, kClientCount, [&](std::uint64_t) {
+      const Row row(generator_() % kRowCount);
+      TreeSlot(*store_, kTree, row.get_key(), 0).put_value(std::string(row.get_value()) + "more");
+    });
     measure_checkpoint();
     measure_operation("scan of 250 rows", 200'000, kClientCount, [&](std::uint64_t) {
       scan_rows(generator_() % (kRowCount - kRangeRowCount), kRangeRowCount);
     });
     measure_operation("full scan", 1, 1, [&](std::uint64_t) { scan_rows(0, kRowCount); });
+    measure_text_keys();
     store_.emplace(scheduler_, disk_, options);
     measure_operation("cold full scan", 1, 1, [&](std::uint64_t) { scan_rows(0, kRowCount); });
   }
@@ -110,6 +120,33 @@ class StorageBenchmark {
       store_->write_checkpoint("");
       store_->commit_checkpoint();
     });
+  }
+
+  void measure_text_keys() {
+    constexpr std::uint64_t kKeyCount = 2'000'000;
+    const auto make_key = [](std::uint64_t number) {
+      return fmt::format("customer{}@example.com", number * 2'654'435'761 % 4'294'967'311);
+    };
+    measure_operation("random text insert", kKeyCount, kClientCount, [&](std::uint64_t number) {
+      const std::string key = make_key(number);
+      TreeSlot(*store_, kTextTree, key, 0).put_value(storage::get_object_bytes(number));
+    });
+    measure_operation("uniform text read", kKeyCount, kClientCount, [&](std::uint64_t) {
+      const std::uint64_t number = generator_() % kKeyCount;
+      TreeCursor cursor(*store_, kTextTree);
+      HOLDFAST_CHECK(cursor.seek_exact(make_key(number)));
+      check_value(cursor.get_value(), number);
+    });
+  }
+
+  void read_prefetched_rows() {
+    const auto choose_row = [this] { return Row(generator_() % kRowCount); };
+    const std::array rows{choose_row(), choose_row(), choose_row(), choose_row()};
+    std::array<TreeKey, rows.size()> keys;
+    std::ranges::transform(rows, keys.begin(),
+                           [](const Row& row) { return TreeKey{kTree, row.get_key()}; });
+    store_->prefetch_entries(keys);
+    for (const Row& row : rows) scan_rows(row.value[0], 1);
   }
 
   // Nine accesses in ten go to one hundredth of the rows.

@@ -80,6 +80,20 @@ class BufferPool {
       return kNoFrame;
     return index;
   }
+  // Like find_frame, but reads the page map only to correct a wrong hint. The caller's reads of the
+  // page therefore overlap with the validation.
+  [[nodiscard]] FrameIndex resolve_reference(PageReference& reference) const {
+    if (reference.frame_hint > frame_count_ ||
+        frames_[reference.frame_hint].page_id != reference.page_id) [[unlikely]] {
+      reference.frame_hint = map_.get_frame_index(reference.page_id);
+    }
+    if (frames_[reference.frame_hint].is_loading) [[unlikely]]
+      return kNoFrame;
+    return reference.frame_hint;
+  }
+  [[nodiscard]] PageReference get_reference(FrameIndex index) const {
+    return {frames_[index].page_id, index};
+  }
   [[nodiscard]] FrameState& get_frame(FrameIndex index) const { return frames_[index]; }
   [[nodiscard]] char* get_page(FrameIndex index) const {
     return page_memory_.get_data() + index * kPageSize;

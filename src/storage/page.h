@@ -28,6 +28,13 @@ using Generation = std::uint32_t;
 using FrameIndex = std::uint32_t;
 inline constexpr FrameIndex kNoFrame = 0;
 
+// Names a page, and the frame that held it when it was last resolved. The hint may have any value:
+// it is validated on use, and updated without making the referring page dirty.
+struct PageReference {
+  PageId page_id;
+  FrameIndex frame_hint;
+};
+
 // A reference to one version of a page. Since the referrer holds the checksum, a lost or
 // misdirected write fails verification like a damaged one.
 struct PageLocation {

@@ -54,13 +54,13 @@ MissingPage PageReclaimer::try_reclaim_last_root() {
   if (has_references && frame == kNoFrame) return {root.page_id};
   roots_.pop_back();
   if (has_references) {
-    add_references(*reinterpret_cast<const TreeNode*>(pool_.get_page(frame)), root.kind);
+    add_references(*reinterpret_cast<TreeNode*>(pool_.get_page(frame)), root.kind);
   }
   pool_.free_page(root.page_id);
   return {};
 }
 
-void PageReclaimer::add_references(const TreeNode& node, GarbageRoot::Kind kind) {
+void PageReclaimer::add_references(TreeNode& node, GarbageRoot::Kind kind) {
   if (node.is_leaf()) {
     for (std::size_t index = 0; index < node.get_entry_count(); ++index) {
       add_overflow_value(node.get_entry(index));
@@ -72,7 +72,7 @@ void PageReclaimer::add_references(const TreeNode& node, GarbageRoot::Kind kind)
     kind = GarbageRoot::Kind::kSinglePage;
   }
   for (std::size_t index = 0; index <= node.get_entry_count(); ++index) {
-    add_root({kind, node.get_child(index)});
+    add_root({kind, node.get_child(index).page_id});
   }
 }
 

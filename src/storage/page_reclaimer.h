@@ -33,7 +33,7 @@ class PageReclaimer {
   [[nodiscard]] bool is_last_root_being_read() const;
   void reclaim_roots();
   MissingPage try_reclaim_last_root();
-  void add_references(const TreeNode& node, GarbageRoot::Kind kind);
+  void add_references(TreeNode& node, GarbageRoot::Kind kind);
 
   Scheduler& scheduler_;
   PageFile& file_;

@@ -9,7 +9,7 @@
 
 namespace holdfast::storage {
 
-inline constexpr FileFormat kDataFileFormat{"HOLDDATA", 1};
+inline constexpr FileFormat kDataFileFormat{"HOLDDATA", 2};
 
 // The root of a checkpoint. Block 0 of the data file holds two copies, which are replaced one after
 // the other. The previous checkpoint's blocks are reused only after both, so either copy alone

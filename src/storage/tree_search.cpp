@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "common/check.h"
 #include "storage/tree_set.h"
@@ -8,20 +9,9 @@ namespace holdfast::storage {
 namespace {
 
 constexpr std::size_t kReadAheadLeafCount = 32;
-// The header and the slots of a leaf with 136 entries.
-constexpr std::size_t kSearchedRegionSize = 1152;
+constexpr std::size_t kMaxPrefetchBatchSize = 16;
 
 bool is_forward_mode(SeekMode mode) { return mode != SeekMode::kBefore && mode != SeekMode::kLast; }
-
-// Turns the dependent cache misses of a binary search into parallel ones.
-void prefetch_searched_region(const char* page) {
-#pragma GCC unroll 18
-  for (std::size_t offset = 0; offset < kSearchedRegionSize; offset += kCacheLineSize) {
-    __builtin_prefetch(page + offset);
-  }
-  // Starts the address translation for the cells. A hypervisor may map each half separately.
-  __builtin_prefetch(page + kPageSize - kCacheLineSize);
-}
 
 std::uint32_t choose_child(const TreeNode& node, const SeekRequest& request) {
   if (request.mode == SeekMode::kLast) return node.get_entry_count();
@@ -84,24 +74,39 @@ FrameIndex TreeSet::find_resident_leaf(TreeId tree_id, std::string_view key) {
   return missing.page_id == kNoPage ? position.frame : kNoFrame;
 }
 
-void TreeSet::prefetch_entries(std::span<const TreeKey> keys) const {
-  absl::InlinedVector<std::pair<FrameIndex, std::string_view>, 16> descents;
-  for (const auto& [tree_id, key] : keys) {
-    const auto tree = trees_.find(tree_id);
-    if (tree == trees_.end()) continue;
-    descents.emplace_back(pool_.find_frame(tree->second.descriptor.root_page_id), key);
-  }
-  for (bool has_progress = true; std::exchange(has_progress, false);) {
-    for (auto& [frame, key] : descents) {
-      if (frame == kNoFrame) continue;
-      const TreeNode& node = get_node(std::exchange(frame, kNoFrame));
-      if (node.is_leaf()) {
-        node.prefetch_cell(node.search_key(key).index);
-        continue;
+// Each pass over the descents reads what the previous pass prefetched.
+void TreeSet::prefetch_entries(std::span<const TreeKey> keys) {
+  struct Descent {
+    const Tree* tree;
+    std::string_view key;
+    PageReference* reference;
+    TreeNode* node;
+  };
+  std::array<Descent, kMaxPrefetchBatchSize> storage;
+  while (!keys.empty()) {
+    std::size_t count = 0;
+    for (; !keys.empty() && count < storage.size(); keys = keys.subspan(1)) {
+      const auto tree = trees_.find(keys.front().tree_id);
+      if (tree == trees_.end()) continue;
+      storage[count++] = {&tree->second, keys.front().key, &tree->second.root};
+    }
+    for (bool is_root = true; count > 0; is_root = false) {
+      for (Descent descent : std::span(storage).first(std::exchange(count, 0))) {
+        const FrameIndex frame = pool_.resolve_reference(*descent.reference);
+        if (frame == kNoFrame) continue;
+        descent.node = &get_node(frame);
+        if (descent.node->is_leaf()) {
+          descent.node->prefetch_cell_of_key(descent.key);
+          continue;
+        }
+        if (!is_root) descent.node->prefetch_slot_group(descent.key);
+        storage[count++] = descent;
       }
-      frame = pool_.find_frame(node.get_child(choose_child(node, {key, SeekMode::kExact})));
-      prefetch_searched_region(pool_.get_page(frame));
-      has_progress = true;
+      for (Descent& descent : std::span(storage).first(count)) {
+        TreeNode& node = *descent.node;
+        descent.reference = &node.get_child(choose_child(node, {descent.key, SeekMode::kExact}));
+        prefetch_child(*descent.tree, node, *descent.reference);
+      }
     }
   }
 }
@@ -119,9 +124,9 @@ MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& reques
   const bool is_forward = is_forward_mode(request.mode);
   Path path;
   // The second iteration, if any, finds the nearest entry of the adjacent leaf.
-  for (PageId page_id = tree.descriptor.root_page_id; page_id != kNoPage;
-       page_id = step_to_adjacent_subtree(path, is_forward)) {
-    if (const PageId missing = extend_path(path, page_id, request); missing != kNoPage) {
+  for (PageReference* subtree = &tree.root; subtree != nullptr;
+       subtree = step_to_adjacent_subtree(path, is_forward)) {
+    if (const PageId missing = extend_path(tree, path, *subtree, request); missing != kNoPage) {
       if (request.is_sequential) read_ahead(path, is_forward);
       return {missing};
     }
@@ -129,6 +134,8 @@ MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& reques
     if (!position.has_entry && request.mode != SeekMode::kExact) continue;
     if (request.mode == SeekMode::kAfter) position.next_frame = find_next_sibling(path);
 
+    tree.leaf_entry_count =
+        std::max(get_node(position.frame).get_entry_count() + 1, tree.leaf_entry_count) - 1;
     tree.cached_leaf = position.frame;
     tree.cached_layout_version = pool_.get_layout_version();
     tree.is_cached_leaf_last = std::all_of(
@@ -167,13 +174,13 @@ LeafPosition TreeSet::search_leaf(FrameIndex frame, const SeekRequest& request) 
   return {frame, index, index < leaf.get_entry_count()};
 }
 
-// Descends from `page_id` to a leaf. Returns the first page that is not resident, or kNoPage.
-PageId TreeSet::extend_path(Path& path, PageId page_id, const SeekRequest& request) const {
-  while (true) {
-    const FrameIndex frame = pool_.find_frame(page_id);
-    if (frame == kNoFrame) return page_id;
-    prefetch_searched_region(pool_.get_page(frame));
-    const TreeNode& node = get_node(frame);
+// Descends from `start` to a leaf. Returns the first page that is not resident, or kNoPage.
+PageId TreeSet::extend_path(const Tree& tree, Path& path, PageReference& start,
+                            const SeekRequest& request) const {
+  for (PageReference* reference = &start;;) {
+    const FrameIndex frame = pool_.resolve_reference(*reference);
+    if (frame == kNoFrame) return reference->page_id;
+    TreeNode& node = get_node(frame);
     if (node.is_leaf()) {
       path.steps[path.length++] = {frame, 0};
       return kNoPage;
@@ -181,38 +188,52 @@ PageId TreeSet::extend_path(Path& path, PageId page_id, const SeekRequest& reque
     pool_.record_access(frame);
     const std::uint32_t child_index = choose_child(node, request);
     path.steps[path.length++] = {frame, child_index};
-    page_id = node.get_child(child_index);
+    reference = &node.get_child(child_index);
+    prefetch_child(tree, node, *reference);
+  }
+}
+
+// Turns the dependent cache misses of validating the hint and searching the child into parallel
+// ones.
+inline void TreeSet::prefetch_child(const Tree& tree, const TreeNode& parent,
+                                    PageReference child) const {
+  if (child.frame_hint > pool_.get_frame_count()) return;
+  __builtin_prefetch(&pool_.get_frame(child.frame_hint).page_id);
+  if (parent.get_level() == 1) {
+    get_node(child.frame_hint).prefetch_leaf(tree.leaf_entry_count);
+  } else {
+    get_node(child.frame_hint).prefetch_samples();
   }
 }
 
 // Shortens a complete path to the deepest ancestor that has a further child in the given direction.
-// Returns that child, or kNoPage at the end of the tree.
-PageId TreeSet::step_to_adjacent_subtree(Path& path, bool is_forward) const {
+// Returns that child, or null at the end of the tree.
+PageReference* TreeSet::step_to_adjacent_subtree(Path& path, bool is_forward) const {
   while (--path.length > 0) {
     Path::Step& step = path.steps[path.length - 1];
-    const TreeNode& node = get_node(step.frame);
+    TreeNode& node = get_node(step.frame);
     if (is_forward ? step.index < node.get_entry_count() : step.index > 0) {
       step.index = is_forward ? step.index + 1 : step.index - 1;
-      return node.get_child(step.index);
+      return &node.get_child(step.index);
     }
   }
-  return kNoPage;
+  return nullptr;
 }
 
 // Returns kNoFrame unless the leaf of `path` has a resident right sibling under the same parent.
 FrameIndex TreeSet::find_next_sibling(const Path& path) const {
   if (path.length < 2) return kNoFrame;
   const Path::Step step = path.steps[path.length - 2];
-  const TreeNode& parent = get_node(step.frame);
+  TreeNode& parent = get_node(step.frame);
   if (step.index == parent.get_entry_count()) return kNoFrame;
-  return pool_.find_frame(parent.get_child(step.index + 1));
+  return pool_.resolve_reference(parent.get_child(step.index + 1));
 }
 
 // `path` ends at the parent of a missing page.
 void TreeSet::read_ahead(const Path& path, bool is_forward) {
   if (path.length == 0) return;
   const Path::Step step = path.steps[path.length - 1];
-  const TreeNode& parent = get_node(step.frame);
+  TreeNode& parent = get_node(step.frame);
   if (parent.get_level() != 1) return;
   BufferPool::PinSet pins(pool_);
   pins.pin_frame(step.frame);
@@ -220,27 +241,36 @@ void TreeSet::read_ahead(const Path& path, bool is_forward) {
   for (std::size_t distance = 0; distance <= std::min(further_count, kReadAheadLeafCount);
        ++distance) {
     const std::size_t index = is_forward ? step.index + distance : step.index - distance;
-    pool_.prefetch_page(parent.get_child(index), PageKind::kTreeNode);
+    pool_.prefetch_page(parent.get_child(index).page_id, PageKind::kTreeNode);
   }
 }
 
-TreeSet::Path TreeSet::get_resident_path(const Tree& tree, std::string_view key) const {
+TreeSet::Path TreeSet::get_resident_path(Tree& tree, std::string_view key) const {
   Path path;
-  const PageId missing = extend_path(path, tree.descriptor.root_page_id, {key, SeekMode::kExact});
+  const PageId missing = extend_path(tree, path, tree.root, {key, SeekMode::kExact});
   HOLDFAST_CHECK(missing == kNoPage);
   return path;
+}
+
+void TreeSet::add_tree(const TreeDescriptor& descriptor) {
+  trees_[descriptor.tree_id] = {descriptor.tree_id,
+                                {descriptor.root_page_id, kNoFrame},
+                                descriptor.entry_count,
+                                descriptor.may_have_overflow};
 }
 
 std::vector<TreeDescriptor> TreeSet::list_trees() const {
   std::vector<TreeDescriptor> descriptors;
   descriptors.reserve(trees_.size());
-  for (const auto& [tree_id, tree] : trees_) descriptors.push_back(tree.descriptor);
+  for (const auto& [tree_id, tree] : trees_) {
+    descriptors.push_back({tree_id, tree.root.page_id, tree.entry_count, tree.may_have_overflow});
+  }
   return descriptors;
 }
 
 std::uint64_t TreeSet::get_entry_count(TreeId tree_id) const {
   const auto tree = trees_.find(tree_id);
-  return tree == trees_.end() ? 0 : tree->second.descriptor.entry_count;
+  return tree == trees_.end() ? 0 : tree->second.entry_count;
 }
 
 }  // namespace holdfast::storage

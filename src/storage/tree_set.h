@@ -40,7 +40,7 @@ class TreeSet {
   // Returns the frame of the leaf that covers `key`, or kNoFrame if its path is not resident.
   FrameIndex find_resident_leaf(TreeId tree_id, std::string_view key);
   // See PageStore::prefetch_entries.
-  void prefetch_entries(std::span<const TreeKey> keys) const;
+  void prefetch_entries(std::span<const TreeKey> keys);
 
   // `position` is the result of a kExact seek for `key`, with no change or eviction since.
   void put_entry(TreeId tree_id, std::string_view key, LeafPosition position,
@@ -48,7 +48,7 @@ class TreeSet {
   void erase_entry(TreeId tree_id, std::string_view key, LeafPosition position);
   void drop_tree(TreeId tree_id);
 
-  void add_tree(const TreeDescriptor& descriptor) { trees_[descriptor.tree_id] = {descriptor}; }
+  void add_tree(const TreeDescriptor& descriptor);
   // The order is unspecified.
   [[nodiscard]] std::vector<TreeDescriptor> list_trees() const;
   [[nodiscard]] std::uint64_t get_entry_count(TreeId tree_id) const;
@@ -64,7 +64,12 @@ class TreeSet {
   static constexpr std::size_t kMaxHeight = kMaxOperationPageCount / 2;
 
   struct Tree {
-    TreeDescriptor descriptor;
+    TreeId id{};
+    PageReference root{};
+    std::uint64_t entry_count = 0;
+    bool may_have_overflow = false;
+    // A slowly decaying maximum over the leaves of recent descents. Sizes their prefetches.
+    std::uint32_t leaf_entry_count = 0;
     // The leaf of the last descent. Its path is resident while the pool's layout version is equal.
     FrameIndex cached_leaf = kNoFrame;
     bool is_cached_leaf_last = false;
@@ -84,13 +89,15 @@ class TreeSet {
   MissingPage try_find_position(TreeId tree_id, const SeekRequest& request, LeafPosition& position);
   bool try_cached_leaf(const Tree& tree, const SeekRequest& request, LeafPosition& position) const;
   [[nodiscard]] LeafPosition search_leaf(FrameIndex frame, const SeekRequest& request) const;
-  PageId extend_path(Path& path, PageId page_id, const SeekRequest& request) const;
-  PageId step_to_adjacent_subtree(Path& path, bool is_forward) const;
+  PageId extend_path(const Tree& tree, Path& path, PageReference& start,
+                     const SeekRequest& request) const;
+  void prefetch_child(const Tree& tree, const TreeNode& parent, PageReference child) const;
+  PageReference* step_to_adjacent_subtree(Path& path, bool is_forward) const;
   [[nodiscard]] FrameIndex find_next_sibling(const Path& path) const;
   void read_ahead(const Path& path, bool is_forward);
   void read_overflow_entry(TreeId tree_id, const SeekRequest& request, FoundEntry& result);
 
-  Path get_resident_path(const Tree& tree, std::string_view key) const;
+  Path get_resident_path(Tree& tree, std::string_view key) const;
   void pin_path(const Path& path, BufferPool::PinSet& pins) const;
   TreeNode& modify_node(FrameIndex frame);
   FrameIndex create_root(Tree& tree, std::size_t level);

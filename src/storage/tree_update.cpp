@@ -24,7 +24,7 @@ void TreeSet::put_entry(TreeId tree_id, std::string_view key, LeafPosition posit
   }
   Tree& tree = trees_[tree_id];
   if (position.frame == kNoFrame) {
-    tree.descriptor.tree_id = tree_id;
+    tree.id = tree_id;
     position.frame = create_root(tree, 0);
   }
   if (key.size() + value.size() <= TreeNode::kMaxEntrySize) [[likely]] {
@@ -34,7 +34,7 @@ void TreeSet::put_entry(TreeId tree_id, std::string_view key, LeafPosition posit
   BufferPool::PinSet pins(pool_);
   pin_path(get_resident_path(tree, key), pins);
   const OverflowReference reference = overflow_store_.write_value(value);
-  tree.descriptor.may_have_overflow = true;
+  tree.may_have_overflow = true;
   store_entry(tree, position, {key, get_object_bytes(reference), true});
 }
 
@@ -47,7 +47,7 @@ void TreeSet::store_entry(Tree& tree, LeafPosition position, const NodeEntry& en
     if (leaf.try_replace_entry(position.index, entry)) return;
     leaf.erase_entry(position.index);
   } else {
-    ++tree.descriptor.entry_count;
+    ++tree.entry_count;
   }
   if (!modify_node(position.frame).try_insert_entry(position.index, entry)) {
     split_path(tree, position.index, entry);
@@ -60,13 +60,13 @@ void TreeSet::split_path(Tree& tree, std::size_t index, NodeEntry entry) {
   BufferPool::PinSet pins(pool_);
   pin_path(path, pins);
   std::string separator;
-  PageId right_page_id = kNoPage;
+  PageReference right_child{};
   for (std::size_t depth = path.length; depth-- > 0;) {
     TreeNode& node = get_node(path.steps[depth].frame);
     const FrameIndex right_frame = pool_.allocate_page(PageKind::kTreeNode);
     separator = node.split_node(index, entry, get_node(right_frame));
-    right_page_id = pool_.get_frame(right_frame).page_id;
-    entry = {separator, get_object_bytes(right_page_id)};
+    right_child = pool_.get_reference(right_frame);
+    entry = {separator, get_object_bytes(right_child)};
     const Path::Step parent =
         depth > 0 ? path.steps[depth - 1] : Path::Step{create_root(tree, node.get_level() + 1), 0};
     index = parent.index;
@@ -78,8 +78,8 @@ void TreeSet::split_path(Tree& tree, std::size_t index, NodeEntry entry) {
 FrameIndex TreeSet::create_root(Tree& tree, std::size_t level) {
   HOLDFAST_CHECK(level < kMaxHeight);
   const FrameIndex frame = pool_.allocate_page(PageKind::kTreeNode);
-  get_node(frame).initialize_node(tree.descriptor.tree_id, level, tree.descriptor.root_page_id);
-  tree.descriptor.root_page_id = pool_.get_frame(frame).page_id;
+  get_node(frame).initialize_node(tree.id, level, tree.root);
+  tree.root = pool_.get_reference(frame);
   return frame;
 }
 
@@ -89,7 +89,7 @@ void TreeSet::erase_entry(TreeId tree_id, std::string_view key, LeafPosition pos
   TreeNode& leaf = modify_node(position.frame);
   reclaimer_.add_overflow_value(leaf.get_entry(position.index));
   leaf.erase_entry(position.index);
-  --tree.descriptor.entry_count;
+  --tree.entry_count;
   if (leaf.get_used_size() < kUnderfullSize) rebalance_path(tree, get_resident_path(tree, key));
 }
 
@@ -110,12 +110,12 @@ void TreeSet::rebalance_path(Tree& tree, const Path& path) {
     if (!try_merge_children(parent.frame, parent.index)) break;
   }
 
-  const PageId root_page_id = tree.descriptor.root_page_id;
-  const TreeNode& root = get_node(path.steps[0].frame);
+  const PageId root_page_id = tree.root.page_id;
+  TreeNode& root = get_node(path.steps[0].frame);
   if (is_empty) {
-    trees_.erase(TreeId{tree.descriptor.tree_id});
+    trees_.erase(TreeId{tree.id});
   } else if (!root.is_leaf() && root.get_entry_count() == 0) {
-    tree.descriptor.root_page_id = root.get_child(0);
+    tree.root = root.get_child(0);
   } else {
     return;
   }
@@ -123,13 +123,13 @@ void TreeSet::rebalance_path(Tree& tree, const Path& path) {
 }
 
 bool TreeSet::try_merge_children(FrameIndex parent_frame, std::size_t left_index) {
-  const TreeNode& parent = get_node(parent_frame);
+  TreeNode& parent = get_node(parent_frame);
   if (left_index >= parent.get_entry_count()) return false;
-  const PageId right_page_id = parent.get_child(left_index + 1);
-  const FrameIndex left_frame = pool_.find_frame(parent.get_child(left_index));
+  const PageId right_page_id = parent.get_child(left_index + 1).page_id;
+  const FrameIndex left_frame = pool_.find_frame(parent.get_child(left_index).page_id);
   const FrameIndex right_frame = pool_.find_frame(right_page_id);
   if (left_frame == kNoFrame || right_frame == kNoFrame) return false;
-  const std::string_view separator = parent.get_key(left_index);
+  const std::string_view separator = parent.get_separator(left_index);
   const TreeNode& right = get_node(right_frame);
   if (get_node(left_frame).get_merged_size(separator, right) > kMaxMergedSize) return false;
 
@@ -142,10 +142,9 @@ bool TreeSet::try_merge_children(FrameIndex parent_frame, std::size_t left_index
 void TreeSet::drop_tree(TreeId tree_id) {
   const auto tree = trees_.find(tree_id);
   if (tree == trees_.end()) return;
-  const TreeDescriptor& descriptor = tree->second.descriptor;
-  reclaimer_.add_root({descriptor.may_have_overflow ? GarbageRoot::Kind::kTreeWithOverflow
-                                                    : GarbageRoot::Kind::kTree,
-                       descriptor.root_page_id});
+  reclaimer_.add_root({tree->second.may_have_overflow ? GarbageRoot::Kind::kTreeWithOverflow
+                                                      : GarbageRoot::Kind::kTree,
+                       tree->second.root.page_id});
   trees_.erase(tree);
   ++drop_count_;
 }

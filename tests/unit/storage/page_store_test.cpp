@@ -54,7 +54,8 @@ TEST_F(PageStoreTest, StoresTheLargestValueInATinyPool) {
 TEST_F(PageStoreTest, AscendingInsertsFillLeavesAndErasesFreeThem) {
   restart_process(kLargePoolSize);
   constexpr std::size_t kRowCount = 50000;
-  constexpr std::size_t kFullLeafCount = kRowCount / (storage::TreeNode::kCapacity / 70);
+  constexpr std::size_t kFullLeafCount =
+      kRowCount / ((storage::TreeNode::kCapacity - storage::TreeNode::kGrowthReserve) / 70);
   store_rows(kRowCount, 50);
   run_task([&](PageStore& store) {
     EXPECT_LE(store.get_statistics().resident_page_count, kFullLeafCount + 5);
@@ -188,8 +189,9 @@ TEST_F(PageStoreTest, RefusesAnInvalidSuperblockWithAMatchingChecksum) {
 
 TEST_F(PageStoreTest, RefusesAnotherFormatVersion) {
   run_task([&](PageStore&) {
-    storage::write_file_header(*process_->disk.open_file("data"), 0,
-                               {storage::kDataFileFormat.magic, 2}, "");
+    storage::write_file_header(
+        *process_->disk.open_file("data"), 0,
+        {storage::kDataFileFormat.magic, storage::kDataFileFormat.version + 1}, "");
   });
   EXPECT_THROW(restart_process(), FormatVersionError);
 }
