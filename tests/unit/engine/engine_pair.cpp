@@ -129,6 +129,29 @@ void EnginePair::take_over(EpochKind kind) {
   apply_task_ = scheduler.start_task([this] { apply_frames(); });
   wait_for_standby();
 
+  start_epoch(kind);
+  takeover_probability = probability;
+}
+
+void EnginePair::switch_over() {
+  const double probability = std::exchange(takeover_probability, 0);
+  loop.run_until([this] { return standby_->state->has_volatile_state(); });
+  const bool was_publication_enabled = std::exchange(is_publication_enabled, false);
+  get_primary().mirror_all_changes();
+  held_messages_.clear();
+  seal_timer_.cancel();
+  seal_frame();
+  get_primary().become_follower();
+  is_publication_enabled = was_publication_enabled;
+  wait_for_standby();
+
+  ++takeover_count;
+  std::swap(primary_, standby_);
+  start_epoch(EpochKind::kContinuation);
+  takeover_probability = probability;
+}
+
+void EnginePair::start_epoch(EpochKind kind) {
   get_primary().start_epoch(*this, kind, flushed_lsn_);
   get_primary().start_image_round();
   get_primary().set_commits_enabled(are_commits_enabled_);
@@ -136,7 +159,6 @@ void EnginePair::take_over(EpochKind kind) {
   for (const auto& [token, request] : unanswered_requests_) {
     get_primary().handle_message(kClientId, request);
   }
-  takeover_probability = probability;
   is_takeover_due_ = false;
 }
 
@@ -145,7 +167,7 @@ bool EnginePair::run_with_takeovers(const std::function<bool()>& is_done, Durati
   while (
       loop.run_until([&] { return is_takeover_due_ || is_done(); }, deadline - loop.get_time())) {
     if (!is_takeover_due_) return true;
-    take_over();
+    uses_switchovers ? switch_over() : take_over();
   }
   return false;
 }

@@ -31,6 +31,8 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
 
   // Discards the primary and its unsealed frame. A new standby joins from the WAL and by images.
   void take_over(EpochKind kind = EpochKind::kContinuation);
+  // Swaps the two nodes, so the primary becomes the standby in place.
+  void switch_over();
   // Runs the loop until `is_done` holds, taking over at random after sealed frames.
   bool run_with_takeovers(const std::function<bool()>& is_done, Duration timeout);
   void set_commits_enabled(bool is_enabled);
@@ -38,6 +40,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   bool are_digests_equal();
 
   double takeover_probability = 0;
+  bool uses_switchovers = false;  // For the random takeovers.
   bool is_publication_enabled = true;
   bool is_every_request_blamed = false;  // For a crash of an earlier primary.
   std::size_t takeover_count = 0;
@@ -68,6 +71,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   void deliver_message(EngineMessage message);
   void apply_frames();
   void wait_for_standby();
+  void start_epoch(EpochKind kind);
 
   SeededRandom random_;
   ReplicatedStateFactory create_state_;

@@ -42,10 +42,11 @@ using IsolationTest = ::testing::TestWithParam<std::string>;
 TEST_P(IsolationTest, HasTheSameOutputWithAndWithoutTakeovers) {
   constexpr std::uint64_t kSeedCount = 8;
   const std::vector<TranscriptStep> steps = read_transcript(GetParam());
-  for (std::uint64_t seed = 0; seed <= kSeedCount; ++seed) {
+  for (std::uint64_t seed = 0; seed <= 2 * kSeedCount; ++seed) {
     SCOPED_TRACE(seed);
     EnginePair pair(seed);
     pair.takeover_probability = seed == 0 ? 0 : 0.25;
+    pair.uses_switchovers = seed > kSeedCount;
     EnginePairRunner runner(pair);
     ASSERT_EQ(replay_transcript(steps, runner), "");
     EXPECT_EQ(pair.takeover_count > 1, seed > 0);

@@ -53,6 +53,7 @@ class SessionProtocolTest : public ::testing::TestWithParam<int> {
     session.run_query(
         "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 4)");
     if (GetParam() > 0) pair.takeover_probability = 0.4;
+    pair.uses_switchovers = GetParam() >= 4;
   }
 
   void TearDown() override {
@@ -72,7 +73,7 @@ class SessionProtocolTest : public ::testing::TestWithParam<int> {
   TestSession session{pair, {{"application_name", "booking"}}};
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SessionProtocolTest, ::testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, SessionProtocolTest, ::testing::Range(0, 7));
 
 TEST_P(SessionProtocolTest, RunsAQueryAsOneImplicitTransaction) {
   expect_results({
