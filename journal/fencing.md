@@ -24,8 +24,8 @@ membership, so no timeout affects safety, and `failure_timeout` can be as short 
 
 - **Incarnations.** A member is a process, not a machine, because a restarted one may have an old or empty disk
   ([KIP-966](https://cwiki.apache.org/confluence/display/KAFKA/KIP-966%3A+Eligible+Leader+Replicas)). Ending the
-  incarnation is also the only way to give up a role: a deposed primary, a corrupt node and a switchover all look like a
-  restart to the others, and need no protocol of their own.
+  incarnation is also how a deposed primary or a corrupt node gives up its role: it looks like a restart to the
+  others, and needs no protocol of its own. A [switchover](switchover.md) keeps the incarnation.
 - **Epoch history.** Logs are compared by the first frame of each epoch, as in Kafka's KIP-101 and KIP-279.
 - **An unanswered write** may land later, so it is repeated until the record has moved on.
 - **Recovery of both members.** If the longer log led, the leader could change while the other log catches up. Instead

@@ -3,7 +3,6 @@ find_package(tomlplusplus REQUIRED)
 
 holdfast_add_library(cli holdfast_node holdfast_gateway holdfast_bench absl::time
                      CLI11::CLI11 tomlplusplus::tomlplusplus)
-target_compile_definitions(holdfast_cli PRIVATE HOLDFAST_VERSION="${PROJECT_VERSION}")
 
 add_executable(holdfast ${PROJECT_SOURCE_DIR}/src/main.cpp)
 target_link_libraries(holdfast PRIVATE holdfast_cli)

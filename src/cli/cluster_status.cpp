@@ -26,11 +26,7 @@ std::optional<pid_t> find_running_pid(const ProcessLayout& layout) {
 std::optional<NodeReport> parse_report(const HttpResult& result, pid_t pid) {
   const Json document = Json::parse(result.body, nullptr, /*allow_exceptions=*/false);
   if (!document.is_object() || document.value("pid", Json()) != pid) return std::nullopt;
-  return NodeReport{.role = document.at("role"),
-                    .activity = document.at("activity"),
-                    .epoch = document.at("epoch"),
-                    .is_in_sync = document.at("in_sync"),
-                    .has_volatile_state = document.at("has_volatile_state")};
+  return parse_node_report(document);
 }
 
 Json format_pid(const std::optional<pid_t>& pid) { return pid ? Json(*pid) : Json(); }
@@ -48,6 +44,14 @@ std::string format_table_row(const std::string& name, const std::string& state,
 }
 
 }  // namespace
+
+NodeReport parse_node_report(const nlohmann::json& document) {
+  return NodeReport{.role = document.at("role"),
+                    .activity = document.at("activity"),
+                    .epoch = document.at("epoch"),
+                    .is_in_sync = document.at("in_sync"),
+                    .has_volatile_state = document.at("has_volatile_state")};
+}
 
 PairStatus summarize_pair(std::vector<NodeStatus> nodes) {
   PairStatus pair{.nodes = std::move(nodes)};

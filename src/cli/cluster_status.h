@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,6 +33,9 @@ struct PairStatus {
   bool is_in_sync = false;
   std::vector<NodeStatus> nodes;  // In the order of PairLayout::nodes.
 };
+
+// `document` is an answer of a node's status endpoint.
+NodeReport parse_node_report(const nlohmann::json& document);
 
 // Derives the pair's state, and each `role`, from the `pid` and `report` of its nodes. Only a
 // claim in the highest epoch counts, and both members must confirm that they are in sync.

@@ -19,6 +19,8 @@
 #include "cli/option_values.h"
 #include "cli/process.h"
 #include "cli/server_options.h"
+#include "cli/status_command.h"
+#include "cli/switchover_command.h"
 #include "cli/text_file.h"
 #include "io/termination_signals.h"
 
@@ -174,6 +176,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_server_command<NodeCommand>(program, "node", "Run one node of a pair");
   add_server_command<GatewayCommand>(program, "gateway", "Serve PostgreSQL connections");
   add_certificates_command(program);
+  add_status_command(program);
+  add_switchover_command(program);
   add_bench_command(program);
   try {
     raise_descriptor_limit();

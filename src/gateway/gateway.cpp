@@ -5,6 +5,8 @@
 
 #include <atomic>
 #include <deque>
+#include <future>
+#include <nlohmann/json.hpp>
 #include <optional>
 #include <stdexcept>
 #include <thread>
@@ -16,11 +18,14 @@
 #include "io/tcp_acceptor.h"
 #include "io/tcp_network.h"
 #include "io/termination_signals.h"
+#include "node/metrics_format.h"
+#include "node/status_server.h"
 
 namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxThreadCount = 256;
+constexpr Duration kThreadStatusTimeout = std::chrono::milliseconds(250);
 
 void check_options(const GatewayOptions& options) {
   if (!SocketAddress(options.listen_address).is_loopback() &&
@@ -66,6 +71,13 @@ class GatewayThread {
     });
   }
 
+  // The result never arrives if the thread has stopped.
+  std::future<WorkerStatus> request_status() {
+    const auto promise = std::make_shared<std::promise<WorkerStatus>>();
+    loop_.post_callback([this, promise] { promise->set_value(worker_.get_status()); });
+    return promise->get_future();
+  }
+
  private:
   SystemEventLoop loop_;
   TcpNetwork network_;
@@ -75,6 +87,20 @@ class GatewayThread {
   std::jthread thread_;
 };
 
+nlohmann::json collect_status(std::deque<GatewayThread>& threads) {
+  const auto deadline = std::chrono::steady_clock::now() + kThreadStatusTimeout;
+  std::vector<std::future<WorkerStatus>> futures;
+  futures.reserve(threads.size());
+  for (GatewayThread& thread : threads) futures.push_back(thread.request_status());
+  std::vector<std::optional<WorkerStatus>> statuses(futures.size());
+  for (std::size_t index = 0; index < futures.size(); ++index) {
+    if (futures[index].wait_until(deadline) == std::future_status::ready) {
+      statuses[index] = futures[index].get();
+    }
+  }
+  return format_gateway_status(statuses);
+}
+
 }  // namespace
 
 void run_gateway(const GatewayOptions& options, const std::function<void()>& on_listening) {
@@ -82,6 +108,14 @@ void run_gateway(const GatewayOptions& options, const std::function<void()>& on_
   SystemEventLoop signal_loop;
   std::atomic<std::size_t> running_count = options.thread_count;
   std::deque<GatewayThread> threads;
+  block_termination_signals();
+  std::optional<StatusServer> status_server;
+  if (!options.status_address.empty()) {
+    status_server.emplace(
+        signal_loop, options.status_address,
+        load_tls_context(options.tls_directory, TlsPurpose::kAcceptPeers),
+        StatusHandlers{[&] { return collect_status(threads); }, format_gateway_metrics});
+  }
   const TerminationSignals signals(signal_loop, [&](StopMode mode) {
     const Duration timeout = mode == StopMode::kGraceful ? options.drain_timeout : Duration::zero();
     spdlog::info("gateway is shutting down; open transactions have {} ms", timeout.count() / 1000);

@@ -26,6 +26,7 @@ struct GatewayOptions {
   std::map<std::string, std::vector<std::string>> pairs;
   // A connection that has not logged in after this time is closed.
   Duration startup_timeout = std::chrono::seconds(60);
+  std::string status_address;  // Empty: no status endpoint.
   // After SIGTERM, open transactions may continue for this long.
   Duration drain_timeout = std::chrono::seconds(30);
 };

@@ -30,6 +30,7 @@ GatewayWorker::GatewayWorker(EventLoop& loop, Network& network, Random& random,
 }
 
 void GatewayWorker::serve_socket(std::unique_ptr<TcpSocket> socket) {
+  ++accepted_count_;
   connections_.add_connection<StartupConnection>(std::move(socket), clients_, random_,
                                                  startup_options_);
 }
@@ -41,6 +42,16 @@ void GatewayWorker::start_shutdown(Duration drain_timeout, std::function<void()>
   on_stopped_ = std::move(on_stopped);
   drain_deadline_ = std::min(drain_deadline_, loop_.get_time() + drain_timeout);
   shutdown_timer_.start_soon();
+}
+
+WorkerStatus GatewayWorker::get_status() const {
+  WorkerStatus status{.is_accepting = !connections_.get_drain_error(),
+                      .connection_count = get_connection_count(),
+                      .accepted_count = accepted_count_};
+  for (const auto& [name, client] : clients_) {
+    status.reachable_pairs[name] = client.get_primary_status().state == ServingState::kServing;
+  }
+  return status;
 }
 
 void GatewayWorker::poll_shutdown() {

@@ -5,6 +5,7 @@
 
 #include "gateway/application_connection.h"
 #include "gateway/gateway.h"
+#include "gateway/gateway_status.h"
 #include "gateway/startup_connection.h"
 
 namespace holdfast {
@@ -22,6 +23,7 @@ class GatewayWorker {
   // or one second after that timeout. A later call can only shorten the timeout.
   void start_shutdown(Duration drain_timeout, std::function<void()> on_stopped);
 
+  [[nodiscard]] WorkerStatus get_status() const;
   [[nodiscard]] std::size_t get_connection_count() const {
     return connections_.get_connection_count();
   }
@@ -34,6 +36,7 @@ class GatewayWorker {
   StartupOptions startup_options_;
   PairClients clients_;
   ConnectionSet connections_;
+  std::uint64_t accepted_count_ = 0;
   std::function<void()> on_stopped_;
   TimePoint drain_deadline_ = TimePoint::max();
   std::optional<TimePoint> shutdown_deadline_;  // Set when the drain ends.

@@ -16,6 +16,7 @@
 #include "io/tcp_network.h"
 #include "io/termination_signals.h"
 #include "node/etcd_configuration_store.h"
+#include "node/metrics_format.h"
 #include "node/status_format.h"
 #include "node/status_server.h"
 #include "protocol/scram.h"
@@ -86,9 +87,11 @@ void run_node(NodeOptions options) {
 
   std::optional<StatusServer> status_server;
   if (!options.status_address.empty()) {
-    status_server.emplace(loop, options.status_address,
-                          load_tls_context(options.tls_directory, TlsPurpose::kAcceptPeers),
-                          [&] { return format_status(options.replica, replica.get_status()); });
+    status_server.emplace(
+        loop, options.status_address,
+        load_tls_context(options.tls_directory, TlsPurpose::kAcceptPeers),
+        StatusHandlers{[&] { return format_status(options.replica, replica.get_status()); },
+                       format_node_metrics});
   }
 
   spdlog::info("node of pair {} started: clients on {}, peers on {}, data in {}",

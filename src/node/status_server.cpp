@@ -1,5 +1,6 @@
 #include "node/status_server.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
@@ -10,6 +11,7 @@
 #include <boost/beast/http.hpp>
 #include <nlohmann/json.hpp>
 
+#include "common/versions.h"
 #include "io/socket_address.h"
 #include "io/tcp_acceptor.h"
 #include "node/asio_thread.h"
@@ -29,13 +31,20 @@ constexpr std::chrono::milliseconds kAcceptRetryDelay{20};
 // Each runs one connection at a time, which bounds the descriptors and memory of the server.
 constexpr int kHandlerCount = 32;
 
+constexpr std::string_view kMetricsPath = "/metrics";
+constexpr std::string_view kReadyPath = "/ready";
+constexpr std::array<std::string_view, 4> kPaths = {kStatusPath, kMetricsPath, "/health",
+                                                    kReadyPath};
+
+using Response = http::response<http::string_body>;
+
 }  // namespace
 
 class StatusServer::Implementation : public std::enable_shared_from_this<Implementation> {
  public:
   Implementation(SystemEventLoop& loop, const std::string& address,
-                 std::optional<TlsContext> tls_context, std::function<nlohmann::json()> get_status)
-      : loop_(loop), tls_context_(std::move(tls_context)), get_status_(std::move(get_status)) {
+                 std::optional<TlsContext> tls_context, StatusHandlers handlers)
+      : loop_(loop), tls_context_(std::move(tls_context)), handlers_(std::move(handlers)) {
     acceptor_.assign(SocketAddress(address).get_family() == AF_INET6 ? tcp::v6() : tcp::v4(),
                      open_listening_socket(address, PortSharing::kExclusive).release_value());
   }
@@ -77,52 +86,69 @@ class StatusServer::Implementation : public std::enable_shared_from_this<Impleme
     const auto [error, size] =
         co_await http::async_read(stream, buffer, request, asio::as_tuple(asio::use_awaitable));
 
-    http::response<http::string_body> response;
-    if (!error && request.method() == http::verb::get && request.target() == kStatusPath) {
-      response.body() = co_await fetch_status();
+    const std::string path(request.target().substr(0, request.target().find('?')));
+    Response response;
+    response.set(http::field::content_type, "text/plain; version=0.0.4; charset=utf-8");
+    if (!error && request.method() == http::verb::get && std::ranges::count(kPaths, path) > 0) {
+      fill_response(response, path, co_await fetch_status());
     } else {
       response.result(error ? http::status::bad_request : http::status::not_found);
-      response.body() = R"({"error":"expected GET /status"})";
+      response.body() = fmt::format("expected GET for one of {}\n", fmt::join(kPaths, ", "));
     }
-    response.body() += '\n';
-    response.set(http::field::content_type, "application/json");
     response.keep_alive(false);
     response.prepare_payload();
     co_await http::async_write(stream, response, asio::as_tuple(asio::use_awaitable));
   }
 
-  // The timer serves as an event. It and `text` live as long as the server, because the coroutine
+  void fill_response(Response& response, std::string_view path, nlohmann::json status) const {
+    status.update({{"pid", getpid()},
+                   {"release", HOLDFAST_VERSION},
+                   {"protocol_version", kProtocolVersions.written},
+                   {"format_version", kFormatVersions.written}});
+    if (path == kStatusPath) {
+      response.set(http::field::content_type, "application/json");
+      response.body() =
+          status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+    } else if (path == kMetricsPath) {
+      response.body() = handlers_.format_metrics(status);
+    } else if (path == kReadyPath && status["ready"] != true) {
+      response.result(http::status::service_unavailable);
+      response.body() = "not ready\n";
+    } else {
+      response.body() = "ok\n";
+    }
+  }
+
+  // The timer serves as an event. It and `result` live as long as the server, because the coroutine
   // resumes only when the callback cancels the timer.
-  asio::awaitable<std::string> fetch_status() {
-    std::string text;
+  asio::awaitable<nlohmann::json> fetch_status() {
+    nlohmann::json result;
     asio::steady_timer completion(context_, asio::steady_timer::time_point::max());
-    loop_.post_callback([weak_self = weak_from_this(), &text, &completion] {
+    loop_.post_callback([weak_self = weak_from_this(), &result, &completion] {
       const auto self = weak_self.lock();
       if (!self) return;
-      nlohmann::json status = self->get_status_();
-      status["pid"] = getpid();
-      asio::post(self->context_, [&text, &completion, status = std::move(status)] {
-        text = status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-        completion.cancel();
-      });
+      asio::post(self->context_,
+                 [&result, &completion, status = self->handlers_.get_status()]() mutable {
+                   result = std::move(status);
+                   completion.cancel();
+                 });
     });
     co_await completion.async_wait(asio::as_tuple(asio::use_awaitable));
-    co_return text;
+    co_return result;
   }
 
   SystemEventLoop& loop_;
   std::optional<TlsContext> tls_context_;
-  std::function<nlohmann::json()> get_status_;
+  StatusHandlers handlers_;
   asio::io_context context_;
   tcp::acceptor acceptor_{context_};
   AsioThread thread_{context_, "status-server"};
 };
 
 StatusServer::StatusServer(SystemEventLoop& loop, const std::string& address,
-                           std::optional<TlsContext> tls_context,
-                           std::function<nlohmann::json()> get_status)
+                           std::optional<TlsContext> tls_context, StatusHandlers handlers)
     : implementation_(std::make_shared<Implementation>(loop, address, std::move(tls_context),
-                                                       std::move(get_status))) {
+                                                       std::move(handlers))) {
   implementation_->start_handlers();
 }
 

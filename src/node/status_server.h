@@ -12,14 +12,21 @@ namespace holdfast {
 
 inline constexpr const char* kStatusPath = "/status";
 
-// Answers `GET /status` with a JSON object. HTTP runs on a separate thread, but `get_status` runs
-// on `loop`, so an answer also proves that the loop makes progress. The server adds the field
-// "pid".
+struct StatusHandlers {
+  // Runs on the event loop. The result is an object with the Boolean field "ready".
+  std::function<nlohmann::json()> get_status;
+  // Runs on the server's thread.
+  std::function<std::string(const nlohmann::json& status)> format_metrics;
+};
+
+// Answers GET for /status, /metrics, /health and /ready. HTTP runs on a separate thread, but every
+// answer derives from a call to `get_status`, and so also proves that `loop` makes progress. The
+// server adds the process id and the versions to that document.
 class StatusServer {
  public:
   // Throws an exception that names `address` if it cannot be bound.
   StatusServer(SystemEventLoop& loop, const std::string& address,
-               std::optional<TlsContext> tls_context, std::function<nlohmann::json()> get_status);
+               std::optional<TlsContext> tls_context, StatusHandlers handlers);
   ~StatusServer();
 
  private:

@@ -203,6 +203,19 @@ def test_primary_without_gateways_hands_over(networked_cluster, direction):
         cluster.wait_until_all_nodes_follow()
 
 
+@pytest.mark.parametrize("direction", DIRECTIONS)
+def test_primary_without_one_gateway_hands_over_once(networked_cluster, direction):
+    cluster = networked_cluster
+    primary, standby = cluster.find_node("primary"), cluster.find_node("standby")
+    epoch, gateways = cluster.fetch_pair().epoch, itertools.cycle(GATEWAYS)
+    with run_recorded_workload(lambda: cluster.open_connection(next(gateways))):
+        with cut_node(cluster, primary.name, GATEWAYS[:1], direction):
+            time.sleep(FAULT_DURATION_S)
+            assert cluster.find_node("primary").name == standby.name
+        cluster.wait_until_all_nodes_follow()
+    assert cluster.fetch_pair().epoch == epoch + 2
+
+
 def test_address_that_drops_packets_delays_no_later_connection(networked_cluster):
     cluster = networked_cluster
     primary = cluster.find_node("primary")

@@ -1,0 +1,9 @@
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace holdfast::cli {
+
+void add_status_command(CLI::App& parent);
+
+}  // namespace holdfast::cli

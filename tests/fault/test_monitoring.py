@@ -1,0 +1,139 @@
+"""`holdfast status`, the metrics and the health endpoints report what the processes do."""
+
+import http.client
+import json
+import os
+import re
+import signal
+import subprocess
+import time
+from contextlib import closing
+
+import psycopg
+import pytest
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, run_holdfast, wait_until
+from holdfast_tools.ports import reserve_ports
+from node_tools import wait_until_settled
+from postgres_tools import start_call
+from prometheus_client.parser import text_string_to_metric_families
+
+
+def fetch_page(address, path):
+    with closing(http.client.HTTPConnection(address, timeout=10)) as connection:
+        connection.request("GET", path)
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def fetch_metrics(address):
+    """Return the values by name. Those of one name are summed over their labels."""
+    values = {}
+    for family in text_string_to_metric_families(fetch_page(address, "/metrics")[1]):
+        for sample in family.samples:
+            values[sample.name] = values.get(sample.name, 0) + sample.value
+    return values
+
+
+def run_status(cluster, *arguments):
+    result = run_holdfast("status", "--data-dir", cluster.directory, *arguments)
+    assert (result.returncode, result.stderr) == (0, "")
+    return result.stdout
+
+
+def fetch_nodes_by_role(cluster):
+    (pair,) = json.loads(run_status(cluster, "--json"))["pairs"]
+    return {node["role"]: node for node in pair["nodes"]}
+
+
+def test_status_shows_roles_locks_and_a_paused_node(cluster):
+    holder, waiter = cluster.open_connection(), cluster.open_connection()
+    holder.execute("CREATE TABLE seats (seat int PRIMARY KEY); INSERT INTO seats VALUES (1)")
+    holder.execute("BEGIN; DELETE FROM seats WHERE seat = 1")
+    deletion = start_call(waiter.execute, "DELETE FROM seats WHERE seat = 1")
+    wait_until(lambda: all(node["waiter_count"] for node in fetch_nodes_by_role(cluster).values()))
+
+    nodes = fetch_nodes_by_role(cluster)
+    for role in "primary", "standby", "spare":
+        node = nodes[role]
+        assert (node["name"], node["ready"]) == (cluster.find_node(role).name, True)
+        assert (node["session_count"], node["waiter_count"]) == (2, 1)
+        assert node["lock_count"] == nodes["primary"]["lock_count"] > 0
+        assert (node["lag_size"] is None) == (role == "primary")
+        assert node["cache_warmth"] > 0.5
+    header, *rows, summary = run_status(cluster).splitlines()
+    assert (header.split()[0], len(rows), summary) == ("PAIR", 3, "1 of 1 pairs in sync")
+
+    with cluster.pause_node("spare") as spare:
+        start_time = time.monotonic()
+        assert fetch_nodes_by_role(cluster)["unreachable"]["name"] == spare.name
+        assert time.monotonic() - start_time < 1
+    holder.execute("COMMIT")
+    deletion.result(timeout=10)
+
+
+def test_watch_prints_a_line_of_json_for_each_refresh(cluster):
+    arguments = [HOLDFAST_PROGRAM, "status", "--data-dir", cluster.directory, "--watch", "--json"]
+    with subprocess.Popen(arguments, stdout=subprocess.PIPE) as command:
+        try:
+            epochs = (json.loads(line)["pairs"][0]["epoch"] for line in command.stdout)
+            initial_epoch = next(epochs)
+            cluster.kill_node("primary")
+            assert any(epoch > initial_epoch for epoch in epochs)
+        finally:
+            command.kill()
+
+
+def test_node_counts_statements_commits_and_errors(cluster):
+    address = cluster.find_node("primary").status_address
+    connection = cluster.open_connection()
+    initial = fetch_metrics(address)
+    connection.execute("CREATE TABLE seats (seat int)")
+    connection.execute("BEGIN; INSERT INTO seats VALUES (1); SELECT pg_sleep(0.2); COMMIT")
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        connection.execute("SELECT 1 / 0")
+    changes = {name: value - initial[name] for name, value in fetch_metrics(address).items()}
+    assert changes["holdfast_statements_total"] == 5
+    assert changes["holdfast_commits_total"] == 2
+    assert changes["holdfast_errors_total"] == 1
+    assert changes["holdfast_request_duration_seconds_count"] == 3
+    assert changes["holdfast_request_duration_seconds_sum"] >= 0.2
+
+
+def test_node_is_healthy_but_not_ready_without_a_standby(create_cluster):
+    cluster = create_cluster(spares=0)
+    address = cluster.find_node("primary").status_address
+    assert fetch_page(address, "/ready")[0] == 200
+    cluster.kill_node("standby")
+    wait_until(lambda: fetch_page(address, "/ready")[0] == 503)
+    assert fetch_page(address, "/health")[0] == 200
+    assert fetch_metrics(address)["holdfast_in_sync"] == 0
+    assert fetch_page(address, "/other")[0] == 404
+    cluster.start_processes()
+    wait_until_settled(cluster)
+    assert fetch_page(address, "/ready")[0] == 200
+
+
+def test_gateway_endpoints_and_alert_rules(cluster):
+    with reserve_ports(1) as port:
+        address = f"127.0.0.1:{port}"
+        with (cluster.directory / "config/gateway1.toml").open("a") as file:
+            file.write(f'status_address = "{address}"\nthreads = 2\n')
+        cluster.stop_processes()
+        cluster.start_processes()
+        connection = cluster.open_connection()
+        connection.execute("BEGIN")
+        wait_until(lambda: fetch_metrics(address)["holdfast_gateway_pair_reachable"] == 1)
+        metrics = fetch_metrics(address)
+        assert metrics["holdfast_gateway_connections"] == 1
+        assert fetch_page(address, "/ready")[0] == 200
+
+        metrics |= fetch_metrics(cluster.find_node("primary").status_address)
+        for path in "packaging/prometheus/alerts.yml", "docs/monitoring.md":
+            assert set(re.findall(r"holdfast_\w+", (REPOSITORY_ROOT / path).read_text())) <= {
+                *metrics,
+                "holdfast_request_duration_seconds",
+            }
+
+        os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGTERM)
+        wait_until(lambda: fetch_page(address, "/ready")[0] == 503)
+        assert fetch_page(address, "/health")[0] == 200
