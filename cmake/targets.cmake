@@ -16,3 +16,11 @@ function(holdfast_add_test name)
   target_link_libraries(${name}_test PRIVATE holdfast_test_support GTest::gmock_main ${ARGN})
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 900)
 endfunction()
+
+# Links the program `target` with jemalloc, unless a sanitizer replaces the allocator.
+function(holdfast_use_jemalloc target)
+  if(NOT HOLDFAST_SANITIZER)
+    target_sources(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src/allocator_options.cpp)
+    target_link_libraries(${target} PRIVATE PkgConfig::jemalloc)
+  endif()
+endfunction()

@@ -6,10 +6,6 @@ holdfast_add_library(cli holdfast_node holdfast_gateway holdfast_bench absl::tim
 
 add_executable(holdfast ${PROJECT_SOURCE_DIR}/src/main.cpp)
 target_link_libraries(holdfast PRIVATE holdfast_cli)
-# A sanitizer replaces the allocator itself.
-if(NOT HOLDFAST_SANITIZER)
-  target_sources(holdfast PRIVATE ${PROJECT_SOURCE_DIR}/src/allocator_options.cpp)
-  target_link_libraries(holdfast PRIVATE PkgConfig::jemalloc)
-endif()
+holdfast_use_jemalloc(holdfast)
 set_target_properties(holdfast PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 install(TARGETS holdfast)
