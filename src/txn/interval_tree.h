@@ -18,8 +18,9 @@ struct LockOwner {
   friend auto operator<=>(const LockOwner&, const LockOwner&) = default;
 };
 
-// A multiset of lock targets with overlap queries: a treap ordered by (begin, sequence number), in
-// which each node knows the furthest end in its subtree. The bytes of targets are not copied.
+// A multiset of lock targets with overlap queries: a B+tree ordered by (begin, sequence number), in
+// which each inner entry holds the furthest end in its subtree. The nodes hold the first 16 bytes
+// of each bound, and refer to the rest.
 class IntervalTree {
  public:
   struct Interval {
@@ -31,34 +32,27 @@ class IntervalTree {
   // Returns true to stop the search.
   using Visitor = absl::FunctionRef<bool(const Interval&)>;
 
+  IntervalTree();
+  IntervalTree(IntervalTree&&) noexcept;
+  IntervalTree& operator=(IntervalTree&&) noexcept;
+  ~IntervalTree();
+
   void insert_interval(const Interval& interval);
   // Precondition: the interval is present.
   void erase_interval(std::string_view begin, std::uint64_t sequence_number);
   // Visits the intervals that overlap `target`, in order. Returns whether `visit` stopped the
   // search.
   bool find_overlapping(const LockTarget& target, Visitor visit) const {
-    return root_ != nullptr && search_subtree(*root_, target, visit);
+    return root_ != nullptr && search_tree(target, visit);
   }
   [[nodiscard]] bool is_empty() const { return root_ == nullptr; }
 
  private:
-  struct Node {
-    Interval interval;
-    std::uint64_t priority;
-    const LockTarget* furthest_target;
-    std::unique_ptr<Node> left;
-    std::unique_ptr<Node> right;
-  };
-  using Link = std::unique_ptr<Node>;
+  class Node;
 
-  static bool search_subtree(const Node& node, const LockTarget& target, Visitor visit);
-  static void insert_node(Link& link, Link node);
-  static void erase_node(Link& link, std::string_view begin, std::uint64_t sequence_number);
-  static Link merge_subtrees(Link left, Link right);
-  static void rotate_up(Link& link, Link Node::* child_side, Link Node::* other_side);
-  static void update_furthest_target(Node& node);
+  [[nodiscard]] bool search_tree(const LockTarget& target, Visitor visit) const;
 
-  Link root_;
+  std::unique_ptr<Node> root_;
 };
 
 }  // namespace holdfast
