@@ -208,7 +208,8 @@ class EngineBenchmark final : private PrimaryHost {
   Scheduler& scheduler_;
   Options options_;
   SystemRandom random_;
-  std::string proof_ = scram::ClientKeys("password", "salt", 1).compute_proof("message").client_proof;
+  std::string proof_ =
+      scram::ClientKeys("password", "salt", 1).compute_proof("message").client_proof;
   TransactionGenerator generator_;
   RequestEncoder encoder_{QueryProtocol::kPrepared, BookingIsolation::kSerializable};
   AnswerChecker checker_;
@@ -243,7 +244,8 @@ int main(int argument_count, char** arguments) {
                                get_argument(4, 81'840), get_argument(5, 4), get_argument(6, 8)};
 
   SystemEventLoop loop;
-  Scheduler scheduler(loop, [](const std::exception_ptr& failure) { std::rethrow_exception(failure); });
+  Scheduler scheduler(loop,
+                      [](const std::exception_ptr& failure) { std::rethrow_exception(failure); });
   SystemDisk disk(loop, scheduler, arguments[1]);
   MemoryPrefaulter prefaulter(loop, scheduler);
   const Task task = scheduler.start_task([&] {

@@ -181,7 +181,8 @@ class IntervalTree::Node {
                                                 std::uint64_t sequence_number) const {
     prefetch_memory(this, sizeof(Node));
     return std::ranges::find_if(
-               entries_, [&](const Entry& entry) { return entry.is_after(begin, sequence_number); }) -
+               entries_,
+               [&](const Entry& entry) { return entry.is_after(begin, sequence_number); }) -
            entries_.begin();
   }
 
