@@ -14,20 +14,40 @@ namespace holdfast {
 class SnapshotRegistry {
  public:
   [[nodiscard]] std::optional<Lsn> get_oldest_lsn() const {
-    return counts_.empty() ? std::nullopt : std::optional(counts_.begin()->first);
+    if (!older_counts_.empty()) return older_counts_.begin()->first;
+    return newest_count_ == 0 ? std::nullopt : std::optional(newest_lsn_);
   }
 
  private:
   friend class Snapshot;
 
-  absl::btree_map<Lsn, std::uint32_t> counts_;
+  void add_snapshot(Lsn lsn) {
+    if (lsn > newest_lsn_) {
+      if (newest_count_ > 0) older_counts_[newest_lsn_] = std::exchange(newest_count_, 0);
+      newest_lsn_ = lsn;
+    }
+    ++(lsn == newest_lsn_ ? newest_count_ : older_counts_[lsn]);
+  }
+
+  void remove_snapshot(Lsn lsn) {
+    if (lsn == newest_lsn_) {
+      --newest_count_;
+    } else if (const auto count = older_counts_.find(lsn); --count->second == 0) {
+      older_counts_.erase(count);
+    }
+  }
+
+  // Most snapshots end before the next commit is published, and so never reach the map.
+  Lsn newest_lsn_{};
+  std::uint32_t newest_count_ = 0;
+  absl::btree_map<Lsn, std::uint32_t> older_counts_;
 };
 
 // Sees the commits published up to an LSN, and keeps the versions that it needs from being purged.
 class Snapshot {
  public:
   Snapshot(SnapshotRegistry& registry, Lsn lsn) : registry_(&registry), lsn_(lsn) {
-    ++registry.counts_[lsn];
+    registry.add_snapshot(lsn);
   }
   Snapshot(const Snapshot& other) : Snapshot(*other.registry_, other.lsn_) {}
   Snapshot& operator=(Snapshot other) {
@@ -35,10 +55,7 @@ class Snapshot {
     std::swap(lsn_, other.lsn_);
     return *this;
   }
-  ~Snapshot() {
-    const auto count = registry_->counts_.find(lsn_);
-    if (--count->second == 0) registry_->counts_.erase(count);
-  }
+  ~Snapshot() { registry_->remove_snapshot(lsn_); }
 
   [[nodiscard]] Lsn get_lsn() const { return lsn_; }
 
