@@ -14,7 +14,6 @@ namespace {
 
 constexpr std::size_t kMinClusterSecretSize = 16;
 constexpr std::uint64_t kMinSize = std::uint64_t{1} << 20;
-constexpr std::uint64_t kMaxSessionCount = 10'000'000;
 constexpr std::uint64_t kMaxThreadCount = 1024;
 
 template <typename Target, typename Parser>

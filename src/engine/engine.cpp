@@ -48,7 +48,8 @@ class Engine final : public ReplicatedState {
   std::uint64_t compute_digest() override {
     Digest digest;
     transactions_.versions.add_to_digest(digest);
-    for (const auto& [session_id, session] : sessions_.get_sessions()) {
+    for (SessionId session_id{}; const Session* session = sessions_.find_next(session_id);) {
+      session_id = session->id;
       std::string image;
       session->append_image(image);
       digest.add_values(session_id, image);
@@ -58,11 +59,12 @@ class Engine final : public ReplicatedState {
   }
 
   EngineStatistics get_statistics() const override {
-    return {.session_count = sessions_.get_sessions().size(),
+    return {.session_count = sessions_.get_session_count(),
             .transaction_count = transactions_.locks.get_state().get_transaction_count(),
             .lock_count = transactions_.locks.get_state().get_lock_count(),
             .waiter_count = transactions_.locks.get_state().get_waiter_count(),
-            .used_memory_size = transactions_.memory_budget.get_used_size(), .requests = environment_.statistics};
+            .used_memory_size = transactions_.memory_budget.get_used_size(),
+            .requests = environment_.statistics};
   }
 
   void apply_frame(const Frame& frame) override {

@@ -4,6 +4,8 @@
 
 namespace holdfast {
 
+inline constexpr std::size_t kMaxSessionCount = 1'000'000;
+
 // The limits that an operator can change; docs/limits.md says what each one covers.
 struct EngineLimits {
   std::size_t max_session_count = 100'000;

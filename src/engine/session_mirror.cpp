@@ -114,7 +114,7 @@ void SessionMirror::run_image_round() {
 }
 
 void SessionMirror::mark_all_changes() {
-  for (const auto& [session_id, session] : sessions_.get_sessions()) {
+  for (Session* session : sessions_.list_sessions()) {
     if (session->is_changed()) mark_changed(*session);
   }
 }
@@ -123,7 +123,7 @@ void SessionMirror::mark_all_changes() {
 // unwinds. So such a session is rebuilt from its image, as a follower would build it.
 void SessionMirror::become_follower() {
   image_task_ = {};
-  for (const auto& [session_id, session] : sessions_.get_sessions()) {
+  for (Session* session : sessions_.list_sessions()) {
     if (!session->is_request_in_progress()) continue;
     buffer_.clear();
     session->append_image(buffer_);

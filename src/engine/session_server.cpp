@@ -82,7 +82,7 @@ SessionServer::SessionServer(PrimaryHost& host, const EngineOptions& options,
       abandonment_task_(scheduler_.start_task([this] { close_abandoned_sessions(); })),
       expiry_task_(scheduler_.start_task([this] { expire_outcomes(); })) {
   const TimePoint start_time = loop_.get_time();
-  for (const auto& [session_id, session] : sessions_.get_sessions()) {
+  for (Session* session : sessions_.list_sessions()) {
     session->update_snapshot_pin(environment_.transactions.versions);
     disconnect_times_.try_emplace(session->attachment->client_id, start_time);
     if (session->is_request_in_progress()) {
@@ -94,7 +94,7 @@ SessionServer::SessionServer(PrimaryHost& host, const EngineOptions& options,
 }
 
 SessionServer::~SessionServer() {
-  for (const auto& [session_id, session] : sessions_.get_sessions()) session->drop_primary_state();
+  for (Session* session : sessions_.list_sessions()) session->drop_primary_state();
 }
 
 void SessionServer::handle_message(ClientId client_id, ClientMessage message) {
@@ -141,7 +141,7 @@ void SessionServer::handle_open(ClientId client_id, const OpenRequest& request) 
 }
 
 Session& SessionServer::open_session(ClientId client_id, const OpenRequest& request) {
-  if (sessions_.get_sessions().size() >= options_.limits.max_session_count) {
+  if (sessions_.get_session_count() >= options_.limits.max_session_count) {
     throw_sql_error(
         sqlstate::kTooManyConnections,
         fmt::format("too many sessions: max_sessions is {}", options_.limits.max_session_count));

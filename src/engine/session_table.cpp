@@ -1,9 +1,15 @@
 #include "engine/session_table.h"
 
-#include <limits>
+#include <algorithm>
+
+#include "engine/engine_limits.h"
 
 namespace holdfast {
 namespace {
+
+constexpr std::size_t kMinSlotCount = 1024;
+constexpr std::uint32_t kIdCount = 1U << 31;
+static_assert(2 * kMaxSessionCount < kSessionSlotCount);
 
 template <typename Map>
 Session* find_or_null(const Map& map, const typename Map::key_type& key) {
@@ -16,27 +22,26 @@ Session* find_or_null(const Map& map, const typename Map::key_type& key) {
 Session& SessionTable::insert_session(std::unique_ptr<Session> session) {
   Session& result = *session;
   last_id_ = result.id;
-  sessions_by_id_[result.id] = &result;
   sessions_by_token_[result.identity->token] = &result;
   sessions_by_open_call_[result.identity->open_call] = &result;
-  sessions_[result.id] = std::move(session);
+  sessions_.get_or_create_value(result.id) = std::move(session);
   return result;
 }
 
 void SessionTable::erase_session(SessionId session_id) {
-  const Session& session = *find_by_id(session_id);
-  sessions_by_id_.erase(session_id);
-  sessions_by_token_.erase(session.identity->token);
-  sessions_by_open_call_.erase(session.identity->open_call);
-  sessions_.erase(session_id);
+  const std::unique_ptr<Session> session = std::move(*sessions_.find_value(session_id));
+  sessions_.erase_value(session_id);
+  sessions_by_token_.erase(session->identity->token);
+  sessions_by_open_call_.erase(session->identity->open_call);
 }
 
 void SessionTable::clear_sessions() {
-  while (!sessions_.empty()) erase_session(sessions_.begin()->first);
+  for (const SessionId session_id : sessions_.list_ids()) erase_session(session_id);
 }
 
 Session* SessionTable::find_by_id(SessionId session_id) const {
-  return find_or_null(sessions_by_id_, session_id);
+  const std::unique_ptr<Session>* session = sessions_.find_value(session_id);
+  return session == nullptr ? nullptr : session->get();
 }
 
 Session* SessionTable::find_by_token(const SessionToken& token) const {
@@ -48,15 +53,28 @@ Session* SessionTable::find_by_open_call(std::pair<ClientId, CallId> open_call) 
 }
 
 Session* SessionTable::find_next(SessionId session_id) const {
-  const auto entry = sessions_.upper_bound(session_id);
-  return entry == sessions_.end() ? nullptr : entry->second.get();
+  const std::optional<SessionId> next_id = sessions_.find_next_id(get_slot_number(session_id) + 1);
+  return next_id ? find_by_id(*next_id) : nullptr;
 }
 
+std::vector<Session*> SessionTable::list_sessions() const {
+  std::vector<Session*> sessions;
+  sessions.reserve(sessions_.get_size());
+  for (const SessionId session_id : sessions_.list_ids())
+    sessions.push_back(find_by_id(session_id));
+  return sessions;
+}
+
+// Cycles through slots of which at least half are free. The high bits count the cycles.
 SessionId SessionTable::allocate_id() const {
+  const std::size_t last_slot_number = std::max(kMinSlotCount, 2 * sessions_.get_size());
   SessionId id = last_id_;
   do {
-    id = SessionId{to_integer(id) % std::numeric_limits<std::int32_t>::max() + 1};
-  } while (sessions_by_id_.contains(id));
+    if (get_slot_number(id) >= last_slot_number) {
+      id = SessionId{(to_integer(id) - get_slot_number(id) + kSessionSlotCount) % kIdCount};
+    }
+    id = get_successor(id);
+  } while (sessions_.is_slot_used(get_slot_number(id)));
   return id;
 }
 

@@ -1,20 +1,19 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "session/session.h"
+#include "txn/session_map.h"
 
 namespace holdfast {
 
 // Owns a node's sessions. The find functions return nullptr if there is no match.
 class SessionTable {
  public:
-  using Sessions = absl::btree_map<SessionId, std::unique_ptr<Session>>;
-
   // Precondition: the session has its identity.
   Session& insert_session(std::unique_ptr<Session> session);
   // Cancels the session's task, which must not be the caller.
@@ -24,16 +23,20 @@ class SessionTable {
   [[nodiscard]] Session* find_by_id(SessionId session_id) const;
   [[nodiscard]] Session* find_by_token(const SessionToken& token) const;
   [[nodiscard]] Session* find_by_open_call(std::pair<ClientId, CallId> open_call) const;
-  // Returns the session with the lowest id above `session_id`, for iteration across suspensions.
+  // Returns the session that follows `session_id` in slot order, or the first one for the id 0.
+  // `session_id` may have ended, so an iteration may suspend.
   [[nodiscard]] Session* find_next(SessionId session_id) const;
-  [[nodiscard]] const Sessions& get_sessions() const { return sessions_; }
+  [[nodiscard]] std::vector<Session*> list_sessions() const;
+  [[nodiscard]] std::size_t get_session_count() const { return sessions_.get_size(); }
 
-  // Returns an unused id that is positive as a 32-bit process id.
+  void prefetch_slot(SessionId session_id) const { sessions_.prefetch_value(session_id); }
+
+  // Returns an id with an unused slot, positive as a 32-bit process id. An id returns only after a
+  // million other sessions.
   [[nodiscard]] SessionId allocate_id() const;
 
  private:
-  Sessions sessions_;
-  absl::flat_hash_map<SessionId, Session*> sessions_by_id_;
+  SessionMap<std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<SessionToken, Session*> sessions_by_token_;
   absl::flat_hash_map<std::pair<ClientId, CallId>, Session*> sessions_by_open_call_;
   SessionId last_id_{};

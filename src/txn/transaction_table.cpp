@@ -7,9 +7,10 @@
 
 namespace holdfast {
 
-const Transaction* TransactionTable::find_transaction(SessionId session_id) const {
-  const auto entry = transactions_.find(session_id);
-  return entry == transactions_.end() ? nullptr : &entry->second;
+Transaction& TransactionTable::get_transaction(SessionId session_id) {
+  Transaction* transaction = transactions_.find_value(session_id);
+  HOLDFAST_CHECK(transaction != nullptr);
+  return *transaction;
 }
 
 std::string_view TransactionTable::skip_rolled_back_versions(TreeId tree_id, std::string_view key,
@@ -47,7 +48,7 @@ void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_
     published_write_sets_.push_back(write_set);
     return;
   }
-  Transaction& transaction = transactions_[write_set->session_id];
+  Transaction& transaction = transactions_.get_or_create_value(write_set->session_id);
   if (!transaction.write_sets.empty()) {
     transaction.earlier_memory_size = transaction.get_memory_size();
   } else if (write_set->state == WriteState::kCommitting) {
@@ -59,14 +60,14 @@ void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_
 
 void TransactionTable::reserve_write_sets(SessionId session_id, WriteId first_write_id) {
   while (has_open_writes(session_id, first_write_id)) {
-    Transaction& transaction = transactions_.at(session_id);
+    Transaction& transaction = get_transaction(session_id);
     HOLDFAST_CHECK(!transaction.is_committing());
     WriteSetList& write_sets = transaction.write_sets;
     write_sets.back()->state = WriteState::kReserved;
     reserved_write_sets_[session_id].push_back(std::move(write_sets.back()));
     write_sets.pop_back();
     if (write_sets.empty()) {
-      transactions_.erase(session_id);
+      transactions_.erase_value(session_id);
     } else {
       transaction.earlier_memory_size -=
           std::min(transaction.earlier_memory_size, write_sets.back()->get_memory_size());
@@ -87,10 +88,11 @@ bool TransactionTable::has_open_writes(SessionId session_id, WriteId first_write
   return transaction != nullptr && transaction->write_sets.back()->id >= first_write_id;
 }
 
-std::optional<SessionId> TransactionTable::find_writing_session() const {
-  if (!transactions_.empty()) return transactions_.begin()->first;
-  if (!reserved_write_sets_.empty()) return reserved_write_sets_.begin()->first;
-  return std::nullopt;
+std::set<SessionId> TransactionTable::list_writing_sessions() const {
+  const std::vector<SessionId> open_ids = transactions_.list_ids();
+  std::set<SessionId> session_ids(open_ids.begin(), open_ids.end());
+  for (const auto& [session_id, write_sets] : reserved_write_sets_) session_ids.insert(session_id);
+  return session_ids;
 }
 
 void TransactionTable::set_state(Transaction& transaction, WriteState state, Lsn commit_lsn) {
@@ -101,7 +103,7 @@ void TransactionTable::set_state(Transaction& transaction, WriteState state, Lsn
 }
 
 void TransactionTable::start_commit(SessionId session_id, Lsn commit_lsn) {
-  Transaction& transaction = transactions_.at(session_id);
+  Transaction& transaction = get_transaction(session_id);
   HOLDFAST_CHECK(!transaction.is_committing());
   set_state(transaction, WriteState::kCommitting, commit_lsn);
   pending_commits_.emplace_back(commit_lsn, session_id);
@@ -111,16 +113,16 @@ std::optional<SessionId> TransactionTable::publish_next_commit(Lsn lsn) {
   if (pending_commits_.empty() || pending_commits_.front().first > lsn) return std::nullopt;
   const auto [commit_lsn, session_id] = pending_commits_.front();
   pending_commits_.pop_front();
-  const auto entry = transactions_.find(session_id);
-  set_state(entry->second, WriteState::kPublished, commit_lsn);
-  std::ranges::move(entry->second.write_sets, std::back_inserter(published_write_sets_));
-  transactions_.erase(entry);
+  Transaction& transaction = get_transaction(session_id);
+  set_state(transaction, WriteState::kPublished, commit_lsn);
+  std::ranges::move(transaction.write_sets, std::back_inserter(published_write_sets_));
+  transactions_.erase_value(session_id);
   return session_id;
 }
 
 void TransactionTable::void_pending_commits() {
   for (const auto& [commit_lsn, session_id] : pending_commits_) {
-    set_state(transactions_.at(session_id), WriteState::kOpen, Lsn{});
+    set_state(get_transaction(session_id), WriteState::kOpen, Lsn{});
   }
   pending_commits_.clear();
 }

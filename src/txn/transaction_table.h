@@ -5,8 +5,10 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
+#include "txn/session_map.h"
 #include "txn/write_set.h"
 
 namespace holdfast {
@@ -39,7 +41,12 @@ class TransactionTable {
     const auto entry = write_sets_.find(write_id);
     return entry == write_sets_.end() ? nullptr : entry->second.get();
   }
-  [[nodiscard]] const Transaction* find_transaction(SessionId session_id) const;
+  [[nodiscard]] const Transaction* find_transaction(SessionId session_id) const {
+    return transactions_.find_value(session_id);
+  }
+  void prefetch_transaction(SessionId session_id) const {
+    transactions_.prefetch_value(session_id);
+  }
 
   // Follows `entry` to the newest version that is not rolled back. Returns an empty view if there
   // is none, or if it is a tombstone that everyone sees.
@@ -75,8 +82,8 @@ class TransactionTable {
   [[nodiscard]] bool has_reserved_writes(SessionId session_id) const {
     return reserved_write_sets_.contains(session_id);
   }
-  // Returns any session that has a transaction or reserved write sets.
-  [[nodiscard]] std::optional<SessionId> find_writing_session() const;
+  // Returns the sessions that have a transaction or reserved write sets.
+  [[nodiscard]] std::set<SessionId> list_writing_sessions() const;
   [[nodiscard]] const absl::btree_map<WriteId, std::shared_ptr<WriteSet>>& get_write_sets() const {
     return write_sets_;
   }
@@ -84,11 +91,12 @@ class TransactionTable {
  private:
   static constexpr WriteId kNoWriteId{~std::uint64_t{0}};
 
+  [[nodiscard]] Transaction& get_transaction(SessionId session_id);
   void set_state(Transaction& transaction, WriteState state, Lsn commit_lsn);
 
   absl::btree_map<WriteId, std::shared_ptr<WriteSet>> write_sets_;
   WriteId oldest_write_id_ = kNoWriteId;
-  absl::btree_map<SessionId, Transaction> transactions_;
+  SessionMap<Transaction> transactions_;
   absl::btree_map<SessionId, WriteSetList> reserved_write_sets_;
   std::deque<std::pair<Lsn, SessionId>> pending_commits_;       // In log order.
   std::deque<std::shared_ptr<WriteSet>> published_write_sets_;  // In commit order.

@@ -100,8 +100,8 @@ void VersionStore::apply_epoch_start(const EpochStartRecord& record, Lsn lsn) {
   apply_publication(std::min(record.published_lsn, Lsn{to_integer(lsn) - 1}));
   table_.void_pending_commits();
   if (!record.is_recovery) return;
-  while (const std::optional<SessionId> session_id = table_.find_writing_session()) {
-    apply_rollback({*session_id, WriteId{}});
+  for (const SessionId session_id : table_.list_writing_sessions()) {
+    apply_rollback({session_id, WriteId{}});
   }
 }
 
