@@ -23,6 +23,7 @@
 #include <boost/pfr/core.hpp>
 #include <chrono>
 #include <cstdint>
+#include <cstring>
 #include <limits>
 #include <map>
 #include <memory>
@@ -62,6 +63,11 @@ template <typename T, std::size_t Size>
 inline constexpr bool kIsArray<std::array<T, Size>> = true;
 
 template <typename T>
+inline constexpr bool kIsByteArray = false;
+template <std::size_t Size>
+inline constexpr bool kIsByteArray<std::array<std::uint8_t, Size>> = true;
+
+template <typename T>
 inline constexpr bool kIsString =
     std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>;
 
@@ -92,6 +98,8 @@ void append_encoded(std::string& output, const T& value) {
   } else if constexpr (encoding_detail::kIsString<T>) {
     append_varint(output, value.size());
     output.append(value);
+  } else if constexpr (encoding_detail::kIsByteArray<T>) {
+    output.append(reinterpret_cast<const char*>(value.data()), value.size());
   } else if constexpr (encoding_detail::kIsArray<T>) {
     for (const auto& element : value) append_encoded(output, element);
   } else if constexpr (kIsInstanceOf<T, std::vector> || kIsInstanceOf<T, std::map>) {
@@ -172,6 +180,8 @@ class Decoder {
       value = T{read_value<typename T::duration>()};
     } else if constexpr (encoding_detail::kIsString<T>) {
       value = read_bytes(read_varint());
+    } else if constexpr (encoding_detail::kIsByteArray<T>) {
+      std::memcpy(value.data(), read_bytes(value.size()).data(), value.size());
     } else if constexpr (encoding_detail::kIsArray<T>) {
       for (auto& element : value) read_into(element);
     } else if constexpr (kIsInstanceOf<T, std::vector>) {

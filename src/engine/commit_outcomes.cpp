@@ -2,26 +2,30 @@
 
 #include <openssl/sha.h>
 
+#include <algorithm>
+
 namespace holdfast {
 
-std::string hash_session_token(const SessionToken& token) {
+SessionToken hash_session_token(const SessionToken& token) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
   SHA256(token.data(), token.size(), hash.data());
-  return {hash.begin(), hash.begin() + token.size()};
+  SessionToken prefix{};
+  std::copy_n(hash.begin(), prefix.size(), prefix.begin());
+  return prefix;
 }
 
-void store_commit_outcome(DataAccess& access, std::string_view token_hash,
+void store_commit_outcome(DataAccess& access, const SessionToken& token_hash,
                           const CommitOutcome& outcome) {
-  access.put_entry(kCommitOutcomeTree, token_hash, encode_value(outcome));
+  access.put_entry(kCommitOutcomeTree, encode_value(token_hash), encode_value(outcome));
 }
 
 std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transactions,
                                                  const SessionToken& token) {
   Interrupts interrupts(transactions.scheduler);
   DataAccess access(transactions, SessionId{}, interrupts);
-  const std::string token_hash = hash_session_token(token);
+  const std::string key = encode_value(hash_session_token(token));
   const std::optional<Entry> entry =
-      access.read_entry(kCommitOutcomeTree, token_hash, ReadMode::kLatest);
+      access.read_entry(kCommitOutcomeTree, key, ReadMode::kLatest);
   if (!entry) return std::nullopt;
   return decode_value<CommitOutcome>(entry->value);
 }

@@ -18,10 +18,10 @@ struct CommitOutcome {
   std::string reply;  // As far as the commit determines it.
 };
 
-std::string hash_session_token(const SessionToken& token);
+SessionToken hash_session_token(const SessionToken& token);
 
 // These may suspend.
-void store_commit_outcome(DataAccess& access, std::string_view token_hash,
+void store_commit_outcome(DataAccess& access, const SessionToken& token_hash,
                           const CommitOutcome& outcome);
 std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transactions,
                                                  const SessionToken& token);

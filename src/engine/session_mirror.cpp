@@ -66,7 +66,6 @@ void SessionMirror::finish_frame() {
   const TimePoint time = get_time();
   for (const SessionId session_id : changed_session_ids_) {
     if (Session* session = sessions_.find_by_id(session_id)) {
-      prefetch_memory(session, sizeof(Session));
       session->is_marked_changed = false;
       append_changes(*session, time);
     }

@@ -35,21 +35,21 @@ SqlError make_closing_error() { return {sqlstate::kAdminShutdown, "session is cl
 TaskLabel make_request_label(const Session& session) {
   TaskLabel label{};
   const std::size_t hash_size = label.size() - sizeof(SequenceNumber);
-  session.identity->token_hash.copy(label.data(), hash_size);
+  std::copy_n(session.identity->token_hash.begin(), hash_size, label.begin());
   boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(label.data() + hash_size),
                                to_integer(session.reply.get_sequence_number()));
   return label;
 }
 
-// Other sessions' requests have evicted this state from the CPU cache since it was last used.
+// The second level of SessionServer::prefetch_session(): what the session's own memory points to.
 void prefetch_request_state(Session& session) {
-  prefetch_memory(&session, sizeof(Session));
-  prefetch_memory(session.identity->token_hash.data(), session.identity->token_hash.size());
   const std::string& output = session.reply.get_output();
   prefetch_memory(output.data(), std::min(output.capacity(), kPrefetchedMessageSize));
-  if (const std::optional<Request>& request = session.queued_request) {
-    prefetch_memory(request->payload.data(),
-                    std::min(request->payload.size(), kPrefetchedMessageSize));
+  session.portals.prefetch_first_slot();
+  session.portal_positions.prefetch_first_slot();
+  if (!session.queued_request) return;
+  if (const auto name = postgres::peek_bound_statement_name(session.queued_request->payload)) {
+    session.statements.prefetch_slot(*name);
   }
 }
 
@@ -160,6 +160,7 @@ void SessionServer::handle_request(ClientId client_id, Request request) {
     orphan_request_queued_.notify_all();
     return;
   }
+  prefetch_session(*session);
   const SequenceNumber last_number = session->queued_request
                                          ? session->queued_request->sequence_number
                                          : session->reply.get_sequence_number();
@@ -243,6 +244,13 @@ bool SessionServer::signal_session(const Session& sender, SessionId session_id,
   return true;
 }
 
+// Other sessions' requests have evicted this state from the CPU cache since it was last used.
+void SessionServer::prefetch_session(const Session& session) const {
+  prefetch_memory(&session, sizeof(Session));
+  sessions_.prefetch_slot(session.id);
+  environment_.transactions.versions.get_table().prefetch_transaction(session.id);
+}
+
 void SessionServer::start_session_task(Session& session) {
   session.task = scheduler_.start_task([this, &session] { run_requests(session); });
 }
@@ -279,6 +287,7 @@ void SessionServer::run_requests(Session& session) {
                             : host_.get_record_writer().get_lsn());
   }
   start_idle_timer(session);
+  finished_task_ = std::move(session.task);
 }
 
 void SessionServer::send_reply(const Session& session, Lsn required_lsn) {

@@ -39,6 +39,7 @@ class SessionServer {
   void handle_cancel(ClientId client_id, const CancelRequest& request);
   void cancel_request(Session& session, std::optional<SequenceNumber> expected_number);
 
+  void prefetch_session(const Session& session) const;
   void start_session_task(Session& session);
   void run_requests(Session& session);
   void send_reply(const Session& session, Lsn required_lsn);
@@ -70,6 +71,8 @@ class SessionServer {
   Signal orphan_request_queued_;
   std::vector<SessionId> closing_session_ids_;  // Their tasks have returned.
   Timer closing_timer_;
+  // The latest session task that returned. The next one frees it while it is in the CPU cache.
+  Task finished_task_;
   Task orphan_task_;
   Task abandonment_task_;
   Task expiry_task_;

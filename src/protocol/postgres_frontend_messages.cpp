@@ -66,6 +66,15 @@ void decode_bind(std::string_view body, Bind& bind) {
   reader.check_end();
 }
 
+std::optional<std::string_view> peek_bound_statement_name(std::string_view messages) {
+  if (messages.size() <= kHeaderSize || messages[0] != static_cast<char>(FrontendType::kBind) ||
+      messages[kHeaderSize] != '\0') {
+    return std::nullopt;
+  }
+  messages.remove_prefix(kHeaderSize + 1);
+  return messages.substr(0, messages.find('\0'));
+}
+
 ObjectReference decode_describe(std::string_view body) {
   return decode_object_reference("Describe", body);
 }

@@ -124,6 +124,9 @@ std::string_view decode_query(std::string_view body);
 Parse decode_parse(std::string_view body);
 // Overwrites `bind` and reuses the capacity of its vectors.
 void decode_bind(std::string_view body, Bind& bind);
+// Returns the statement name if `messages` starts with a Bind of the unnamed portal. Validates
+// nothing.
+std::optional<std::string_view> peek_bound_statement_name(std::string_view messages);
 ObjectReference decode_describe(std::string_view body);
 ObjectReference decode_close(std::string_view body);
 Execute decode_execute(std::string_view body);

@@ -196,7 +196,7 @@ void PortalRunner::declare_cursor(const sql::DeclareCursorCommand& command,
     throw_sql_error(sqlstate::kUndefinedParameter,
                     fmt::format("there is no parameter ${}", description->parameter_types.size()));
   }
-  Portal cursor{.source = std::make_shared<const StatementSource>(std::move(source)),
+  Portal cursor{.source = environment_.statement_pool.intern_source(std::move(source)),
                 .parameters = declaration.parameters,
                 .is_held = command.is_held};
   if (command.is_binary) cursor.result_formats = {postgres::Format::kBinary};

@@ -23,7 +23,7 @@ namespace holdfast {
 
 struct SessionIdentity {
   SessionToken token;
-  std::string token_hash;  // Stands for the token on disk.
+  SessionToken token_hash;  // Stands for the token on disk.
   std::uint32_t secret_key;
   std::string user_name;
   // Identifies the OpenRequest, which may be repeated.
