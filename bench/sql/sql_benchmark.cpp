@@ -151,10 +151,12 @@ class SqlBenchmark {
     DataAccess access(transactions_, kSessionId, interrupts_);
     ExecutionContext context{.access = access,
                              .session = session_,
+                             .authorizer = processor_.get_authorizer(),
                              .random = random_,
                              .loop = scheduler_.get_loop(),
                              .format_settings = format_settings_,
                              .concurrency_mode = mode,
+                             .role_id = kInitialRoleId,
                              .memory_limit = std::size_t{1} << 30};
     const ExecutionResult result =
         processor_.execute_statement(statement, {}, {}, {}, context, sink_);

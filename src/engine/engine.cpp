@@ -20,19 +20,21 @@ class Engine final : public ReplicatedState {
         sql_(transactions_,
              {.cache_capacity_bytes = std::min(sql::ProcessorOptions{}.cache_capacity_bytes,
                                                options_.limits.total_memory_limit / 8),
-              .statement_memory_limit = options_.limits.statement_memory_limit}),
-        environment_{
-            .transactions = transactions_,
-            .sql = sql_,
-            .statement_pool = statement_pool_,
-            .random = random,
-            .database_name = options_.database_name,
-            .statement_memory_limit = options_.limits.statement_memory_limit,
-            .mark_changed = [this](Session& session) { mirror_.mark_changed(session); },
-            .signal_session =
-                [this](const Session& sender, SessionId session_id, sql::SessionSignal signal) {
-                  return server_->signal_session(sender, session_id, signal);
-                }},
+              .statement_memory_limit = options_.limits.statement_memory_limit,
+              .initial_role_name = options_.initial_role_name}),
+        environment_{.transactions = transactions_,
+                     .sql = sql_,
+                     .statement_pool = statement_pool_,
+                     .random = random,
+                     .database_name = options_.database_name,
+                     .statement_memory_limit = options_.limits.statement_memory_limit,
+                     .mark_changed = [this](Session& session) { mirror_.mark_changed(session); },
+                     .signal_session =
+                         [this](const Session& sender, bool is_administrator, SessionId session_id,
+                                sql::SessionSignal signal) {
+                           return server_->signal_session(sender, is_administrator, session_id,
+                                                          signal);
+                         }},
         commits_(transactions_, options_.standby_wait_timeout),
         mirror_(transactions_, sessions_, statement_pool_) {
     transactions_.transaction_memory_limit = options_.limits.transaction_memory_limit;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <map>
 #include <string>
 
 #include "common/random.h"
@@ -15,7 +14,9 @@ namespace holdfast {
 // Every node of a pair must have the same options.
 struct EngineOptions {
   std::string database_name;
-  std::map<std::string, scram::Verifier> users;
+  // An administrator that exists without a catalog entry.
+  std::string initial_role_name;
+  scram::Verifier initial_role_verifier;
 
   // How long a commit waits for a synchronized standby before it is refused.
   Duration standby_wait_timeout = std::chrono::seconds(5);

@@ -1,22 +1,38 @@
 #include "engine/login.h"
 
 #include "engine/commit_outcomes.h"
+#include "sql/catalog/authorizer.h"
 #include "sql/types/utf8.h"
 
 namespace holdfast {
+namespace {
 
-scram::Verifier get_user_verifier(const EngineOptions& options, const std::string& user) {
-  if (const auto entry = options.users.find(user); entry != options.users.end()) {
-    return entry->second;
+// The parser truncates identifiers to this size.
+constexpr std::size_t kMaxRoleNameSize = 63;
+
+}  // namespace
+
+LoginRole read_login_role(const EngineOptions& options, SessionEnvironment& environment,
+                          const std::string& user) {
+  const sql::Authorizer& authorizer = environment.sql.get_authorizer();
+  if (user == options.initial_role_name) {
+    return {authorizer.get_initial_role(), options.initial_role_verifier};
   }
-  // A real user's server key is secret, and equal on all nodes.
-  return scram::make_mock_verifier(
-      options.users.empty() ? options.database_name : options.users.begin()->second.server_key,
-      user);
+  sql::RoleDefinition role;
+  if (user.size() <= kMaxRoleNameSize) {
+    Interrupts interrupts(environment.transactions.scheduler);
+    DataAccess access(environment.transactions, SessionId{}, interrupts);
+    sql::CatalogReader catalog(access, ReadMode::kLatest);
+    role = authorizer.find_role(catalog, user).value_or(role);
+  }
+  // The initial role's server key is secret, and equal on all nodes.
+  return {role,
+          scram::parse_verifier(role.verifier)
+              .value_or(scram::make_mock_verifier(options.initial_role_verifier.server_key, user))};
 }
 
 void initialize_session(Session& session, ClientId client_id, const OpenRequest& request,
-                        Random& random) {
+                        const sql::RoleDefinition& role, Random& random) {
   for (const auto& [name, value] : request.parameters) {
     sql::validate_utf8(name);
     sql::validate_utf8(value);
@@ -30,10 +46,12 @@ void initialize_session(Session& session, ClientId client_id, const OpenRequest&
   for (const auto& [name, value] : request.parameters) {
     if (name != "options") settings.set_startup_value(name, value);
   }
+  if (role.is_administrator) settings.startup_values["is_superuser"] = "on";
   const auto token = random.generate_value<SessionToken>();
   session.identity.edit() = {.token = token,
                              .token_hash = hash_session_token(token),
                              .secret_key = random.generate_value<std::uint32_t>(),
+                             .role_id = role.id,
                              .user_name = request.user,
                              .open_call = {client_id, request.call_id}};
   session.attachment.edit().client_id = client_id;

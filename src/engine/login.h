@@ -4,15 +4,23 @@
 
 #include "engine/engine.h"
 #include "session/session.h"
+#include "sql/catalog/definitions.h"
 
 namespace holdfast {
 
-// Returns the verifier of `user`, or for an unknown user one that accepts no password.
-scram::Verifier get_user_verifier(const EngineOptions& options, const std::string& user);
+struct LoginRole {
+  sql::RoleDefinition definition;
+  scram::Verifier verifier;
+};
+
+// Reads the committed role named `user`, and may suspend. For an unknown user or one without a
+// password, the verifier has a plausible salt and accepts no proof.
+LoginRole read_login_role(const EngineOptions& options, SessionEnvironment& environment,
+                          const std::string& user);
 
 // Gives `session` its identity and its startup settings. Throws SqlException for an invalid one.
 void initialize_session(Session& session, ClientId client_id, const OpenRequest& request,
-                        Random& random);
+                        const sql::RoleDefinition& role, Random& random);
 
 // Returns the messages that complete a successful login.
 std::string make_login_payload(const Session& session);

@@ -77,7 +77,9 @@ SessionServer::SessionServer(PrimaryHost& host, const EngineOptions& options,
       loop_(scheduler_.get_loop()),
       client_disconnected_(scheduler_),
       orphan_request_queued_(scheduler_),
+      login_call_queued_(scheduler_),
       closing_timer_(loop_, [this] { end_closing_sessions(); }),
+      login_task_(scheduler_.start_task([this] { answer_login_calls(); })),
       orphan_task_(scheduler_.start_task([this] { answer_orphan_requests(); })),
       abandonment_task_(scheduler_.start_task([this] { close_abandoned_sessions(); })),
       expiry_task_(scheduler_.start_task([this] { expire_outcomes(); })) {
@@ -100,12 +102,8 @@ SessionServer::~SessionServer() {
 void SessionServer::handle_message(ClientId client_id, ClientMessage message) {
   std::visit(Overloaded{
                  [&](Request& request) { handle_request(client_id, std::move(request)); },
-                 [&](const SaltRequest& request) {
-                   const scram::Verifier verifier = get_user_verifier(options_, request.user);
-                   send_message(client_id, SaltReply{request.call_id, verifier.salt,
-                                                     verifier.iteration_count});
-                 },
-                 [&](const OpenRequest& request) { handle_open(client_id, request); },
+                 [&](SaltRequest& request) { queue_login_call({client_id, std::move(request)}); },
+                 [&](OpenRequest& request) { queue_login_call({client_id, std::move(request)}); },
                  [&](const CancelRequest& request) {
                    handle_cancel(client_id, request);
                    send_message(client_id, CallCompletion{request.call_id});
@@ -120,18 +118,40 @@ void SessionServer::handle_message(ClientId client_id, ClientMessage message) {
              message);
 }
 
-void SessionServer::handle_open(ClientId client_id, const OpenRequest& request) {
+void SessionServer::queue_login_call(LoginCall call) {
+  login_calls_.push_back(std::move(call));
+  login_call_queued_.notify_all();
+}
+
+void SessionServer::answer_login_calls() {
+  while (true) {
+    login_call_queued_.wait_until([this] { return !login_calls_.empty(); });
+    const LoginCall call = std::move(login_calls_.front());
+    login_calls_.pop_front();
+    std::visit([&](const auto& request) { answer_login_call(call.client_id, request); },
+               call.request);
+    scheduler_.yield_if_due();
+  }
+}
+
+void SessionServer::answer_login_call(ClientId client_id, const SaltRequest& request) {
+  const scram::Verifier verifier = read_login_role(options_, environment_, request.user).verifier;
+  send_message(client_id, SaltReply{request.call_id, verifier.salt, verifier.iteration_count});
+}
+
+void SessionServer::answer_login_call(ClientId client_id, const OpenRequest& request) {
+  const LoginRole role = read_login_role(options_, environment_, request.user);
   OpenReply reply{.call_id = request.call_id};
   try {
-    const std::optional<std::string> signature = scram::verify_proof(
-        get_user_verifier(options_, request.user), request.auth_message, request.client_proof);
+    const std::optional<std::string> signature =
+        scram::verify_proof(role.verifier, request.auth_message, request.client_proof);
     const Session* session = sessions_.find_by_open_call({client_id, request.call_id});
-    if (!signature || (session != nullptr && session->identity->user_name != request.user)) {
+    if (!signature || (session != nullptr && session->identity->role_id != role.definition.id)) {
       throw_sql_error(sqlstate::kInvalidPassword,
                       fmt::format("password authentication failed for user \"{}\"", request.user));
     }
     reply.server_signature = *signature;
-    if (session == nullptr) session = &open_session(client_id, request);
+    if (session == nullptr) session = &open_session(client_id, request, role.definition);
     reply.token = session->identity->token;
     reply.payload = make_login_payload(*session);
   } catch (const SqlException& exception) {
@@ -140,14 +160,19 @@ void SessionServer::handle_open(ClientId client_id, const OpenRequest& request) 
   send_message(client_id, std::move(reply));
 }
 
-Session& SessionServer::open_session(ClientId client_id, const OpenRequest& request) {
+Session& SessionServer::open_session(ClientId client_id, const OpenRequest& request,
+                                     const sql::RoleDefinition& role) {
+  if (!role.can_log_in) {
+    throw_sql_error(sqlstate::kInvalidAuthorizationSpecification,
+                    fmt::format("role \"{}\" is not permitted to log in", role.name));
+  }
   if (sessions_.get_session_count() >= options_.limits.max_session_count) {
     throw_sql_error(
         sqlstate::kTooManyConnections,
         fmt::format("too many sessions: max_sessions is {}", options_.limits.max_session_count));
   }
   auto session = std::make_unique<Session>(environment_.transactions, sessions_.allocate_id());
-  initialize_session(*session, client_id, request, environment_.random);
+  initialize_session(*session, client_id, request, role, environment_.random);
   session->request_start_time = loop_.get_time();
   mirror_.announce_session(*session);
   return sessions_.insert_session(std::move(session));
@@ -217,11 +242,11 @@ void SessionServer::cancel_request(Session& session,
   mirror_.mark_changed(session);
 }
 
-bool SessionServer::signal_session(const Session& sender, SessionId session_id,
-                                   sql::SessionSignal signal) {
+bool SessionServer::signal_session(const Session& sender, bool is_administrator,
+                                   SessionId session_id, sql::SessionSignal signal) {
   Session* session = sessions_.find_by_id(session_id);
   if (session == nullptr) return false;
-  if (session->identity->user_name != sender.identity->user_name) {
+  if (!is_administrator && session->identity->role_id != sender.identity->role_id) {
     throw_sql_error(sqlstate::kInsufficientPrivilege,
                     fmt::format("process {} belongs to another user", to_integer(session_id)));
   }

@@ -9,6 +9,7 @@
 #include "engine/engine.h"
 #include "engine/session_mirror.h"
 #include "engine/session_table.h"
+#include "sql/catalog/definitions.h"
 
 namespace holdfast {
 
@@ -23,7 +24,8 @@ class SessionServer {
   void handle_message(ClientId client_id, ClientMessage message);
   void set_client_connected(ClientId client_id, bool is_connected);
   // Called from the task of `sender`. See SessionServices::signal_session().
-  bool signal_session(const Session& sender, SessionId session_id, sql::SessionSignal signal);
+  bool signal_session(const Session& sender, bool is_administrator, SessionId session_id,
+                      sql::SessionSignal signal);
 
  private:
   struct OrphanRequest {
@@ -33,8 +35,17 @@ class SessionServer {
     bool is_terminated = false;  // By pg_terminate_backend().
   };
 
-  void handle_open(ClientId client_id, const OpenRequest& request);
-  Session& open_session(ClientId client_id, const OpenRequest& request);
+  struct LoginCall {
+    ClientId client_id;
+    std::variant<SaltRequest, OpenRequest> request;
+  };
+
+  void queue_login_call(LoginCall call);
+  void answer_login_calls();
+  void answer_login_call(ClientId client_id, const SaltRequest& request);
+  void answer_login_call(ClientId client_id, const OpenRequest& request);
+  Session& open_session(ClientId client_id, const OpenRequest& request,
+                        const sql::RoleDefinition& role);
   void handle_request(ClientId client_id, Request request);
   void handle_cancel(ClientId client_id, const CancelRequest& request);
   void cancel_request(Session& session, std::optional<SequenceNumber> expected_number);
@@ -69,10 +80,13 @@ class SessionServer {
   Signal client_disconnected_;
   std::deque<OrphanRequest> orphan_requests_;  // Their sessions are unknown.
   Signal orphan_request_queued_;
+  std::deque<LoginCall> login_calls_;  // A task answers them, because reading a role may suspend.
+  Signal login_call_queued_;
   std::vector<SessionId> closing_session_ids_;  // Their tasks have returned.
   Timer closing_timer_;
   // The latest session task that returned. The next one frees it while it is in the CPU cache.
   Task finished_task_;
+  Task login_task_;
   Task orphan_task_;
   Task abandonment_task_;
   Task expiry_task_;

@@ -36,7 +36,8 @@ EngineOptions make_engine_options(const NodeOptions& options) {
   EngineOptions engine_options;
   engine_options.limits = options.limits;
   engine_options.database_name = options.replica.pair_name;
-  engine_options.users[options.user] =
+  engine_options.initial_role_name = options.user;
+  engine_options.initial_role_verifier =
       scram::make_verifier(options.password, mock.salt, mock.iteration_count);
   return engine_options;
 }

@@ -76,9 +76,7 @@ std::string_view take_attribute(std::string_view& input, char name) {
 
 }  // namespace
 
-Verifier make_verifier(std::string_view password, Random& random) {
-  return make_verifier(password, generate_bytes(random, kSaltSize), kDefaultIterationCount);
-}
+std::string generate_salt(Random& random) { return generate_bytes(random, kSaltSize); }
 
 Verifier make_verifier(std::string_view password, std::string_view salt,
                        std::uint32_t iteration_count) {

@@ -30,9 +30,9 @@ struct Verifier {
 
 // The node's side.
 
+std::string generate_salt(Random& random);
 // Applies SASLprep, and like PostgreSQL uses the raw bytes if that fails. Runs PBKDF2, which takes
 // milliseconds.
-Verifier make_verifier(std::string_view password, Random& random);
 Verifier make_verifier(std::string_view password, std::string_view salt,
                        std::uint32_t iteration_count);
 // Returns a verifier for an unknown user. It depends only on the arguments, its salt looks like a

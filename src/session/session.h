@@ -25,8 +25,9 @@ struct SessionEnvironment {
   std::size_t statement_memory_limit;
   // Schedules the session's changes for the frame that is being built.
   std::function<void(Session&)> mark_changed;
-  // See SessionServices::signal_session().
-  std::function<bool(const Session& sender, SessionId, sql::SessionSignal)> signal_session;
+  // See SessionServices::signal_session(). An administrator may signal the sessions of any role.
+  std::function<bool(const Session& sender, bool is_administrator, SessionId, sql::SessionSignal)>
+      signal_session;
   RequestStatistics statistics;
 };
 

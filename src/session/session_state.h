@@ -16,6 +16,7 @@
 #include "session/reply_buffer.h"
 #include "session/settings.h"
 #include "session/statement_pool.h"
+#include "sql/privilege.h"
 #include "sql/sql_processor.h"
 #include "txn/write_set.h"
 
@@ -25,6 +26,7 @@ struct SessionIdentity {
   SessionToken token;
   SessionToken token_hash;  // Stands for the token on disk.
   std::uint32_t secret_key;
+  sql::RoleId role_id;
   std::string user_name;
   // Identifies the OpenRequest, which may be repeated.
   std::pair<ClientId, CallId> open_call;

@@ -3,6 +3,7 @@
 #include "session/reply_writer.h"
 #include "session/setting_definitions.h"
 #include "session/transaction_block.h"
+#include "sql/catalog/authorizer.h"
 
 namespace holdfast {
 namespace {
@@ -60,6 +61,7 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
           session.get_settings().format.copy_with_time(session.transaction->start_time)),
       context_{.access = access_,
                .session = *this,
+               .authorizer = environment.sql.get_authorizer(),
                .random = environment.random,
                .loop = environment.transactions.scheduler.get_loop(),
                .format_settings = format_settings_,
@@ -70,6 +72,7 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
                    session.transaction->isolation_level != sql::IsolationLevel::kSerializable,
                .transaction_time = session.transaction->start_time,
                .statement_time = session.progress->arrival_time,
+               .role_id = session.identity->role_id,
                .user_name = session.identity->user_name,
                .database_name = environment.database_name,
                .memory_limit = environment.statement_memory_limit} {}
@@ -170,7 +173,7 @@ void StatementScope::release_all_advisory_locks() {
 }
 
 bool StatementScope::signal_session(SessionId session_id, sql::SessionSignal signal) {
-  return environment_.signal_session(session_, session_id, signal);
+  return environment_.signal_session(session_, sql::is_administrator(context_), session_id, signal);
 }
 
 void StatementScope::send_notice(std::string_view severity, const SqlError& notice) {

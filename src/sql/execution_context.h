@@ -9,6 +9,7 @@
 #include "common/event_loop.h"
 #include "common/random.h"
 #include "common/sql_error.h"
+#include "sql/privilege.h"
 #include "sql/session_command.h"
 #include "txn/data_access.h"
 
@@ -58,19 +59,21 @@ class SessionServices {
   virtual void release_all_advisory_locks() = 0;
 
   // Takes effect at once. Returns false if there is no such session, and throws 42501 if it belongs
-  // to another user.
+  // to another role and this one is not an administrator.
   virtual bool signal_session(SessionId session_id, SessionSignal signal) = 0;
 
   // `severity` is "NOTICE" or "WARNING".
   virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;
 };
 
+class Authorizer;
 struct FormatSettings;  // Defined in sql/types: the time zone and other output settings.
 
 // Everything that one execution of a statement may use.
 struct ExecutionContext {
   DataAccess& access;
   SessionServices& session;
+  Authorizer& authorizer;
   Random& random;
   EventLoop& loop;  // For clock_timestamp() only.
   const FormatSettings& format_settings;
@@ -80,6 +83,7 @@ struct ExecutionContext {
   bool locks_read_tables = concurrency_mode == ConcurrencyMode::kTwoPhaseLocking;
   WallTime transaction_time;
   WallTime statement_time;
+  RoleId role_id;
   std::string_view user_name;
   std::string_view database_name;
   // Bytes that sorts, hash tables and other buffers of the statement may use; beyond it, 53200.

@@ -8,6 +8,7 @@
 #include "common/encoding.h"
 #include "sql/cache/plan_cache.h"
 #include "sql/cache/statement_cache.h"
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/copy/copy_from.h"
 #include "sql/copy/copy_to.h"
@@ -57,8 +58,8 @@ std::shared_ptr<const StatementDescription> describe_utility(
                            .copy_format = copy_format});
 }
 
-// Takes the table locks of `plan`. Returns false if it must be replaced because the catalog
-// changed.
+// Checks the privileges of `plan` and takes its table locks. Returns false if it must be replaced
+// because the catalog changed.
 bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is_resumed,
                  ExecutionContext& context) {
   if (syntax.has_write_or_lock && context.is_read_only) {
@@ -72,6 +73,7 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
             "cannot execute {} in a read-only transaction",
             has_nested_write ? "SELECT" : get_command_names(statement_plan.command).write_name));
   }
+  check_all_privileges(context, plan.get_plan().required_privileges);
   if (!syntax.has_write_or_lock && !context.locks_read_tables) return true;
   DataAccess& access = context.access;
   for (const TableLock& lock : plan.get_plan().table_locks) {
@@ -132,7 +134,8 @@ SqlProcessor::SqlProcessor(TransactionManager& transactions, const ProcessorOpti
           ParseResources{transactions.scheduler, transactions.memory_budget,
                          options.statement_memory_limit},
           options.cache_capacity_bytes / 2, statistics_)),
-      plans_(std::make_unique<PlanCache>(options.cache_capacity_bytes / 2, statistics_)) {}
+      plans_(std::make_unique<PlanCache>(options.cache_capacity_bytes / 2, statistics_)),
+      authorizer_(std::make_unique<Authorizer>(options.initial_role_name)) {}
 
 SqlProcessor::~SqlProcessor() = default;
 
@@ -238,6 +241,7 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
 
   ExecutionResult result;
   if (explain != nullptr) {
+    check_all_privileges(context, plan.required_privileges);
     result = run_explain(bound, explain->is_analyze, explain_plan(plan, *explain), context, sink);
   } else if (const auto* copy = std::get_if<ast::CopyTo>(&syntax.node)) {
     if (!plan.columns) throw_unsupported("COPY of a statement without a RETURNING clause");

@@ -100,6 +100,7 @@ struct CacheStatistics {
 struct ProcessorOptions {
   std::size_t cache_capacity_bytes = std::size_t{128} << 20;
   std::size_t statement_memory_limit = std::size_t{1} << 30;  // For the syntax trees of one script.
+  std::string initial_role_name = "holdfast";
 };
 
 // The entry point of the SQL layer. It holds only caches, so a node that becomes primary needs
@@ -112,6 +113,7 @@ class SqlProcessor {
   ~SqlProcessor();
 
   [[nodiscard]] CacheStatistics get_cache_statistics() const;
+  [[nodiscard]] Authorizer& get_authorizer() const { return *authorizer_; }
 
   // Splits and parses `text`, which is valid UTF-8. Cached, also across differences in literals.
   // Suspends for a large text.
@@ -166,6 +168,7 @@ class SqlProcessor {
   CacheStatistics statistics_;
   std::unique_ptr<StatementCache> statements_;
   std::unique_ptr<PlanCache> plans_;
+  std::unique_ptr<Authorizer> authorizer_;
 };
 
 }  // namespace holdfast::sql

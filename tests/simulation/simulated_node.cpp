@@ -12,7 +12,8 @@ EngineOptions make_engine_options() {
   static const scram::Verifier verifier = scram::make_verifier(kPassword, "simulated salt", 1);
   // Sessions outlive every simulated cut, so only a recovery may end one.
   return {.database_name = kPairName,
-          .users = {{kUserName, verifier}},
+          .initial_role_name = kUserName,
+          .initial_role_verifier = verifier,
           .session_grace_period = std::chrono::hours(1)};
 }
 

@@ -170,6 +170,8 @@ struct BoundStatement {
   std::vector<BoundCtePtr> ctes;
   std::vector<SlotDescription> slots;
   std::vector<TableLock> table_locks;
+  // A view reads its tables with the privileges of their owner, so those are not listed.
+  PrivilegesByRelation required_privileges;
   std::vector<ViewDependency> named_relations;  // Not those that only its views name.
 
   Slot allocate_slot(SlotDescription description = {});

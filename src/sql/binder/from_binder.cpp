@@ -133,7 +133,7 @@ ScopeRelation bind_node(Scope& scope, const ast::TableReference& node, const ast
       return bind_cte_reference(scope, *owner, entry, name, node.name.location);
     }
   }
-  const TablePtr table = resolve_table(scope, node.name, LockMode::kAccessShare);
+  const TablePtr table = resolve_table(scope, node.name, LockMode::kAccessShare, kSelectPrivilege);
   ScopeRelation relation = table->kind == RelationKind::kView
                                ? bind_view(scope, *table, name)
                                : bind_table(scope, table, alias.name);
@@ -346,11 +346,13 @@ ScopeRelation bind_table(Scope& scope, const TablePtr& table, std::string_view a
   return relation;
 }
 
-TablePtr resolve_table(Scope& scope, const ast::RelationName& name, LockMode mode) {
+TablePtr resolve_table(Scope& scope, const ast::RelationName& name, LockMode mode,
+                       PrivilegeSet privileges) {
   TablePtr table = scope.state.context.catalog.get_table(name);
   if (table->kind == RelationKind::kVirtualTable) return table;
   BoundStatement& statement = scope.state.statement;
   require_table_lock(statement, table->id, mode);
+  if (scope.view == nullptr) statement.required_privileges[table->id] |= privileges;
   if (scope.view == nullptr &&
       std::ranges::count(statement.named_relations, table->id, &ViewDependency::table_id) == 0) {
     statement.named_relations.push_back(

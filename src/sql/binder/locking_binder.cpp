@@ -45,6 +45,7 @@ void lock_relation(BoundStatement& statement, Relation& relation, RowLock lock) 
                    }
                    node.lock = merge_locks(node.lock, lock);
                    require_table_lock(statement, node.table->id, LockMode::kRowShare);
+                   statement.required_privileges[node.table->id] |= kUpdatePrivilege;
                  },
                  [&](QueryRelation& node) {
                    check_lockable(*node.query, lock.mode);

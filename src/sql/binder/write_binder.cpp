@@ -17,14 +17,30 @@
 namespace holdfast::sql {
 namespace {
 
-TablePtr resolve_target_table(Scope& scope, const ast::RelationName& name) {
-  TablePtr table = resolve_table(scope, name, LockMode::kRowExclusive);
+TablePtr resolve_target_table(Scope& scope, const ast::RelationName& name,
+                              PrivilegeSet privileges) {
+  TablePtr table = resolve_table(scope, name, LockMode::kRowExclusive, privileges);
   if (table->kind == RelationKind::kView) throw_unsupported("writing to a view");
   if (table->kind == RelationKind::kVirtualTable) {
     throw_sql_error(sqlstate::kInsufficientPrivilege,
                     fmt::format("permission denied for table {}", table->name));
   }
   return table;
+}
+
+PrivilegeSet get_required_privileges(const ast::Insert& node) {
+  if (node.on_conflict && node.on_conflict->is_update) {
+    return kInsertPrivilege | kUpdatePrivilege | kSelectPrivilege;
+  }
+  return node.returning.empty() ? kInsertPrivilege : kInsertPrivilege | kSelectPrivilege;
+}
+
+PrivilegeSet get_required_privileges(const ast::Update& /*node*/) {
+  return kUpdatePrivilege | kSelectPrivilege;
+}
+
+PrivilegeSet get_required_privileges(const ast::Delete& /*node*/) {
+  return kDeletePrivilege | kSelectPrivilege;
 }
 
 const ColumnDefinition& resolve_target_column(const TableDefinition& table,
@@ -95,7 +111,7 @@ LockMode get_upsert_lock_mode(const TableDefinition& table,
 // Binds the target, FROM and WHERE of UPDATE or DELETE. The target is first in scope.relations.
 template <typename Node>
 TableRelation& bind_target_rows(Scope& scope, const Node& node) {
-  const TablePtr table = resolve_target_table(scope, node.table);
+  const TablePtr table = resolve_target_table(scope, node.table, get_required_privileges(node));
   scope.relations.push_back(bind_table(scope, table, node.alias));
   scope.from_names.push_back(table->name);
   scope.relations.front().is_referenceable = false;
@@ -114,7 +130,7 @@ class InsertBinder {
       : scope_(scope),
         state_(scope.state),
         node_(node),
-        table_(resolve_target_table(scope, node.table)) {}
+        table_(resolve_target_table(scope, node.table, get_required_privileges(node))) {}
 
   void bind_insert() {
     resolve_columns();

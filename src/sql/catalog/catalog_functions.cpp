@@ -151,12 +151,6 @@ Value is_type_visible(Arguments arguments, const CallContext& /*context*/) {
   return type != nullptr ? Value::from_bool(true) : Value();
 }
 
-Value get_role_name(Arguments arguments, const CallContext& context) {
-  const std::int64_t oid = arguments[0].get_integer();
-  if (oid == kOwnerRoleOid) return Value::from_string(context.execution->user_name);
-  return Value::from_string(fmt::format("unknown (OID={})", oid));
-}
-
 // A pg_node_tree value already holds SQL text.
 Value get_expression_text(Arguments arguments, const CallContext& /*context*/) {
   const std::string_view text = arguments[0].get_string();
@@ -267,7 +261,6 @@ FunctionTable make_catalog_functions() {
               {"to_regclass", {kText}, kRegclass, find_regclass, kStable},
               {"pg_table_is_visible", {kOid}, kBool, is_table_visible, kStable},
               {"pg_type_is_visible", {kOid}, kBool, is_type_visible, kStable},
-              {"pg_get_userbyid", {kOid}, kName, get_role_name, kStable},
               {"pg_get_expr", {kPgNodeTree, kOid}, kText, get_expression_text, kStable},
               {"pg_get_expr", {kPgNodeTree, kOid, kBool}, kText, get_expression_text, kStable},
               {"pg_get_indexdef", {kOid}, kText, get_index_definition, kStable},

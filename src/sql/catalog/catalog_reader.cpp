@@ -12,9 +12,20 @@ RelationEntry make_virtual_entry(const TableDefinition& table) {
   return {table.kind, table.id, table.id, table.name};
 }
 
-std::optional<RelationEntry> decode_entry(const std::optional<std::string>& value) {
+template <typename Value = RelationEntry>
+std::optional<Value> decode_entry(const std::optional<std::string>& value) {
   if (!value) return std::nullopt;
-  return decode_value<RelationEntry>(*value);
+  return decode_value<Value>(*value);
+}
+
+template <typename Value>
+std::vector<Value> list_values(DataAccess& access, const std::string& key_prefix, ReadMode mode) {
+  std::vector<Value> values;
+  Scanner scanner(access, kCatalogTree, make_prefix_range(key_prefix), ScanDirection::kForward,
+                  mode);
+  while (const Entry* entry = scanner.read_next())
+    values.push_back(decode_value<Value>(entry->value));
+  return values;
 }
 
 template <typename Definition>
@@ -98,13 +109,19 @@ std::vector<TablePtr> CatalogReader::list_tables() {
 }
 
 std::vector<RelationEntry> CatalogReader::list_relations() {
-  std::vector<RelationEntry> relations;
-  Scanner scanner(access_, kCatalogTree, make_prefix_range(make_name_key("")),
-                  ScanDirection::kForward, mode_);
-  while (const Entry* entry = scanner.read_next()) {
-    relations.push_back(decode_value<RelationEntry>(entry->value));
-  }
-  return relations;
+  return list_values<RelationEntry>(access_, make_name_key(""), mode_);
+}
+
+std::optional<RoleDefinition> CatalogReader::find_role(std::string_view name) {
+  return decode_entry<RoleDefinition>(read_value(make_role_key(name)));
+}
+
+std::vector<RoleDefinition> CatalogReader::list_roles() {
+  return list_values<RoleDefinition>(access_, make_role_key(""), mode_);
+}
+
+RoleId CatalogReader::get_schema_owner_id() {
+  return decode_entry<RoleId>(read_value(std::string(kSchemaOwnerKey))).value_or(kInitialRoleId);
 }
 
 void throw_undefined_relation(const ast::RelationName& name) {

@@ -69,6 +69,11 @@ class CatalogReader {
   // Returns the relations of the schema public in name order. The read set does not cover this.
   std::vector<RelationEntry> list_relations();
 
+  // These two know only stored roles; see Authorizer. The read set does not cover the list.
+  std::optional<RoleDefinition> find_role(std::string_view name);
+  std::vector<RoleDefinition> list_roles();
+  RoleId get_schema_owner_id();
+
   [[nodiscard]] const CatalogReadSet& get_read_set() const { return read_set_; }
 
  private:

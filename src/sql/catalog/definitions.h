@@ -17,6 +17,7 @@
 
 #include "common/ids.h"
 #include "sql/parser/ast_ddl.h"
+#include "sql/privilege.h"
 #include "sql/types/value.h"
 
 namespace holdfast::sql {
@@ -165,6 +166,18 @@ struct SequenceDefinition {
   ColumnNumber owner_column_number = 0;
   bool is_identity = false;  // Part of an identity column, and so not droppable by itself.
   std::string comment;
+};
+
+// The name of the RoleDefinition that holds the privileges of PUBLIC.
+inline constexpr std::string_view kPublicRoleName = "public";
+
+struct RoleDefinition {
+  RoleId id{};
+  std::string name;
+  bool can_log_in = false;
+  bool is_administrator = false;
+  std::string verifier;             // In PostgreSQL's text form. Empty: no password is valid.
+  PrivilegesByRelation privileges;  // May name relations that have been dropped.
 };
 
 // Returns "table", "index", "sequence" or "view".

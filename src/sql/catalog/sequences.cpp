@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
 
 namespace holdfast::sql {
@@ -46,6 +47,10 @@ SequenceDefinition read_sequence(ObjectId id, DataAccess& access) {
 
 std::int64_t advance_sequence(const SequenceDefinition& sequence, ExecutionContext& context) {
   check_writable(context, "nextval");
+  // A role that may insert into a table needs no grant for the table's serial columns.
+  if (!has_any_privilege(context, sequence.owner_table_id, kInsertPrivilege)) {
+    check_any_privilege(context, sequence.id, kUsagePrivilege | kUpdatePrivilege);
+  }
   const std::optional<std::int64_t> last_value = context.access.get_counter(sequence.counter_id);
   const std::int64_t value =
       last_value
@@ -59,6 +64,7 @@ std::int64_t advance_sequence(const SequenceDefinition& sequence, ExecutionConte
 void set_sequence_position(const SequenceDefinition& sequence, std::int64_t value, bool is_called,
                            ExecutionContext& context) {
   check_writable(context, "setval");
+  check_any_privilege(context, sequence.id, kUpdatePrivilege);
   if (value < sequence.minimum || value > sequence.maximum) {
     throw_sql_error(sqlstate::kNumericValueOutOfRange,
                     fmt::format("setval: value {} is out of bounds for sequence \"{}\" ({}..{})",

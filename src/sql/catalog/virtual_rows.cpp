@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/definition_text.h"
 #include "sql/types/type_info.h"
 
@@ -125,7 +126,7 @@ void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefini
   scan.emit_row({{"oid", entry.id},
                  {"relname", entry.name},
                  {"relnamespace", is_virtual ? kCatalogSchemaOid : kPublicSchemaOid},
-                 {"relowner", kOwnerRoleOid},
+                 {"relowner", is_virtual ? kInitialRoleId : scan.catalog.get_schema_owner_id()},
                  {"relam", is_table                             ? kHeapAccessMethodOid
                            : entry.kind == RelationKind::kIndex ? kBtreeAccessMethodOid
                                                                 : 0},
@@ -230,7 +231,7 @@ void generate_pg_collation(VirtualScan& scan) {
     scan.emit_row({{"oid", oid},
                    {"collname", name},
                    {"collnamespace", kCatalogSchemaOid},
-                   {"collowner", kOwnerRoleOid},
+                   {"collowner", kInitialRoleId},
                    {"collprovider", oid == kDefaultCollationOid ? "d" : "c"},
                    {"collisdeterministic", true},
                    {"collencoding", -1}});
@@ -273,7 +274,7 @@ void generate_pg_constraint(VirtualScan& scan) {
 void generate_pg_database(VirtualScan& scan) {
   scan.emit_row({{"oid", kDatabaseOid},
                  {"datname", scan.context.database_name},
-                 {"datdba", kOwnerRoleOid},
+                 {"datdba", kInitialRoleId},
                  {"encoding", kUtf8Encoding},
                  {"datlocprovider", "c"},
                  {"datallowconn", true},
@@ -365,17 +366,21 @@ void generate_pg_indexes(VirtualScan& scan) {
 
 void generate_pg_namespace(VirtualScan& scan) {
   scan.emit_row(
-      {{"oid", kCatalogSchemaOid}, {"nspname", kCatalogSchema}, {"nspowner", kOwnerRoleOid}});
-  scan.emit_row(
-      {{"oid", kPublicSchemaOid}, {"nspname", kPublicSchema}, {"nspowner", kOwnerRoleOid}});
+      {{"oid", kCatalogSchemaOid}, {"nspname", kCatalogSchema}, {"nspowner", kInitialRoleId}});
+  scan.emit_row({{"oid", kPublicSchemaOid},
+                 {"nspname", kPublicSchema},
+                 {"nspowner", scan.catalog.get_schema_owner_id()}});
 }
 
 void generate_pg_roles(VirtualScan& scan) {
-  scan.emit_row({{"oid", kOwnerRoleOid},
-                 {"rolname", scan.context.user_name},
-                 {"rolinherit", true},
-                 {"rolcanlogin", true},
-                 {"rolconnlimit", -1}});
+  for (const RoleDefinition& role : scan.context.authorizer.list_roles(scan.catalog)) {
+    scan.emit_row({{"oid", role.id},
+                   {"rolname", role.name},
+                   {"rolsuper", role.is_administrator},
+                   {"rolinherit", true},
+                   {"rolcanlogin", role.can_log_in},
+                   {"rolconnlimit", -1}});
+  }
 }
 
 void generate_pg_sequence(VirtualScan& scan) {
@@ -399,13 +404,17 @@ void generate_pg_settings(VirtualScan& scan) {
 }
 
 void generate_pg_tables(VirtualScan& scan) {
+  const Authorizer& authorizer = scan.context.authorizer;
+  const RoleDefinition owner = authorizer.get_schema_owner(scan.catalog);
   for (const TablePtr& table : list_all_tables(scan)) {
     if (table->kind == RelationKind::kView) continue;
-    scan.emit_row({{"schemaname", table->get_schema_name()},
-                   {"tablename", table->name},
-                   {"tableowner", scan.context.user_name},
-                   {"hasindexes", !table->indexes.empty()},
-                   {"hastriggers", has_triggers(*table)}});
+    scan.emit_row(
+        {{"schemaname", table->get_schema_name()},
+         {"tablename", table->name},
+         {"tableowner",
+          (table->kind == RelationKind::kTable ? owner : authorizer.get_initial_role()).name},
+         {"hasindexes", !table->indexes.empty()},
+         {"hastriggers", has_triggers(*table)}});
   }
 }
 
@@ -416,7 +425,7 @@ void generate_pg_type(VirtualScan& scan) {
     scan.emit_row({{"oid", type.id},
                    {"typname", type.name},
                    {"typnamespace", kCatalogSchemaOid},
-                   {"typowner", kOwnerRoleOid},
+                   {"typowner", kInitialRoleId},
                    {"typlen", type.length},
                    {"typtype", is_pseudo ? "p" : "b"},
                    {"typcategory", std::string(1, to_integer(type.category))},
@@ -432,11 +441,12 @@ void generate_pg_type(VirtualScan& scan) {
 }
 
 void generate_pg_views(VirtualScan& scan) {
+  const RoleDefinition owner = scan.context.authorizer.get_schema_owner(scan.catalog);
   for (const TablePtr& view : scan.catalog.list_tables()) {
     if (view->kind != RelationKind::kView) continue;
     scan.emit_row({{"schemaname", kPublicSchema},
                    {"viewname", view->name},
-                   {"viewowner", scan.context.user_name},
+                   {"viewowner", owner.name},
                    {"definition", view->view_query}});
   }
 }

@@ -14,8 +14,6 @@ namespace holdfast::sql {
 
 inline constexpr std::int64_t kCatalogSchemaOid = 11;
 inline constexpr std::int64_t kPublicSchemaOid = 2200;
-// The only role that pg_catalog shows. It has the session's user name and owns everything.
-inline constexpr std::int64_t kOwnerRoleOid = 10;
 // array_in, the only function that has an OID. Drivers recognize array types by it.
 inline constexpr std::int64_t kArrayInputFunctionOid = 750;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/encoding.h"
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/copy/copy_reader.h"
 #include "sql/copy/input_advice.h"
@@ -51,6 +52,7 @@ TablePtr resolve_table(const ast::CopyFrom& statement, CatalogReader& catalog,
         fmt::format("cannot copy to {} \"{}\"",
                     table->kind == RelationKind::kView ? "view" : "system catalog", table->name));
   }
+  check_any_privilege(context, table->id, kInsertPrivilege);
   return table;
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/authorizer.h"
+
 namespace holdfast::sql {
 
 CatalogReader& CatalogEditor::open_reader() {
@@ -27,6 +29,7 @@ std::optional<RelationEntry> CatalogEditor::lock_relation(const ast::RelationNam
       throw_sql_error(sqlstate::kInsufficientPrivilege,
                       fmt::format("permission denied: \"{}\" is a system catalog", name.name));
     }
+    if (required_privileges_) check_any_privilege(context_, entry->table_id, *required_privileges_);
     if (!lock_table(get_access(), entry->table_id, mode, policy)) {
       throw_sql_error(sqlstate::kLockNotAvailable,
                       fmt::format("could not obtain lock on relation \"{}\"", name.name));

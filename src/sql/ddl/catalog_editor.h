@@ -31,6 +31,8 @@ class CatalogEditor {
   // Flushes the changes, then calls read_catalog_under_locks().
   void bind_under_locks(const std::function<void(const BindingContext&)>& bind_and_lock);
 
+  // From now on, lock_relation() throws 42501 unless the role has one of `privileges`.
+  void require_any_privilege(PrivilegeSet privileges) { required_privileges_ = privileges; }
   // Locks the relation that `name` refers to once the lock is granted; for an index, its table.
   // Returns nothing if there is none. Throws 42501 for a virtual table and 55P03 with kNoWait.
   std::optional<RelationEntry> lock_relation(const ast::RelationName& name, LockMode mode,
@@ -76,6 +78,7 @@ class CatalogEditor {
   ObjectId register_relation(const std::string& name, RelationKind kind);
 
   ExecutionContext& context_;
+  std::optional<PrivilegeSet> required_privileges_;
   std::optional<CatalogReader> reader_;
   std::map<ObjectId, EditedDefinition> definitions_by_id_;
 };

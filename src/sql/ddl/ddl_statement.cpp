@@ -6,10 +6,12 @@
 #include <set>
 
 #include "common/overloaded.h"
+#include "sql/catalog/authorizer.h"
 #include "sql/ddl/alter_table.h"
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/indexes.h"
+#include "sql/ddl/role_ddl.h"
 #include "sql/ddl/sequence_ddl.h"
 
 namespace holdfast::sql {
@@ -34,9 +36,46 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
           [](const ast::AlterTable& alter) { return kAlterTags[to_integer(alter.kind)]; },
           [](const ast::Rename& rename) { return kAlterTags[to_integer(rename.kind)]; },
           [](const ast::Comment&) { return "COMMENT"; },
+          [](const ast::CreateRole&) { return "CREATE ROLE"; },
+          [](const ast::AlterRole&) { return "ALTER ROLE"; },
+          [](const ast::DropRole&) { return "DROP ROLE"; },
+          [](const ast::Grant& grant) { return grant.is_revoke ? "REVOKE" : "GRANT"; },
+          [](const ast::SetSchemaOwner&) { return "ALTER SCHEMA"; },
           [](const ast::LockTable&) { return "LOCK TABLE"; },
           [](const ast::Vacuum& vacuum) { return vacuum.is_analyze_only ? "ANALYZE" : "VACUUM"; }},
       statement);
+}
+
+// Returns the privileges of which LOCK TABLE needs one.
+PrivilegeSet get_locking_privileges(LockMode mode) {
+  constexpr PrivilegeSet kWritePrivileges =
+      kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege;
+  if (mode == LockMode::kAccessShare) return kTablePrivileges;
+  return mode == LockMode::kRowExclusive ? kWritePrivileges | kInsertPrivilege : kWritePrivileges;
+}
+
+// Runs before any lock is taken, so that a refused statement blocks nobody.
+void authorize_statement(CatalogEditor& editor, const ast::DdlStatement& statement) {
+  const ExecutionContext& context = editor.get_context();
+  const auto throw_denied = [&](std::string detail) {
+    throw SqlException(
+        {.sqlstate = sqlstate::kInsufficientPrivilege,
+         .message = fmt::format("permission denied to execute {}", get_command_tag(statement)),
+         .detail = std::move(detail)});
+  };
+  const auto* truncate = std::get_if<ast::Truncate>(&statement);
+  if (std::holds_alternative<ast::CreateRole>(statement) ||
+      std::holds_alternative<ast::AlterRole>(statement) ||
+      std::holds_alternative<ast::DropRole>(statement) ||
+      std::holds_alternative<ast::SetSchemaOwner>(statement)) {
+    if (!is_administrator(context)) throw_denied("Only a role with SUPERUSER may do that.");
+  } else if (const auto* lock = std::get_if<ast::LockTable>(&statement)) {
+    editor.require_any_privilege(get_locking_privileges(lock->mode));
+  } else if (truncate != nullptr && !truncate->is_cascade && !truncate->is_restart_identity) {
+    editor.require_any_privilege(kTruncatePrivilege);
+  } else if (!std::holds_alternative<ast::Vacuum>(statement) && !is_owner(context)) {
+    throw_denied("Only the owner of schema public or a role with SUPERUSER may do that.");
+  }
 }
 
 // Locking a view also locks what it reads.
@@ -78,6 +117,7 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
         fmt::format("cannot execute {} in a read-only transaction", result.command_tag));
   }
   CatalogEditor editor(context);
+  authorize_statement(editor, statement);
   std::visit(Overloaded{[&](const ast::CreateTable& node) { create_table(editor, node); },
                         [&](const ast::CreateTableAs& node) {
                           result.row_count = create_table_as(editor, node);
@@ -89,9 +129,17 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
                         [&](const ast::AlterSequence& node) { alter_sequence(editor, node); },
                         [&](const ast::Drop& node) { drop_relations(editor, node); },
                         [&](const ast::Truncate& node) { truncate_tables(editor, node); },
-                        [&](const ast::AlterTable& node) { alter_table(editor, node); },
+                        [&](const ast::AlterTable& node) {
+                          alter_table(editor, node);
+                          warn_about_new_owners(editor, node);
+                        },
                         [&](const ast::Rename& node) { rename_object(editor, node); },
                         [&](const ast::Comment& node) { set_comment(editor, node); },
+                        [&](const ast::CreateRole& node) { create_role(editor, node); },
+                        [&](const ast::AlterRole& node) { alter_role(editor, node); },
+                        [&](const ast::DropRole& node) { drop_roles(editor, node); },
+                        [&](const ast::Grant& node) { change_privileges(editor, node); },
+                        [&](const ast::SetSchemaOwner& node) { set_schema_owner(editor, node); },
                         [&](const ast::LockTable& node) { lock_tables(editor, node); },
                         [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }},
              statement);

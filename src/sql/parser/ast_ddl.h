@@ -3,6 +3,7 @@
 // DDL nodes of the syntax tree. See ast.h for the conventions.
 
 #include "sql/parser/ast_query.h"
+#include "sql/parser/ast_roles.h"
 
 namespace holdfast::sql {
 
@@ -191,12 +192,13 @@ using AlterTableAction = std::variant<AddColumn, DropColumn, SetColumnType, SetC
                                       SetColumnNullability, AddIdentity, SetIdentity, DropIdentity,
                                       AddConstraint, DropConstraint, ValidateConstraint>;
 
-// Actions that cannot change a result, such as OWNER TO and SET (fillfactor), are left out.
+// Actions that cannot change a result, such as SET (fillfactor), are left out.
 struct AlterTable {
   RelationKind kind;  // ALTER TABLE, INDEX, SEQUENCE or VIEW.
   RelationName name;
   bool if_exists = false;
   std::vector<AlterTableAction> actions;
+  std::vector<RoleName> new_owners;  // OWNER TO, which has no effect.
 };
 
 struct Rename {
@@ -231,7 +233,8 @@ struct Vacuum {
 // The statements that ddl/ddl_statement.h runs.
 using DdlStatement =
     std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSequence, AlterSequence,
-                 Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum>;
+                 Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum, CreateRole,
+                 AlterRole, DropRole, Grant, SetSchemaOwner>;
 
 }  // namespace ast
 }  // namespace holdfast::sql

@@ -397,6 +397,7 @@ struct StatementPlan {
   std::vector<TypeId> literal_types;
 
   std::vector<TableLock> table_locks;  // One for each table and view, in order of first use.
+  PrivilegesByRelation required_privileges;
   std::vector<TableSize> table_sizes;  // For is_plan_outdated().
   // Set if `root` is a ScanNode under at most one LimitNode, and the statement has no CTE and no
   // subquery. Execution can then stop after any row and continue from that row's key.

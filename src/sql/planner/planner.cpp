@@ -95,6 +95,7 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
     plan->literal_types.push_back(literal.type_id);
   }
   plan->table_locks = statement.table_locks;
+  plan->required_privileges = statement.required_privileges;
   plan->table_sizes = std::move(state.table_sizes);
   plan->resumable_scan = find_resumable_scan(*plan);
   if (options.is_for_explain) {

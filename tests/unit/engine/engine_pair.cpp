@@ -21,7 +21,8 @@ EnginePair::EnginePair(std::uint64_t seed, EngineOptions options)
       seal_timer_(loop, [this] { seal_frame(); }),
       frame_sealed_(scheduler) {
   options.database_name = "test";
-  options.users["agent"] = scram::make_verifier("secret", kSalt, 1);
+  options.initial_role_name = "agent";
+  options.initial_role_verifier = scram::make_verifier("secret", kSalt, 1);
   create_state_ = make_engine_factory(scheduler, random_, std::move(options));
   run_task([&] { standby_ = std::make_unique<Node>(scheduler, create_state_); });
   take_over(EpochKind::kRecovery);

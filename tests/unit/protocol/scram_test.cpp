@@ -65,7 +65,7 @@ TEST(ScramTest, MockSaltIsStableAndLooksReal) {
   EXPECT_EQ(mock, make_mock_verifier("secret", "a"));
   EXPECT_NE(mock.salt, make_mock_verifier("secret", "b").salt);
   EXPECT_NE(mock.salt, make_mock_verifier("other", "a").salt);
-  EXPECT_EQ(mock.salt.size(), make_verifier("password", random).salt.size());
+  EXPECT_EQ(mock.salt.size(), generate_salt(random).size());
 }
 
 TEST(ScramTest, NormalizesPasswordsAndKeepsInvalidOnesRaw) {

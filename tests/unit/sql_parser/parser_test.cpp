@@ -96,7 +96,7 @@ TEST(ParserTest, NamesUnsupportedFeatures) {
   const std::pair<std::string, std::string> test_cases[] = {
       {"CREATE OR REPLACE FUNCTION f() RETURNS int AS '' LANGUAGE sql",
        "CREATE OR REPLACE FUNCTION"},
-      {"/* comment */ GRANT ALL ON t TO r", "GRANT"},
+      {"/* comment */ REASSIGN OWNED BY a TO b", "REASSIGN"},
       {"DROP MATERIALIZED VIEW v", "DROP MATERIALIZED VIEW"},
       {"MERGE INTO t USING s ON true WHEN MATCHED THEN DELETE", "MERGE"},
       {"LISTEN channel", "LISTEN"},

@@ -98,6 +98,12 @@ class Converter {
   [[nodiscard]] ast::RelationName convert_new_relation_name(const RangeVar& relation) const;
   [[nodiscard]] RelationKind convert_relation_kind(ObjectType type) const;
 
+  // roles.cpp
+  [[nodiscard]] std::optional<ast::DdlStatement> convert_role_statement(const Node& node) const;
+  [[nodiscard]] ast::Grant convert_grant(const GrantStmt& statement) const;
+  static ast::RoleName convert_role_name(const RoleSpec& role);
+  static std::vector<ast::RoleName> convert_role_names(const List* list);
+
   // session_statements.cpp
   std::optional<ast::SessionStatement> convert_session_statement(const Node& node);
 

@@ -154,7 +154,9 @@ ast::AlterTable Converter::convert_alter_table(const AlterTableStmt& statement) 
                             .name = convert_relation_name(*statement.relation),
                             .if_exists = statement.missing_ok};
   for (const AlterTableCmd* command : get_elements<AlterTableCmd>(statement.cmds)) {
-    if (auto action = convert_alter_action(*command)) {
+    if (command->subtype == AT_ChangeOwner) {
+      converted.new_owners.push_back(convert_role_name(*command->newowner));
+    } else if (auto action = convert_alter_action(*command)) {
       converted.actions.push_back(std::move(*action));
     }
   }
@@ -204,7 +206,6 @@ std::optional<ast::AlterTableAction> Converter::convert_alter_action(const Alter
       return ast::DropConstraint{name, command.missing_ok, is_cascade};
     case AT_ValidateConstraint:
       return ast::ValidateConstraint{name};
-    case AT_ChangeOwner:
     case AT_SetStatistics:
     case AT_SetOptions:
     case AT_ResetOptions:

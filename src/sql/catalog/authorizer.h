@@ -1,0 +1,64 @@
+#pragma once
+
+// Decides what a role may do. docs/security.md states the rules. Every check reads the latest
+// catalog, so a committed change applies to the next statement of any open transaction.
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <string>
+
+#include "sql/catalog/catalog_reader.h"
+
+namespace holdfast::sql {
+
+// What one role may do. A dropped role may do nothing.
+struct Authorization {
+  bool is_administrator = false;
+  bool is_owner = false;            // Of every relation. Also true for an administrator.
+  PrivilegesByRelation privileges;  // Including those of PUBLIC.
+
+  [[nodiscard]] PrivilegeSet get_privileges(ObjectId relation_id) const;
+};
+
+Authorization read_authorization(CatalogReader& catalog, const RoleDefinition& role);
+
+// Caches the authorizations of the roles that run statements, while the catalog is unchanged.
+class Authorizer {
+ public:
+  explicit Authorizer(std::string initial_role_name);
+
+  // Has no verifier, because the SQL layer needs none.
+  [[nodiscard]] const RoleDefinition& get_initial_role() const { return initial_role_; }
+  // These two include the initial role.
+  std::optional<RoleDefinition> find_role(CatalogReader& catalog, std::string_view name) const;
+  std::vector<RoleDefinition> list_roles(CatalogReader& catalog) const;
+  // Throws 42704 if there is no such role.
+  RoleDefinition get_role(CatalogReader& catalog, std::string_view name) const;
+  RoleDefinition get_schema_owner(CatalogReader& catalog) const;
+
+  // Returns the authorization of the statement's role. May suspend.
+  std::shared_ptr<const Authorization> get_authorization(const ExecutionContext& context);
+
+ private:
+  struct CachedAuthorization {
+    Authorization authorization;
+    CatalogReadSet read_set;
+  };
+
+  RoleDefinition initial_role_;
+  absl::flat_hash_map<RoleId, std::shared_ptr<const CachedAuthorization>> cache_by_role_;
+};
+
+// These concern the statement's role, and may suspend. The checks throw 42501.
+
+bool is_administrator(const ExecutionContext& context);
+bool is_owner(const ExecutionContext& context);
+// Returns whether the role has at least one of `privileges`.
+bool has_any_privilege(const ExecutionContext& context, ObjectId relation_id,
+                       PrivilegeSet privileges);
+void check_any_privilege(const ExecutionContext& context, ObjectId relation_id,
+                         PrivilegeSet privileges);
+void check_all_privileges(const ExecutionContext& context, const PrivilegesByRelation& privileges);
+
+}  // namespace holdfast::sql

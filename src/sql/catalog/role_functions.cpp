@@ -1,0 +1,78 @@
+#include "sql/catalog/role_functions.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "sql/catalog/authorizer.h"
+
+namespace holdfast::sql {
+namespace {
+
+Value get_role_name(Arguments arguments, const CallContext& context) {
+  const std::int64_t oid = arguments[0].get_integer();
+  CatalogReader catalog(*context.execution);
+  for (const RoleDefinition& role : context.execution->authorizer.list_roles(catalog)) {
+    if (std::cmp_equal(to_integer(role.id), oid)) return Value::from_string(role.name);
+  }
+  return Value::from_string(fmt::format("unknown (OID={})", oid));
+}
+
+Value evaluate_is_administrator(Arguments /*arguments*/, const CallContext& context) {
+  return Value::from_bool(is_administrator(*context.execution));
+}
+
+// Accepts a list such as "SELECT, insert".
+PrivilegeSet parse_privileges(const std::string& text, PrivilegeSet valid_privileges) {
+  PrivilegeSet privileges = 0;
+  for (const absl::string_view word : absl::StrSplit(text, ',')) {
+    const std::string name(absl::StripAsciiWhitespace(word));
+    const PrivilegeSet privilege = find_privilege(absl::AsciiStrToLower(name)).value_or(0);
+    if ((privilege & valid_privileges) == 0) {
+      throw_sql_error(sqlstate::kInvalidParameterValue,
+                      fmt::format("unrecognized privilege type: \"{}\"", name));
+    }
+    privileges |= privilege;
+  }
+  return privileges;
+}
+
+// The arguments are an optional role, the relation and the privileges, of which one suffices.
+template <PrivilegeSet kValidPrivileges>
+Value evaluate_has_privilege(Arguments arguments, const CallContext& context) {
+  const ExecutionContext& execution = *context.execution;
+  const auto relation_id = static_cast<ObjectId>(arguments[arguments.size() - 2].get_integer());
+  const PrivilegeSet privileges =
+      parse_privileges(std::string(arguments.back().get_string()), kValidPrivileges);
+  CatalogReader catalog(execution.access, ReadMode::kLatest);
+  const std::optional<RelationEntry> relation = catalog.find_relation(relation_id);
+  if (!relation) return {};
+  if (relation->kind == RelationKind::kVirtualTable) {
+    return Value::from_bool((privileges & kSelectPrivilege) != 0);
+  }
+  if (arguments.size() == 2) {
+    return Value::from_bool(has_any_privilege(execution, relation_id, privileges));
+  }
+  const RoleDefinition role = execution.authorizer.get_role(catalog, arguments[0].get_string());
+  return Value::from_bool(
+      (read_authorization(catalog, role).get_privileges(relation_id) & privileges) != 0);
+}
+
+}  // namespace
+
+FunctionTable make_role_functions() {
+  using enum TypeId;
+  constexpr Volatility kStable = Volatility::kStable;
+  const auto check_table = evaluate_has_privilege<kTablePrivileges>;
+  const auto check_sequence = evaluate_has_privilege<kSequencePrivileges>;
+  return {.functions = {
+              {"pg_get_userbyid", {kOid}, kName, get_role_name, kStable},
+              {"holdfast_is_administrator", {}, kBool, evaluate_is_administrator, kStable},
+              {"has_table_privilege", {kRegclass, kText}, kBool, check_table, kStable},
+              {"has_table_privilege", {kName, kRegclass, kText}, kBool, check_table, kStable},
+              {"has_sequence_privilege", {kRegclass, kText}, kBool, check_sequence, kStable},
+              {"has_sequence_privilege", {kName, kRegclass, kText}, kBool, check_sequence, kStable},
+          }};
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,151 @@
+// Converts the statements about roles and privileges.
+
+#include <absl/strings/ascii.h>
+
+#include <set>
+
+#include "sql/parser/converter/converter.h"
+
+namespace holdfast::sql::converter {
+namespace {
+
+using Target = ast::Grant::Target;
+
+// Tools spell out the defaults of attributes that no role can have.
+void reject_unless_default(const DefElem& option) {
+  const std::string name = option.defname;
+  if (name == "inherit") return;  // There is no membership to inherit through.
+  if (name == "connectionlimit") {
+    reject_feature_if(get_option_text(option) != "-1", "CONNECTION LIMIT");
+  } else if (name == "validUntil") {
+    reject_feature_if(get_option_text(option) != "infinity", "VALID UNTIL");
+  } else if (name == "isreplication") {
+    reject_feature_if(get_option_flag(option), "the role attribute REPLICATION");
+  } else if (name == "createdb" || name == "createrole" || name == "bypassrls") {
+    reject_feature_if(get_option_flag(option), "the role attribute " + absl::AsciiStrToUpper(name));
+  } else {
+    throw_unsupported(name == "sysid" ? "SYSID" : "role membership");
+  }
+}
+
+ast::RoleAttributes convert_role_attributes(const List* options) {
+  ast::RoleAttributes attributes;
+  std::set<std::string> names;
+  for (const DefElem* option : get_elements<DefElem>(options)) {
+    const std::string name = option->defname;
+    if (!names.insert(name).second) {
+      throw_sql_error(sqlstate::kSyntaxError, "conflicting or redundant options");
+    }
+    if (name == "password") {
+      attributes.password = option->arg == nullptr ? "" : get_option_text(*option);
+    } else if (name == "canlogin") {
+      attributes.can_log_in = get_option_flag(*option);
+    } else if (name == "superuser") {
+      attributes.is_administrator = get_option_flag(*option);
+    } else {
+      reject_unless_default(*option);
+    }
+  }
+  return attributes;
+}
+
+std::optional<PrivilegeSet> convert_privileges(const List* list) {
+  if (list == nullptr) return std::nullopt;
+  PrivilegeSet privileges = 0;
+  for (const AccessPriv* entry : get_elements<AccessPriv>(list)) {
+    reject_feature_if(entry->cols != nullptr, "a privilege on columns");
+    const std::optional<PrivilegeSet> privilege = find_privilege(entry->priv_name);
+    reject_feature_if(!privilege, "the privilege " + absl::AsciiStrToUpper(entry->priv_name));
+    privileges |= *privilege;
+  }
+  return privileges;
+}
+
+void check_universal_privilege(const GrantStmt& statement, std::string_view privilege_name) {
+  const auto privileges = get_elements<AccessPriv>(statement.privileges);
+  if (statement.is_grant && privileges.size() == 1 && privileges[0]->cols == nullptr &&
+      privileges[0]->priv_name == privilege_name) {
+    return;
+  }
+  throw SqlException(
+      {.sqlstate = sqlstate::kFeatureNotSupported,
+       .message = "changing the privileges on a schema or a database is not supported",
+       .hint = "Every role has CONNECT and USAGE. To let a role create and alter tables, run ALTER "
+               "SCHEMA public OWNER TO that role."});
+}
+
+}  // namespace
+
+ast::RoleName Converter::convert_role_name(const RoleSpec& role) {
+  if (role.roletype == ROLESPEC_CSTRING) return role.rolename;
+  if (role.roletype == ROLESPEC_PUBLIC) return "public";
+  return std::nullopt;
+}
+
+std::vector<ast::RoleName> Converter::convert_role_names(const List* list) {
+  std::vector<ast::RoleName> names;
+  for (const RoleSpec* role : get_elements<RoleSpec>(list)) {
+    names.push_back(convert_role_name(*role));
+  }
+  return names;
+}
+
+std::optional<ast::DdlStatement> Converter::convert_role_statement(const Node& node) const {
+  switch (node.type) {
+    case T_CreateRoleStmt: {
+      const auto& statement = cast_node<CreateRoleStmt>(&node);
+      ast::CreateRole create{statement.role, convert_role_attributes(statement.options)};
+      std::optional<bool>& can_log_in = create.attributes.can_log_in;
+      can_log_in = can_log_in.value_or(statement.stmt_type == ROLESTMT_USER);
+      return create;
+    }
+    case T_AlterRoleStmt: {
+      const auto& statement = cast_node<AlterRoleStmt>(&node);
+      return ast::AlterRole{convert_role_name(*statement.role),
+                            convert_role_attributes(statement.options)};
+    }
+    case T_DropRoleStmt: {
+      const auto& statement = cast_node<DropRoleStmt>(&node);
+      return ast::DropRole{convert_role_names(statement.roles), statement.missing_ok};
+    }
+    case T_AlterOwnerStmt: {
+      const auto& statement = cast_node<AlterOwnerStmt>(&node);
+      if (statement.objectType != OBJECT_SCHEMA) return std::nullopt;
+      return ast::SetSchemaOwner{cast_node<String>(statement.object).sval,
+                                 convert_role_name(*statement.newowner)};
+    }
+    case T_GrantStmt:
+      return convert_grant(cast_node<GrantStmt>(&node));
+    case T_GrantRoleStmt:
+      throw_unsupported("role membership");
+    case T_AlterRoleSetStmt:
+      throw_unsupported("ALTER ROLE ... SET");
+    default:
+      return std::nullopt;
+  }
+}
+
+ast::Grant Converter::convert_grant(const GrantStmt& statement) const {
+  reject_feature_if(statement.grant_option, "GRANT OPTION");
+  reject_feature_if(statement.grantor != nullptr, "GRANTED BY");
+  ast::Grant grant{.is_revoke = !statement.is_grant,
+                   .grantees = convert_role_names(statement.grantees)};
+  if (statement.objtype == OBJECT_SCHEMA || statement.objtype == OBJECT_DATABASE) {
+    grant.target = statement.objtype == OBJECT_SCHEMA ? Target::kSchema : Target::kDatabase;
+    check_universal_privilege(statement, grant.target == Target::kSchema ? "usage" : "connect");
+    grant.container_names = get_strings(statement.objects);
+    return grant;
+  }
+  reject_feature_if(statement.objtype != OBJECT_TABLE && statement.objtype != OBJECT_SEQUENCE,
+                    "a privilege on an object other than a table, a view or a sequence");
+  grant.target = statement.objtype == OBJECT_TABLE ? Target::kTables : Target::kSequences;
+  grant.privileges = convert_privileges(statement.privileges);
+  if (statement.targtype == ACL_TARGET_ALL_IN_SCHEMA) {
+    grant.container_names = get_strings(statement.objects);
+  } else {
+    grant.relations = convert_relation_names(statement.objects);
+  }
+  return grant;
+}
+
+}  // namespace holdfast::sql::converter

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string_view>
+
+#include "common/ids.h"
+
+namespace holdfast::sql {
+
+// The OID of a role. It is never reused.
+using RoleId = TreeId;
+// The user of the node's options. It is an administrator, and has no catalog entry.
+inline constexpr RoleId kInitialRoleId{10};
+
+// A union of the constants below. Their values are part of the data format.
+using PrivilegeSet = std::uint32_t;
+
+inline constexpr PrivilegeSet kSelectPrivilege = 1;
+inline constexpr PrivilegeSet kInsertPrivilege = 2;
+inline constexpr PrivilegeSet kUpdatePrivilege = 4;
+inline constexpr PrivilegeSet kDeletePrivilege = 8;
+inline constexpr PrivilegeSet kTruncatePrivilege = 16;
+inline constexpr PrivilegeSet kUsagePrivilege = 32;
+
+inline constexpr PrivilegeSet kTablePrivileges =
+    kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege;
+inline constexpr PrivilegeSet kSequencePrivileges =
+    kSelectPrivilege | kUpdatePrivilege | kUsagePrivilege;
+
+// The key is the OID of a table, a view or a sequence.
+using PrivilegesByRelation = std::map<TreeId, PrivilegeSet>;
+
+// `name` is in lowercase.
+inline std::optional<PrivilegeSet> find_privilege(std::string_view name) {
+  if (name == "select") return kSelectPrivilege;
+  if (name == "insert") return kInsertPrivilege;
+  if (name == "update") return kUpdatePrivilege;
+  if (name == "delete") return kDeletePrivilege;
+  if (name == "truncate") return kTruncatePrivilege;
+  if (name == "usage") return kUsagePrivilege;
+  return std::nullopt;
+}
+
+}  // namespace holdfast::sql

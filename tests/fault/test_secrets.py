@@ -1,0 +1,120 @@
+"""No secret leaves the files that are meant to hold it."""
+
+import base64
+import json
+import secrets
+from pathlib import Path
+
+import psycopg
+import pytest
+from holdfast_tools.cluster import run_holdfast
+from node_tools import kill_and_restart
+from postgres_tools import query_column
+from session_client import ReplyStatus, SessionClient
+
+
+def list_encodings(secret):
+    hexadecimal = secret.hex().encode()
+    return [secret, hexadecimal, hexadecimal.upper(), base64.b64encode(secret).rstrip(b"=")]
+
+
+def connect_session_client(cluster, **login):
+    client = SessionClient(cluster)
+    client.login |= login
+    client.connect_to_node(cluster.find_node("primary"))
+    client.wait_until_serving()
+    return client
+
+
+def collect_process_texts(cluster):
+    """Return the arguments and the environment of each process, and each status document."""
+    status = cluster.fetch_status()
+    texts = {"cluster status": cluster.run_command("status").encode()}
+    for process in [status["etcd"], *status["gateways"], *status["pairs"][0]["nodes"]]:
+        for name in ["cmdline", "environ"]:
+            texts[f"{process['name']} {name}"] = Path(f"/proc/{process['pid']}/{name}").read_bytes()
+    for node in cluster.fetch_pair().nodes:
+        texts[f"{node.name} status"] = json.dumps(node.fetch_status()).encode()
+    return texts
+
+
+def collect_catalog_texts(connection):
+    query = "SELECT relname FROM pg_class WHERE relnamespace = 11 AND relkind IN ('r', 'v')"
+    return {
+        name: repr(connection.execute(f"TABLE pg_catalog.{name}").fetchall()).encode()
+        for name in query_column(connection, query)
+    }
+
+
+def test_secrets_appear_in_no_log_error_view_argument_or_data_file(create_cluster):
+    cluster = create_cluster(has_tls=True, buffer_pool="32MB")
+    with (cluster.directory / "config/gateway1.toml").open("a") as file:
+        file.write('log_level = "debug"\n')
+    cluster.restart_with_node_options(log_level="debug")
+    password, wrong_password = secrets.token_hex(16), secrets.token_hex(16)
+    secret_paths = [cluster.directory / "secrets" / name for name in ["cluster_secret", "password"]]
+    secret_values = [password.encode(), wrong_password.encode()]
+    secret_values += [path.read_bytes().strip() for path in secret_paths]
+    key_paths = list(cluster.directory.glob("secrets/tls/*/*.key"))
+    secret_values += [path.read_bytes().splitlines()[2] for path in key_paths]
+    assert key_paths
+
+    texts = {}
+    with cluster.open_connection() as admin, cluster.open_connection() as observer:
+        admin.execute(f"CREATE TABLE sales (sale_id int); CREATE USER app PASSWORD '{password}'")
+        admin.execute("GRANT INSERT ON sales TO app")
+        texts |= collect_catalog_texts(observer)
+        client = connect_session_client(cluster, user="app", password=password)
+        token = client.open_session()
+        secret_values.append(token)
+        for number in [1, 2]:
+            client.run_query(token, number, "INSERT INTO sales VALUES (1)")
+            texts[f"rejection {number}"] = client.run_query(token, 99, "SELECT 1").payload
+            with pytest.raises(psycopg.OperationalError) as login_error:
+                cluster.open_connection(user="app", password=wrong_password)
+            with pytest.raises(psycopg.errors.DuplicateObject) as statement_error:
+                admin.execute(f"CREATE USER app PASSWORD '{wrong_password}'")
+            texts[f"errors {number}"] = f"{login_error.value} {statement_error.value}".encode()
+            texts |= {
+                f"{name} {number}": text for name, text in collect_catalog_texts(observer).items()
+            }
+            cluster.kill_node("primary")
+            assert query_column(admin, "SELECT count(*) FROM sales") == [number]
+            client.connect_to_node(cluster.find_node("primary"))
+            client.wait_until_serving()
+            cluster.start_processes()
+    texts |= collect_process_texts(cluster)
+    misplaced_secret = run_holdfast("node", "--config", secret_paths[0])
+    assert misplaced_secret.returncode == 1
+    texts["configuration error"] = misplaced_secret.stderr.encode()
+
+    cluster.stop_processes()
+    for pattern in ["logs/*", "config/*", "run/*", "data/**/*"]:
+        paths = [path for path in cluster.directory.glob(pattern) if path.is_file()]
+        assert paths
+        texts |= {str(path): path.read_bytes().rstrip(b"\0") for path in paths}
+    encodings = [encoding for secret in secret_values for encoding in list_encodings(secret)]
+    assert [name for name, text in texts.items() if any(map(text.__contains__, encodings))] == []
+
+
+def test_role_cannot_obtain_the_session_of_another_role(cluster):
+    with cluster.open_connection() as admin:
+        admin.execute("CREATE USER app PASSWORD 'app password'")
+    admin_client = connect_session_client(cluster)
+    token = admin_client.open_session()
+    admin_client.close_connection()
+
+    # Repeating an OpenRequest returns its session, and a gateway's roles share its client id.
+    app_client = connect_session_client(cluster, user="app", password="app password")
+    app_client.client_id = admin_client.client_id
+    for is_after_takeover in [False, True]:
+        if is_after_takeover:
+            kill_and_restart(cluster, "primary")
+        app_client.call_ids = iter([1, 2])
+        app_client.connect_to_node(cluster.find_node("primary"))
+        app_client.wait_until_serving()
+        with pytest.raises(AssertionError, match="28P01"):
+            app_client.open_session()
+        similar_token = token[:-1] + bytes([token[-1] ^ 1])
+        reply = app_client.run_query(similar_token, 1, "SELECT 1")
+        assert reply.status == ReplyStatus.SESSION_ENDED
