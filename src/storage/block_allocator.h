@@ -7,8 +7,11 @@
 
 namespace holdfast::storage {
 
-// Tracks the used blocks of the data file. Allocation is next-fit, so that consecutive calls tend
-// to return adjacent blocks, and the file grows only when no block is free.
+// Tracks the used blocks of the data file, in extents of 64 blocks.
+//
+// A write of one block costs about as much as a write of thirty, so allocation fills one extent at
+// a time. It takes an empty extent if there is one, and otherwise grows the file, unless a third of
+// the blocks is free. Only then does it use the gaps of other extents.
 class BlockAllocator {
  public:
   BlockAllocator() { mark_used(0); }
@@ -16,15 +19,29 @@ class BlockAllocator {
   [[nodiscard]] bool is_used(BlockNumber block) const;
   void mark_used(BlockNumber block);
   BlockNumber allocate_block();
+  // Announces that a used block will be released.
+  void mark_retired(BlockNumber block);
   void release_block(BlockNumber block);
 
- private:
-  static constexpr std::size_t kBitsPerWord = 64;
+  // Returns whether at least half of the extent of `block` is free or retired, so that moving its
+  // other blocks is a cheap way to an empty extent.
+  [[nodiscard]] bool is_in_sparse_extent(BlockNumber block) const;
 
-  std::vector<std::uint64_t> free_bits_;
-  std::size_t free_count_ = 0;
-  std::size_t block_count_ = 0;
-  std::size_t next_word_index_ = 0;
+ private:
+  struct Extent {
+    std::uint64_t free_bits = ~std::uint64_t{0};
+    std::uint64_t retired_bits = 0;
+
+    [[nodiscard]] bool is_empty() const { return ~free_bits == 0; }
+  };
+
+  void add_extent();
+  void open_next_extent();
+
+  std::vector<Extent> extents_;
+  std::size_t free_block_count_ = 0;
+  std::size_t empty_extent_count_ = 0;
+  std::size_t open_extent_index_ = 0;
 };
 
 }  // namespace holdfast::storage

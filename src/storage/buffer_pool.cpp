@@ -1,6 +1,7 @@
 #include "storage/buffer_pool.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "common/check.h"
@@ -61,8 +62,7 @@ void BufferPool::stage_frame(FrameIndex index) {
   // The pages of an abandoned checkpoint belong to the one that replaced it.
   const Generation generation = std::max(frame.dirty_generation, map_.get_generation() - 1);
   map_.set_location(frame.page_id, file_.stage_page(get_page(index)), generation);
-  frame.dirty_generation = 0;
-  --dirty_count_;
+  if (std::exchange(frame.dirty_generation, 0) != 0) --dirty_count_;
 }
 
 FrameIndex BufferPool::allocate_page(PageKind kind) {
@@ -242,21 +242,33 @@ void BufferPool::prefault_frames() {
 }
 
 void BufferPool::stage_checkpoint_pages() {
-  const auto needs_staging = [this](const FrameState& frame) {
-    return frame.dirty_generation != 0 && frame.dirty_generation < map_.get_generation();
-  };
-  // Staging in page id order keeps the leaves of a bulk load adjacent in the file.
+  const std::size_t staged_count = stage_selected_pages(
+      std::numeric_limits<std::size_t>::max(), [this](PageId, const FrameState& frame) {
+        return frame.dirty_generation != 0 && frame.dirty_generation < map_.get_generation();
+      });
+  stage_selected_pages(staged_count, [this](PageId page_id, const FrameState& frame) {
+    return map_.should_relocate(page_id) && frame.dirty_generation == 0 && !frame.is_loading;
+  });
+}
+
+// Staging in page id order keeps the leaves of a bulk load adjacent in the file.
+std::size_t BufferPool::stage_selected_pages(
+    std::size_t max_count, absl::FunctionRef<bool(PageId, const FrameState&)> is_selected) {
   const std::size_t page_id_limit = map_.get_map_page_count() * kPagesPerMapPage;
-  for (std::size_t id = 1; id < page_id_limit; ++id) {
-    const FrameIndex index = map_.get_frame_index(static_cast<PageId>(id));
-    if (needs_staging(frames_[index])) {
+  std::size_t count = 0;
+  for (std::size_t id = 1; id < page_id_limit && count < max_count; ++id) {
+    const auto page_id = static_cast<PageId>(id);
+    const FrameIndex index = map_.get_frame_index(page_id);
+    if (index != kNoFrame && is_selected(page_id, frames_[index])) {
       stage_frame(index);
+      ++count;
       file_.wait_for_background_capacity();
       scheduler_.yield_if_due();
     } else if (id % 256 == 0) {
       scheduler_.yield_if_due();
     }
   }
+  return count;
 }
 
 }  // namespace holdfast::storage

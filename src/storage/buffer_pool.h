@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <functional>
@@ -145,7 +146,9 @@ class BufferPool {
   // only by an attempt that goes on to return a missing page.
   void prefetch_page(PageId page_id, PageKind kind);
 
-  // Stages the pages that are dirty from before the current generation. Suspends and yields.
+  // Stages the pages that are dirty from before the current generation. Then stages at most as many
+  // clean pages of sparse extents, so that the next checkpoint finds empty ones. Suspends and
+  // yields.
   void stage_checkpoint_pages();
 
   // Frame indexes run from 1 to this value.
@@ -161,6 +164,8 @@ class BufferPool {
 
   void begin_modification(FrameIndex index);
   void stage_frame(FrameIndex index);
+  std::size_t stage_selected_pages(std::size_t max_count,
+                                   absl::FunctionRef<bool(PageId, const FrameState&)> is_selected);
   FrameIndex assign_frame(PageId page_id, PageKind kind);
   FrameIndex acquire_frame();
   FrameIndex choose_victim();

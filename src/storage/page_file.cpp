@@ -53,22 +53,25 @@ void PageFile::mark_used(BlockNumber block, std::uint64_t file_size) {
 
 PageLocation PageFile::stage_page(const char* page) {
   const BlockNumber block = allocator_.allocate_block();
-  if (queued_batches_.empty() || queued_batches_.back().blocks.size() == batch_page_count_) {
-    add_batch();
-  }
-  Batch& batch = queued_batches_.back();
+  if (open_batches_.empty()) open_batch();
+  Batch& batch = open_batches_.front();
   char* copy = batch.buffer.get_data() + batch.blocks.size() * kPageSize;
   std::memcpy(copy, page, kPageSize);
   batch.blocks.push_back(block);
   staged_pages_.emplace(block, StagedPage{copy});
+  if (batch.blocks.size() == batch_page_count_) queue_open_batch();
   return {block, compute_page_checksum(block, page)};
 }
 
-void PageFile::add_batch() {
+void PageFile::open_batch() {
   if (idle_buffers_.empty()) idle_buffers_.emplace_back(batch_page_count_ * kPageSize);
-  queued_batches_.push_back({++batch_count_, std::move(idle_buffers_.back())});
-  queued_batches_.back().blocks.reserve(batch_page_count_);
+  open_batches_.push_back({++batch_count_, std::move(idle_buffers_.back())});
+  open_batches_.back().blocks.reserve(batch_page_count_);
   idle_buffers_.pop_back();
+}
+
+void PageFile::queue_open_batch() {
+  queued_batches_.splice(queued_batches_.end(), open_batches_);
   writers_.start_worker();
 }
 
@@ -138,6 +141,7 @@ void PageFile::wait_for_background_capacity() {
 }
 
 void PageFile::sync_pages() {
+  if (!open_batches_.empty()) queue_open_batch();
   const std::uint64_t last_sequence_number = batch_count_;
   const auto is_written = [&](const std::list<Batch>& batches) {
     return batches.empty() || batches.front().sequence_number > last_sequence_number;
@@ -157,6 +161,7 @@ void PageFile::release_block(BlockNumber block) {
 }
 
 void PageFile::retire_block(BlockNumber block, Generation generation) {
+  allocator_.mark_retired(block);
   retired_blocks_[generation].push_back(block);
 }
 

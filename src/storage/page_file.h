@@ -26,7 +26,8 @@ void verify_page(PageLocation location, const char* page);
 
 // Stores page versions in the blocks of the data file. A version is never overwritten: staging
 // copies it to the write queue and assigns a free block, without suspending. The queue is written
-// in the background, adjacent blocks in one operation.
+// in the background, in batches, adjacent blocks in one operation. A batch waits until it is full
+// or sync_pages needs it.
 class PageFile {
  public:
   // `max_backlog` is the number of staged pages at which wait_for_capacity suspends.
@@ -55,6 +56,9 @@ class PageFile {
   void release_block(BlockNumber block);
   // Frees a block once no checkpoint before `generation` is needed.
   void retire_block(BlockNumber block, Generation generation);
+  [[nodiscard]] bool is_in_sparse_extent(BlockNumber block) const {
+    return allocator_.is_in_sparse_extent(block);
+  }
   // Frees the retired blocks of checkpoints before `committed_generation`. Yields.
   void release_retired_blocks(Generation committed_generation);
   // Keeps the blocks of a committed checkpoint allocated until unpin_checkpoint.
@@ -75,7 +79,8 @@ class PageFile {
   };
 
   void read_block(BlockNumber block, char* page);
-  void add_batch();
+  void open_batch();
+  void queue_open_batch();
   void write_batches();
   void write_batch(const Batch& batch);
   void wait_for_backlog_below(std::size_t page_count);
@@ -87,6 +92,7 @@ class PageFile {
   BlockAllocator allocator_;
   std::map<Generation, std::vector<BlockNumber>> retired_blocks_;
   std::multiset<Generation> pinned_generations_;
+  std::list<Batch> open_batches_;  // At most one, which is not full.
   std::list<Batch> queued_batches_;
   // A batch whose write failed stays here, so that it is readable and sync_pages never returns.
   std::list<Batch> started_batches_;

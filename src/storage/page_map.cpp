@@ -78,6 +78,13 @@ void PageMap::set_location(PageId page_id, PageLocation location, Generation gen
   chunk.differs_from_stored = true;
 }
 
+bool PageMap::should_relocate(PageId page_id) const {
+  const BlockNumber block = get_location(page_id).block;
+  return block != 0 &&
+         get_chunk(page_id).version_generations[get_entry_index(page_id)] < generation_ - 1 &&
+         file_.is_in_sparse_extent(block);
+}
+
 PageLocation PageMap::capture_map_page(std::size_t index) {
   Chunk& chunk = *chunks_[index];
   const Generation generation = generation_ - 1;

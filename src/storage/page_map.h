@@ -35,6 +35,8 @@ class PageMap {
   [[nodiscard]] PageLocation get_location(PageId page_id) const {
     return get_chunk(page_id).locations[get_entry_index(page_id)];
   }
+  // Returns whether the checkpoint in progress may store the page again to empty its extent.
+  [[nodiscard]] bool should_relocate(PageId page_id) const;
   // Replaces the page's version by one of `generation`, the current or the preceding one.
   void set_location(PageId page_id, PageLocation location, Generation generation);
 

@@ -70,6 +70,14 @@ TEST_F(PageStoreTest, AscendingInsertsFillLeavesAndErasesFreeThem) {
   });
 }
 
+TEST_F(PageStoreTest, LoadedRowsGrowByAFewBytesWithoutSplits) {
+  restart_process(kLargePoolSize);
+  store_rows(5000, 100);
+  const std::uint64_t page_count = process_->store->get_statistics().resident_page_count;
+  expect_entries(store_rows(5000, 106));
+  EXPECT_EQ(process_->store->get_statistics().resident_page_count, page_count);
+}
+
 TEST_F(PageStoreTest, AcceptsAValueThatPointsIntoTheSlot) {
   TreeModel expected = store_rows(200, 100);
   run_task([&](PageStore& store) {
@@ -119,6 +127,32 @@ TEST_F(PageStoreTest, ACheckpointWritesOnlyChangedPages) {
   store_rows(1, 100, 1);
   // A leaf, a map page, two manifest pages and two superblocks.
   EXPECT_LE(process_->disk.write_count - write_count, 6U);
+}
+
+TEST_F(PageStoreTest, CheckpointsOfScatteredUpdatesWriteLargeExtentsOfABoundedFile) {
+  restart_process(kLargePoolSize);
+  constexpr std::size_t kRowCount = 10000;
+  constexpr std::size_t kUpdateCount = 300;
+  TreeModel expected = store_rows(kRowCount, 1000);
+  const std::uint64_t loaded_size = content_.get_file_size("data");
+  SeededRandom random(1);
+  run_task([&](PageStore& store) {
+    for (std::uint64_t round = 1; round <= 40; ++round) {
+      for (std::size_t step = 0; step < kUpdateCount; ++step) {
+        const std::string key = make_key(random.generate_below(kRowCount));
+        put_entry(store, key, expected[key] = make_value(round, 1000));
+      }
+      const std::uint64_t dirty_page_count = store.get_statistics().dirty_page_count;
+      const std::uint64_t previous_write_count = process_->disk.write_count;
+      run_checkpoint(store);
+      EXPECT_LT(process_->disk.write_count - previous_write_count, dirty_page_count / 4);
+    }
+  });
+  // While a checkpoint is written, its changed and its moved pages exist twice.
+  const std::uint64_t max_used_size = loaded_size + 2 * kUpdateCount * storage::kPageSize;
+  EXPECT_LT(content_.get_file_size("data"), max_used_size * 3 / 2);
+  restart_process();
+  expect_entries(expected);
 }
 
 TEST_F(PageStoreTest, DamageToAnyBlockIsHarmlessOrReported) {
