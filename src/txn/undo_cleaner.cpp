@@ -5,6 +5,18 @@
 #include "storage/tree_access.h"
 
 namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxImmediateBatchSize = 64;
+constexpr std::size_t kMaxImmediateRecordCount = 64;
+
+bool can_forget_immediately(const std::shared_ptr<WriteSet>& write_set) {
+  return write_set->state == WriteState::kPublished && !write_set->has_tombstones &&
+         write_set->dropped_ids.empty() &&
+         write_set->get_undo_log().get_record_count() <= kMaxImmediateRecordCount;
+}
+
+}  // namespace
 
 UndoCleaner::UndoCleaner(Scheduler& scheduler, PageStore& store, TransactionTable& table)
     : scheduler_(scheduler),
@@ -15,6 +27,13 @@ UndoCleaner::UndoCleaner(Scheduler& scheduler, PageStore& store, TransactionTabl
 
 void UndoCleaner::enqueue_batch(WriteSetList batch) {
   if (batch.empty()) return;
+  // Most commits leave nothing to clean, and waking the task would cost a loop iteration.
+  if (batches_.empty() && batch.size() <= kMaxImmediateBatchSize &&
+      std::ranges::all_of(batch, can_forget_immediately)) {
+    purged_lsn_ = batch.back()->commit_lsn;
+    for (const auto& write_set : batch) table_.forget_write_set(write_set->id);
+    return;
+  }
   batches_.push_back(std::move(batch));
   changed_.notify_all();
 }
