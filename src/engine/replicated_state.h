@@ -60,7 +60,7 @@ class ReplicatedState {
   [[nodiscard]] virtual Lsn get_published_lsn() const = 0;
   // Captures the durable state that is not in the page store, as of the last applied or sealed
   // frame. Precondition: no frame is being applied, and the frame being built has no records. The
-  // result serializes the captured state; it is called from a task and yields.
+  // result serializes the captured state; it is called once, from a task, and yields.
   [[nodiscard]] virtual std::function<std::string()> capture_checkpoint() = 0;
   // Returns a hash of rows, locks, queue order, undo, sessions and cursors, which is equal on nodes
   // that have volatile state and stand at the same position. Suspends; the state must be idle.
@@ -71,6 +71,8 @@ class ReplicatedState {
 
   // Suspends on page misses and yields. A durable-only frame discards the volatile state.
   virtual void apply_frame(const Frame& frame) = 0;
+  // Starts loading the pages that applying `records` will change. Yields.
+  virtual void preload_pages(std::string_view records) = 0;
   // Returns true once a whole image round has been applied with no durable-only frame or recovery
   // epoch after its start. Only then may the node be admitted.
   [[nodiscard]] virtual bool has_volatile_state() const = 0;

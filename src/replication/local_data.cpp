@@ -12,6 +12,8 @@ namespace {
 // The standby's backlog is takeover time.
 constexpr Duration kMaxApplyDelay = std::chrono::milliseconds(50);
 constexpr std::size_t kMaxApplyQueueSize = std::size_t{16} << 20;
+// Frames are applied one at a time, so the pages of this many later bytes are loaded meanwhile.
+constexpr std::size_t kPreloadSize = std::size_t{256} << 10;
 
 std::unique_ptr<PageStore> open_store(NodeContext& context) {
   return std::make_unique<PageStore>(
@@ -71,7 +73,17 @@ void LocalData::load_state(const ReplicatedStateFactory& create_state) {
   const std::string metadata = std::exchange(opened_metadata_, {});
   state_ = create_state(*store_, decode_checkpoint_metadata(metadata).state);
   WalReader reader(log_->get_wal(), checkpoint_position.lsn);
+  WalReader preload_reader(log_->get_wal(), checkpoint_position.lsn);
+  std::size_t applied_size = 0;
+  std::size_t preloaded_size = 0;
   while (const std::optional<WalEntry> entry = reader.read_entry()) {
+    while (preloaded_size < applied_size + kPreloadSize) {
+      const std::optional<WalEntry> later_entry = preload_reader.read_entry();
+      if (!later_entry) break;
+      state_->preload_pages(later_entry->payload);
+      preloaded_size += later_entry->payload.size();
+    }
+    applied_size += entry->payload.size();
     state_->apply_frame({{.position = entry->position, .is_durable_only = true}, entry->payload});
     applied_position_ = entry->position;
     checkpoints_->count_entry(entry->payload.size());
@@ -116,13 +128,25 @@ void LocalData::apply_queued_frames() {
   while (true) {
     apply_queue_changed_.wait_until([&] { return !apply_queue_.empty(); });
     const QueuedFrame& queued = apply_queue_.front();
+    const std::uint64_t miss_count = store_->get_statistics().miss_count;
     state_->apply_frame(queued.frame->get_frame());
     finish_frame(queued.frame->get_frame().header.position, queued.entry_size);
     apply_queue_size_ -= queued.frame->get_bytes().size();
     apply_queue_.pop_front();
     if (apply_queue_.empty()) apply_queue_changed_.notify_all();
     if (observer_) observer_();
+    if (store_->get_statistics().miss_count != miss_count) preload_queued_frames();
     context_.scheduler.yield_if_due();
+  }
+}
+
+void LocalData::preload_queued_frames() {
+  std::size_t size = 0;
+  for (std::size_t index = 0; index < apply_queue_.size() && size < kPreloadSize; ++index) {
+    QueuedFrame& queued = apply_queue_[index];
+    const std::string_view records = queued.frame->get_frame().records;
+    size += queued.frame->get_bytes().size();
+    if (!std::exchange(queued.is_preloaded, true)) state_->preload_pages(records);
   }
 }
 

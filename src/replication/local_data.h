@@ -69,9 +69,11 @@ class LocalData {
     FramePointer frame;
     std::optional<std::size_t> entry_size;
     TimePoint receive_time;
+    bool is_preloaded = false;
   };
 
   void apply_queued_frames();
+  void preload_queued_frames();
   void finish_frame(Position position, std::optional<std::size_t> entry_size);
 
   NodeContext& context_;
