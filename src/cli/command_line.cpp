@@ -39,6 +39,11 @@ void start_logging(const std::string& process_name, spdlog::level::level_enum le
   spdlog::set_level(level);
 }
 
+void run_command(const EtcdProxyCommand& command) {
+  start_logging("etcd-proxy", command.log_level);
+  run_etcd_proxy(command.options);
+}
+
 void run_command(const NodeCommand& command) {
   start_logging(command.options.replica.node_name, command.log_level);
   run_node(command.options);
@@ -175,6 +180,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_cluster_commands(program);
   add_server_command<NodeCommand>(program, "node", "Run one node of a pair");
   add_server_command<GatewayCommand>(program, "gateway", "Serve PostgreSQL connections");
+  add_server_command<EtcdProxyCommand>(
+      program, "etcd-proxy", "Let gateways read the fleet directory without access to etcd");
   add_certificates_command(program);
   add_status_command(program);
   add_switchover_command(program);

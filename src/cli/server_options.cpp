@@ -249,4 +249,16 @@ std::vector<OptionDefinition> define_options(AdminOptions& options) {
   };
 }
 
+std::vector<OptionDefinition> define_options(EtcdProxyCommand& command) {
+  EtcdProxyOptions& proxy = command.options;
+  return {
+      mark_required(define_path("tls_directory", "Credentials of a node", proxy.tls_directory)),
+      mark_required(define_scalar("listen_address", "HOST:PORT", "Listen address for gateways",
+                                  proxy.listen_address, resolve_address)),
+      mark_required(define_scalar("etcd_endpoint", "HOST:PORT", "Client address of one etcd member",
+                                  proxy.etcd_endpoint, resolve_address)),
+      define_log_level(command.log_level),
+  };
+}
+
 }  // namespace holdfast::cli

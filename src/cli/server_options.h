@@ -11,12 +11,18 @@
 
 #include "cli/option_set.h"
 #include "gateway/gateway.h"
+#include "node/etcd_proxy.h"
 #include "node/node.h"
 
 namespace holdfast::cli {
 
 struct NodeCommand {
   NodeOptions options;
+  spdlog::level::level_enum log_level = spdlog::level::info;
+};
+
+struct EtcdProxyCommand {
+  EtcdProxyOptions options;
   spdlog::level::level_enum log_level = spdlog::level::info;
 };
 
@@ -34,6 +40,7 @@ struct AdminOptions {
 };
 
 std::vector<OptionDefinition> define_options(AdminOptions& options);
+std::vector<OptionDefinition> define_options(EtcdProxyCommand& command);
 std::vector<OptionDefinition> define_options(NodeCommand& command);
 std::vector<OptionDefinition> define_options(GatewayCommand& command);
 

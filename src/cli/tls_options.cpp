@@ -43,16 +43,6 @@ std::string resolve_host(const std::string& host) {
   return is_ipv4 ? text.data() : fmt::format("[{}]", text.data());
 }
 
-std::string resolve_address(const std::string& text) {
-  const std::size_t colon_index = text.find(':');
-  const std::string host = text.substr(0, colon_index);
-  if (colon_index == std::string::npos || colon_index != text.rfind(':') ||
-      std::ranges::none_of(host, absl::ascii_isalpha)) {
-    return text;
-  }
-  return resolve_host(host) + text.substr(colon_index);
-}
-
 }  // namespace
 
 OptionDefinition define_tls_directory(CertificateRole role, std::filesystem::path& directory,
@@ -84,6 +74,16 @@ OptionDefinition define_application_tls_directory(std::filesystem::path& directo
                             load_tls_context(text, TlsPurpose::kAcceptApplications);
                             directory = text;
                           });
+}
+
+std::string resolve_address(const std::string& text) {
+  const std::size_t colon_index = text.find(':');
+  const std::string host = text.substr(0, colon_index);
+  const bool has_host_name = colon_index != std::string::npos && colon_index == text.rfind(':') &&
+                             std::ranges::any_of(host, absl::ascii_isalpha);
+  std::string address = has_host_name ? resolve_host(host) + text.substr(colon_index) : text;
+  [[maybe_unused]] const SocketAddress validated_address(address);
+  return address;
 }
 
 std::string parse_address(const std::string& text, const std::filesystem::path& tls_directory) {

@@ -41,7 +41,8 @@ int verify_role(int is_chain_valid, X509_STORE_CTX* store) {
 SSL_verify_cb get_role_verifier(TlsPurpose purpose) {
   using enum CertificateRole;
   if (purpose == TlsPurpose::kConnectToNode) return verify_role<kNode>;
-  if (purpose == TlsPurpose::kConnectToEtcd) return verify_role<kEtcd>;
+  // An etcd proxy has the certificate of a node.
+  if (purpose == TlsPurpose::kConnectToEtcd) return verify_role<kEtcd, kNode>;
   if (purpose == TlsPurpose::kAcceptClients) return verify_role<kGateway, kNode, kAdministrator>;
   return verify_role<kNode, kAdministrator>;
 }

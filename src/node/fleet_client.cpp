@@ -15,7 +15,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr const char* kDirectoryKey = "/holdfast/directory";
 // After this time, the request is repeated at the next endpoint.
 constexpr Duration kAttemptTimeout = milliseconds(500);
 constexpr Duration kRetryDelay = milliseconds(50);

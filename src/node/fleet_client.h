@@ -13,6 +13,8 @@
 
 namespace holdfast {
 
+inline constexpr const char* kDirectoryKey = "/holdfast/directory";
+
 // No etcd endpoint answered in time. A write may still take effect.
 class EtcdUnavailableError : public std::runtime_error {
  public:

@@ -1,5 +1,6 @@
 """Who can connect to what, with the certificates that `holdfast certificates create` makes."""
 
+import base64
 import json
 import socket
 import ssl
@@ -9,12 +10,20 @@ from contextlib import closing
 
 import psycopg
 import pytest
-from holdfast_tools.cluster import create_http_connection, run_holdfast, wait_until
+from holdfast_tools.cluster import (
+    HOLDFAST_PROGRAM,
+    create_http_connection,
+    run_holdfast,
+    wait_until,
+)
+from holdfast_tools.ports import reserve_ports
 from postgres_tools import query_value
 from psycopg.conninfo import conninfo_to_dict
 
 TIMEOUT_S = 20
 SSL_REQUEST = struct.pack(">II", 8, 80877103)
+RANGE_PATH = "/v3/kv/range"
+ALL_KEYS = {"key": "AA==", "range_end": "AA=="}
 
 
 @pytest.fixture
@@ -37,18 +46,28 @@ def start_application_tls(cluster, connection, alpn_protocols=()):
     return context.wrap_socket(connection, server_hostname="localhost")
 
 
-def read_etcd_keys(cluster, role):
-    """Without a `role`, the client has no certificate."""
+def call_etcd(cluster, port, role, path, body):
+    """Return the status and the body. Without a `role`, the client has no certificate."""
     context = ssl.create_default_context(cafile=cluster.get_tls_directory("etcd") / "ca.crt")
     if role:
         directory = cluster.get_tls_directory(role)
         context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
-    connection = create_http_connection(f"127.0.0.1:{cluster.port + 1}", None, TIMEOUT_S)
+    connection = create_http_connection(f"127.0.0.1:{port}", None, TIMEOUT_S)
     with closing(connection):
         connection.connect()
         connection.sock = context.wrap_socket(connection.sock, server_hostname="127.0.0.1")
-        connection.request("POST", "/v3/kv/range", json.dumps({"key": "AA==", "range_end": "AA=="}))
-        return json.load(connection.getresponse())["kvs"]
+        connection.request("POST", path, json.dumps(body))
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+def read_etcd_keys(cluster, role):
+    _, body = call_etcd(cluster, cluster.port + 1, role, RANGE_PATH, ALL_KEYS)
+    return json.loads(body)["kvs"]
+
+
+def encode_key(key):
+    return base64.b64encode(key.encode()).decode()
 
 
 def test_etcd_of_a_default_cluster_serves_only_nodes_and_administrators(create_cluster):
@@ -63,6 +82,43 @@ def test_etcd_of_a_default_cluster_serves_only_nodes_and_administrators(create_c
         with closing(connection), pytest.raises((OSError, AssertionError)):
             connection.request("GET", "/version")
             assert connection.getresponse().status == 200
+
+
+@pytest.fixture
+def proxy_port(cluster):
+    with reserve_ports(1) as port:
+        command = [
+            HOLDFAST_PROGRAM,
+            "etcd-proxy",
+            f"--listen-address=localhost:{port}",
+            f"--etcd-endpoint=127.0.0.1:{cluster.port + 1}",
+            f"--tls-directory={cluster.get_tls_directory('node')}",
+        ]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as proxy:
+            try:
+                assert "serving the fleet directory" in proxy.stderr.readline()
+                yield port
+            finally:
+                proxy.terminate()
+        assert proxy.returncode == 0
+
+
+def test_etcd_proxy_lets_a_gateway_read_the_directory_and_nothing_else(cluster, proxy_port):
+    directory_key = {"key": encode_key("/holdfast/directory")}
+    status, body = call_etcd(cluster, proxy_port, "gateway", RANGE_PATH, directory_key)
+    assert status == 200
+    assert b"pair1-node1" in base64.b64decode(json.loads(body)["kvs"][0]["value"])
+
+    for path, request in [
+        (RANGE_PATH, {"key": encode_key("/holdfast/pairs/pair1")}),
+        (RANGE_PATH, directory_key | {"range_end": "AA=="}),
+        (RANGE_PATH, "keys_only"),
+        ("/v3/kv/deleterange", directory_key),
+        ("/v3/kv/txn", {"success": [{"request_put": directory_key}]}),
+    ]:
+        assert call_etcd(cluster, proxy_port, "gateway", path, request)[0] == 403
+    with pytest.raises(OSError):
+        call_etcd(cluster, proxy_port, None, RANGE_PATH, directory_key)
 
 
 def test_gateway_certificate_opens_only_the_client_address(cluster):

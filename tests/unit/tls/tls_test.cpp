@@ -178,19 +178,17 @@ TEST_F(TlsTest, ServesTheStatusToAdministratorsOnly) {
   const StatusServer status_server(loop, port.get_address(),
                                    TlsContext(directory / "node-a", TlsPurpose::kAcceptPeers),
                                    [] { return nlohmann::json{{"role", "primary"}}; });
-  const auto fetch_status = [&](const std::string& name, TlsPurpose purpose) {
-    HttpClient http_client(load_tls_context(name.empty() ? "" : directory / name, purpose));
+  const auto fetch_status = [&](const std::string& name) {
+    HttpClient http_client(
+        load_tls_context(name.empty() ? "" : directory / name, TlsPurpose::kConnectToNode));
     auto result = http_client.send_request(
         {.address = port.get_address(), .path = kStatusPath, .timeout = std::chrono::minutes(1)});
     run_until([&] { return result.wait_for(Duration{}) == std::future_status::ready; });
     return result.get();
   };
-  EXPECT_THAT(fetch_status("administrator-a", TlsPurpose::kConnectToNode).body,
-              HasSubstr("primary"));
-  EXPECT_THAT(fetch_status("administrator-a", TlsPurpose::kConnectToEtcd).error,
-              HasSubstr("its role"));
+  EXPECT_THAT(fetch_status("administrator-a").body, HasSubstr("primary"));
   for (const char* name : {"gateway-a", "other/node-a", ""}) {
-    EXPECT_NE(fetch_status(name, TlsPurpose::kConnectToNode).error, "") << name;
+    EXPECT_NE(fetch_status(name).error, "") << name;
   }
 }
 
