@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstring>
 #include <string_view>
@@ -25,6 +26,19 @@ namespace holdfast {
   } else {
     bytes.copy(destination, size);
   }
+}
+
+// Like left.compare(right). Most keys and values differ or end early, and need no call to memcmp.
+[[gnu::always_inline]] inline int compare_short_bytes(std::string_view left, std::string_view right) {
+  constexpr std::size_t kMaxLoopSize = 12;
+  const std::size_t size = std::min(left.size(), right.size());
+  if (size > kMaxLoopSize) return left.compare(right);
+  for (std::size_t index = 0; index < size; ++index) {
+    if (left[index] != right[index]) {
+      return static_cast<unsigned char>(left[index]) - static_cast<unsigned char>(right[index]);
+    }
+  }
+  return static_cast<int>(left.size() > size) - static_cast<int>(right.size() > size);
 }
 
 }  // namespace holdfast

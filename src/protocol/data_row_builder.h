@@ -1,11 +1,11 @@
 #pragma once
 
 #include <array>
-#include <charconv>
 #include <cstdint>
 #include <string>
 #include <string_view>
 
+#include "common/decimal_text.h"
 #include "common/ids.h"
 #include "common/short_copy.h"
 #include "protocol/postgres_fields.h"
@@ -15,7 +15,8 @@ namespace holdfast::postgres {
 
 // Builds a DataRow at the end of `output`:
 //
-//   DataRowBuilder row(output, 3);
+//   DataRowBuilder::Buffer buffer;
+//   DataRowBuilder row(output, buffer, 3);
 //   row.append_null();
 //   row.append_decimal(42);
 //   row.append_field([&](std::string& field) { append_text(field, value); });
@@ -26,48 +27,59 @@ namespace holdfast::postgres {
 // exception, removes the partial row.
 class DataRowBuilder {
  public:
-  DataRowBuilder(std::string& output, std::size_t field_count)
-      : output_(output), row_offset_(output.size()) {
-    store_integer(&buffer_[0], to_integer(BackendType::kDataRow));
-    store_integer<std::uint32_t>(&buffer_[1], 0);
-    store_integer<std::uint16_t>(&buffer_[kHeaderSize], field_count);
+  static constexpr std::size_t kShortFieldSize = 64;
+  using Buffer = std::array<char, 512>;
+
+  // `buffer` is scratch space. As a member it would keep the builder's state out of registers.
+  DataRowBuilder(std::string& output, Buffer& buffer, std::size_t field_count)
+      : output_(output), buffer_(buffer.data()), row_offset_(output.size()) {
+    buffer[0] = static_cast<char>(BackendType::kDataRow);
+    end_ = store_integer<std::uint16_t>(buffer_ + kHeaderSize, field_count);
   }
   DataRowBuilder(const DataRowBuilder&) = delete;
   DataRowBuilder& operator=(const DataRowBuilder&) = delete;
-  ~DataRowBuilder() {
+  [[gnu::always_inline]] ~DataRowBuilder() {
     if (!is_finished_) output_.resize(row_offset_);
   }
 
-  void append_null() {
+  [[gnu::always_inline]] void append_null() {
     reserve_short_field();
-    store_integer<std::int32_t>(&buffer_[buffered_size_], -1);
-    buffered_size_ += kLengthSize;
+    end_ = store_integer<std::int32_t>(end_, -1);
+  }
+  // Calls `write_content(address)`, which may use kShortFieldSize bytes and returns the field's end.
+  template <typename Writer>
+  [[gnu::always_inline]] void append_short_field(const Writer& write_content) {
+    reserve_short_field();
+    char* const content = end_ + kLengthSize;
+    char* const content_end = write_content(content);
+    store_integer<std::uint32_t>(end_, content_end - content);
+    end_ = content_end;
   }
   // Appends `number` as decimal text.
-  void append_decimal(std::int64_t number) {
-    char* const field = reserve_short_field();
-    finish_short_field(std::to_chars(field, field + kShortFieldSize, number).ptr - field);
+  [[gnu::always_inline]] void append_decimal(std::int64_t number) {
+    append_short_field([number](char* field) { return write_decimal(field, number); });
   }
-  void append_bytes(std::string_view bytes) {
+  [[gnu::always_inline]] void append_bytes(std::string_view bytes) {
     if (bytes.size() > kShortFieldSize) {
       append_field([bytes](std::string& field) { field.append(bytes); });
       return;
     }
-    copy_short_bytes(bytes, reserve_short_field());
-    finish_short_field(bytes.size());
+    append_short_field([bytes](char* field) {
+      copy_short_bytes(bytes, field);
+      return field + bytes.size();
+    });
   }
   // Calls `append_content(output)`, which appends the bytes of one field.
   template <typename Appender>
-  void append_field(const Appender& append_content) {
-    reserve_short_field();
-    finish_short_field(0);
+  [[gnu::always_inline]] void append_field(const Appender& append_content) {
+    append_null();
     flush_buffer();
     const std::size_t field_offset = output_.size();
     append_content(output_);
     store_length(output_, field_offset - kLengthSize, output_.size() - field_offset);
     check_row_length();
   }
-  void finish() {
+  [[gnu::always_inline]] void finish() {
     flush_buffer();
     store_length(output_, row_offset_ + 1, get_row_length());
     is_finished_ = true;
@@ -75,33 +87,26 @@ class DataRowBuilder {
 
  private:
   static constexpr std::size_t kLengthSize = sizeof(std::uint32_t);
-  static constexpr std::size_t kShortFieldSize = 64;
 
-  // Returns the address for up to kShortFieldSize bytes of the next field.
-  char* reserve_short_field() {
-    if (buffered_size_ + kLengthSize + kShortFieldSize > buffer_.size()) flush_buffer();
-    return buffer_.data() + buffered_size_ + kLengthSize;
+  [[gnu::always_inline]] void reserve_short_field() {
+    if (end_ > buffer_ + (sizeof(Buffer) - kLengthSize - kShortFieldSize)) flush_buffer();
   }
-  void finish_short_field(std::size_t size) {
-    store_integer<std::uint32_t>(&buffer_[buffered_size_], size);
-    buffered_size_ += kLengthSize + size;
-  }
-  void flush_buffer() {
-    output_.append(buffer_.data(), buffered_size_);
-    buffered_size_ = 0;
+  [[gnu::always_inline]] void flush_buffer() {
+    output_.append(buffer_, end_ - buffer_);
+    end_ = buffer_;
     check_row_length();
   }
   [[nodiscard]] std::size_t get_row_length() const { return output_.size() - row_offset_ - 1; }
-  void check_row_length() const {
+  [[gnu::always_inline]] void check_row_length() const {
     if (get_row_length() > kMaxPostgresMessageSize) throw_row_too_long(get_row_length());
   }
   [[noreturn]] static void throw_row_too_long(std::size_t length);
 
   std::string& output_;
+  char* buffer_;
+  char* end_;  // Of the buffered bytes.
   std::size_t row_offset_;
-  std::size_t buffered_size_ = kHeaderSize + sizeof(std::uint16_t);
   bool is_finished_ = false;
-  std::array<char, 256> buffer_;
 };
 
 }  // namespace holdfast::postgres

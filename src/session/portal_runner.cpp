@@ -24,9 +24,9 @@ class LimitedConsumer final : public RowConsumer {
                     sql::ExecutionContext& context) override {
     if (target_ != nullptr) target_->start_result(description, context);
   }
-  void add_row(std::span<const sql::Value> row) override {
+  bool add_row(std::span<const sql::Value> row) override {
     ++row_count_;
-    if (target_ != nullptr) target_->add_row(row);
+    return (target_ == nullptr || target_->add_row(row)) && !is_at_limit();
   }
   [[nodiscard]] bool is_full() const override {
     return is_at_limit() || (target_ != nullptr && target_->is_full());

@@ -4,6 +4,8 @@
 
 #include "protocol/data_row_builder.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/types/datetime.h"
+#include "sql/types/numeric.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
 
@@ -19,20 +21,8 @@ void check_format_count(std::span<const Format> formats, std::size_t column_coun
                               formats.size(), column_count));
 }
 
-// Appends `value`, which is not NULL, if its type is one that the builder formats itself.
-bool try_append_plain_field(postgres::DataRowBuilder& builder, sql::TypeId type, Format format,
-                            const sql::Value& value) {
-  using enum sql::TypeId;
-  if (format == Format::kText && (type == kInt2 || type == kInt4 || type == kInt8)) {
-    builder.append_decimal(value.get_integer());
-    return true;
-  }
-  if (type == kText || type == kVarchar) {
-    builder.append_bytes(value.get_string());
-    return true;
-  }
-  return false;
-}
+static_assert(std::max(sql::kMaxDateTimeSize, sql::kMaxSmallNumericSize) <=
+              postgres::DataRowBuilder::kShortFieldSize);
 
 }  // namespace
 
@@ -89,41 +79,97 @@ void ReplyWriter::start_result(const DescriptionPointer& description,
     if (std::exchange(needs_row_description_, false)) {
       append_result_description(output_, *description, formats_);
     }
-    has_oid_alias_ = std::ranges::any_of(*description->columns, sql::is_oid_alias_type,
-                                         &sql::ResultColumn::type_id);
+    encodings_.clear();
+    for (const sql::ResultColumn& column : *description->columns) {
+      encodings_.push_back(
+          choose_encoding(column.type_id, postgres::get_format(formats_, encodings_.size())));
+    }
   }
 }
 
-void ReplyWriter::add_row(std::span<const sql::Value> row) {
+ReplyWriter::Encoding ReplyWriter::choose_encoding(sql::TypeId type, Format format) {
+  using enum sql::TypeId;
+  const bool is_text = format == Format::kText;
+  switch (type) {
+    case kText:
+    case kVarchar:
+    case kBpchar:
+    case kName:
+      return Encoding::kString;
+    case kInt2:
+      return is_text ? Encoding::kDecimal : Encoding::kOtherBinary;
+    case kInt4:
+      return is_text ? Encoding::kDecimal : Encoding::kBinaryInt32;
+    case kInt8:
+      return is_text ? Encoding::kDecimal : Encoding::kBinaryInt64;
+    case kDate:
+      return is_text ? Encoding::kDateTimeText : Encoding::kBinaryInt32;
+    case kTime:
+    case kTimestamp:
+    case kTimestampTz:
+      return is_text ? Encoding::kDateTimeText : Encoding::kBinaryInt64;
+    case kNumeric:
+      return is_text ? Encoding::kNumericText : Encoding::kOtherBinary;
+    default:
+      return is_text ? Encoding::kOtherText : Encoding::kOtherBinary;
+  }
+}
+
+[[gnu::always_inline]] inline void ReplyWriter::append_data_row(std::span<const sql::Value> row) {
+  postgres::DataRowBuilder::Buffer buffer;
+  postgres::DataRowBuilder builder(output_, buffer, row.size());
+  const Encoding* encodings = encodings_.data();
+  for (std::size_t index = 0; index < row.size(); ++index) {
+    const sql::Value& value = row[index];
+    const Encoding encoding = encodings[index];
+    const auto get_type = [&] { return (*description_->columns)[index].type_id; };
+    if (value.is_null()) {
+      builder.append_null();
+    } else if (encoding == Encoding::kDecimal) {
+      builder.append_decimal(value.get_integer());
+    } else if (encoding == Encoding::kString) {
+      builder.append_bytes(value.get_string());
+    } else if (encoding == Encoding::kDateTimeText) {
+      builder.append_short_field([&](char* field) {
+        return sql::write_datetime(field, get_type(), value.get_integer(),
+                                   context_->format_settings.time_zone);
+      });
+    } else if (encoding == Encoding::kNumericText &&
+               value.get_kind() == sql::Value::Kind::kSmallNumeric) {
+      builder.append_short_field(
+          [&](char* field) { return sql::write_small_numeric(field, value.get_small_numeric()); });
+    } else if (encoding == Encoding::kBinaryInt32) {
+      builder.append_short_field([&](char* field) {
+        return postgres::store_integer(field, static_cast<std::int32_t>(value.get_integer()));
+      });
+    } else if (encoding == Encoding::kBinaryInt64) {
+      builder.append_short_field(
+          [&](char* field) { return postgres::store_integer(field, value.get_integer()); });
+    } else {
+      builder.append_field([&](std::string& field) {
+        if (encoding == Encoding::kOtherBinary) {
+          sql::append_binary_value(field, get_type(), value);
+        } else {
+          sql::get_function_registry().append_output_text(field, get_type(), value, *context_);
+        }
+      });
+    }
+  }
+  builder.finish();
+}
+
+bool ReplyWriter::add_row(std::span<const sql::Value> row) {
   ++row_count_;
   has_added_row_ = true;
   if (description_->copy_format) {
     postgres::append_message(output_, postgres::BackendType::kCopyData, row.front().get_string());
-    return;
+    return !is_full();
   }
-  postgres::DataRowBuilder builder(output_, row.size());
-  for (std::size_t index = 0; index < row.size(); ++index) {
-    if (row[index].is_null()) {
-      builder.append_null();
-      continue;
-    }
-    const sql::TypeId type = (*description_->columns)[index].type_id;
-    const Format format = postgres::get_format(formats_, index);
-    if (try_append_plain_field(builder, type, format, row[index])) continue;
-    builder.append_field([&](std::string& field) {
-      if (format == Format::kBinary) {
-        sql::append_binary_value(field, type, row[index]);
-      } else if (has_oid_alias_) {
-        sql::get_function_registry().append_output_text(field, type, row[index], *context_);
-      } else {
-        sql::append_text_value(field, type, row[index], context_->format_settings);
-      }
-    });
-  }
-  builder.finish();
+  append_data_row(row);
   if (output_.size() > kChunkSize + MemoryBudget::kSmallConsumerSize) {
     context_->access.get_memory_budget().check_growth("reply", output_.size());
   }
+  return !is_full();
 }
 
 }  // namespace holdfast

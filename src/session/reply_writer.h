@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <span>
 #include <vector>
 
@@ -21,7 +23,7 @@ class ReplyWriter final : public RowConsumer {
   ReplyWriter(Session& session, std::vector<postgres::Format> formats);
 
   void start_result(const DescriptionPointer& description, sql::ExecutionContext& context) override;
-  void add_row(std::span<const sql::Value> row) override;
+  bool add_row(std::span<const sql::Value> row) override;
   [[nodiscard]] bool is_full() const override { return is_at_row_limit() || is_reply_full(); }
 
   [[nodiscard]] bool is_at_row_limit() const {
@@ -32,6 +34,20 @@ class ReplyWriter final : public RowConsumer {
   [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
 
  private:
+  // How a column's values become bytes. All but the last two write into the DataRowBuilder's buffer.
+  enum class Encoding : std::uint8_t {
+    kDecimal,
+    kString,
+    kDateTimeText,
+    kNumericText,
+    kBinaryInt32,
+    kBinaryInt64,
+    kOtherText,
+    kOtherBinary,
+  };
+
+  static Encoding choose_encoding(sql::TypeId type, postgres::Format format);
+  void append_data_row(std::span<const sql::Value> row);
   // Every step delivers a row, so that a request with a long reply before it still advances.
   [[nodiscard]] bool is_reply_full() const {
     return has_added_row_ && output_.size() >= kChunkSize;
@@ -46,7 +62,7 @@ class ReplyWriter final : public RowConsumer {
   bool needs_copy_header_;
   bool needs_row_description_;
   bool has_added_row_ = false;
-  bool has_oid_alias_ = false;  // A column prints as a name from the catalog.
+  absl::InlinedVector<Encoding, 32> encodings_;  // One for each column.
 };
 
 }  // namespace holdfast

@@ -17,7 +17,8 @@ class RowConsumer {
   // Called before the first row of each step. `context` is valid while rows are added.
   virtual void start_result(const DescriptionPointer& description,
                             sql::ExecutionContext& context) = 0;
-  virtual void add_row(std::span<const sql::Value> row) = 0;
+  // Returns !is_full().
+  virtual bool add_row(std::span<const sql::Value> row) = 0;
   [[nodiscard]] virtual bool is_full() const = 0;
 };
 

@@ -11,13 +11,19 @@ void StoringSink::start_result(const DescriptionPointer& description) {
   if (source_ != nullptr) check_result_types(*source_, *description);
   description_ = description;
   consumer_.start_result(description, context_);
+  is_consumer_full_ = consumer_.is_full();
 }
 
 bool StoringSink::write_row(std::span<const sql::Value> row) {
-  if (!consumer_.is_full()) {
-    consumer_.add_row(row);
-    return pausing_ == Pausing::kNever || !consumer_.is_full();
+  if (is_consumer_full_) {
+    store_row(row);
+  } else {
+    is_consumer_full_ = !consumer_.add_row(row);
   }
+  return pausing_ == Pausing::kNever || !is_consumer_full_;
+}
+
+[[gnu::noinline]] void StoringSink::store_row(std::span<const sql::Value> row) {
   // The value count comes first, so that a row without columns has a size.
   append_varint(chunk_, row.size());
   for (const sql::Value& value : row) sql::append_stored_value(chunk_, value);
@@ -35,7 +41,6 @@ bool StoringSink::write_row(std::span<const sql::Value> row) {
     session_.memory_charge.check_growth("session");
     environment_.transactions.wait_for_stream_capacity();
   }
-  return pausing_ == Pausing::kNever;
 }
 
 void StoringSink::store_chunk() {

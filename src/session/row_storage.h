@@ -35,6 +35,7 @@ class StoringSink final : public sql::RowSink {
   [[nodiscard]] std::optional<StoredRows> finish_storing(bool must_keep_columns);
 
  private:
+  void store_row(std::span<const sql::Value> row);
   void store_chunk();
 
   SessionEnvironment& environment_;
@@ -44,6 +45,7 @@ class StoringSink final : public sql::RowSink {
   Pausing pausing_;
   const StatementSource* source_ = nullptr;
   DescriptionPointer description_;
+  bool is_consumer_full_ = false;
   std::string chunk_;
   std::uint64_t chunk_count_ = 0;
   std::size_t stored_size_ = 0;

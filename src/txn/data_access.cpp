@@ -27,14 +27,6 @@ void check_entry_size(std::string_view key, std::string_view value) {
 // No stored key is longer than kMaxKeySize, so one more byte preserves every comparison with one.
 std::string_view truncate_bound(std::string_view key) { return key.substr(0, kMaxKeySize + 1); }
 
-// Keys and range bounds are short and differ early, so this beats a call of memcmp.
-inline bool is_key_less(std::string_view left, std::string_view right) {
-  const auto [left_byte, right_byte] = std::ranges::mismatch(left, right);
-  if (right_byte == right.end()) return false;
-  return left_byte == left.end() ||
-         static_cast<unsigned char>(*left_byte) < static_cast<unsigned char>(*right_byte);
-}
-
 LockRequest make_transaction_lock(const std::string& encoded_id, LockMode mode) {
   return {kTransactionLockSpace, mode, LockScope::kTransaction, LockTarget::make_key(encoded_id)};
 }
@@ -350,8 +342,8 @@ bool Scanner::seek_to_start() {
 }
 
 bool Scanner::is_past_range(std::string_view key) const {
-  return direction_ == ScanDirection::kForward ? range_.end && !is_key_less(key, *range_.end)
-                                               : is_key_less(key, range_.begin);
+  return direction_ == ScanDirection::kForward ? range_.end && compare_short_bytes(key, *range_.end) >= 0
+                                               : compare_short_bytes(key, range_.begin) < 0;
 }
 
 // Returns whether the cursor is on an entry of the range.

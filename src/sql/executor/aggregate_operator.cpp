@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/executor/plan_executor.h"
+#include "sql/types/type_info.h"
 
 namespace holdfast::sql {
 namespace {
@@ -16,8 +17,10 @@ class GroupedAggregate {
         function_(*call.call->function),
         evaluator_(evaluator),
         runtime_(evaluator.get_runtime()),
+        has_constant_size_(get_type_info(call.call->type_id).length > 0),
         is_plain_(!call.is_distinct && call.order_by.empty()),
         arguments_(call.call->arguments.size()),
+        leaf_arguments_(find_leaf_arguments()),
         accumulators_(runtime_),
         distinct_keys_(runtime_),
         ordered_rows_(runtime_) {}
@@ -27,14 +30,22 @@ class GroupedAggregate {
     accumulators_.push_back(function_.create_accumulator());
   }
 
-  void add_current_row(std::size_t group_index) {
+  [[gnu::always_inline]] void add_current_row(std::size_t group_index) {
+    if (!leaf_arguments_) {
+      evaluate_current_row(group_index);
+    } else if (leaf_arguments_->empty() || !leaf_arguments_->front().is_null()) {
+      accumulate_arguments(group_index, *leaf_arguments_);
+    }
+  }
+
+  void evaluate_current_row(std::size_t group_index) {
     if (!evaluator_.test_condition(call_.filter)) return;
     if (!evaluator_.evaluate_arguments(*call_.call, arguments_)) return;
     if (!is_plain_) {
       if (call_.is_distinct && !has_new_arguments(group_index)) return;
       if (!call_.order_by.empty()) return buffer_arguments(group_index);
     }
-    accumulate_arguments(group_index);
+    accumulate_arguments(group_index, arguments_);
   }
 
   // Called after the last row.
@@ -46,7 +57,7 @@ class GroupedAggregate {
       std::string_view row = ordered_rows_.get_row(index);
       const auto group_index = static_cast<std::size_t>(read_stored_value(row).get_integer());
       for (Value& argument : arguments_) read_stored_value(row, argument);
-      accumulate_arguments(group_index);
+      accumulate_arguments(group_index, arguments_);
     }
   }
 
@@ -58,7 +69,7 @@ class GroupedAggregate {
   void clear_groups() {
     accumulators_.clear();
     runtime_.release_memory(std::exchange(charged_size_, 0));
-    for (Value& argument : arguments_) argument = Value();
+    for (Value& argument : arguments_) argument.assign_null();
     if (is_plain_) return;
     distinct_keys_.clear();
     ordered_rows_.clear();
@@ -72,10 +83,22 @@ class GroupedAggregate {
     runtime_.charge_memory(size);
   }
 
-  void accumulate_arguments(std::size_t group_index) {
+  // Returns the arguments of a plain, strict call that has none, or one that needs no evaluation.
+  [[nodiscard]] std::optional<Arguments> find_leaf_arguments() const {
+    if (!is_plain_ || call_.filter || arguments_.size() > 1) return std::nullopt;
+    if (arguments_.empty()) return Arguments();
+    const Value* leaf = evaluator_.find_leaf_value(*call_.call->arguments.front());
+    return leaf != nullptr && function_.is_strict ? std::optional(Arguments(leaf, 1)) : std::nullopt;
+  }
+
+  [[gnu::always_inline]] void accumulate_arguments(std::size_t group_index, Arguments arguments) {
     Accumulator& accumulator = *accumulators_[group_index];
+    if (has_constant_size_) {
+      accumulator.add_row(arguments, evaluator_.make_call_context(*call_.call));
+      return;
+    }
     const std::size_t old_size = accumulator.get_heap_size();
-    accumulator.add_row(arguments_, evaluator_.make_call_context(*call_.call));
+    accumulator.add_row(arguments, evaluator_.make_call_context(*call_.call));
     // Unsigned arithmetic makes this right for a state that shrinks, too.
     const std::size_t growth = accumulator.get_heap_size() - old_size;
     if (growth != 0) charge_memory(growth);
@@ -108,8 +131,10 @@ class GroupedAggregate {
   const Function& function_;
   Evaluator& evaluator_;
   StatementRuntime& runtime_;
+  bool has_constant_size_;  // Like its result, the state of the accumulator does not grow.
   bool is_plain_;
   std::vector<Value> arguments_;
+  std::optional<Arguments> leaf_arguments_;
   ChunkedVector<std::unique_ptr<Accumulator>> accumulators_;
   std::size_t charged_size_ = 0;
   KeyTable distinct_keys_;
@@ -155,7 +180,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
 
   void finish_execution() override {
     clear_batch();
-    for (Value& value : key_values_) value = Value();
+    for (Value& value : key_values_) value.assign_null();
     trim_scratch_string(key_);
     trim_scratch_string(batch_key_);
     trim_scratch_string(row_);
@@ -244,7 +269,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
     for (GroupedAggregate& aggregate : aggregates_) aggregate.add_group();
   }
 
-  void add_current_row(std::size_t group_index) {
+  [[gnu::always_inline]] void add_current_row(std::size_t group_index) {
     for (GroupedAggregate& aggregate : aggregates_) aggregate.add_current_row(group_index);
   }
 

@@ -107,15 +107,17 @@ std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosi
   return row_count;
 }
 
-bool PlanExecutor::write_output_row(RowSink& sink) {
-  for (std::size_t index = 0; index < output_leaves_.size(); ++index) {
-    if (const Value* leaf = output_leaves_[index]) {
-      output_row_[index] = *leaf;
+inline bool PlanExecutor::write_output_row(RowSink& sink) {
+  const std::span<Value> row = output_row_;
+  const Value* const* leaves = output_leaves_.data();
+  for (std::size_t index = 0; index < row.size(); ++index) {
+    if (leaves[index] != nullptr) {
+      row[index] = *leaves[index];
     } else {
-      evaluator_.assign_value(output_row_[index], *plan_->root.outputs[index]);
+      evaluator_.assign_value(row[index], *plan_->root.outputs[index]);
     }
   }
-  return sink.write_row(output_row_);
+  return sink.write_row(row);
 }
 
 void PlanExecutor::release_buffers() {
@@ -125,7 +127,7 @@ void PlanExecutor::release_buffers() {
   }
   for (CteBuffer& cte : ctes_) cte.clear();
   for (RowBuffer& work_table : work_tables_) work_table.clear();
-  for (Value& value : output_row_) value = Value();
+  for (Value& value : output_row_) value.assign_null();
   evaluator_.clear_values();
 }
 

@@ -3,6 +3,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/short_copy.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/row_format.h"
 #include "sql/planner/plan.h"
@@ -57,8 +58,7 @@ class RowFilter {
         return test_comparison_mask(mask, compare_values(type, *left, *right));
       }
       if (left->is_null() || right->is_null()) return false;
-      return test_comparison_mask(mask, is_byte_string
-                                            ? left->get_string().compare(right->get_string())
+      return test_comparison_mask(mask, is_byte_string ? compare_short_bytes(left->get_string(), right->get_string())
                                             : compare_values(type, *left, *right));
     }
   };

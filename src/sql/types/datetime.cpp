@@ -3,9 +3,9 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <chrono>
 
+#include "common/decimal_text.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
@@ -24,23 +24,34 @@ std::int64_t add_seconds(std::int64_t timestamp, std::int64_t seconds) {
   return add_checked(timestamp, seconds * kMicrosecondsPerSecond, TypeId::kTimestamp);
 }
 
-// Collects the text of one date or time, so that the output string grows once.
+constexpr auto kDigitPairs = [] {
+  std::array<std::array<char, 2>, 100> pairs{};
+  for (std::size_t number = 0; number < pairs.size(); ++number) {
+    pairs[number] = {static_cast<char>('0' + number / 10), static_cast<char>('0' + number % 10)};
+  }
+  return pairs;
+}();
+
+// Writes the text of one date or time into kMaxDateTimeSize bytes.
 class DateTimeText {
  public:
-  void append_character(char character) { characters_[size_++] = character; }
+  explicit DateTimeText(char* address) : end_(address) {}
+
+  void append_text(std::string_view text) { end_ += text.copy(end_, text.size()); }
+  void append_character(char character) { *end_++ = character; }
   // Appends `number` with leading zeros up to 2 * kPairCount digits.
   template <std::size_t kPairCount>
   void append_number(std::uint64_t number) {
     constexpr std::array<std::uint64_t, 4> kLimits = {1, 100, 10'000, 1'000'000};
     if (number >= kLimits[kPairCount]) {
-      char* const begin = characters_.data();
-      size_ = std::to_chars(begin + size_, begin + characters_.size(), number).ptr - begin;
+      end_ = write_decimal(end_, static_cast<std::int64_t>(number));
       return;
     }
-    size_ += 2 * kPairCount;
-    for (std::size_t offset = 1; offset <= 2 * kPairCount; ++offset, number /= 10) {
-      characters_[size_ - offset] = static_cast<char>('0' + number % 10);
+    auto remainder = static_cast<std::uint32_t>(number);
+    for (std::size_t index = kPairCount; index-- > 0; remainder /= 100) {
+      std::memcpy(end_ + 2 * index, kDigitPairs[remainder % 100].data(), 2);
     }
+    end_ += 2 * kPairCount;
   }
   void append_civil_day(absl::CivilDay day) {
     append_number<2>(day.year() > 0 ? day.year() : 1 - day.year());
@@ -56,7 +67,7 @@ class DateTimeText {
     if (fraction == 0) return;
     append_character('.');
     append_number<3>(fraction);
-    while (characters_[size_ - 1] == '0') --size_;
+    while (end_[-1] == '0') --end_;
   }
   void append_zone_offset(int offset_seconds, bool always_has_minutes) {
     const int seconds = std::abs(offset_seconds);
@@ -64,7 +75,7 @@ class DateTimeText {
     if (always_has_minutes || seconds % 3600 != 0) append_two_digits(':', seconds / 60 % 60);
     if (seconds % 60 != 0) append_two_digits(':', seconds % 60);
   }
-  [[nodiscard]] std::string_view get_text() const { return {characters_.data(), size_}; }
+  [[nodiscard]] char* get_end() const { return end_; }
 
  private:
   void append_two_digits(char separator, std::uint64_t number) {
@@ -72,8 +83,7 @@ class DateTimeText {
     append_number<1>(number);
   }
 
-  std::size_t size_ = 0;
-  std::array<char, 64> characters_;
+  char* end_;
 };
 
 int get_zone_offset(std::int64_t timestamp, const absl::TimeZone& zone) {
@@ -210,38 +220,50 @@ std::int64_t add_interval_to_timestamp(std::int64_t timestamp, const Interval& i
 }
 
 void append_time_of_day(std::string& output, std::uint64_t microseconds) {
-  DateTimeText text;
+  std::array<char, kMaxDateTimeSize> buffer;
+  DateTimeText text(buffer.data());
   text.append_time_of_day(microseconds);
-  output.append(text.get_text());
+  output.append(buffer.data(), text.get_end() - buffer.data());
 }
 
 void append_zone_offset(std::string& output, int offset_seconds, bool always_has_minutes) {
-  DateTimeText text;
+  std::array<char, kMaxDateTimeSize> buffer;
+  DateTimeText text(buffer.data());
   text.append_zone_offset(offset_seconds, always_has_minutes);
-  output.append(text.get_text());
+  output.append(buffer.data(), text.get_end() - buffer.data());
 }
 
-void append_datetime(std::string& output, TypeId type, std::int64_t value,
-                     const absl::TimeZone& zone, DateTimeStyle style) {
-  if (type == TypeId::kTime) return append_time_of_day(output, value);
+[[gnu::flatten]] char* write_datetime(char* address, TypeId type, std::int64_t value,
+                                      const absl::TimeZone& zone, DateTimeStyle style) {
+  DateTimeText text(address);
+  if (type == TypeId::kTime) {
+    text.append_time_of_day(value);
+    return text.get_end();
+  }
   if (type == TypeId::kDate ? !is_finite_date(value) : !is_finite_timestamp(value)) {
-    output.append(value < 0 ? "-infinity" : "infinity");
-    return;
+    text.append_text(value < 0 ? "-infinity" : "infinity");
+    return text.get_end();
   }
   const int offset = type == TypeId::kTimestampTz ? get_zone_offset(value, zone) : 0;
   const DateTimeFields fields = type == TypeId::kDate
                                     ? DateTimeFields{convert_date_to_civil_day(value)}
                                     : split_timestamp(add_seconds(value, offset));
   const bool is_json = style == DateTimeStyle::kJson;
-  DateTimeText text;
   text.append_civil_day(fields.day);
   if (type != TypeId::kDate) {
     text.append_character(is_json ? 'T' : ' ');
     text.append_time_of_day(fields.time);
   }
   if (type == TypeId::kTimestampTz) text.append_zone_offset(offset, is_json);
-  output.append(text.get_text());
-  if (fields.day.year() <= 0) output.append(" BC");
+  if (fields.day.year() <= 0) text.append_text(" BC");
+  return text.get_end();
+}
+
+void append_datetime(std::string& output, TypeId type, std::int64_t value,
+                     const absl::TimeZone& zone, DateTimeStyle style) {
+  std::array<char, kMaxDateTimeSize> buffer;
+  output.append(buffer.data(),
+                write_datetime(buffer.data(), type, value, zone, style) - buffer.data());
 }
 
 }  // namespace holdfast::sql

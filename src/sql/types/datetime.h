@@ -85,6 +85,10 @@ std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatSett
 enum class DateTimeStyle : std::uint8_t { kIso, kJson };
 void append_datetime(std::string& output, TypeId type, std::int64_t value,
                      const absl::TimeZone& zone, DateTimeStyle style = DateTimeStyle::kIso);
+inline constexpr std::size_t kMaxDateTimeSize = 64;
+// Like append_datetime, into kMaxDateTimeSize bytes at `address`. Returns the end of the text.
+char* write_datetime(char* address, TypeId type, std::int64_t value, const absl::TimeZone& zone,
+                     DateTimeStyle style = DateTimeStyle::kIso);
 // Appends HH:MM:SS and any fraction. The hours may exceed 24.
 void append_time_of_day(std::string& output, std::uint64_t microseconds);
 // Appends +HH, then :MM and :SS as far as they are needed.

@@ -46,11 +46,14 @@ inline void append_key_value(std::string& output, TypeId type, const Value& valu
 
 // Removes one column from the front of `input`, which append_key_value wrote with the same `type`
 // and `order`, and assigns it to `value`.
-inline void read_key_value(std::string_view& input, TypeId type, KeyOrder order, Value& value) {
+[[gnu::always_inline]] inline void read_key_value(std::string_view& input, TypeId type, KeyOrder order, Value& value) {
   // Only integers start with a byte from kZeroTag upwards, other than kKeyNullLast.
   const unsigned offset = static_cast<std::uint8_t>(input.front()) - unsigned{key_detail::kZeroTag};
   if (order.is_descending || offset > key_detail::kMaxImmediate + 8U) {
-    value = key_detail::read_general_value(input, type, order);
+    // The copy lets the caller keep `input` in registers.
+    std::string_view remaining_input = input;
+    value = key_detail::read_general_value(remaining_input, type, order);
+    input = remaining_input;
     return;
   }
   std::uint64_t number = offset;
@@ -72,8 +75,9 @@ inline Value read_key_value(std::string_view& input, TypeId type, KeyOrder order
   return value;
 }
 
-inline void skip_key_value(std::string_view& input, TypeId type, KeyOrder order = {}) {
-  read_key_value(input, type, order);
+[[gnu::always_inline]] inline void skip_key_value(std::string_view& input, TypeId type, KeyOrder order = {}) {
+  Value value;
+  read_key_value(input, type, order, value);
 }
 
 // Returns whether read_key_value restores the original value rather than merely an equal one. It

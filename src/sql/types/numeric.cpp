@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "common/decimal_text.h"
 #include "sql/types/ascii.h"
 #include "sql/types/number_format.h"
 #include "sql/types/type_info.h"
@@ -123,11 +124,22 @@ void append_numeric(std::string& output, const Value& value) {
     output.append(value.get_string());
     return;
   }
-  const auto [coefficient, scale] = value.get_small_numeric();
-  const fmt::format_int text(coefficient);
-  std::string_view digits(text.data(), text.size());
-  const bool is_negative = ascii::consume_sign(digits);
-  append_scaled_digits(output, is_negative, digits, scale);
+  std::array<char, kMaxSmallNumericSize> buffer;
+  output.append(buffer.data(),
+                write_small_numeric(buffer.data(), value.get_small_numeric()) - buffer.data());
+}
+
+char* write_small_numeric(char* address, SmallNumeric number) {
+  char* end = write_decimal(address, number.coefficient);
+  if (number.scale == 0) return end;
+  // Moves the fraction to make room for the point, and for zeros if there are too few digits.
+  const char* const digits = number.coefficient < 0 ? address + 1 : address;
+  char* const result = end + 1 + std::max<std::ptrdiff_t>(number.scale + 1 - (end - digits), 0);
+  char* position = result;
+  for (int count = number.scale; count > 0; --count) *--position = end > digits ? *--end : '0';
+  *--position = '.';
+  if (end == digits) *--position = '0';
+  return result;
 }
 
 NumericClass classify_numeric(const Value& value) {

@@ -39,6 +39,9 @@ Value make_numeric_from_digits(const NumericDigits& number, int scale);
 
 Value parse_numeric(std::string_view text);
 void append_numeric(std::string& output, const Value& value);
+inline constexpr std::size_t kMaxSmallNumericSize = SmallNumeric::kMaxScale + 3;
+// Like append_numeric, into kMaxSmallNumericSize bytes at `address`. Returns the end of the text.
+char* write_small_numeric(char* address, SmallNumeric number);
 
 NumericClass classify_numeric(const Value& value);
 inline bool is_finite_numeric(const Value& value) {

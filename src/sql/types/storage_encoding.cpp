@@ -29,7 +29,10 @@ void append_integer(std::string& output, std::int64_t number) {
 }
 
 std::int64_t read_integer(std::string_view& input) {
-  return read_stored_value(input).get_integer();
+  const auto tag = static_cast<std::uint8_t>(input.front());
+  const std::string_view bytes = input.substr(1, tag < kShortStringTag ? 0 : get_payload_size(tag));
+  input.remove_prefix(bytes.size() + 1);
+  return bytes.empty() ? tag : decode_integer(bytes);
 }
 
 std::string_view read_long_string(std::string_view& input) {
@@ -112,13 +115,14 @@ Value read_general_value(std::string_view& input) {
   }
 }
 
-void skip_general_value(std::string_view& input) {
+std::string_view skip_general_value(std::string_view input) {
   if (static_cast<std::uint8_t>(input.front()) == kLongStringTag) {
     input.remove_prefix(1);
     read_long_string(input);
   } else {
     read_general_value(input);
   }
+  return input;
 }
 
 }  // namespace holdfast::sql::storage_detail

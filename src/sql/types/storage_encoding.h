@@ -19,7 +19,8 @@ inline constexpr std::uint8_t kNullTag = 0xC8;
 
 void append_general_value(std::string& output, const Value& value);
 Value read_general_value(std::string_view& input);
-void skip_general_value(std::string_view& input);
+// Returns the rest of `input`.
+std::string_view skip_general_value(std::string_view input);
 
 // Returns the number of bytes after `tag`, which is from kShortStringTag to below kNullTag.
 inline std::size_t get_payload_size(std::uint8_t tag) {
@@ -47,7 +48,7 @@ inline void append_stored_value(std::string& output, const Value& value) {
 }
 
 // Removes one value from the front of `input` and assigns it to `value`.
-inline void read_stored_value(std::string_view& input, Value& value) {
+[[gnu::always_inline]] inline void read_stored_value(std::string_view& input, Value& value) {
   const auto tag = static_cast<std::uint8_t>(input.front());
   if (tag < storage_detail::kShortStringTag) {
     input.remove_prefix(1);
@@ -62,9 +63,12 @@ inline void read_stored_value(std::string_view& input, Value& value) {
     }
   } else if (tag == storage_detail::kNullTag) {
     input.remove_prefix(1);
-    value = Value();
+    value.assign_null();
   } else {
-    value = storage_detail::read_general_value(input);
+    // The copy lets the caller keep `input` in registers.
+    std::string_view remaining_input = input;
+    value = storage_detail::read_general_value(remaining_input);
+    input = remaining_input;
   }
 }
 
@@ -74,14 +78,14 @@ inline Value read_stored_value(std::string_view& input) {
   return value;
 }
 
-inline void skip_stored_value(std::string_view& input) {
+[[gnu::always_inline]] inline void skip_stored_value(std::string_view& input) {
   const auto tag = static_cast<std::uint8_t>(input.front());
   if (tag < storage_detail::kShortStringTag || tag == storage_detail::kNullTag) {
     input.remove_prefix(1);
   } else if (tag < storage_detail::kNullTag) {
     input.remove_prefix(storage_detail::get_payload_size(tag) + 1);
   } else {
-    storage_detail::skip_general_value(input);
+    input = storage_detail::skip_general_value(input);
   }
 }
 

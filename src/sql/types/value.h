@@ -145,13 +145,18 @@ class Value {
   // Precondition: the value is not a list.
   [[nodiscard]] Value copy_for_other_thread() const;
 
+  // Equivalent to assigning Value(), without a temporary.
+  void assign_null() {
+    release_payload();
+    data_.kind = Kind::kNull;
+  }
   // Equivalent to assigning from_integer or from_string, without a temporary.
-  void assign_integer(std::int64_t value) {
+  [[gnu::always_inline]] void assign_integer(std::int64_t value) {
     release_payload();
     set_integer(value);
   }
   // Precondition: `bytes` does not point into this value.
-  void assign_string(std::string_view bytes) {
+  [[gnu::always_inline]] void assign_string(std::string_view bytes) {
     if (bytes.size() > kInlineCapacity) {
       *this = from_long_string(bytes);
       return;
@@ -201,7 +206,7 @@ class Value {
     std::memcpy(bytes, &head, sizeof(head));
     std::memcpy(bytes + sizeof(head), &kTail, sizeof(kTail));
   }
-  void set_inline_string(std::string_view bytes) {
+  [[gnu::always_inline]] void set_inline_string(std::string_view bytes) {
     copy_short_bytes(bytes, data_.bytes.data());
     data_.inline_size = static_cast<std::uint8_t>(bytes.size());
     data_.kind = Kind::kInlineString;

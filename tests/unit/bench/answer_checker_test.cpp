@@ -33,7 +33,8 @@ class AnswerCheckerTest : public testing::Test {
     for (const std::string& row : rows) {
       const std::vector<std::string> columns = absl::StrSplit(row, ',');
       std::string message;
-      postgres::DataRowBuilder builder(message, columns.size());
+      postgres::DataRowBuilder::Buffer buffer;
+postgres::DataRowBuilder builder(message, buffer, columns.size());
       for (const std::string& column : columns)
         builder.append_field([&](std::string& field) { field += column; });
       builder.finish();

@@ -35,7 +35,8 @@ TEST(PostgresMessagesTest, EncodesAResultAsTheProtocolSpecifies) {
   std::string output;
   const FieldDescription field{.name = "n", .type_oid = 23, .type_size = 4};
   append_row_description(output, {&field, 1});
-  DataRowBuilder row(output, 2);
+  DataRowBuilder::Buffer buffer;
+  DataRowBuilder  row(output, buffer, 2);
   row.append_field([](std::string& bytes) { bytes += "xy"; });
   row.append_null();
   row.finish();
@@ -72,7 +73,8 @@ TEST(PostgresMessagesTest, DataRowKeepsFieldsOfEverySizeInOrder) {
   constexpr std::size_t kGroupCount = 100;
   std::string output;
   std::vector<std::optional<std::string>> expected_fields;
-  DataRowBuilder row(output, 3 * kGroupCount);
+  DataRowBuilder::Buffer buffer;
+  DataRowBuilder  row(output, buffer, 3 * kGroupCount);
   for (std::size_t size = 0; size < kGroupCount; ++size) {
     const std::int64_t number = INT64_MIN >> (size % 64);
     const std::string bytes(size, 'x');
@@ -90,7 +92,8 @@ TEST(PostgresMessagesTest, DataRowKeepsFieldsOfEverySizeInOrder) {
 
 TEST(PostgresMessagesTest, UnfinishedDataRowLeavesNoBytes) {
   std::string output = "earlier";
-  DataRowBuilder(output, 2).append_null();
+  DataRowBuilder::Buffer buffer;
+  DataRowBuilder(output, buffer, 2).append_null();
   EXPECT_EQ(output, "earlier");
 }
 
