@@ -52,8 +52,13 @@ class JoinOperator : public NodeOperator<Node> {
 class NestedLoopOperator final : public JoinOperator<NestedLoopNode, NestedLoopOperator> {
  public:
   NestedLoopOperator(const NestedLoopNode& node, PlanExecutor& executor)
-      : JoinOperator(node, executor) {}
+      : JoinOperator(node, executor) {
+    if (const auto* scan = std::get_if<ScanNode>(&node.inner->operation))
+      outer_.add_inner_scan(*scan);
+  }
 
+  void add_inner_scan(const ScanNode& inner_scan) override { outer_.add_inner_scan(inner_scan); }
+  void expect_row_count(std::uint64_t row_count) override { outer_.expect_row_count(row_count); }
   void start_rows() override { start_outer_rows(); }
   bool read_next() override { return read_joined_row(); }
 

@@ -5,17 +5,6 @@
 #include "sql/executor/row_format.h"
 
 namespace holdfast::sql {
-namespace {
-
-// The primary key's columns follow those of a secondary index.
-const IndexKey& get_scan_key(const ScanNode& scan, std::size_t index) {
-  const std::vector<IndexKey>& keys = scan.index->keys;
-  return index < keys.size() ? keys[index]
-                             : scan.target.table->find_primary_key()->keys[index - keys.size()];
-}
-
-}  // namespace
-
 KeyRangeIterator::KeyRangeIterator(const ScanNode& scan, Evaluator& evaluator)
     : scan_(scan), evaluator_(evaluator) {
   const auto make_next_column = [&] {

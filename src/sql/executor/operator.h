@@ -22,6 +22,13 @@ class Operator {
   virtual bool read_next() = 0;
   // Releases the operator's own scanners and buffers at the end of an execution.
   virtual void finish_execution() {}
+
+  // Hints for prefetching, which an operator may pass to the input that drives it.
+
+  // Each row will start `inner_scan`. Called while the operators are built.
+  virtual void add_inner_scan(const ScanNode& /*inner_scan*/) {}
+  // At most `row_count` rows will be read after the next start.
+  virtual void expect_row_count(std::uint64_t /*row_count*/) {}
 };
 
 using OperatorPtr = std::unique_ptr<Operator>;

@@ -20,11 +20,6 @@ struct ResumePosition {
   std::optional<std::uint64_t> remaining_row_count;  // Under LIMIT.
 };
 
-// Returns the tree whose order `scan` follows.
-inline TreeId get_scanned_tree(const ScanNode& scan) {
-  return scan.index != nullptr ? scan.index->tree_id : scan.target.table->tree_id;
-}
-
 // The rows of a CTE, computed on demand.
 class CteBuffer {
  public:

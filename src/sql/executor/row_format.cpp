@@ -12,12 +12,6 @@ std::span<const IndexKey> get_primary_keys(const TableDefinition& table) {
   return primary_key == nullptr ? std::span<const IndexKey>() : primary_key->keys;
 }
 
-bool is_restored_from_key(const TableDefinition& table, const ColumnDefinition& column) {
-  const std::span<const IndexKey> keys = get_primary_keys(table);
-  return std::ranges::find(keys, column.number, &IndexKey::column_number) != keys.end() &&
-         is_key_decoding_exact(column.type_id);
-}
-
 RowDecoder make_full_decoder(const TableDefinition& table) {
   std::vector<RowDecoder::Target> targets;
   for (const ColumnDefinition& column : table.columns) {
@@ -28,6 +22,12 @@ RowDecoder make_full_decoder(const TableDefinition& table) {
 }
 
 }  // namespace
+
+bool is_restored_from_key(const TableDefinition& table, const ColumnDefinition& column) {
+  const std::span<const IndexKey> keys = get_primary_keys(table);
+  return std::ranges::find(keys, column.number, &IndexKey::column_number) != keys.end() &&
+         is_key_decoding_exact(column.type_id);
+}
 
 RowDecoder::RowDecoder(const TableDefinition& table, std::span<const Target> targets) {
   std::vector<std::uint32_t> output_indexes(table.columns.size(), kSkipped);

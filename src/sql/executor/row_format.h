@@ -126,6 +126,9 @@ inline KeyOrder get_key_order(const IndexKey& key) {
   return {.is_descending = key.is_descending, .is_nulls_first = key.is_nulls_first};
 }
 
+// Returns whether `column` is stored only in the key of its row.
+bool is_restored_from_key(const TableDefinition& table, const ColumnDefinition& column);
+
 // Returns the key of the row that an entry of the secondary index `index` refers to.
 std::string_view get_indexed_row_key(const IndexDefinition& index, std::string_view entry_key,
                                      std::string_view entry_value);

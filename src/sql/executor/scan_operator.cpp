@@ -7,13 +7,10 @@
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_filter.h"
 #include "sql/executor/row_locking.h"
+#include "sql/executor/scan_prefetcher.h"
 
 namespace holdfast::sql {
 namespace {
-
-bool is_secondary_scan(const ScanNode& node) {
-  return node.index != nullptr && !node.index->is_primary;
-}
 
 // Returns, for each key of an index-only scan, the slot of the column that it restores, if any.
 std::vector<std::optional<Slot>> find_index_key_slots(const ScanNode& node) {
@@ -63,9 +60,13 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         index_key_slots_(find_index_key_slots(node)),
         filter_(table_, remove_columns(node.target.columns, index_key_slots_), node.filter,
                 evaluator_),
-        last_key_value_(find_last_key_value(node, filter_)) {
+        last_key_value_(find_last_key_value(node, filter_)),
+        prefetcher_(node, evaluator_) {
     if (node.lock) latest_row_decoder_ = make_slot_decoder(table_, node.target.columns);
   }
+
+  void add_inner_scan(const ScanNode& scan) override { prefetcher_.add_inner_scan(scan); }
+  void expect_row_count(std::uint64_t count) override { prefetcher_.expect_row_count(count); }
 
   void start_rows() override {
     scanner_.reset();
@@ -108,9 +109,10 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         if (entry == nullptr) {
           scanner_.reset();
           if (unlocked_range_) open_next_segment();
-        } else if (is_secondary_ ? accept_index_entry(*entry) : accept_table_entry(*entry)) {
-          return true;
+          continue;
         }
+        prefetcher_.observe_entry(*scanner_, *entry);
+        if (is_secondary_ ? accept_index_entry(*entry) : accept_table_entry(*entry)) return true;
       }
       if (!ranges_.advance_range()) return false;
       key_prefix_ = {static_cast<std::uint32_t>(node_.equalities.size()),
@@ -169,6 +171,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     scanner_.emplace(runtime_.get_access(), tree_id_, std::move(range), node_.direction,
                      read_mode_);
     scanner_->set_key_suffix_hint(key_suffix_);
+    prefetcher_.start_range();
   }
 
   // Locks and opens the start of `unlocked_range_`. Segments grow geometrically, which bounds both
@@ -301,6 +304,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   const Value* const last_key_value_;  // See find_last_key_value().
   std::string key_suffix_;             // Its key encoding, or empty.
   RowDecoder latest_row_decoder_;
+  ScanPrefetcher prefetcher_;
 
   ReadMode read_mode_ = ReadMode::kSnapshot;
   // Taken on each range, on each looked-up key and on each row that an index entry refers to.

@@ -116,6 +116,7 @@ class ProjectOperator final : public NodeOperator<ProjectNode> {
   ProjectOperator(const ProjectNode& node, PlanExecutor& executor)
       : NodeOperator(node, executor), input_(executor.build_operator(*node.input)) {}
 
+  void expect_row_count(std::uint64_t row_count) override { input_.expect_row_count(row_count); }
   void start_rows() override { input_.start_rows(); }
 
   bool read_next() override {
@@ -148,7 +149,9 @@ class LimitOperator final : public NodeOperator<LimitNode> {
       remaining_row_count_ =
           evaluate_count(node_.limit, "LIMIT", sqlstate::kInvalidRowCountInLimitClause);
     }
-    if (remaining_row_count_ != 0) input_.start_rows();
+    if (remaining_row_count_ == 0) return;
+    if (remaining_row_count_) input_.expect_row_count(skipped_row_count_ + *remaining_row_count_);
+    input_.start_rows();
   }
 
   bool read_next() override {

@@ -102,6 +102,22 @@ struct ScanNode {
   bool is_limited = false;
 };
 
+inline bool is_secondary_scan(const ScanNode& node) {
+  return node.index != nullptr && !node.index->is_primary;
+}
+
+// Returns the tree whose order `scan` follows.
+inline TreeId get_scanned_tree(const ScanNode& scan) {
+  return scan.index != nullptr ? scan.index->tree_id : scan.target.table->tree_id;
+}
+
+// The primary key's columns follow those of a secondary index.
+inline const IndexKey& get_scan_key(const ScanNode& scan, std::size_t index) {
+  const std::vector<IndexKey>& keys = scan.index->keys;
+  return index < keys.size() ? keys[index]
+                             : scan.target.table->find_primary_key()->keys[index - keys.size()];
+}
+
 // Reads a relation of pg_catalog. It may be restarted often.
 struct VirtualScanNode {
   TableSlots target;
