@@ -159,12 +159,16 @@ ReplyWriter::Encoding ReplyWriter::choose_encoding(sql::TypeId type, Format form
 }
 
 bool ReplyWriter::add_row(std::span<const sql::Value> row) {
-  ++row_count_;
   has_added_row_ = true;
   if (description_->copy_format) {
-    postgres::append_message(output_, postgres::BackendType::kCopyData, row.front().get_string());
+    for (const sql::Value& content : row) {
+      if (content.is_null()) continue;
+      postgres::append_message(output_, postgres::BackendType::kCopyData, content.get_string());
+    }
+    if (!row.back().is_null()) ++row_count_;
     return !is_full();
   }
+  ++row_count_;
   append_data_row(row);
   if (output_.size() > kChunkSize + MemoryBudget::kSmallConsumerSize) {
     context_->access.get_memory_budget().check_growth("reply", output_.size());

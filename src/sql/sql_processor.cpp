@@ -245,16 +245,16 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
     result = run_explain(bound, explain->is_analyze, explain_plan(plan, *explain), context, sink);
   } else if (const auto* copy = std::get_if<ast::CopyTo>(&syntax.node)) {
     if (!plan.columns) throw_unsupported("COPY of a statement without a RETURNING clause");
-    CopyToSink copy_sink(copy->options, context, sink);
+    CopyToSink copy_sink(copy->options, context, sink, position.has_value());
     copy_sink.start_result(bound.plan->get_description());
-    result = {"COPY", bound.executor->execute_plan(context, copy_sink, nullptr)};
-    copy_sink.finish_copy();
+    result = {"COPY", bound.executor->execute_plan(context, copy_sink, &position)};
+    if (!position) copy_sink.finish_copy();
   } else {
     sink.start_result(bound.plan->get_description());
     result = {get_command_names(plan.command).tag,
               bound.executor->execute_plan(context, sink, &position)};
-    if (position) result.resume_position = encode_value(*position);
   }
+  if (position) result.resume_position = encode_value(*position);
   bound.plan->release_executor(std::move(bound.executor));
   return result;
 }

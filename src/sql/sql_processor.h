@@ -66,7 +66,7 @@ struct StatementDescription {
   std::vector<TypeId> parameter_types;
   // Absent if the statement returns no rows, and for COPY.
   std::optional<std::vector<ResultColumn>> columns;
-  // Present for COPY. COPY TO produces rows of one bytea value, each the content of a CopyData.
+  // Present for COPY. COPY TO produces the rows that copy/copy_to.h describes.
   std::optional<CopyFormat> copy_format;
 };
 

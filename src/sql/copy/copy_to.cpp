@@ -7,6 +7,7 @@
 
 #include "sql/catalog/standard_functions.h"
 #include "sql/copy/copy_reader.h"
+#include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
@@ -46,8 +47,14 @@ void append_quoted_text(std::string& output, std::string_view text,
 
 }  // namespace
 
-CopyToSink::CopyToSink(const ast::CopyOptions& options, ExecutionContext& context, RowSink& output)
-    : options_(options), context_(context), output_(output) {}
+CopyToSink::CopyToSink(const ast::CopyOptions& options, ExecutionContext& context, RowSink& output,
+                       bool is_resumed)
+    : options_(options), context_(context), output_(output), is_resumed_(is_resumed) {
+  const std::string characters = options.format == Format::kText
+                                     ? std::string("\b\t\n\v\f\r\\")
+                                     : std::string{options.quote, '\n', '\r'};
+  for (const unsigned char code : characters + options.delimiter) special_characters_[code] = true;
+}
 
 void CopyToSink::start_result(const std::shared_ptr<const StatementDescription>& description) {
   if (!description->columns) {
@@ -67,74 +74,99 @@ void CopyToSink::start_result(const std::shared_ptr<const StatementDescription>&
   output_.start_result(std::make_shared<const StatementDescription>(StatementDescription{
       .parameter_types = description->parameter_types,
       .copy_format = CopyFormat{is_binary, static_cast<std::uint16_t>(columns_.size())}}));
+  has_oid_alias_ = std::ranges::any_of(columns_, [](const ResultColumn& column) {
+    return is_oid_alias_type(is_array_type(column.type_id) ? get_element_type(column.type_id)
+                                                           : column.type_id);
+  });
+  if (!is_resumed_) prepare_header();
+}
 
+void CopyToSink::prepare_header() {
   // As in PostgreSQL, the binary header shares a message with the first row.
-  if (is_binary) {
+  if (options_.format == Format::kBinary) {
     message_ = kCopyBinarySignature;
     append_integer<Int32>(message_, 0);  // Flags.
     append_integer<Int32>(message_, 0);  // Size of the header extension.
   } else if (options_.header != ast::CopyOptions::Header::kAbsent) {
     for (const ResultColumn& column : columns_) {
       if (&column != columns_.data()) message_ += options_.delimiter;
-      append_text_field(column.name, /*is_quote_forced=*/false);
+      message_ += column.name;
+      finish_text_field(message_.size() - column.name.size(), /*is_quote_forced=*/false);
     }
     message_ += '\n';
-    flush_message();
+    header_ = take_message();
   }
 }
 
 bool CopyToSink::write_row(std::span<const Value> row) {
-  const bool is_binary = options_.format == Format::kBinary;
-  if (is_binary) append_integer<Int16>(message_, std::ssize(row));
-  for (std::size_t index = 0; index < row.size(); ++index) {
-    const Value& value = row[index];
-    field_.clear();
-    if (is_binary) {
-      if (!value.is_null()) append_binary_value(field_, columns_[index].type_id, value);
-      append_integer<Int32>(message_, value.is_null() ? -1 : std::ssize(field_));
-      message_ += field_;
-      continue;
-    }
-    if (index > 0) message_ += options_.delimiter;
-    if (value.is_null()) {
-      message_ += options_.null_text;
-    } else {
-      get_function_registry().append_output_text(field_, columns_[index].type_id, value, context_);
-      append_text_field(field_, force_quote_flags_[index]);
-    }
+  if (options_.format == Format::kBinary) {
+    append_binary_row(row);
+  } else {
+    append_text_row(row);
   }
-  if (!is_binary) message_ += '\n';
-  flush_message();
-  return true;
+  return output_.write_row(std::array{std::exchange(header_, {}), take_message()});
 }
 
 void CopyToSink::finish_copy() {
-  if (options_.format != Format::kBinary) return;
-  append_integer<Int16>(message_, -1);
-  flush_message();
+  if (options_.format == Format::kBinary) {
+    append_integer<Int16>(message_, -1);
+    output_.write_row(std::array{take_message(), Value()});
+  } else if (!header_.is_null()) {
+    output_.write_row(std::array{header_, Value()});
+  }
 }
 
-void CopyToSink::append_text_field(std::string_view text, bool is_quote_forced) {
-  if (options_.format == Format::kText) {
-    append_escaped_text(message_, text, options_.delimiter);
+void CopyToSink::append_binary_row(std::span<const Value> row) {
+  append_integer<Int16>(message_, std::ssize(row));
+  for (std::size_t index = 0; index < row.size(); ++index) {
+    field_.clear();
+    if (!row[index].is_null()) append_binary_value(field_, columns_[index].type_id, row[index]);
+    append_integer<Int32>(message_, row[index].is_null() ? -1 : std::ssize(field_));
+    message_ += field_;
+  }
+}
+
+void CopyToSink::append_text_row(std::span<const Value> row) {
+  for (std::size_t index = 0; index < row.size(); ++index) {
+    if (index > 0) message_ += options_.delimiter;
+    if (row[index].is_null()) {
+      message_ += options_.null_text;
+      continue;
+    }
+    const std::size_t offset = message_.size();
+    const TypeId type = columns_[index].type_id;
+    if (has_oid_alias_) {
+      get_function_registry().append_output_text(message_, type, row[index], context_);
+    } else {
+      append_text_value(message_, type, row[index], context_.format_settings);
+    }
+    finish_text_field(offset, force_quote_flags_[index]);
+  }
+  message_ += '\n';
+}
+
+void CopyToSink::finish_text_field(std::size_t offset, bool is_quote_forced) {
+  const std::string_view text = std::string_view(message_).substr(offset);
+  const bool is_csv = options_.format == Format::kCsv;
+  bool has_special_character = false;
+  for (const unsigned char code : text) has_special_character |= special_characters_[code];
+  if (!has_special_character && !(is_csv && (is_quote_forced || text == options_.null_text ||
+                                             (columns_.size() == 1 && text == "\\.")))) {
     return;
   }
-  const auto is_special = [this](char character) {
-    return character == options_.delimiter || character == options_.quote || character == '\n' ||
-           character == '\r';
-  };
-  if (is_quote_forced || text == options_.null_text || std::ranges::any_of(text, is_special) ||
-      (columns_.size() == 1 && text == "\\.")) {
-    append_quoted_text(message_, text, options_);
+  field_ = text;
+  message_.resize(offset);
+  if (is_csv) {
+    append_quoted_text(message_, field_, options_);
   } else {
-    message_ += text;
+    append_escaped_text(message_, field_, options_.delimiter);
   }
 }
 
-void CopyToSink::flush_message() {
-  const Value content = Value::from_string(message_);
+Value CopyToSink::take_message() {
+  Value content = Value::from_string(message_);
   message_.clear();
-  output_.write_row({&content, 1});
+  return content;
 }
 
 }  // namespace holdfast::sql

@@ -193,6 +193,20 @@ TEST_P(SessionProtocolTest, MovesLargeResultsInChunks) {
   EXPECT_EQ(session.partial_reply_count, 8U);
 }
 
+TEST_P(SessionProtocolTest, CopiesOutInChunksWithOneHeaderThatIsNotCounted) {
+  session.run_query("INSERT INTO t SELECT generate_series(5, 600)");
+  std::string rows;
+  for (int id = 1; id <= 600; ++id) rows += fmt::format("d:{},{}\n|", id, std::string(1000, 'x'));
+  const auto copy_out = [&](std::string_view clause) {
+    return session.run_query(fmt::format(
+        "COPY (SELECT id, repeat('x', 1000) FROM t {}) TO STDOUT (FORMAT csv, HEADER)", clause));
+  };
+  for (const std::string_view clause : {"ORDER BY id", "ORDER BY id + 0"}) {
+    EXPECT_TRUE(copy_out(clause) == "H|d:id,repeat\n|" + rows + "c|C:COPY 600|Z:I") << clause;
+  }
+  EXPECT_EQ(copy_out("WHERE id < 0"), "H|d:id,repeat\n|c|C:COPY 0|Z:I");
+}
+
 TEST_P(SessionProtocolTest, CopiesInPiecesThatSplitARow) {
   const auto make_data = [](std::string_view data) {
     return Batch().add_message(FrontendType::kCopyData, data);

@@ -23,8 +23,14 @@ class TextSink final : public RowSink {
   }
 
   bool write_row(std::span<const Value> row) override {
-    std::string text(result_.columns ? std::string_view() : row[0].get_string());
-    for (std::size_t index = 0; result_.columns && index < row.size(); ++index) {
+    if (!result_.columns) {
+      for (const Value& content : row) {
+        if (!content.is_null()) result_.rows.emplace_back(content.get_string());
+      }
+      return true;
+    }
+    std::string text;
+    for (std::size_t index = 0; index < row.size(); ++index) {
       if (index > 0) text += '|';
       if (row[index].is_null()) {
         text += "NULL";
