@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <boost/endian/conversion.hpp>
 #include <charconv>
+#include <cstring>
 
 #include "common/sql_error.h"
 #include "sql/types/utf8.h"
@@ -37,6 +39,22 @@ void check_row_size(std::size_t size) {
   throw_sql_error(
       sqlstate::kProgramLimitExceeded,
       fmt::format("COPY row exceeds the maximum size of {} bytes", CopyReader::kMaxRowSize));
+}
+
+// Returns the first index from `index` of a byte that satisfies `predicate`, or one that is at
+// least text.size(). `predicate` takes a byte or a vector of bytes.
+template <typename Predicate>
+std::size_t find_byte(std::string_view text, std::size_t index, const Predicate& predicate) {
+  static_assert(std::endian::native == std::endian::little);
+  using ByteVector = char __attribute__((vector_size(8)));
+  for (; index + sizeof(ByteVector) <= text.size(); index += sizeof(ByteVector)) {
+    ByteVector bytes;
+    std::memcpy(&bytes, text.data() + index, sizeof(bytes));
+    const auto matches = std::bit_cast<std::uint64_t>(predicate(bytes));
+    if (matches != 0) return index + std::countr_zero(matches) / 8;
+  }
+  while (index < text.size() && !predicate(text[index])) ++index;
+  return index;
 }
 
 // Removes a big-endian integer from the front of `input`, unless that is too short.
@@ -133,7 +151,11 @@ std::optional<std::size_t> CopyReader::find_line_end(std::uint64_t& embedded_lin
   const char quote = options_.quote;
   const char escape = is_csv ? options_.escape : '\\';
   bool is_in_quotes = false;
-  for (std::size_t index = 0; index < input_.size(); ++index) {
+  const auto is_significant = [&](auto bytes) {
+    return (bytes == '\n') | (bytes == '\r') | (bytes == quote) | (bytes == escape);
+  };
+  for (std::size_t index = 0; (index = find_byte(input_, index, is_significant)) < input_.size();
+       ++index) {
     const char character = input_[index];
     if (character == '\n' || character == '\r') {
       if (is_in_quotes) {
@@ -170,17 +192,21 @@ void CopyReader::check_line_ending(std::string_view ending) {
 
 void CopyReader::split_text_line() {
   const char delimiter = options_.delimiter;
+  const auto is_significant = [&](auto bytes) { return (bytes == delimiter) | (bytes == '\\'); };
   for (std::size_t start = 0; start <= line_.size() && fields_.size() < kMaxFieldCount;) {
     std::size_t end = start;
     bool has_escape = false;
-    for (; end < line_.size() && line_[end] != delimiter; ++end) {
-      if (line_[end] != '\\') continue;
+    while ((end = find_byte(line_, end, is_significant)) < line_.size() &&
+           line_[end] != delimiter) {
       has_escape = true;
-      ++end;
+      end += 2;
     }
     const std::string_view text = line_.substr(start, end - start);
     const bool is_null = text == options_.null_text;
-    fields_.push_back({has_escape && !is_null ? unescape_text_field(text) : text, is_null});
+    // A temporary would be copied with loads that are wider than its stores, and stall.
+    CopyField& field = fields_.emplace_back();
+    field.bytes = has_escape && !is_null ? unescape_text_field(text) : text;
+    field.is_null = is_null;
     start = end + 1;
   }
 }

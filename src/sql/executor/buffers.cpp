@@ -3,6 +3,8 @@
 #include <absl/hash/hash.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <boost/endian/conversion.hpp>
 
 #include "sql/types/storage_encoding.h"
@@ -15,11 +17,11 @@ constexpr std::size_t kMaxArenaChunkSize = std::size_t{64} << 10;
 constexpr std::size_t kInitialBucketCount = 16;
 // Fewer rows than this are not worth a sort to discard them.
 constexpr std::uint64_t kMinDiscardedRowCount = 128;
-
-// The hash differs between processes, which affects only the probe order.
-std::uint32_t hash_key(std::string_view key) {
-  return static_cast<std::uint32_t>(absl::Hash<std::string_view>()(key));
-}
+constexpr int kRadixBitCount = 8;
+constexpr std::size_t kRadix = std::size_t{1} << kRadixBitCount;
+constexpr std::size_t kMaxComparisonSortSize = 64;
+constexpr std::size_t kRecordsPerCheck = 16;
+constexpr std::size_t kSwapPrefetchDistance = 4;
 
 // Returns a different number for each key that fits into one, and 0 for all others.
 std::uint64_t pack_short_key(std::string_view key) {
@@ -27,6 +29,14 @@ std::uint64_t pack_short_key(std::string_view key) {
   std::uint64_t packed_key = 1;  // Its final position encodes the size.
   for (const char byte : key) packed_key = packed_key << 8 | static_cast<std::uint8_t>(byte);
   return packed_key;
+}
+
+// The hash differs between processes, which affects only the probe order.
+std::uint32_t hash_key(std::string_view key) {
+  const std::uint64_t packed_key = pack_short_key(key);
+  return static_cast<std::uint32_t>(packed_key != 0
+                                        ? absl::HashOf(packed_key)
+                                        : absl::HashOf(absl::string_view(key.data(), key.size())));
 }
 
 }  // namespace
@@ -131,18 +141,82 @@ void RowSorter::add_row(std::string_view key, std::string_view row) {
   }
 }
 
+inline bool RowSorter::is_record_less(const Record& left, const Record& right) {
+  if (left.key_prefix != right.key_prefix) return left.key_prefix < right.key_prefix;
+  // Reading the keys is a cache miss, and needless if one of them ends within the prefix.
+  if (std::min(left.key_size, right.key_size) > sizeof(left.key_prefix)) {
+    if (const int order = left.get_key().compare(right.get_key()); order != 0) return order < 0;
+  } else if (left.key_size != right.key_size) {
+    return left.key_size < right.key_size;
+  }
+  return left.arrival_index < right.arrival_index;
+}
+
 void RowSorter::sort_rows() {
-  constexpr unsigned kComparisonsPerCheck = 16;
+  const auto is_less = [this](const Record& left, const Record& right) {
+    runtime_.check_interrupts();
+    return is_record_less(left, right);
+  };
+  if (std::is_sorted(records_.begin(), records_.end(), is_less)) return;
+  if (records_.size() <= kMaxComparisonSortSize) return sort_range({0, records_.size()});
+  for (std::vector<RecordRange> ranges = {{0, records_.size()}}; !ranges.empty();) {
+    const RecordRange range = ranges.back();
+    ranges.pop_back();
+    partition_range(range, ranges);
+  }
+}
+
+// One pass of an in-place radix sort, on the highest bits in which the key prefixes differ.
+void RowSorter::partition_range(RecordRange range, std::vector<RecordRange>& unsorted_ranges) {
+  std::uint64_t differing_bits = 0;
+  const std::uint64_t first_prefix = records_[range.begin].key_prefix;
+  for (std::size_t index = range.begin; index < range.end; ++index) {
+    if (index % kRecordsPerCheck == 0) runtime_.check_interrupts();
+    differing_bits |= records_[index].key_prefix ^ first_prefix;
+  }
+  if (differing_bits == 0) return sort_range(range);
+  const int shift = std::max(static_cast<int>(std::bit_width(differing_bits)) - kRadixBitCount, 0);
+  const auto get_digit = [shift](const Record& record) {
+    return (record.key_prefix >> shift) % kRadix;
+  };
+
+  // The part of each digit's bucket that does not hold its final records yet.
+  std::array<RecordRange, kRadix> buckets{};
+  for (std::size_t index = range.begin; index < range.end; ++index) {
+    if (index % kRecordsPerCheck == 0) runtime_.check_interrupts();
+    ++buckets[get_digit(records_[index])].end;
+  }
+  for (std::size_t begin = range.begin; RecordRange & bucket : buckets) {
+    bucket = {begin, begin + bucket.end};
+    begin = bucket.end;
+  }
+  for (std::size_t digit = 0; digit < kRadix; ++digit) {
+    for (RecordRange& bucket = buckets[digit]; bucket.begin < bucket.end;) {
+      Record& record = records_[bucket.begin];
+      const std::size_t index = buckets[get_digit(record)].begin++;
+      if (index % kRecordsPerCheck == 0) runtime_.check_interrupts();
+      __builtin_prefetch(&records_[std::min(index + kSwapPrefetchDistance, range.end - 1)]);
+      std::swap(record, records_[index]);
+    }
+  }
+  for (std::size_t begin = range.begin; const RecordRange& bucket : buckets) {
+    const RecordRange sorted_bucket = {std::exchange(begin, bucket.end), bucket.end};
+    if (sorted_bucket.end - sorted_bucket.begin > kMaxComparisonSortSize) {
+      unsorted_ranges.push_back(sorted_bucket);
+    } else if (sorted_bucket.end - sorted_bucket.begin > 1) {
+      sort_range(sorted_bucket);
+    }
+  }
+}
+
+void RowSorter::sort_range(RecordRange range) {
   unsigned comparison_count = 0;
   const auto is_less = [&](const Record& left, const Record& right) {
-    if (++comparison_count % kComparisonsPerCheck == 0) runtime_.check_interrupts();
-    if (left.key_prefix != right.key_prefix) return left.key_prefix < right.key_prefix;
-    const int order = left.get_key().compare(right.get_key());
-    return order != 0 ? order < 0 : left.arrival_index < right.arrival_index;
+    if (comparison_count++ % kRecordsPerCheck == 0) runtime_.check_interrupts();
+    return is_record_less(left, right);
   };
-  if (!std::is_sorted(records_.begin(), records_.end(), is_less)) {
-    std::sort(records_.begin(), records_.end(), is_less);
-  }
+  std::sort(records_.begin() + static_cast<std::ptrdiff_t>(range.begin),
+            records_.begin() + static_cast<std::ptrdiff_t>(range.end), is_less);
 }
 
 void RowSorter::discard_rows_past_limit() {

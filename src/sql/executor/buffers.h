@@ -198,6 +198,14 @@ class RowSorter {
     [[nodiscard]] std::string_view get_row() const { return {bytes + key_size, row_size}; }
   };
 
+  struct RecordRange {
+    std::size_t begin;
+    std::size_t end;
+  };
+
+  [[nodiscard]] static bool is_record_less(const Record& left, const Record& right);
+  void partition_range(RecordRange range, std::vector<RecordRange>& unsorted_ranges);
+  void sort_range(RecordRange range);
   void discard_rows_past_limit();
 
   StatementRuntime& runtime_;

@@ -40,10 +40,22 @@ class FoldAccumulator : public Accumulator {
   std::int64_t row_count_ = 0;
 };
 
+// Keeps the last input unless `Predicate` prefers the state.
 template <typename Predicate>
-Value select_extreme(const Value& state, const Value& input, TypeId type) {
-  return Predicate()(compare_values(type, state, input), 0) ? state : input;
-}
+class ExtremeAccumulator final : public Accumulator {
+ public:
+  void add_row(Arguments arguments, const CallContext& context) override {
+    if (state_.is_null() ||
+        !Predicate()(compare_values(context.result_type, state_, arguments[0]), 0)) {
+      state_ = arguments[0];
+    }
+  }
+  [[nodiscard]] Value get_result(const CallContext&) const override { return state_; }
+  [[nodiscard]] std::size_t get_heap_size() const override { return state_.get_heap_size(); }
+
+ private:
+  Value state_;
+};
 
 template <typename Operation>
 Value combine_bits(const Value& state, const Value& input, TypeId) {
@@ -221,8 +233,8 @@ void add_aggregate_functions(FunctionBuilder& builder) {
   }
   for (const TypeId type : {kInt2, kInt4, kInt8, kOid, kFloat4, kFloat8, kNumeric, kText, kBpchar,
                             kDate, kTime, kTimestamp, kTimestampTz, kInterval, kAnyArray}) {
-    builder.add_aggregate<FoldAccumulator<select_extreme<std::less<>>>>("min", {type}, type);
-    builder.add_aggregate<FoldAccumulator<select_extreme<std::greater<>>>>("max", {type}, type);
+    builder.add_aggregate<ExtremeAccumulator<std::less<>>>("min", {type}, type);
+    builder.add_aggregate<ExtremeAccumulator<std::greater<>>>("max", {type}, type);
   }
   builder.add_aggregate<AndAccumulator>("bool_and", {kBool}, kBool);
   builder.add_aggregate<AndAccumulator>("every", {kBool}, kBool);

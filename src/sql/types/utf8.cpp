@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 
 #include "sql/types/value_errors.h"
 
@@ -20,6 +21,14 @@ std::size_t get_encoded_size(char32_t code_point) {
   return code_point < 0x10000 ? 3 : 4;
 }
 
+// Returns whether `text` starts with 8 bytes from 1 to 127.
+bool starts_with_ascii_word(std::string_view text) {
+  std::uint64_t word = 0;
+  if (text.size() < sizeof(word)) return false;
+  std::memcpy(&word, text.data(), sizeof(word));
+  return ((word | (word - 0x01010101'01010101)) & 0x80808080'80808080) == 0;
+}
+
 bool is_valid_multibyte_sequence(std::string_view sequence) {
   const std::size_t size = get_sequence_size(sequence.front());
   if (size < 2 || size > 4 || sequence.size() != size ||
@@ -35,6 +44,10 @@ bool is_valid_multibyte_sequence(std::string_view sequence) {
 
 void validate_utf8(std::string_view text) {
   for (std::size_t index = 0; index < text.size();) {
+    if (starts_with_ascii_word(text.substr(index))) {
+      index += sizeof(std::uint64_t);
+      continue;
+    }
     if (static_cast<std::int8_t>(text[index]) > 0) {
       ++index;
       continue;

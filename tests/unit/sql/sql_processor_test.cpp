@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "sql/cache/literal_scanner.h"
 #include "sql_fixture.h"
 
@@ -152,6 +154,38 @@ TEST_F(SqlProcessorTest, RefusesBuffersBeyondTheMemoryLimitButStreamsWithoutThem
   }
   EXPECT_EQ(run_sql("SELECT i" + rows + " ORDER BY -i LIMIT 2"), "100000\n99999");
   EXPECT_EQ(run_sql("INSERT INTO t SELECT -i" + rows), "INSERT 0 100000");
+}
+
+TEST_F(SqlProcessorTest, SortsManyRowsStablyByShortAndLongKeys) {
+  constexpr int kRowCount = 20'000;
+  for (const int key_count : {3, 5000}) {
+    std::vector<int> numbers(kRowCount);
+    std::iota(numbers.begin(), numbers.end(), 1);
+    std::ranges::stable_sort(numbers, {}, [&](int number) { return number * 7919 % key_count; });
+    const std::string number = fmt::format("i * 7919 % {}", key_count);
+    for (const std::string& key : {number + " - 300", "lpad((" + number + ")::text, 9, '0')"}) {
+      EXPECT_TRUE(run_sql(fmt::format("SELECT i FROM generate_series(1, {}) i ORDER BY {}",
+                                      kRowCount, key)) ==
+                  fmt::format("{}", fmt::join(numbers, "\n")))
+          << key;
+    }
+  }
+}
+
+TEST_F(SqlProcessorTest, JoinsTablesThatAreLargeEnoughForPrefetching) {
+  run_sql(R"(CREATE TABLE orders (id int PRIMARY KEY, owner int, code text UNIQUE, next_id int);
+             CREATE INDEX ON orders (owner);
+             CREATE TABLE lines (order_id int, number int, PRIMARY KEY (order_id, number));
+             INSERT INTO orders SELECT i, i % 1000, 'c' || i, nullif(i * 7 % 12000, 14)
+               FROM generate_series(1, 12000) i;
+             INSERT INTO lines SELECT i, 1 FROM generate_series(1, 12000) i;
+             DELETE FROM orders WHERE id IN (10005, 11992))");
+  const std::string join = "SELECT order_id FROM orders JOIN lines ON order_id = ";
+  EXPECT_EQ(run_sql(join + "id WHERE owner = 5 ORDER BY id DESC LIMIT 3"), "11005\n9005\n8005");
+  EXPECT_EQ(run_sql(join + "id WHERE code BETWEEN 'c11991' AND 'c11993' ORDER BY code"),
+            "11991\n11993");
+  EXPECT_EQ(run_sql(join + "next_id AND number = 1 WHERE id BETWEEN 1 AND 4 ORDER BY id"),
+            "7\n21\n28");
 }
 
 TEST_F(SqlProcessorTest, ALongStatementYieldsAndCanBeCancelled) {
