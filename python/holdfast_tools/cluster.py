@@ -8,7 +8,7 @@ import signal
 import ssl
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -185,6 +185,7 @@ def run_cluster(
     gateways: int = 1,
     buffer_pool: str = "256MB",
     has_tls: bool = False,
+    backups: Sequence[Path] = (),
 ) -> Iterator[Cluster]:
     """Create a cluster on free ports, and stop it afterwards."""
     with reserve_ports(3 + 3 * pairs * (2 + spares)) as port:
@@ -197,6 +198,7 @@ def run_cluster(
                 f"--gateways={gateways}",
                 f"--buffer-pool={buffer_pool}",
                 *(["--tls"] if has_tls else []),
+                *(f"--restore={path}" for path in backups),
             )
             yield cluster
         finally:

@@ -1,11 +1,13 @@
 #include "cli/admin_command.h"
 
+#include <fmt/core.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 
 #include "cli/cluster_layout.h"
+#include "cli/option_values.h"
 
 namespace holdfast::cli {
 namespace {
@@ -46,6 +48,25 @@ CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
       ->type_name("PATH")
       ->excludes(config_option);
   return command;
+}
+
+OptionDefinition define_pair_option(std::string& pair_name) {
+  return {.key = "pair",
+          .value_name = "NAME",
+          .description = "The pair; may be omitted if the fleet has only one",
+          .apply_value = [&pair_name](const std::string& text) { pair_name = parse_name(text); }};
+}
+
+std::string select_pair_name(const FleetDirectory& directory, const std::string& pair_name) {
+  if (!pair_name.empty()) {
+    std::ignore = directory.get_pair(pair_name);
+    return pair_name;
+  }
+  if (directory.pairs.size() != 1) {
+    throw std::runtime_error(
+        fmt::format("the fleet has {} pairs; choose one with --pair", directory.pairs.size()));
+  }
+  return directory.pairs.begin()->first;
 }
 
 }  // namespace holdfast::cli

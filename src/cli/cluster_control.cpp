@@ -10,6 +10,7 @@
 #include <ranges>
 #include <thread>
 
+#include "cli/backup_commands.h"
 #include "cli/cluster_status.h"
 #include "cli/process.h"
 #include "io/directory.h"
@@ -51,6 +52,10 @@ FileDescriptor lock_cluster(const std::filesystem::path& directory) {
 
 ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options,
                              const ClusterStartFlags& flags) {
+  if (stored_options && !flags.backup_paths.empty()) {
+    throw std::runtime_error(
+        "--restore creates a new cluster; omit it or choose another --data-dir");
+  }
   ClusterOptions options = stored_options.value_or(ClusterOptions{});
   const auto apply_fixed_flag = [&](std::string_view flag, std::optional<std::uint64_t> value,
                                     std::uint64_t& target) {
@@ -74,6 +79,32 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
   options.has_tls = options.has_tls || flags.has_tls;
   options.buffer_pool_size = flags.buffer_pool_size.value_or(options.buffer_pool_size);
   return options;
+}
+
+// The cluster comes into existence only after every backup has been accepted.
+void create_cluster(const ClusterLayout& layout, const std::filesystem::path& directory,
+                    const std::vector<std::filesystem::path>& backup_paths) {
+  const std::vector<PairLayout>& pairs = layout.get_pairs();
+  if (!backup_paths.empty() && backup_paths.size() != pairs.size()) {
+    throw std::runtime_error(fmt::format("--restore names {} backups, but --pairs is {}",
+                                         backup_paths.size(), pairs.size()));
+  }
+  const std::filesystem::path staging_directory = directory / "restore.partial";
+  const auto remove_staging_directory = [&] {
+    std::error_code ignored;
+    std::filesystem::remove_all(staging_directory, ignored);
+  };
+  remove_staging_directory();
+  const auto cleanup = absl::MakeCleanup(remove_staging_directory);
+  for (std::size_t index = 0; index < backup_paths.size(); ++index) {
+    restore_node_directory(backup_paths[index], staging_directory / pairs[index].name);
+  }
+  layout.create_files();
+  for (std::size_t index = 0; index < backup_paths.size(); ++index) {
+    const std::filesystem::path& node_directory = pairs[index].nodes.front().data_directory;
+    std::filesystem::rename(staging_directory / pairs[index].name, node_directory);
+    sync_path(node_directory.parent_path());
+  }
 }
 
 // Waits for killed processes to release their ports and locks.
@@ -223,7 +254,7 @@ ClusterLayout start_cluster(const std::filesystem::path& directory,
   const std::vector<const ProcessLayout*> down_processes = list_down_processes(layout);
   check_ports_are_free(layout, down_processes);
   if (!stored_options) {
-    layout.create_files();
+    create_cluster(layout, directory, flags.backup_paths);
   } else if (flags.buffer_pool_size) {
     layout.store_options();
   }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "cli/cluster_layout.h"
 
@@ -16,6 +17,7 @@ struct ClusterStartFlags {
   std::optional<std::uint64_t> gateway_count;
   std::optional<std::uint64_t> buffer_pool_size;
   bool has_tls = false;
+  std::vector<std::filesystem::path> backup_paths;  // Only for a new cluster.
 };
 
 // Creates the cluster if needed, starts the processes that are down, and returns when every pair is

@@ -11,6 +11,7 @@
 #include <limits>
 
 #include "bench/benchmark.h"
+#include "cli/backup_commands.h"
 #include "cli/bench_options.h"
 #include "cli/certificates.h"
 #include "cli/cluster_control.h"
@@ -18,6 +19,7 @@
 #include "cli/command.h"
 #include "cli/option_values.h"
 #include "cli/process.h"
+#include "cli/promote_command.h"
 #include "cli/server_options.h"
 #include "cli/status_command.h"
 #include "cli/switchover_command.h"
@@ -97,6 +99,11 @@ std::vector<OptionDefinition> define_start_options(ClusterStartFlags& flags) {
           "gateways", "COUNT",
           fmt::format("Gateway processes on the port (default: {})", defaults.gateway_count),
           flags.gateway_count, 1, kMaxGatewayCount),
+      {.key = "restore",
+       .value_name = "PATH",
+       .description = "Create the cluster from backups: one for each pair, in order",
+       .kind = OptionKind::kList,
+       .apply_value = [&flags](const std::string& text) { flags.backup_paths.emplace_back(text); }},
       {.key = "buffer_pool",
        .value_name = "SIZE",
        .description = fmt::format("Memory for cached pages on each node (default: {})",
@@ -185,6 +192,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_certificates_command(program);
   add_status_command(program);
   add_switchover_command(program);
+  add_promote_command(program);
+  add_backup_commands(program);
   add_bench_command(program);
   try {
     raise_descriptor_limit();

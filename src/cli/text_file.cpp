@@ -6,7 +6,6 @@
 #include <array>
 
 #include "io/directory.h"
-#include "io/file_descriptor.h"
 
 namespace holdfast::cli {
 
@@ -26,16 +25,21 @@ std::string read_text_file(const std::filesystem::path& path) {
   return content;
 }
 
+void write_bytes(const FileDescriptor& descriptor, const std::filesystem::path& path,
+                 std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = write(descriptor.get_value(), bytes.data(), bytes.size());
+    if (size < 0) throw_system_error("cannot write " + path.string());
+    bytes.remove_prefix(size);
+  }
+}
+
 void write_private_file(const std::filesystem::path& path, std::string_view content) {
   const std::string temporary_path = path.string() + ".new";
   const FileDescriptor descriptor(
       open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!descriptor.is_valid()) throw_system_error("cannot create " + temporary_path);
-  while (!content.empty()) {
-    const ssize_t size = write(descriptor.get_value(), content.data(), content.size());
-    if (size < 0) throw_system_error("cannot write " + temporary_path);
-    content.remove_prefix(size);
-  }
+  write_bytes(descriptor, temporary_path, content);
   sync_path(temporary_path);
   std::filesystem::rename(temporary_path, path);
   sync_path(std::filesystem::absolute(path).parent_path());

@@ -8,7 +8,9 @@
 #include <variant>
 
 #include "common/ids.h"
+#include "failover/forced_promotion.h"
 #include "failover/replica_status.h"
+#include "replication/backup_source.h"
 
 namespace holdfast {
 
@@ -19,7 +21,12 @@ struct StatusRequest {};
 // resumed, or have waited for as long as they may.
 struct SwitchoverRequest {};
 
-using AdminRequest = std::variant<StatusRequest, SwitchoverRequest>;
+// Answered with NodeInspection.
+struct InspectionRequest {};
+
+// A BackupRequest is answered with BackupPiece.
+using AdminRequest =
+    std::variant<StatusRequest, SwitchoverRequest, InspectionRequest, BackupRequest>;
 
 // The node refused the request or could not complete it. A client also reports a connection
 // failure or a timeout in this form.
@@ -34,6 +41,7 @@ struct SwitchoverReply {
   Duration duration{};  // From the request until the node learned of that epoch.
 };
 
-using AdminReply = std::variant<AdminError, ReplicaStatus, SwitchoverReply>;
+using AdminReply =
+    std::variant<AdminError, ReplicaStatus, SwitchoverReply, NodeInspection, BackupPiece>;
 
 }  // namespace holdfast

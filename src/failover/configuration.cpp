@@ -29,6 +29,7 @@ std::string format_configuration(const Configuration& configuration) {
               {"start_epoch", configuration.start_position.epoch},
               {"start_lsn", configuration.start_position.lsn},
               {"published_lsn", configuration.published_lsn},
+              {"forced_epoch", configuration.forced_epoch},
               {"write_time", configuration.write_time.time_since_epoch() / std::chrono::seconds(1)}}
       .dump();
 }
@@ -49,6 +50,7 @@ Configuration parse_configuration(std::string_view text) {
         .standby = standby.is_null() ? std::nullopt : std::optional(parse_member(standby)),
         .start_position = {json.at("start_epoch"), json.at("start_lsn")},
         .published_lsn = json.at("published_lsn"),
+        .forced_epoch = json.at("forced_epoch"),
         .write_time = WallTime(std::chrono::seconds(json.at("write_time").get<std::int64_t>()))};
   } catch (const Json::exception& error) {
     throw std::runtime_error(

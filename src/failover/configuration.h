@@ -23,6 +23,8 @@ struct Configuration {
   Position start_position;
   // Without a standby: the commit records up to this LSN are published, and later ones are void.
   Lsn published_lsn{};
+  // The epoch of the last forced promotion, or 0. An older log that diverges is kept aside.
+  Epoch forced_epoch{};
   WallTime write_time;  // In whole seconds. Only for operators.
 
   friend bool operator==(const Configuration&, const Configuration&) = default;

@@ -21,9 +21,10 @@ class ConfigurationStore {
 
   // The result may be stale, so it never authorizes a role change by itself.
   virtual std::optional<StoredValue> read_value(Duration timeout) = 0;
-  // Writes `value` if the key is at `expected_revision`. Returns the key's state after the attempt,
+  // Writes `value` if the key has the revision of `expected` and, unless that is empty, its value:
+  // a store that has lost its data reuses revisions. Returns the key's state after the attempt,
   // whether or not the comparison held. An attempt without an answer may still take effect later.
-  virtual std::optional<StoredValue> compare_and_swap(std::int64_t expected_revision,
+  virtual std::optional<StoredValue> compare_and_swap(const StoredValue& expected,
                                                       const std::string& value,
                                                       Duration timeout) = 0;
 };

@@ -39,13 +39,14 @@ bool ConfigurationTracker::write_configuration(Configuration next) {
   bool has_warned = false;
   while (get_epoch() < next.epoch) {
     // No earlier attempt can still land, because it expected an earlier revision.
+    if (latest_ && latest_->configuration.data_id != next.data_id) return false;
     if (latest_ && latest_->configuration.standby &&
         next.start_position < latest_->configuration.start_position) {
       return false;
     }
-    const std::int64_t revision = latest_ ? latest_->revision : 0;
-    handle_answer(store_.compare_and_swap(revision, value, context_.options.store_timeout));
-    if (latest_ && latest_->revision != revision) continue;
+    const StoredValue expected = stored_;
+    handle_answer(store_.compare_and_swap(expected, value, context_.options.store_timeout));
+    if (stored_.revision != expected.revision) continue;
     if (!std::exchange(has_warned, true)) {
       context_.logger.warn(
           "the configuration store has not confirmed epoch {}; repeating the write",
@@ -60,7 +61,7 @@ void ConfigurationTracker::advance_start_position(Position position) {
   Configuration next = latest_->configuration;
   next.start_position = position;
   set_write_time(next);
-  handle_answer(store_.compare_and_swap(latest_->revision, format_configuration(next),
+  handle_answer(store_.compare_and_swap(StoredValue(stored_), format_configuration(next),
                                         context_.options.store_timeout));
 }
 
@@ -74,7 +75,12 @@ bool ConfigurationTracker::handle_answer(const std::optional<StoredValue>& answe
   if (!answer_time_) context_.role_event.notify_all();
   answer_time_ = context_.loop.get_time();
   if (answer->revision != 0) {
-    learn_configuration({parse_configuration(answer->value), answer->revision});
+    const Configuration configuration = parse_configuration(answer->value);
+    learn_configuration({configuration, answer->revision});
+    // Another release may have formatted the record differently.
+    if (answer->revision == latest_->revision && configuration == latest_->configuration) {
+      stored_ = *answer;
+    }
   }
   return true;
 }
@@ -84,6 +90,7 @@ void ConfigurationTracker::learn_configuration(VersionedConfiguration versioned)
                      std::pair(get_epoch(), latest_->revision)) {
     return;
   }
+  stored_ = {format_configuration(versioned.configuration), versioned.revision};
   latest_ = std::move(versioned);
   context_.role_event.notify_all();
 }

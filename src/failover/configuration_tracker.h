@@ -24,7 +24,7 @@ class ConfigurationTracker {
   bool check_availability();
   // Writes `next` over the record of the preceding epoch, and returns whether it took effect.
   // Suspends until that is certain, however long it takes: an unanswered write may land later.
-  // Fails if a pair's start position has meanwhile advanced beyond that of `next`.
+  // Fails if the record is of other data, or a pair's start position has passed that of `next`.
   bool write_configuration(Configuration next);
   // Makes one attempt to write the latest record with a later start position. Suspends.
   void advance_start_position(Position position);
@@ -44,6 +44,7 @@ class ConfigurationTracker {
   NodeContext& context_;
   ConfigurationStore& store_;
   std::optional<VersionedConfiguration> latest_;
+  StoredValue stored_;  // The stored form of latest_.
   std::optional<TimePoint> answer_time_;
   bool is_polling_ = true;
   Signal polling_started_;

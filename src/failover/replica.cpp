@@ -35,6 +35,7 @@ class Replica::Implementation {
   AdminReply handle_admin_request(const AdminRequest& request);
   AdminReply run_switchover();
   [[nodiscard]] bool must_wait_for_successor() const;
+  [[nodiscard]] NodeInspection inspect_node() const;
   void handle_tick();
   void handle_verification_failure();
   void start_controller();
@@ -134,9 +135,25 @@ void Replica::Implementation::handle_peer_request(const PeerRequest& request,
 
 // Runs in a task. The controller may be replaced whenever it suspends.
 AdminReply Replica::Implementation::handle_admin_request(const AdminRequest& request) {
-  return std::visit(Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); },
-                               [&](const SwitchoverRequest&) { return run_switchover(); }},
-                    request);
+  return std::visit(
+      Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); },
+                 [&](const SwitchoverRequest&) { return run_switchover(); },
+                 [&](const InspectionRequest&) -> AdminReply { return inspect_node(); },
+                 [&](const BackupRequest& backup) -> AdminReply {
+                   try {
+                     return resources_.wait_for_backup_piece(backup);
+                   } catch (const std::runtime_error& error) {
+                     return AdminError{error.what()};
+                   }
+                 }},
+      request);
+}
+
+NodeInspection Replica::Implementation::inspect_node() const {
+  return {
+      .status = make_peer_status(),
+      .hears_primary = std::ranges::any_of(peers_->get_live_statuses(), &PeerStatus::is_primary),
+      .last_frame_time = resources_.get_last_frame_time()};
 }
 
 AdminReply Replica::Implementation::run_switchover() {
@@ -266,7 +283,7 @@ ReplicaStatus Replica::Implementation::get_status() const {
   ReplicaStatus status{.activity = controller_->get_activity(),
                        .epoch = tracker_.get_epoch(),
                        .is_in_sync = controller_->is_in_sync(),
-.role_change_count = role_log_.get_change_count()};
+                       .role_change_count = role_log_.get_change_count()};
   std::optional<Member> standby;
   if (const auto& latest = tracker_.get_latest()) {
     standby = latest->configuration.standby;
@@ -283,7 +300,9 @@ ReplicaStatus Replica::Implementation::get_status() const {
       status.followers.push_back(
           {node_name, standby == feed->get_follower() ? Role::kStandby : Role::kSpare,
            progress.received_lsn, progress.durable_lsn, progress.has_volatile_state,
-           progress.applied_lsn >= frames.get_base_lsn() ? std::optional(frames.get_size_after(progress.applied_lsn)) : std::nullopt});
+           progress.applied_lsn >= frames.get_base_lsn()
+               ? std::optional(frames.get_size_after(progress.applied_lsn))
+               : std::nullopt});
     }
   }
   if (const LocalData* data = resources_.get_data()) {

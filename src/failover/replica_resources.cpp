@@ -86,9 +86,25 @@ void ReplicaResources::handle_copy_request(const CopyRequest& request,
   if (can_serve(request.source_incarnation)) source_->accept_copy(request, std::move(channel));
 }
 
+// The source may be destroyed at any suspension, so this polls instead of waiting inside it.
+BackupPiece ReplicaResources::wait_for_backup_piece(const BackupRequest& request) {
+  const TimePoint deadline = context_.loop.get_time() + std::chrono::seconds(1);
+  while (true) {
+    if (condition_ != DataCondition::kIntact)
+      throw std::runtime_error("it has no intact, open data");
+    BackupPiece piece = source_->take_backup_piece(request);
+    if (!piece.bytes.empty() || context_.loop.get_time() > deadline) return piece;
+    context_.scheduler.sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
 void ReplicaResources::handle_tick(Lsn needed_lsn) {
   if (!has_log()) return;
   data_->handle_tick();
+  const Position end_position = data_->get_log().get_end_position();
+  if (std::exchange(ticked_position_, end_position) != end_position && receiver_) {
+    last_frame_time_ = context_.loop.get_wall_time();
+  }
   if (primary_) primary_->handle_tick();
   if (receiver_) receiver_->handle_tick();
   source_->handle_tick();

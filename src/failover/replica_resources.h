@@ -46,6 +46,8 @@ class ReplicaResources {
 
   void handle_stream_request(const StreamRequest& request, std::unique_ptr<PeerChannel> channel);
   void handle_copy_request(const CopyRequest& request, std::unique_ptr<PeerChannel> channel);
+  // Suspends, for at most a second, until the backup has bytes. Throws std::runtime_error.
+  BackupPiece wait_for_backup_piece(const BackupRequest& request);
   // `needed_lsn` is where the WAL that peers need begins.
   void handle_tick(Lsn needed_lsn);
 
@@ -54,6 +56,8 @@ class ReplicaResources {
   [[nodiscard]] bool can_open_log() const {
     return condition_ == DataCondition::kCorrupt && !has_opened_log_;
   }
+  // Returns when the log last grew while this node followed another, to within a tick.
+  [[nodiscard]] std::optional<WallTime> get_last_frame_time() const { return last_frame_time_; }
   [[nodiscard]] LocalData* get_data() const { return data_.get(); }
   [[nodiscard]] StreamSource* get_source() const { return source_.get(); }
   [[nodiscard]] StreamReceiver* get_receiver() const { return receiver_.get(); }
@@ -68,6 +72,8 @@ class ReplicaResources {
   ReplicatedStateFactory create_state_;
   DataCondition condition_ = DataCondition::kClosed;
   bool has_opened_log_ = false;
+  Position ticked_position_;
+  std::optional<WallTime> last_frame_time_;
   bool has_ended_ = false;  // The open data belongs to an earlier incarnation.
   std::unique_ptr<PrimaryStream> primary_;
   std::unique_ptr<LocalData> data_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "replication/data_copy.h"
+#include "replication/superseded_data.h"
 
 namespace holdfast {
 
@@ -118,8 +119,13 @@ void RoleController::execute_transition(const transition::Remain& remain) {
 
 // The data is created only after the record has fixed its id, and recovery then starts it.
 void RoleController::execute_transition(const transition::Bootstrap&) {
-  const Configuration origin{.data_id = context_.random.generate_value<DataId>()};
-  tracker_.write_configuration(make_solo_configuration(origin, context_.self, {}, {}));
+  const LogDescription log = resources_.describe_log();
+  const RestorePoint start = log.restore_point.value_or(RestorePoint{});
+  const Configuration origin{
+      .epoch = start.position.epoch,
+      .data_id = log.restore_point ? log.data_id : context_.random.generate_value<DataId>()};
+  tracker_.write_configuration(
+      make_solo_configuration(origin, context_.self, start.position, start.published_lsn));
 }
 
 void RoleController::execute_transition(const transition::CreateData&) {
@@ -133,7 +139,12 @@ void RoleController::execute_transition(const transition::OpenLog&) { resources_
 void RoleController::execute_transition(const transition::Recover& recover) {
   set_activity("recovering");
   const Position start_position = resources_.prepare_promotion();
-  if (!serve_alone(start_position, recover.published_lsn, EpochKind::kRecovery)) return;
+  // A forced promotion may leave the published LSN to the log.
+  const Lsn published_lsn =
+      configuration_.epoch == configuration_.forced_epoch
+          ? std::max(recover.published_lsn, resources_.get_data()->get_state()->get_published_lsn())
+          : recover.published_lsn;
+  if (!serve_alone(start_position, published_lsn, EpochKind::kRecovery)) return;
   role_log_.record_role(Role::kPrimary, tracker_.get_epoch(),
                         fmt::format("recovered at {} in {:.1f} ms, because no member was running",
                                     format_position(start_position), get_elapsed_milliseconds()));
@@ -254,6 +265,14 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
     return;
   }
   discard_state();
+  if (copy.keeps_old_files) {
+    if (const auto prefix = set_aside_data(context_.disk, configuration_.forced_epoch)) {
+      context_.logger.warn(
+          "kept the old files as \"{}*\", because they may hold commits that the forced promotion "
+          "gave up",
+          *prefix);
+    }
+  }
   LocalData::install_copy(context_, *importer);
   context_.logger.info("installed the data copy in {:.1f} ms", get_elapsed_milliseconds());
 }

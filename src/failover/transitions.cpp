@@ -111,12 +111,26 @@ std::optional<std::string> find_copy_cause(const LogDescription& log,
   return std::nullopt;
 }
 
+// Returns whether `log` may hold commits that the last forced promotion left out of `source_log`.
+bool is_superseded(const LogDescription& log, const LogDescription& source_log,
+                   Epoch forced_epoch) {
+  if (log.condition == DataCondition::kEmpty || log.end_position.epoch >= forced_epoch)
+    return false;
+  return is_corrupt(log) || find_common_lsn(log, source_log) < log.end_position.lsn;
+}
+
 // Precondition: the log of `source` does not end in an older epoch than this node's.
 Transition select_catch_up(const Observation& observation, const PeerStatus& source) {
   const LogDescription& log = observation.self.log;
   if (observation.source == source.member) {
     return Remain{.activity = "following node " + source.member.node_name,
                   .needs_polling = !source.is_primary};
+  }
+  if (is_superseded(log, source.log, observation.self.configuration->configuration.forced_epoch)) {
+    return CopyData{
+        source.member,
+        is_corrupt(log) ? "the data is corrupt" : "a forced promotion has replaced its history",
+        true};
   }
   if (auto cause = find_copy_cause(log, source.log)) {
     return CopyData{source.member, std::move(*cause)};
@@ -265,12 +279,16 @@ Transition select_pair_recovery(const Observation& observation, const Configurat
 
 Transition select_without_record(const Observation& observation, const Timeouts& timeouts) {
   if (!observation.has_store_answered) return wait_for("waiting for the configuration store");
-  const auto is_new = [](const PeerStatus& node) {
-    return node.log.condition == DataCondition::kEmpty && !node.configuration;
+  // Beside restored data, only its node creates the pair.
+  const auto is_new = [&own_log = observation.self.log](const PeerStatus& node) {
+    return !node.configuration &&
+           (node.log.condition == DataCondition::kEmpty ||
+            (node.log.is_newly_restored() && node.log.data_id == own_log.data_id));
   };
   if (!is_new(observation.self)) {
     return wait_for_operator(
-        "this node has data, but the configuration store has no record of the pair");
+        "this node has data, but the configuration store has no record of the pair; see "
+        "`holdfast promote`");
   }
   if (!std::ranges::all_of(observation.live_peers, is_new)) {
     return wait_for("waiting for the pair's record, because another node may have data");
@@ -335,7 +353,8 @@ Configuration make_solo_configuration(const Configuration& current, const Member
           .data_id = current.data_id,
           .primary = primary,
           .start_position = start_position,
-          .published_lsn = std::min(published_lsn, start_position.lsn)};
+          .published_lsn = std::min(published_lsn, start_position.lsn),
+          .forced_epoch = current.forced_epoch};
 }
 
 Configuration make_pair_configuration(const Configuration& current, const Member& standby,

@@ -3,7 +3,7 @@
 // The epoch state machine without I/O: which step a node takes next, given what it observes.
 // RoleController executes the steps. With P the primary, S the standby and F a follower:
 //
-//   Bootstrap   no record   -> (P, none)   every node that answers is empty
+//   Bootstrap   no record   -> (P, none)   every node that answers is empty or newly restored
 //   Admit       (P, none)   -> (P, F)      by P, once F has the volatile state and has caught up
 //   Evict       (P, S)      -> (P, none)   by P, once S has failed or is stopping
 //   TakeOver    (P, S)      -> (S, none)   by S, once P has failed or has offered a handover
@@ -88,6 +88,7 @@ struct Follow {
 struct CopyData {
   Member source;
   std::string cause;
+  bool keeps_old_files = false;  // They may hold commits that a forced promotion gave up.
 };
 struct Stop {
   std::string cause;

@@ -52,7 +52,7 @@ std::optional<StoredValue> EtcdClient::read_revision(const std::string& key, Dur
 }
 
 std::optional<StoredValue> EtcdClient::compare_and_swap(const std::string& key,
-                                                        std::int64_t expected_revision,
+                                                        const StoredValue& expected,
                                                         const std::string& value,
                                                         Duration timeout) {
   const std::string encoded_key = absl::Base64Escape(key);
@@ -61,7 +61,13 @@ std::optional<StoredValue> EtcdClient::compare_and_swap(const std::string& key,
   transaction["compare"][0] = {{"key", encoded_key},
                                {"target", "MOD"},
                                {"result", "EQUAL"},
-                               {"mod_revision", std::to_string(expected_revision)}};
+                               {"mod_revision", std::to_string(expected.revision)}};
+  if (!expected.value.empty()) {
+    transaction["compare"][1] = {{"key", encoded_key},
+                                 {"target", "VALUE"},
+                                 {"result", "EQUAL"},
+                                 {"value", absl::Base64Escape(expected.value)}};
+  }
   transaction["success"][0]["request_put"] = {{"key", encoded_key},
                                               {"value", absl::Base64Escape(value)}};
   transaction["failure"][0]["request_range"] = {{"key", encoded_key}};

@@ -31,8 +31,7 @@ class EtcdClient {
 
   // These have the contracts of ConfigurationStore.
   std::optional<StoredValue> read_value(const std::string& key, Duration timeout);
-  std::optional<StoredValue> compare_and_swap(const std::string& key,
-                                              std::int64_t expected_revision,
+  std::optional<StoredValue> compare_and_swap(const std::string& key, const StoredValue& expected,
                                               const std::string& value, Duration timeout);
   // Like read_value, but leaves the value empty.
   std::optional<StoredValue> read_revision(const std::string& key, Duration timeout);

@@ -24,9 +24,9 @@ class EtcdConfigurationStore final : public ConfigurationStore {
   std::optional<StoredValue> read_value(Duration timeout) override {
     return client_.read_value(key_, timeout);
   }
-  std::optional<StoredValue> compare_and_swap(std::int64_t expected_revision,
-                                              const std::string& value, Duration timeout) override {
-    return client_.compare_and_swap(key_, expected_revision, value, timeout);
+  std::optional<StoredValue> compare_and_swap(const StoredValue& expected, const std::string& value,
+                                              Duration timeout) override {
+    return client_.compare_and_swap(key_, expected, value, timeout);
   }
 
  private:

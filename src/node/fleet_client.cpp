@@ -48,7 +48,8 @@ const FleetDirectory& FleetClient::update_directory(
     if (changed_directory == directory_) return directory_;
     const std::string value = format_directory(changed_directory);
     const StoredValue stored = call_etcd([&](Duration timeout) {
-      return etcd_.compare_and_swap(kDirectoryKey, directory_revision_, value, timeout);
+      return etcd_.compare_and_swap(kDirectoryKey, {.revision = directory_revision_}, value,
+                                    timeout);
     });
     if (stored.revision < directory_revision_) {
       throw std::runtime_error(
@@ -75,7 +76,8 @@ bool FleetClient::write_record(const std::string& pair_name, std::int64_t expect
                                const Configuration& record) {
   const std::string value = format_configuration(record);
   const StoredValue stored = call_etcd([&](Duration timeout) {
-    return etcd_.compare_and_swap(make_record_key(pair_name), expected_revision, value, timeout);
+    return etcd_.compare_and_swap(make_record_key(pair_name), {.revision = expected_revision},
+                                  value, timeout);
   });
   return stored.value == value;
 }

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "engine/replicated_state.h"
-#include "replication/epoch_history.h"
+#include "replication/log_description.h"
 #include "replication/node_context.h"
 #include "storage/page_store.h"
 
@@ -20,6 +20,8 @@ struct CheckpointMetadata {
   Position position;
   EpochHistory history;
   std::string_view state;  // From ReplicatedState::capture_checkpoint().
+  // Set only by a restore. Such data may be opened under any pair name.
+  std::optional<RestorePoint> restore_point;
 };
 
 std::string encode_checkpoint_metadata(const CheckpointMetadata& metadata);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "replication/residency_records.h"
+#include "replication/superseded_data.h"
 
 namespace holdfast {
 namespace {
@@ -25,6 +26,7 @@ std::unique_ptr<PageStore> open_store(NodeContext& context) {
 }  // namespace
 
 std::unique_ptr<LocalData> LocalData::open_directory(NodeContext& context) {
+  finish_setting_aside(context.disk);
   std::unique_ptr<PageStore> store = open_store(context);
   std::string metadata = store->take_opened_metadata();
   if (metadata.empty()) return nullptr;
@@ -54,7 +56,7 @@ LocalData::LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std
       apply_queue_changed_(context.scheduler),
       store_(std::move(store)) {
   const CheckpointMetadata checkpoint = decode_checkpoint_metadata(opened_metadata_);
-  if (checkpoint.pair_name != context.options.pair_name) {
+  if (!checkpoint.restore_point && checkpoint.pair_name != context.options.pair_name) {
     throw std::runtime_error(
         fmt::format("the data directory belongs to pair \"{}\", but this node is in pair \"{}\"",
                     checkpoint.pair_name, context.options.pair_name));

@@ -19,7 +19,8 @@ LocalLog::LocalLog(NodeContext& context, const CheckpointMetadata& checkpoint)
       description_{.condition = DataCondition::kIntact,
                    .data_id = checkpoint.data_id,
                    .history = checkpoint.history,
-                   .checkpoint_lsn = checkpoint.position.lsn},
+                   .checkpoint_lsn = checkpoint.position.lsn,
+                   .restore_point = checkpoint.restore_point},
       frames_(context.options.frame_buffer_size) {
   open_wal();
   if (!scan_entries(checkpoint.position)) {

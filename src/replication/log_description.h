@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "replication/epoch_history.h"
 #include "replication/member.h"
@@ -15,11 +16,21 @@ enum class DataCondition : std::uint8_t {
   kLogOnly,  // Corrupt, but the log is readable and other nodes may follow it.
 };
 
+// Where restored data ends. A node whose log still ends there has never been in a pair.
+struct RestorePoint {
+  Position position;
+  Lsn published_lsn{};
+};
+
 // What a node holds. The fields after `condition` are zero unless it is kIntact or kLogOnly.
 struct LogDescription {
   // Returns whether the log holds the frame at `position`, and so the whole stream up to it.
   [[nodiscard]] bool contains_position(Position position) const {
     return position.lsn <= end_position.lsn && history.get_position(position.lsn) == position;
+  }
+
+  [[nodiscard]] bool is_newly_restored() const {
+    return restore_point && restore_point->position == end_position;
   }
 
   DataCondition condition = DataCondition::kClosed;
@@ -29,6 +40,7 @@ struct LogDescription {
   Lsn checkpoint_lsn{};
   Lsn durable_lsn{};  // Every durable record up to this LSN is synced.
   Position end_position;
+  std::optional<RestorePoint> restore_point;
 };
 
 }  // namespace holdfast

@@ -38,6 +38,18 @@ void StreamSource::accept_copy(const CopyRequest& request, std::unique_ptr<PeerC
   copies_[request.node_name] = std::make_unique<CopySender>(context_, data_, std::move(channel));
 }
 
+BackupPiece StreamSource::take_backup_piece(const BackupRequest& request) {
+  if (!backups_.contains(request.backup_id)) {
+    if (request.offset != 0) {
+      throw std::runtime_error("it has reopened its data, or the backup has timed out");
+    }
+    if (data_.get_state() == nullptr) throw std::runtime_error("it has not replayed its WAL yet");
+    context_.logger.info("sending a backup");
+    backups_.try_emplace(request.backup_id, context_, data_, request.min_published_lsn);
+  }
+  return backups_.at(request.backup_id).take_piece(request.offset);
+}
+
 void StreamSource::send_frames() {
   if (!mirror_) {
     send_to_all_followers();
@@ -79,6 +91,9 @@ void StreamSource::handle_acknowledgement(FollowerFeed& feed) {
 }
 
 void StreamSource::trim_log(Lsn needed_lsn) {
+  for (const auto& [backup_id, backup] : backups_) {
+    needed_lsn = std::min(needed_lsn, backup.get_needed_lsn());
+  }
   const bool is_transferring =
       last_transfer_time_ &&
       context_.loop.get_time() - *last_transfer_time_ < kTransferRetentionTime;
@@ -90,7 +105,8 @@ void StreamSource::handle_tick() {
   for (const auto& [node_name, feed] : feeds_) feed->handle_tick();
   std::erase_if(feeds_, [](const auto& entry) { return !entry.second->is_open(); });
   std::erase_if(copies_, [](const auto& entry) { return !entry.second->is_active(); });
-  if (!copies_.empty() ||
+  std::erase_if(backups_, [](const auto& entry) { return !entry.second.is_active(); });
+  if (!copies_.empty() || !backups_.empty() ||
       std::ranges::any_of(feeds_, [](const auto& entry) { return !entry.second->is_live(); })) {
     last_transfer_time_ = context_.loop.get_time();
   }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "replication/backup_source.h"
 #include "replication/data_copy.h"
 #include "replication/follower_feed.h"
 
@@ -22,6 +23,9 @@ class StreamSource {
   // Returns false, without taking `channel`, if this log cannot continue the follower's.
   bool accept_follower(const StreamRequest& request, std::unique_ptr<PeerChannel>& channel);
   void accept_copy(const CopyRequest& request, std::unique_ptr<PeerChannel> channel);
+  // Returns the bytes of a backup that are ready, and starts it if it is new. Throws
+  // std::runtime_error if it has failed or cannot start.
+  BackupPiece take_backup_piece(const BackupRequest& request);
 
   // Sends new frames: to the mirror at once, and to the spares in batches if there is a mirror.
   void send_frames();
@@ -57,6 +61,7 @@ class StreamSource {
   Timer spare_timer_;
   Feeds feeds_;
   std::map<std::string, std::unique_ptr<CopySender>> copies_;
+  std::map<BackupId, BackupSource> backups_;
 };
 
 }  // namespace holdfast

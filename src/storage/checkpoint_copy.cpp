@@ -64,6 +64,7 @@ void CheckpointExporter::list_blocks() {
   const auto add_location = [&](const PageLocation& location) {
     if (location.block >= locations.size()) locations.resize(location.block + 1);
     locations[location.block] = location;
+    if (location.block != 0) total_size_ += kPageSize;
   };
   const storage::StoredManifest stored = read_manifest(store_.file, superblock_.manifest_location);
   std::ranges::for_each(stored.chain_locations, add_location);

@@ -22,6 +22,8 @@ class CheckpointExporter {
 
   // Returns about 1 MiB of verified data, or an empty string at the end. Suspends.
   std::string read_chunk();
+  // Returns the size of all pages. Precondition: a chunk has been read.
+  [[nodiscard]] std::uint64_t get_total_size() const { return total_size_; }
 
  private:
   void list_blocks();
@@ -32,6 +34,7 @@ class CheckpointExporter {
   // Indexed by block number. Empty until the first read; block 0 marks a block that is not used.
   std::vector<storage::PageLocation> locations_;
   std::size_t next_block_ = 1;
+  std::uint64_t total_size_ = 0;
   std::uint64_t chunk_count_ = 0;
   bool is_finished_ = false;
 };

@@ -16,7 +16,6 @@ namespace holdfast::storage {
 namespace {
 
 constexpr FileFormat kSegmentFormat{"HOLDFWAL", 1};
-constexpr std::string_view kNamePrefix = "wal-";
 constexpr std::size_t kMaxSpareCount = 8;
 constexpr std::size_t kZeroFillSize = std::size_t{256} << 10;
 
@@ -36,8 +35,8 @@ std::set<SegmentNumber> list_segments(Disk& disk) {
   std::set<SegmentNumber> numbers;
   for (const std::string& name : disk.list_files()) {
     SegmentNumber number = 0;
-    if (name.starts_with(kNamePrefix) &&
-        absl::SimpleAtoi(name.substr(kNamePrefix.size()), &number) &&
+    if (name.starts_with(kWalNamePrefix) &&
+        absl::SimpleAtoi(name.substr(kWalNamePrefix.size()), &number) &&
         name == format_segment_name(number)) {
       numbers.insert(number);
     }
@@ -47,7 +46,7 @@ std::set<SegmentNumber> list_segments(Disk& disk) {
 
 void remove_other_files(Disk& disk, const std::set<std::string>& kept_names) {
   for (const std::string& name : disk.list_files()) {
-    if (name.starts_with(kNamePrefix) && !kept_names.contains(name)) disk.remove_file(name);
+    if (name.starts_with(kWalNamePrefix) && !kept_names.contains(name)) disk.remove_file(name);
   }
   disk.sync_directory();
 }

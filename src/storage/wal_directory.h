@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/disk.h"
@@ -10,6 +11,9 @@
 #include "storage/wal_segment.h"
 
 namespace holdfast::storage {
+
+// Begins the name of every file of a log.
+inline constexpr std::string_view kWalNamePrefix = "wal-";
 
 // The segments of a log, oldest first.
 using SegmentList = std::deque<std::shared_ptr<WalSegment>>;

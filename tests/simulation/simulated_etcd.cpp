@@ -21,9 +21,9 @@ class SimulatedEtcd::Client final : public ConfigurationStore {
     return run_call(std::nullopt, timeout);
   }
 
-  std::optional<StoredValue> compare_and_swap(std::int64_t expected_revision,
-                                              const std::string& value, Duration timeout) override {
-    return run_call(StoredValue{value, expected_revision}, timeout);
+  std::optional<StoredValue> compare_and_swap(const StoredValue& expected, const std::string& value,
+                                              Duration timeout) override {
+    return run_call(StoredValue{value, expected.revision}, timeout);
   }
 
  private:

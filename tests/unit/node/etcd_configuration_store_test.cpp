@@ -61,17 +61,18 @@ class EtcdConfigurationStoreTest : public SystemLoopTest {
 TEST_F(EtcdConfigurationStoreTest, WritesOnlyAtTheExpectedRevision) {
   run_task([&] {
     expect_value(store.read_value(kTimeout), {});
-    expect_value(store.compare_and_swap(7, "rejected", kTimeout), {});
+    expect_value(store.compare_and_swap({.revision = 7}, "rejected", kTimeout), {});
 
-    const StoredValue first = store.compare_and_swap(0, "\0binary\xFF"s, kTimeout).value();
+    const StoredValue first = store.compare_and_swap({}, "\0binary\xFF"s, kTimeout).value();
     EXPECT_EQ(first.value, "\0binary\xFF"s);
     EXPECT_GT(first.revision, 0);
-    expect_value(store.compare_and_swap(0, "rejected", kTimeout), first);
+    expect_value(store.compare_and_swap({}, "rejected", kTimeout), first);
     expect_value(store.read_value(kTimeout), first);
 
-    const StoredValue second = store.compare_and_swap(first.revision, "", kTimeout).value();
+    expect_value(store.compare_and_swap({"other", first.revision}, "rejected", kTimeout), first);
+    const StoredValue second = store.compare_and_swap(first, "", kTimeout).value();
     EXPECT_GT(second.revision, first.revision);
-    expect_value(store.compare_and_swap(first.revision, "rejected", kTimeout), second);
+    expect_value(store.compare_and_swap(first, "rejected", kTimeout), second);
   });
 }
 
@@ -80,9 +81,9 @@ TEST_F(EtcdConfigurationStoreTest, ReturnsNothingWhileEtcdIsPaused) {
     expect_value(store.read_value(kTimeout), {});
     etcd->send_signal(SIGSTOP);
     scheduler.sleep_for(std::chrono::milliseconds(200));
-    EXPECT_FALSE(store.compare_and_swap(0, "late", std::chrono::milliseconds(50)).has_value());
+    EXPECT_FALSE(store.compare_and_swap({}, "late", std::chrono::milliseconds(50)).has_value());
     etcd->send_signal(SIGCONT);
-    EXPECT_EQ(store.compare_and_swap(0, "late", kTimeout).value().value, "late");
+    EXPECT_EQ(store.compare_and_swap({}, "late", kTimeout).value().value, "late");
   });
 }
 
@@ -103,7 +104,7 @@ TEST_F(EtcdConfigurationStoreTest, UsesLateAnswersWhenEveryRequestTimesOut) {
       return StoredValue{.value = "no answer"};
     };
     const StoredValue stored = repeat_call([&](Duration timeout) {
-      return single_endpoint_store.compare_and_swap(0, "slow", timeout);
+      return single_endpoint_store.compare_and_swap({}, "slow", timeout);
     });
     EXPECT_EQ(stored.value, "slow");
     expect_value(
@@ -114,7 +115,7 @@ TEST_F(EtcdConfigurationStoreTest, UsesLateAnswersWhenEveryRequestTimesOut) {
 
 TEST_F(EtcdConfigurationStoreTest, ReplacesAConnectionThatARestartClosed) {
   StoredValue stored;
-  run_task([&] { stored = store.compare_and_swap(0, "kept", kTimeout).value(); });
+  run_task([&] { stored = store.compare_and_swap({}, "kept", kTimeout).value(); });
   kill_etcd();
   start_etcd();
   run_task([&] { expect_value(store.read_value(kTimeout), stored); });

@@ -1,0 +1,241 @@
+#include "cli/backup_commands.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "cli/admin_command.h"
+#include "cli/option_values.h"
+#include "cli/progress_printer.h"
+#include "cli/text_file.h"
+#include "io/directory.h"
+#include "io/system_disk.h"
+#include "node/admin_client.h"
+#include "replication/backup_restore.h"
+
+namespace holdfast::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kStatusTimeout = std::chrono::seconds(2);
+constexpr Duration kPieceTimeout = std::chrono::seconds(30);
+constexpr const char* kPartialSuffix = ".partial";
+
+struct BackupCommand {
+  std::string pair_name;
+  std::string node_name;  // Empty: the best follower.
+  fs::path output_path;
+};
+
+struct BackupOrigin {
+  DirectoryNode node;
+  Lsn min_published_lsn{};
+};
+
+using BackupConsumer = std::function<BackupSummary(BackupReader&, const std::function<void()>&)>;
+
+BackupSummary read_backup_file(const fs::path& path, const std::string& activity,
+                               const BackupConsumer& consume_backup) try {
+  std::ifstream input(path, std::ios::binary);
+  if (!input) throw_system_error("cannot open " + path.string());
+  const std::uint64_t total_size = fs::is_regular_file(path) ? fs::file_size(path) : 0;
+  ProgressPrinter progress(activity);
+  BackupReader reader(input);
+  BackupSummary summary =
+      consume_backup(reader, [&] { progress.report_progress(reader.get_offset(), total_size); });
+  progress.report_completion(reader.get_offset());
+  return summary;
+} catch (const InvalidBackupError& error) {
+  throw std::runtime_error(
+      fmt::format("cannot use the backup {}: {}", path.string(), error.what()));
+}
+
+std::string describe_backup(const BackupSummary& summary) {
+  return fmt::format("pair {} as of {} (LSN {}), taken from node {}", summary.header.pair_name,
+                     format_wall_time(summary.trailer.time),
+                     to_integer(summary.trailer.published_lsn), summary.header.node_name);
+}
+
+// No statement waits for a spare, so one that has caught up comes first, and the primary last.
+std::string select_follower(const ReplicaStatus& primary) {
+  for (const Role role : {Role::kSpare, Role::kStandby}) {
+    for (const FollowerStatus& follower : primary.followers) {
+      if (follower.role == role && follower.has_volatile_state) return follower.node_name;
+    }
+  }
+  return *primary.primary_name;
+}
+
+BackupOrigin select_origin(const FleetDirectory& directory, AdminClient& client,
+                           const BackupCommand& command) {
+  std::vector<AdminCall> calls;
+  for (const DirectoryNode& node : directory.list_pair_nodes(command.pair_name)) {
+    calls.push_back({command.pair_name, node.peer_address, StatusRequest{}});
+  }
+  std::optional<ReplicaStatus> primary;
+  for (const AdminReply& reply : client.send_requests(calls, kStatusTimeout)) {
+    const auto* status = std::get_if<ReplicaStatus>(&reply);
+    if (status != nullptr && status->role == Role::kPrimary &&
+        (!primary || status->epoch > primary->epoch)) {
+      primary = *status;
+    }
+  }
+  if (!primary) {
+    throw std::runtime_error(fmt::format(
+        "no primary of pair {} answers, so its last commit is unknown; see `holdfast status`",
+        command.pair_name));
+  }
+  const std::string node_name =
+      command.node_name.empty() ? select_follower(*primary) : command.node_name;
+  if (node_name != primary->primary_name &&
+      std::ranges::count(primary->followers, node_name, &FollowerStatus::node_name) == 0) {
+    throw std::runtime_error(fmt::format("node {} does not follow the primary of pair {}",
+                                         node_name, command.pair_name));
+  }
+  return {directory.get_node(node_name), primary->published_lsn};
+}
+
+void download_backup(AdminClient& client, const std::string& pair_name, const BackupOrigin& origin,
+                     const FileDescriptor& output, const fs::path& output_path) {
+  BackupRequest request{.backup_id = SystemRandom().generate_value<BackupId>(),
+                        .min_published_lsn = origin.min_published_lsn};
+  ProgressPrinter progress("copying from node " + origin.node.name);
+  for (bool is_complete = false; !is_complete;) {
+    const AdminReply reply =
+        client.send_request({pair_name, origin.node.peer_address, request}, kPieceTimeout);
+    if (const auto* error = std::get_if<AdminError>(&reply)) {
+      throw std::runtime_error(fmt::format("the backup from node {} failed after {} bytes: {}",
+                                           origin.node.name, request.offset, error->message));
+    }
+    const auto& piece = std::get<BackupPiece>(reply);
+    write_bytes(output, output_path, piece.bytes);
+    request.offset += piece.bytes.size();
+    is_complete = piece.is_last;
+    progress.report_progress(request.offset, piece.estimated_total_size);
+  }
+  progress.report_completion(request.offset);
+}
+
+void run_backup(const AdminOptions& options, BackupCommand command) {
+  if (fs::exists(command.output_path) && !fs::is_regular_file(command.output_path)) {
+    throw std::runtime_error(command.output_path.string() + " is not a regular file");
+  }
+  FleetClient fleet(options.etcd);
+  const FleetDirectory& directory = fleet.fetch_directory();
+  command.pair_name = select_pair_name(directory, command.pair_name);
+  AdminClient client(options.cluster_secret, options.tls_directory);
+  const BackupOrigin origin = select_origin(directory, client, command);
+
+  const fs::path partial_path = command.output_path.string() + kPartialSuffix;
+  const FileDescriptor output(
+      open(partial_path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!output.is_valid()) throw_system_error("cannot create " + partial_path.string());
+  if (flock(output.get_value(), LOCK_EX | LOCK_NB) != 0) {
+    throw std::runtime_error("another backup is writing " + partial_path.string());
+  }
+  auto remove_partial_file = absl::MakeCleanup([&] { unlink(partial_path.c_str()); });
+  fs::resize_file(partial_path, 0);
+  download_backup(client, command.pair_name, origin, output, partial_path);
+  sync_path(partial_path);
+  // The verification then reads the disk instead of the page cache.
+  posix_fadvise(output.get_value(), 0, 0, POSIX_FADV_DONTNEED);
+  const BackupSummary summary = read_backup_file(partial_path, "verifying", verify_backup);
+  fs::rename(partial_path, command.output_path);
+  std::move(remove_partial_file).Cancel();
+  sync_path(fs::absolute(command.output_path).parent_path());
+  fmt::print("{} holds {}\n", command.output_path.string(), describe_backup(summary));
+}
+
+BackupSummary restore_files(const fs::path& directory, BackupReader& reader,
+                            const std::function<void()>& on_progress) {
+  SystemEventLoop loop;
+  std::exception_ptr failure;
+  Scheduler scheduler(loop, [&](const std::exception_ptr& exception) {
+    failure = exception;
+    loop.request_stop();
+  });
+  SystemDisk disk(loop, scheduler, directory);
+  BackupSummary summary;
+  const Task task = scheduler.start_task([&] {
+    const auto data_id = SystemRandom().generate_value<DataId>();
+    summary = restore_backup(reader, scheduler, disk, data_id, on_progress);
+    loop.request_stop();
+  });
+  loop.run_until_stopped();
+  if (failure) std::rethrow_exception(failure);
+  return summary;
+}
+
+OptionDefinition define_path(std::string key, std::string description, fs::path& target) {
+  return {.key = std::move(key),
+          .value_name = "PATH",
+          .description = std::move(description),
+          .kind = OptionKind::kPath,
+          .is_required = true,
+          .apply_value = [&target](const std::string& text) { target = text; }};
+}
+
+}  // namespace
+
+void restore_node_directory(const fs::path& input_path, const fs::path& node_directory) {
+  fs::path directory = fs::weakly_canonical(fs::absolute(node_directory));
+  if (!directory.has_filename()) directory = directory.parent_path();
+  if (fs::exists(directory) && (!fs::is_directory(directory) || !fs::is_empty(directory))) {
+    throw std::runtime_error(fmt::format(
+        "{} is not an empty directory; a restore never replaces data", directory.string()));
+  }
+  const fs::path partial_directory = directory.string() + kPartialSuffix;
+  if (fs::exists(partial_directory)) {
+    throw std::runtime_error(fmt::format("{} exists; remove it, unless another restore is running",
+                                         partial_directory.string()));
+  }
+  const auto remove_partial_directory = absl::MakeCleanup([&] {
+    std::error_code ignored;
+    fs::remove_all(partial_directory, ignored);
+  });
+  const BackupSummary summary =
+      read_backup_file(input_path, "restoring", std::bind_front(restore_files, partial_directory));
+  sync_path(partial_directory);
+  fs::rename(partial_directory, directory);
+  sync_path(directory.parent_path());
+  fmt::print(stderr, "restored {}\n", describe_backup(summary));
+}
+
+void add_backup_commands(CLI::App& parent) {
+  const auto backup = std::make_shared<BackupCommand>();
+  add_admin_command(
+      parent, "backup", "Write a consistent backup of a running pair to a file",
+      {define_path("output", "The backup file, which is replaced atomically", backup->output_path),
+       define_pair_option(backup->pair_name),
+       {.key = "node",
+        .value_name = "NAME",
+        .description =
+            "The node to read from (default: a spare, else the standby, else the primary)",
+        .apply_value =
+            [backup](const std::string& text) { backup->node_name = parse_name(text); }}},
+      [backup](const AdminOptions& options) { run_backup(options, *backup); });
+
+  const auto input_path = std::make_shared<fs::path>();
+  const OptionDefinition input_option = define_path("input", "The backup file", *input_path);
+  add_command(parent, "verify-backup", "Verify the checksums of a backup file", {input_option},
+              [input_path] {
+                const BackupSummary summary =
+                    read_backup_file(*input_path, "verifying", verify_backup);
+                fmt::print("{} holds {}\n", input_path->string(), describe_backup(summary));
+              });
+
+  const auto node_directory = std::make_shared<fs::path>();
+  add_command(
+      parent, "restore", "Create the data directory of a new pair's first node from a backup",
+      {input_option,
+       define_path("node_dir", "The node's data_dir; absent or empty", *node_directory)},
+      [input_path, node_directory] { restore_node_directory(*input_path, *node_directory); });
+}
+
+}  // namespace holdfast::cli

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <filesystem>
+
+namespace holdfast::cli {
+
+// Adds `backup`, `verify-backup` and `restore`.
+void add_backup_commands(CLI::App& parent);
+
+// Atomically creates `node_directory` from the backup in `input_path`. Throws std::runtime_error,
+// and creates nothing, if the backup is invalid or the directory is not empty.
+void restore_node_directory(const std::filesystem::path& input_path,
+                            const std::filesystem::path& node_directory);
+
+}  // namespace holdfast::cli

@@ -1,0 +1,193 @@
+#include "cli/promote_command.h"
+
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "cli/admin_command.h"
+#include "cli/progress_printer.h"
+#include "cli/tls_options.h"
+#include "common/check.h"
+#include "node/admin_client.h"
+
+namespace holdfast::cli {
+namespace {
+
+constexpr Duration kRequestTimeout = std::chrono::seconds(2);
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+
+struct PromoteCommand {
+  std::string pair_name;
+  std::vector<std::string> peer_addresses;  // Empty: those of the fleet directory.
+  bool is_forced = false;
+};
+
+struct Survey {
+  std::vector<NodeInspection> inspections;
+  std::map<std::string, std::string> addresses_by_node_name;
+  std::size_t absent_node_count = 0;
+};
+
+std::string describe_record(const std::optional<Configuration>& record) {
+  if (!record) return "etcd has no record of the pair.";
+  const std::string members =
+      record->standby ? fmt::format("{} is the primary and {} the standby, both at {} or later",
+                                    record->primary.node_name, record->standby->node_name,
+                                    format_position(record->start_position))
+                      : fmt::format("{} is the only member, and the last commit is at LSN {}",
+                                    record->primary.node_name, to_integer(record->published_lsn));
+  return fmt::format("Record of epoch {}, written {}: {}.", to_integer(record->epoch),
+                     format_wall_time(record->write_time), members);
+}
+
+std::string describe_node(const NodeInspection& inspection) {
+  const LogDescription& log = inspection.status.log;
+  if (log.condition == DataCondition::kClosed) return "opening its data";
+  if (log.condition == DataCondition::kEmpty) return "no data";
+  if (log.condition != DataCondition::kIntact) return "corrupt data";
+  std::string text = "the log ends at " + format_position(log.end_position);
+  if (inspection.last_frame_time)
+    text += ", received " + format_wall_time(*inspection.last_frame_time);
+  return text;
+}
+
+std::string describe_loss(const PromotionPlan& plan, const std::optional<Configuration>& record) {
+  const std::string end = format_position(plan.record.start_position);
+  switch (plan.loss_risk) {
+    case LossRisk::kNone:
+      return "No acknowledged commit is lost.";
+    case LossRisk::kOnlyIfDiskIsOld:
+      return "No acknowledged commit is lost, unless that node's disk was restored from a snapshot "
+             "or lost synced writes.";
+    case LossRisk::kAfterRecord:
+      return fmt::format("Commits after {} MAY BE LOST. Those acknowledged before {} are kept.",
+                         end, format_wall_time(record->write_time));
+    case LossRisk::kBeforeRecord:
+      return fmt::format(
+          "Commits after {} ARE LOST, and so may be the last ones before it. The pair had reached "
+          "{} by {}.",
+          end, format_position(record->start_position), format_wall_time(record->write_time));
+    case LossRisk::kUnknown:
+      return fmt::format(
+          "Commits after {}, and the last ones before it, MAY BE LOST. Without a current record, "
+          "only the other nodes' logs show how far the pair got.",
+          end);
+  }
+  HOLDFAST_UNREACHABLE();
+}
+
+// A retired node may still have the pair's data.
+std::vector<std::string> list_peer_addresses(const FleetDirectory& directory,
+                                             const std::string& pair_name) {
+  std::vector<std::string> addresses;
+  for (const auto& [name, node] : directory.nodes) {
+    if (node.pair_name == pair_name) addresses.push_back(node.peer_address);
+  }
+  return addresses;
+}
+
+Survey inspect_nodes(AdminClient& client, const PromoteCommand& command) {
+  std::vector<AdminCall> calls;
+  calls.reserve(command.peer_addresses.size());
+  for (const std::string& address : command.peer_addresses) {
+    calls.push_back({command.pair_name, address, InspectionRequest{}});
+  }
+  const std::vector<AdminReply> replies = client.send_requests(calls, kRequestTimeout);
+  Survey survey;
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    if (const auto* error = std::get_if<AdminError>(&replies[index])) {
+      fmt::print("  {}\n", error->message);
+      ++survey.absent_node_count;
+      continue;
+    }
+    const auto& inspection =
+        survey.inspections.emplace_back(std::get<NodeInspection>(replies[index]));
+    const std::string& name = inspection.status.member.node_name;
+    survey.addresses_by_node_name[name] = calls[index].peer_address;
+    fmt::print("  {}: {}\n", name, describe_node(inspection));
+  }
+  return survey;
+}
+
+// The node first replays its WAL, which has no time limit.
+void wait_until_primary(AdminClient& client, const AdminCall& call) {
+  for (std::string activity;; std::this_thread::sleep_for(kPollInterval)) {
+    const AdminReply reply = client.send_request(call, 5 * kRequestTimeout);
+    if (const auto* error = std::get_if<AdminError>(&reply)) {
+      throw std::runtime_error(
+          fmt::format("the record is written, and the node becomes primary when it runs, but: {}",
+                      error->message));
+    }
+    const auto& status = std::get<ReplicaStatus>(reply);
+    if (status.role == Role::kPrimary) return;
+    if (std::exchange(activity, status.activity) != status.activity) {
+      fmt::print(stderr, "the node reports: {}\n", activity);
+    }
+  }
+}
+
+void run_promotion(const AdminOptions& options, PromoteCommand command) {
+  for (std::string& address : command.peer_addresses) {
+    address = parse_address(address, options.tls_directory);
+  }
+  FleetClient fleet(options.etcd);
+  if (command.peer_addresses.empty()) {
+    const FleetDirectory& directory = fleet.fetch_directory();
+    if (directory.pairs.empty()) {
+      throw std::runtime_error(
+          "etcd lists no pair; name it with --pair, and each of its nodes with --peer-address");
+    }
+    command.pair_name = select_pair_name(directory, command.pair_name);
+    command.peer_addresses = list_peer_addresses(directory, command.pair_name);
+  } else if (command.pair_name.empty()) {
+    throw std::runtime_error("--peer-address requires --pair");
+  }
+  const std::optional<VersionedConfiguration> stored = fleet.fetch_record(command.pair_name);
+  const auto record = stored ? std::optional(stored->configuration) : std::nullopt;
+  fmt::print("{}\n", describe_record(record));
+  AdminClient client(options.cluster_secret, options.tls_directory);
+  const Survey survey = inspect_nodes(client, command);
+  std::fflush(stdout);
+
+  PromotionPlan plan = plan_forced_promotion(record, survey.inspections, survey.absent_node_count);
+  const std::string& node_name = plan.record.primary.node_name;
+  fmt::print("Node {} has the longest log, and {} the primary. Sessions end.\n{}\n", node_name,
+             command.is_forced ? "becomes" : "would become", describe_loss(plan, record));
+  if (survey.absent_node_count > 0) {
+    fmt::print("Make sure that the nodes that do not answer are stopped or powered off.\n");
+  }
+  if (!command.is_forced) {
+    fmt::print("Nothing has changed. Repeat the command with --force to promote that node.\n");
+    return;
+  }
+  std::fflush(stdout);
+  plan.record.write_time =
+      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  if (!fleet.write_record(command.pair_name, stored ? stored->revision : 0, plan.record)) {
+    throw std::runtime_error(
+        "the pair's record changed meanwhile; repeat the command to see the new state");
+  }
+  wait_until_primary(
+      client, {command.pair_name, survey.addresses_by_node_name.at(node_name), StatusRequest{}});
+  fmt::print("Node {} is the primary. Commits resume once it has admitted a standby.\n", node_name);
+}
+
+}  // namespace
+
+void add_promote_command(CLI::App& parent) {
+  const auto command = std::make_shared<PromoteCommand>();
+  add_admin_command(
+      parent, "promote", "Show, and with --force start, the recovery of a pair that has no primary",
+      {define_pair_option(command->pair_name),
+       {.key = "peer_address",
+        .value_name = "HOST:PORT",
+        .description = "Every node of the pair, if etcd has lost the fleet directory",
+        .kind = OptionKind::kList,
+        .apply_value =
+            [command](const std::string& text) { command->peer_addresses.push_back(text); }}},
+      [command](const AdminOptions& options) { run_promotion(options, *command); })
+      .add_flag("--force", command->is_forced, "Promote the node, and accept the stated loss");
+}
+
+}  // namespace holdfast::cli

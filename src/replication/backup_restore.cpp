@@ -1,0 +1,64 @@
+#include "replication/backup_restore.h"
+
+#include <fmt/core.h>
+
+#include "common/encoding.h"
+#include "replication/checkpoint_scheduler.h"
+#include "storage/checkpoint_copy.h"
+
+namespace holdfast {
+namespace {
+
+// The store is opened only to replace its metadata.
+constexpr std::size_t kBufferPoolSize = std::size_t{16} << 20;
+constexpr std::size_t kMaxUnwrittenWalSize = std::size_t{16} << 20;
+
+}  // namespace
+
+BackupSummary verify_backup(BackupReader& reader, const std::function<void()>& on_progress) {
+  const auto header = std::get<BackupHeader>(reader.read_record());
+  for (;; on_progress()) {
+    const BackupRecord record = reader.read_record();
+    if (const auto* trailer = std::get_if<BackupTrailer>(&record)) return {header, *trailer};
+  }
+}
+
+BackupSummary restore_backup(BackupReader& reader, Scheduler& scheduler, Disk& disk, DataId data_id,
+                             const std::function<void()>& on_progress) try {
+  const auto header = std::get<BackupHeader>(reader.read_record());
+  BackupRecord record = reader.read_record();
+  const auto advance_record = [&] {
+    on_progress();
+    record = reader.read_record();
+  };
+
+  CheckpointImporter importer(disk);
+  for (; std::holds_alternative<BackupChunk>(record); advance_record()) {
+    importer.write_chunk(std::get<BackupChunk>(record).bytes);
+  }
+  importer.install_file();
+  PageStore store(scheduler, disk, {.buffer_pool_size = kBufferPoolSize});
+  const std::string encoded_metadata = store.take_opened_metadata();
+  CheckpointMetadata metadata = decode_checkpoint_metadata(encoded_metadata);
+
+  WriteAheadLog::reset_log(disk, metadata.position);
+  WriteAheadLog wal(scheduler, disk, {});
+  for (; std::holds_alternative<WalEntry>(record); advance_record()) {
+    const WalEntry& entry = std::get<WalEntry>(record);
+    if (entry.position.lsn > wal.get_end_position().lsn) wal.append_entry(entry);
+    if (wal.get_unwritten_size() > kMaxUnwrittenWalSize) wal.sync_entries();
+  }
+  wal.sync_entries();
+
+  const auto trailer = std::get<BackupTrailer>(record);
+  metadata.data_id = data_id;
+  metadata.restore_point = RestorePoint{wal.get_end_position(), trailer.published_lsn};
+  store.begin_checkpoint();
+  store.write_checkpoint(encode_checkpoint_metadata(metadata));
+  store.commit_checkpoint();
+  return {header, trailer};
+} catch (const DecodeError& error) {
+  throw InvalidBackupError(fmt::format("its checkpoint is invalid: {}", error.what()));
+}
+
+}  // namespace holdfast

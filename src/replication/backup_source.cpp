@@ -1,0 +1,94 @@
+#include "replication/backup_source.h"
+
+#include <fmt/core.h>
+
+#include "storage/storage_error.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxPieceSize = std::size_t{4} << 20;
+// Until then an abandoned backup keeps the blocks of its checkpoint and the WAL.
+constexpr Duration kReaderTimeout = std::chrono::seconds(60);
+
+}  // namespace
+
+BackupSource::BackupSource(NodeContext& context, LocalData& data, Lsn min_published_lsn)
+    : context_(context),
+      data_(data),
+      needed_lsn_(data.get_log().get_description().checkpoint_lsn),
+      request_time_(context.loop.get_time()),
+      piece_taken_(context.scheduler),
+      task_(context.scheduler.start_task([this, min_published_lsn] {
+        try {
+          write_record(BackupHeader{context_.options.pair_name, context_.options.node_name});
+          write_checkpoint();
+          write_wal(min_published_lsn);
+        } catch (const CorruptionError& error) {
+          context_.logger.error("cannot send a backup: {}", error.what());
+          failure_ = fmt::format("its data is corrupt: {}", error.what());
+          data_.get_verifier().record_failure(std::current_exception());
+        }
+      })) {}
+
+BackupPiece BackupSource::take_piece(std::uint64_t offset) {
+  if (failure_) throw std::runtime_error(*failure_);
+  if (offset != taken_size_) {
+    throw std::runtime_error(
+        fmt::format("offset {} was requested, expected {}", offset, taken_size_));
+  }
+  request_time_ = context_.loop.get_time();
+  BackupPiece piece{.bytes = ready_bytes_.substr(0, kMaxPieceSize)};
+  ready_bytes_.erase(0, piece.bytes.size());
+  taken_size_ += piece.bytes.size();
+  piece.is_last = is_complete_ && ready_bytes_.empty();
+  piece.estimated_total_size =
+      piece.is_last
+          ? taken_size_
+          : std::max(taken_size_,
+                     checkpoint_size_ + data_.get_log().get_wal().get_size_after(needed_lsn_));
+  piece_taken_.notify_all();
+  return piece;
+}
+
+bool BackupSource::is_active() const {
+  return !(is_complete_ && ready_bytes_.empty()) &&
+         context_.clock.get_time_since(request_time_) < kReaderTimeout;
+}
+
+void BackupSource::write_checkpoint() {
+  CheckpointExporter exporter(data_.get_store());
+  for (std::string chunk = exporter.read_chunk(); !chunk.empty(); chunk = exporter.read_chunk()) {
+    checkpoint_size_ = exporter.get_total_size();
+    write_record(BackupChunk{chunk});
+  }
+}
+
+// No later epoch truncates a published commit, or anything before it. The first entries may precede
+// the checkpoint, whose position is not known here.
+void BackupSource::write_wal(Lsn min_published_lsn) {
+  const ReplicatedState& state = *data_.get_state();
+  while (state.get_published_lsn() < min_published_lsn) {
+    context_.scheduler.sleep_for(get_tick_interval(context_.options));
+  }
+  const BackupTrailer trailer{state.get_published_lsn(), context_.loop.get_wall_time()};
+  WalReader reader(data_.get_log().get_wal(), needed_lsn_);
+  std::optional<WalEntry> entry = reader.read_entry();
+  for (; entry && entry->position.lsn <= trailer.published_lsn; entry = reader.read_entry()) {
+    write_record(*entry);
+  }
+  if (!entry && reader.is_overtaken()) {
+    failure_ = "it has recycled WAL that the backup needs; raise wal_retention_size";
+    return;
+  }
+  writer_.append_record(ready_bytes_, trailer);
+  is_complete_ = true;
+}
+
+void BackupSource::write_record(const BackupRecord& record) {
+  writer_.append_record(ready_bytes_, record);
+  context_.scheduler.yield_if_due();
+  piece_taken_.wait_until([&] { return ready_bytes_.size() < kMaxPieceSize; });
+}
+
+}  // namespace holdfast

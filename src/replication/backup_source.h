@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "replication/backup_format.h"
+#include "replication/local_data.h"
+
+namespace holdfast {
+
+enum class BackupId : std::uint64_t {};
+
+// Asks for the bytes of a backup from `offset` on. Offset 0 starts one; every other request
+// continues where the previous piece ended.
+struct BackupRequest {
+  BackupId backup_id{};  // Random.
+  std::uint64_t offset = 0;
+  Lsn min_published_lsn{};  // The backup must hold the commits up to here.
+};
+
+struct BackupPiece {
+  std::string bytes;  // May be empty, if the node is still waiting for something.
+  std::uint64_t estimated_total_size = 0;
+  bool is_last = false;
+};
+
+// Produces one backup of a running node, a few pieces ahead of its reader: the last checkpoint, and
+// the WAL up to the commit that is the last published one when the checkpoint has been read.
+class BackupSource {
+ public:
+  // Precondition: the state is loaded.
+  BackupSource(NodeContext& context, LocalData& data, Lsn min_published_lsn);
+
+  // Returns the bytes that are ready. Throws std::runtime_error if the backup has failed.
+  BackupPiece take_piece(std::uint64_t offset);
+
+  // Returns the LSN after which the backup needs the WAL.
+  [[nodiscard]] Lsn get_needed_lsn() const { return needed_lsn_; }
+  // Returns false once the last piece has been taken, or the reader has stopped asking.
+  [[nodiscard]] bool is_active() const;
+
+ private:
+  void write_checkpoint();
+  void write_wal(Lsn min_published_lsn);
+  void write_record(const BackupRecord& record);
+
+  NodeContext& context_;
+  LocalData& data_;
+  Lsn needed_lsn_;
+  BackupWriter writer_;
+  std::string ready_bytes_;
+  std::uint64_t taken_size_ = 0;
+  std::uint64_t checkpoint_size_ = 0;
+  bool is_complete_ = false;
+  std::optional<std::string> failure_;
+  TimePoint request_time_;
+  Signal piece_taken_;
+  Task task_;
+};
+
+}  // namespace holdfast

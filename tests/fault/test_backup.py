@@ -1,0 +1,168 @@
+"""`holdfast backup`, `verify-backup`, `restore` and `cluster start --restore`."""
+
+import os
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import psycopg
+import pytest
+from disk_faults import damage_cold_page, invert_bytes
+from holdfast_tools.cluster import run_holdfast, wait_until
+from large_table import LargeTable
+from node_tools import promote_node
+
+WRITER_COUNT = 4
+
+
+def take_backup(cluster, path, *arguments):
+    return run_holdfast("backup", "--data-dir", cluster.directory, "--output", path, *arguments)
+
+
+@contextmanager
+def run_writers(cluster, pair_index):
+    """Writer w commits rows (w, 1), (w, 2), ... and their count. Yields the acknowledged counts."""
+    with cluster.open_connection(pair_index) as connection:
+        connection.execute(
+            f"""CREATE TABLE entries (writer int, number int, PRIMARY KEY (writer, number));
+                CREATE TABLE totals (writer int PRIMARY KEY, entry_count int);
+                INSERT INTO totals SELECT generate_series(0, {WRITER_COUNT - 1}), 0"""
+        )
+    entry_counts = [0] * WRITER_COUNT
+    stop_event = threading.Event()
+
+    def write_entries(writer):
+        with cluster.open_connection(pair_index) as connection:
+            while not stop_event.is_set():
+                row = [entry_counts[writer] + 1, writer]
+                with connection.transaction():
+                    connection.execute("INSERT INTO entries (number, writer) VALUES (%s, %s)", row)
+                    connection.execute("UPDATE totals SET entry_count = %s WHERE writer = %s", row)
+                entry_counts[writer] += 1
+
+    with ThreadPoolExecutor(WRITER_COUNT) as pool:
+        futures = [pool.submit(write_entries, writer) for writer in range(WRITER_COUNT)]
+        try:
+            wait_until(lambda: min(entry_counts) >= 20)
+            yield entry_counts
+        finally:
+            stop_event.set()
+    for future in futures:
+        future.result()
+
+
+def test_backup_under_load_restores_into_a_new_cluster(create_cluster, tmp_path):
+    cluster = create_cluster(pairs=2, buffer_pool="16MB")
+    cluster.restart_with_node_options(checkpoint_wal_size="8MB")
+    table = LargeTable(cluster, size_mib=20)
+    table.rewrite_payloads("y")
+    open_connection = cluster.open_connection()
+    open_connection.execute("BEGIN")
+    open_connection.execute("CREATE TABLE uncommitted (id int)")
+    open_connection.execute("UPDATE large SET version = -1")
+    paths = [tmp_path / "pair1.backup", tmp_path / "pair2.backup"]
+    with run_writers(cluster, 0) as entry_counts:
+        min_counts = list(entry_counts)
+        result = take_backup(cluster, paths[0], "--pair", "pair1")
+        max_counts = [count + 1 for count in entry_counts]
+    assert result.returncode == 0, result.stderr
+    assert f"taken from node {cluster.find_node('spare').name}" in result.stdout
+    assert "(100%)" in result.stderr
+    assert paths[0].stat().st_mode & 0o777 == 0o600
+    standby = cluster.find_node("standby", 1)
+    assert take_backup(cluster, paths[1], "--pair=pair2", "--node", standby.name).returncode == 0
+    assert sorted(tmp_path.iterdir()) == paths
+    open_connection.execute("COMMIT")
+
+    # The pairs exchange their names.
+    restored = create_cluster(pairs=2, buffer_pool="16MB", backups=paths[::-1])
+    assert restored.uri.split("@")[0] != cluster.uri.split("@")[0]
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        restored.open_connection(0).execute("SELECT * FROM large")
+    restored.kill_node("primary", 1)
+    connection = restored.open_connection(1)
+    table.check_rows(connection.execute("SELECT * FROM large ORDER BY key").fetchall())
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        connection.execute("SELECT * FROM uncommitted")
+    totals = connection.execute("SELECT * FROM totals ORDER BY writer").fetchall()
+    assert len(totals) == WRITER_COUNT
+    for writer, count in totals:
+        assert min_counts[writer] <= count <= max_counts[writer]
+    assert connection.execute("SELECT * FROM entries ORDER BY writer, number").fetchall() == [
+        (writer, number + 1) for writer, count in totals for number in range(count)
+    ]
+    assert connection.execute("UPDATE large SET version = 2 WHERE key = 0").rowcount == 1
+
+
+def test_restore_creates_the_first_node_of_a_new_pair(create_cluster, tmp_path):
+    cluster = create_cluster(spares=0, buffer_pool="16MB")
+    table = LargeTable(cluster, size_mib=2)
+    path = tmp_path / "backup"
+    assert cluster.find_node("standby").name in take_backup(cluster, path).stdout
+    table.rewrite_payloads("z")
+    cluster.kill_node("standby")
+    primary = cluster.find_node("primary")
+    wait_until(lambda: primary.fetch_status()["standby"] is None)
+    assert primary.name in take_backup(cluster, path).stdout
+
+    cluster.stop_processes()
+    result = run_holdfast("restore", "--input", path, "--node-dir", primary.data_directory)
+    assert result.returncode == 1 and "a restore never replaces data" in result.stderr
+    shutil.rmtree(cluster.directory / "data")
+    result = run_holdfast("restore", "--input", path, "--node-dir", primary.data_directory)
+    assert result.returncode == 0, result.stderr
+    cluster.start_processes()
+    table.check_content()
+    promote_node(cluster, cluster.find_node("standby"))
+    table.check_content()
+
+    result = run_holdfast("cluster", "start", "--data-dir", cluster.directory, "--restore", path)
+    assert result.returncode == 1 and "--restore creates a new cluster" in result.stderr
+
+
+def test_damaged_backup_is_refused(create_cluster, tmp_path):
+    cluster = create_cluster(spares=0, buffer_pool="16MB")
+    LargeTable(cluster, size_mib=2)
+    intact_path, path = tmp_path / "intact", tmp_path / "damaged"
+    assert take_backup(cluster, intact_path).returncode == 0
+    assert "holds pair pair1" in run_holdfast("verify-backup", "--input", intact_path).stdout
+    size = intact_path.stat().st_size
+
+    for damage_file, expected_message in [
+        (lambda: os.truncate(path, size // 2), f"it ends at offset {size // 2}"),
+        (lambda: os.truncate(path, size - 1), "it is truncated"),
+        (lambda: os.truncate(path, size + 1), "more bytes follow"),
+        (lambda: invert_bytes(path, [size // 2]), "checksum mismatch"),
+        (lambda: path.write_text("CREATE TABLE other (id int)"), "not a Holdfast backup"),
+    ]:
+        shutil.copy(intact_path, path)
+        damage_file()
+        for arguments in [
+            ["verify-backup", "--input", path],
+            ["restore", "--input", path, "--node-dir", tmp_path / "node"],
+        ]:
+            result = run_holdfast(*arguments)
+            assert result.returncode == 1 and expected_message in result.stderr
+        assert sorted(tmp_path.iterdir()) == [path, intact_path]
+
+    with pytest.raises(RuntimeError, match="not a Holdfast backup"):
+        create_cluster(backups=[path])
+
+
+def test_failed_backup_leaves_the_previous_file(create_cluster, tmp_path):
+    cluster = create_cluster(buffer_pool="8MB")
+    LargeTable(cluster, size_mib=10)
+    load_lsn = cluster.find_node("primary").fetch_status()["stream"]["published_lsn"]
+    cluster.restart_with_node_options()
+    spare = cluster.find_node("spare")
+    wait_until(lambda: spare.fetch_status()["stream"]["checkpoint_lsn"] >= load_lsn)
+    wait_until(lambda: spare.fetch_status()["verification_count"] == 1)
+    path = tmp_path / "backup"
+    path.write_text("previous")
+
+    damage_cold_page(Path(spare.data_directory))
+    result = take_backup(cluster, path)
+    assert result.returncode == 1 and f"the backup from node {spare.name} failed" in result.stderr
+    assert list(tmp_path.iterdir()) == [path] and path.read_text() == "previous"

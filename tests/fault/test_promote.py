@@ -1,0 +1,153 @@
+"""`holdfast promote` after a double failure or the loss of etcd's data."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import psycopg
+import pytest
+from holdfast_tools.cluster import run_holdfast, wait_until
+from node_tools import (
+    expect_log_text,
+    fetch_role,
+    kill_nodes,
+    promote_node,
+    start_without_waiting,
+    wait_until_settled,
+)
+
+
+def run_promote(cluster, *arguments):
+    return run_holdfast("promote", "--data-dir", cluster.directory, *arguments)
+
+
+def commit_sale(cluster, sale_id):
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE IF NOT EXISTS sales (id int PRIMARY KEY)")
+        connection.execute("INSERT INTO sales VALUES (%s)", [sale_id])
+
+
+def list_sales(cluster):
+    with cluster.open_connection() as connection:
+        return [row[0] for row in connection.execute("SELECT id FROM sales ORDER BY id")]
+
+
+def find_nodes(cluster):
+    return [cluster.find_node(role) for role in ("primary", "standby", "spare")]
+
+
+def wait_for_last_commit(cluster, node):
+    lsn = cluster.find_node("primary").fetch_status()["stream"]["published_lsn"]
+    wait_until(lambda: node.fetch_status()["stream"]["published_lsn"] >= lsn)
+
+
+def promote_after_etcd_loss(cluster):
+    """Start the stopped cluster with an empty etcd, and return the output of the promotion."""
+    shutil.rmtree(cluster.directory / "data/etcd")
+    with start_without_waiting(cluster) as start_command:
+        for node in cluster.fetch_pair().nodes:
+            wait_until(lambda: fetch_role(cluster, node) == "spare")
+            wait_until(lambda: "record" in node.fetch_status()["activity"])
+        ports = [int(node.client_address.split(":")[1]) + 1 for node in cluster.fetch_pair().nodes]
+        addresses = [f"--peer-address=127.0.0.1:{port}" for port in ports]
+        result = run_promote(cluster, "--force", "--pair=pair1", *addresses)
+        assert result.returncode == 0, result.stderr
+        assert start_command.wait(30) == 0
+    assert "etcd has no record" in result.stdout
+    return result.stdout
+
+
+def test_spare_is_promoted_only_with_force_and_without_a_primary(cluster):
+    commit_sale(cluster, 1)
+    primary, standby, spare = find_nodes(cluster)
+    result = run_promote(cluster, "--force")
+    assert result.returncode == 1 and "a running primary" in result.stderr
+
+    wait_for_last_commit(cluster, spare)
+    kill_nodes(cluster, [primary, standby])
+    for node in primary, standby:
+        shutil.rmtree(node.data_directory)
+    wait_until(lambda: spare.fetch_status()["activity"] == "waiting for a primary")
+    epoch = spare.fetch_status()["epoch"]
+    result = run_promote(cluster)
+    assert result.returncode == 0, result.stderr
+    assert f"Node {spare.name} has the longest log, and would become the primary" in result.stdout
+    assert "MAY BE LOST" in result.stdout and " UTC" in result.stdout
+    assert spare.fetch_status()["epoch"] == epoch
+
+    assert f"Node {spare.name} is the primary" in run_promote(cluster, "--force").stdout
+    assert list_sales(cluster) == [1]
+    cluster.start_processes()
+    commit_sale(cluster, 2)
+    promote_node(cluster, primary)
+    assert list_sales(cluster) == [1, 2]
+
+
+def test_superseded_members_keep_their_history_aside(create_cluster):
+    cluster = create_cluster()
+    commit_sale(cluster, 1)
+    primary, standby, spare = find_nodes(cluster)
+    wait_for_last_commit(cluster, spare)
+    spare.send_signal(signal.SIGSTOP)
+    # The connection is closed after a second, but frames wait in its socket until then.
+    wait_until(lambda: len(primary.fetch_status()["followers"]) == 1)
+    commit_sale(cluster, 2)
+    connection = cluster.open_connection()
+    connection.execute("BEGIN")
+    connection.execute("INSERT INTO sales VALUES (3)")
+    for node in standby, primary:
+        node.send_signal(signal.SIGSTOP)
+    spare.send_signal(signal.SIGCONT)
+    wait_until(lambda: spare.fetch_status()["activity"] == "waiting for a primary")
+    # The old primary finds this request in its socket when it resumes.
+    connection.pgconn.send_query(b"COMMIT")
+
+    result = run_promote(cluster, "--force")
+    assert result.returncode == 0, result.stderr
+    assert list_sales(cluster) == [1]
+    with expect_log_text(cluster, primary, "kept the old files"):
+        for node in standby, primary:
+            node.send_signal(signal.SIGCONT)
+    assert connection.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
+    wait_until_settled(cluster)
+    commit_sale(cluster, 4)
+    promote_node(cluster, primary)
+    assert list_sales(cluster) == [1, 4]
+
+    # The kept files are a data directory, which a scratch cluster can open.
+    scratch = create_cluster(spares=0)
+    nodes = scratch.fetch_pair().nodes
+    scratch.stop_processes()
+    for node in nodes:
+        shutil.rmtree(node.data_directory)
+    directory = Path(nodes[0].data_directory)
+    directory.mkdir()
+    for path in Path(primary.data_directory).glob("superseded-*"):
+        shutil.copy(path, directory / path.name.split(".", 1)[1])
+    promote_after_etcd_loss(scratch)
+    assert list_sales(scratch)[:2] == [1, 2]
+
+
+def test_lost_record_is_recreated_without_loss(cluster):
+    commit_sale(cluster, 1)
+    kill_nodes(cluster, cluster.fetch_pair().nodes)
+    cluster.stop_processes()
+    assert "No acknowledged commit is lost" in promote_after_etcd_loss(cluster)
+    commit_sale(cluster, 2)
+    assert list_sales(cluster) == [1, 2]
+    assert not list(cluster.directory.glob("data/*/superseded-*"))
+
+
+def test_former_member_replaces_a_lost_only_member_without_its_refused_commit(create_cluster):
+    cluster = create_cluster(spares=0)
+    commit_sale(cluster, 1)
+    primary = cluster.find_node("primary")
+    with cluster.pause_node("standby") as standby:
+        with pytest.raises(psycopg.errors.TransactionRollback):
+            commit_sale(cluster, 2)
+        kill_nodes(cluster, [primary])
+    wait_until(lambda: standby.fetch_status()["role"] == "spare")
+
+    result = run_promote(cluster, "--force")
+    assert "No acknowledged commit is lost." in result.stdout, result.stderr
+    assert list_sales(cluster) == [1]

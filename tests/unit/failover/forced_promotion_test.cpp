@@ -1,0 +1,88 @@
+#include "failover/forced_promotion.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace holdfast {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+constexpr DataId kDataId{77};
+
+NodeInspection make_node(std::string name, std::uint64_t epoch, std::uint64_t lsn) {
+  return {.status = {.member = {std::move(name), Incarnation{2}},
+                     .log = {.condition = DataCondition::kIntact,
+                             .data_id = kDataId,
+                             .end_position = {Epoch{epoch}, Lsn{lsn}}}}};
+}
+
+Configuration make_record(bool has_standby) {
+  return {.epoch = Epoch{5},
+          .data_id = kDataId,
+          .primary = {"a", Incarnation{1}},
+          .standby = has_standby ? std::optional(Member{"b", Incarnation{1}}) : std::nullopt,
+          .start_position = {Epoch{4}, Lsn{50}},
+          .published_lsn = Lsn{40}};
+}
+
+TEST(ForcedPromotionTest, PublishesOnlyCommitsThatCannotHaveBeenRefused) {
+  struct TestCase {
+    std::string name;
+    std::optional<Configuration> record;
+    NodeInspection node;
+    std::size_t absent_node_count;
+    std::uint64_t expected_published_lsn;
+    LossRisk expected_risk;
+  };
+  const Configuration pair = make_record(true);
+  const Configuration solo = make_record(false);
+  const std::vector<TestCase> test_cases = {
+      {"member", pair, make_node("b", 4, 90), 1, 90, LossRisk::kOnlyIfDiskIsOld},
+      {"spare", pair, make_node("c", 4, 90), 2, 90, LossRisk::kAfterRecord},
+      {"lagging spare", pair, make_node("c", 4, 45), 2, 45, LossRisk::kBeforeRecord},
+      {"earlier epoch", pair, make_node("c", 2, 90), 2, 0, LossRisk::kBeforeRecord},
+      {"evicted member", solo, make_node("b", 4, 45), 1, 40, LossRisk::kNone},
+      {"short log", solo, make_node("c", 4, 30), 2, 30, LossRisk::kBeforeRecord},
+      {"no record", std::nullopt, make_node("c", 4, 90), 0, 90, LossRisk::kOnlyIfDiskIsOld},
+      {"no record, absent node", std::nullopt, make_node("c", 4, 90), 1, 0, LossRisk::kUnknown},
+      {"restored etcd", solo, make_node("c", 9, 90), 1, 0, LossRisk::kUnknown},
+  };
+  for (const TestCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    const PromotionPlan plan =
+        plan_forced_promotion(test_case.record, {test_case.node}, test_case.absent_node_count);
+    EXPECT_EQ(plan.record.published_lsn, Lsn{test_case.expected_published_lsn});
+    EXPECT_EQ(plan.loss_risk, test_case.expected_risk);
+    EXPECT_EQ(plan.record.start_position, test_case.node.status.log.end_position);
+    EXPECT_GT(plan.record.epoch, std::max(pair.epoch, plan.record.start_position.epoch));
+    EXPECT_EQ(plan.record.forced_epoch, plan.record.epoch);
+  }
+}
+
+TEST(ForcedPromotionTest, PrefersTheLaterEpochAndSkipsCorruptData) {
+  std::vector nodes{make_node("a", 4, 99), make_node("b", 2, 90), make_node("c", 4, 60)};
+  nodes[0].status.log.condition = DataCondition::kLogOnly;
+  EXPECT_EQ(plan_forced_promotion(make_record(true), nodes, 0).record.primary.node_name, "c");
+}
+
+TEST(ForcedPromotionTest, RefusesWhileThePairCanStillAct) {
+  const auto expect_refusal = [](const auto& change_node, const std::string& expected_text) {
+    NodeInspection node = make_node("b", 4, 90);
+    change_node(node);
+    EXPECT_THAT([&] { plan_forced_promotion(make_record(true), {node}, 0); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(expected_text)));
+  };
+  expect_refusal([](auto& node) { node.status.is_primary = true; }, "is a running primary");
+  expect_refusal([](auto& node) { node.hears_primary = true; }, "hears from a running primary");
+  expect_refusal([](auto& node) { node.status.member.incarnation = Incarnation{1}; }, "takes over");
+  expect_refusal([](auto& node) { node.status.log = {}; }, "still opening");
+  expect_refusal([](auto& node) { node.status.log = {DataCondition::kEmpty}; }, "no running node");
+  expect_refusal([](auto& node) { node.status.log.data_id = DataId{78}; }, "data id 78");
+  expect_refusal([](auto& node) { node.status.configuration = {{.epoch = Epoch{6}}, 1}; },
+                 "etcd has lost");
+}
+
+}  // namespace
+}  // namespace holdfast
