@@ -56,7 +56,8 @@ class EngineBenchmark final : private PrimaryHost {
         checker_(options.service_count),
         sessions_(options.session_count) {
     EngineOptions engine_options;
-    engine_options.users["bench"] = scram::make_verifier("password", "salt", 1);
+    engine_options.initial_role_name = "bench";
+    engine_options.initial_role_verifier = scram::make_verifier("password", "salt", 1);
     engine_ = make_engine_factory(scheduler, random_, engine_options)(pages, {});
     engine_->start_epoch(*this, EpochKind::kRecovery, {});
     engine_->set_commits_enabled(true);
