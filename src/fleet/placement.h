@@ -1,0 +1,50 @@
+#pragma once
+
+// Every change of the fleet directory, without I/O. The functions keep these invariants:
+//
+// - A node is in at most one pair.
+// - The nodes of a pair share no machine and no zone, except for a moment after reinstate_node().
+// - A node that may hold data is never in the pool, so no other pair overwrites it.
+//
+// A refusal is a std::runtime_error with a message for the operator, and changes nothing.
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "fleet/directory.h"
+
+namespace holdfast {
+
+using NodeNames = std::set<std::string>;
+
+inline constexpr std::size_t kMemberCount = 2;
+
+// Adds a node or updates its fields. Outside a pair, it is retired if and only if it has data.
+void register_node(FleetDirectory& directory, const NodeRegistration& registration, bool has_data);
+
+// Creates a pair from those nodes of the pool that are in `live_nodes`.
+void create_pair(FleetDirectory& directory, const std::string& pair_name, std::size_t spare_count,
+                 const NodeNames& live_nodes);
+// Creates a pair from the named nodes, which may also be retired nodes of an unknown pair.
+void create_pair_from_nodes(FleetDirectory& directory, const std::string& pair_name,
+                            const std::vector<std::string>& node_names);
+
+// Returns the nodes that could join the pair in place of `lost_node`, or in addition to its nodes,
+// in order of preference: the kind of machine that the pair lacks, its own former nodes, and then
+// the zones and machines with the most capacity left.
+std::vector<DirectoryNode> list_candidates(const FleetDirectory& directory,
+                                           const std::string& pair_name,
+                                           const std::optional<std::string>& lost_node);
+
+// Precondition: list_candidates() has returned the node.
+void assign_node(FleetDirectory& directory, const std::string& node_name,
+                 const std::string& pair_name);
+// Precondition: the node is assigned.
+void retire_node(FleetDirectory& directory, const std::string& node_name);
+// Returns a node to its pair because the pair's record names it, which outranks every constraint.
+void reinstate_node(FleetDirectory& directory, const NodeRegistration& registration,
+                    const std::string& pair_name);
+
+}  // namespace holdfast

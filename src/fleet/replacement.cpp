@@ -1,0 +1,77 @@
+#include "fleet/replacement.h"
+
+#include <algorithm>
+
+namespace holdfast {
+namespace {
+
+std::vector<DirectoryNode> list_spares(const FleetDirectory& directory, const PairView& view) {
+  std::vector<DirectoryNode> nodes = directory.list_pair_nodes(view.pair_name);
+  std::erase_if(nodes, [&](const DirectoryNode& node) {
+    return node.name == view.primary_name || node.name == view.standby_name;
+  });
+  return nodes;
+}
+
+// A node that the view does not have yet has just joined.
+Duration get_silence(const PairView& view, const DirectoryNode& node) {
+  const auto entry = view.silences_by_peer.find(node.name);
+  return entry == view.silences_by_peer.end() ? Duration::zero() : entry->second;
+}
+
+bool is_on_spare_host(const FleetDirectory& directory, const std::string& node_name) {
+  const auto entry = directory.nodes.find(node_name);
+  return entry != directory.nodes.end() && entry->second.is_spare_host;
+}
+
+}  // namespace
+
+std::optional<Repair> select_repair(const FleetDirectory& directory, const PairView& view,
+                                    Duration replacement_delay) {
+  const auto pair = directory.pairs.find(view.pair_name);
+  if (pair == directory.pairs.end()) return std::nullopt;
+  const std::size_t node_count = directory.list_pair_nodes(view.pair_name).size();
+  const std::size_t expected_count = kMemberCount + pair->second.spare_count;
+  if (node_count < expected_count) return Repair{.needs_node = true};
+
+  const std::vector<DirectoryNode> spares = list_spares(directory, view);
+  if (spares.empty()) return std::nullopt;
+  const auto [most_recent, most_silent] = std::ranges::minmax(
+      spares, {}, [&](const DirectoryNode& node) { return get_silence(view, node); });
+  if (node_count > expected_count) {
+    // Without a standby, any of the spares may be about to become one.
+    if (!view.standby_name) return std::nullopt;
+    return Repair{.node_to_retire = most_silent.name};
+  }
+  const bool is_urgent =
+      !view.standby_name && get_silence(view, most_recent) >= kMaxDelayWithoutStandby;
+  if (!is_urgent && get_silence(view, most_silent) < replacement_delay) return std::nullopt;
+  return Repair{.node_to_retire = most_silent.name, .needs_node = true};
+}
+
+void apply_repair(FleetDirectory& directory, const std::string& pair_name, const Repair& repair,
+                  const NodeNames& live_nodes) {
+  if (repair.needs_node) {
+    const auto candidates = list_candidates(directory, pair_name, repair.node_to_retire);
+    const auto candidate = std::ranges::find_if(
+        candidates, [&](const DirectoryNode& node) { return live_nodes.contains(node.name); });
+    if (candidate == candidates.end()) return;
+    assign_node(directory, candidate->name, pair_name);
+  }
+  if (repair.node_to_retire) retire_node(directory, *repair.node_to_retire);
+}
+
+std::vector<DirectoryNode> list_preferred_members(const FleetDirectory& directory,
+                                                  const PairView& view,
+                                                  const std::string& node_name) {
+  if (!view.standby_name || !is_on_spare_host(directory, node_name)) return {};
+  const bool is_next_to_leave =
+      node_name == view.standby_name ||
+      (node_name == view.primary_name && !is_on_spare_host(directory, *view.standby_name));
+  if (!is_next_to_leave) return {};
+  std::vector<DirectoryNode> nodes = list_spares(directory, view);
+  std::erase_if(nodes, [](const DirectoryNode& node) { return node.is_spare_host; });
+  return nodes;
+}
+
+}  // namespace holdfast

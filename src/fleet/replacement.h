@@ -1,0 +1,50 @@
+#pragma once
+
+// How a pair keeps its nodes complete, without I/O. The primary decides, because it exchanges
+// statuses with every other node anyway. A pair without a primary changes nothing: a node that is
+// away may then hold the only copy of the data.
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "common/event_loop.h"
+#include "fleet/placement.h"
+
+namespace holdfast {
+
+// A pair without a standby refuses commits, so it waits at most this long for a node to return.
+inline constexpr Duration kMaxDelayWithoutStandby = std::chrono::seconds(5);
+
+// What one node knows of its pair.
+struct PairView {
+  std::string pair_name;
+  std::optional<std::string> primary_name;
+  std::optional<std::string> standby_name;
+  std::map<std::string, Duration> silences_by_peer;
+};
+
+// With both fields set, the node is retired only if another can take its place.
+struct Repair {
+  std::optional<std::string> node_to_retire;
+  bool needs_node = false;
+
+  friend bool operator==(const Repair&, const Repair&) = default;
+};
+
+// Returns the next repair that the primary with `view` should make. It never retires a member.
+std::optional<Repair> select_repair(const FleetDirectory& directory, const PairView& view,
+                                    Duration replacement_delay);
+
+// Makes `repair` with the best candidate in `live_nodes`. Does nothing if it needs one in vain.
+void apply_repair(FleetDirectory& directory, const std::string& pair_name, const Repair& repair,
+                  const NodeNames& live_nodes);
+
+// A spare on a spare host becomes a member at once when one fails, but should not stay one. Returns
+// the nodes to which the member `node_name` should give its place when they have caught up. Of two
+// such members, only the standby gets any.
+std::vector<DirectoryNode> list_preferred_members(const FleetDirectory& directory,
+                                                  const PairView& view,
+                                                  const std::string& node_name);
+
+}  // namespace holdfast
