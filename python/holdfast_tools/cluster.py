@@ -144,10 +144,9 @@ class Cluster:
 
     def restart_with_node_options(self, **options: str) -> None:
         """Add `options` to the configuration file of every node, and restart the cluster."""
-        nodes = self.fetch_pair().nodes
         self.stop_processes()
-        for node in nodes:
-            with (self.directory / f"config/{node.name}.toml").open("a") as file:
+        for path in self.directory.glob("config/*node*.toml"):
+            with path.open("a") as file:
                 file.writelines(f'{key} = "{value}"\n' for key, value in options.items())
         self.start_processes()
 
@@ -186,9 +185,10 @@ def run_cluster(
     buffer_pool: str = "256MB",
     has_tls: bool = False,
     backups: Sequence[Path] = (),
+    pool_nodes: int = 0,
 ) -> Iterator[Cluster]:
     """Create a cluster on free ports, and stop it afterwards."""
-    with reserve_ports(3 + 3 * pairs * (2 + spares)) as port:
+    with reserve_ports(3 + 3 * (pairs * (2 + spares) + pool_nodes)) as port:
         cluster = Cluster(directory, port)
         cluster.has_tls = has_tls
         try:
@@ -196,6 +196,7 @@ def run_cluster(
                 f"--pairs={pairs}",
                 f"--spares={spares}",
                 f"--gateways={gateways}",
+                f"--pool-nodes={pool_nodes}",
                 f"--buffer-pool={buffer_pool}",
                 *(["--tls"] if has_tls else []),
                 *(f"--restore={path}" for path in backups),

@@ -2,12 +2,14 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <csignal>
 #include <deque>
 #include <fstream>
 #include <ranges>
+#include <set>
 #include <thread>
 
 #include "cli/backup_commands.h"
@@ -15,7 +17,8 @@
 #include "cli/process.h"
 #include "io/directory.h"
 #include "io/tcp_acceptor.h"
-#include "node/fleet_client.h"
+#include "node/fleet_agent.h"
+#include "node/node.h"
 
 namespace holdfast::cli {
 namespace {
@@ -77,6 +80,7 @@ ClusterOptions merge_options(const std::optional<ClusterOptions>& stored_options
         "--data-dir");
   }
   options.has_tls = options.has_tls || flags.has_tls;
+  apply_fixed_flag("--pool-nodes", flags.pool_node_count, options.pool_node_count);
   options.buffer_pool_size = flags.buffer_pool_size.value_or(options.buffer_pool_size);
   return options;
 }
@@ -185,58 +189,79 @@ std::string read_log_tail(const std::filesystem::path& path) {
 }
 
 // A process that was running before is waited for only as far as its pair needs it to be in sync.
-bool is_cluster_ready(const std::vector<PairStatus>& pairs,
+bool is_cluster_ready(const ClusterStatus& status,
                       const std::vector<ClusterProcess>& started_processes) {
-  const auto has_caught_up = [&](pid_t pid) {
-    return std::ranges::any_of(pairs, [&](const PairStatus& pair) {
-      const auto node = std::ranges::find(pair.nodes, pid, &NodeStatus::pid);
-      return node != pair.nodes.end() && node->report &&
-             (node->role != "spare" || node->report->has_volatile_state);
-    });
-  };
-  return std::ranges::all_of(pairs, &PairStatus::is_in_sync) &&
-         std::ranges::all_of(started_processes, [&](const ClusterProcess& entry) {
-           if (entry.layout->kind == ProcessKind::kNode)
-             return has_caught_up(entry.process.get_pid());
-           return entry.layout->kind == ProcessKind::kEtcd ||
-                  std::filesystem::exists(entry.layout->ready_path);
-         });
+  std::set<const ProcessLayout*> ready_nodes;
+  for (const PairStatus& pair : status.pairs) {
+    if (!pair.is_in_sync) return false;
+    for (const NodeStatus& node : pair.nodes) {
+      if (node.report && (node.role != "spare" || node.report->has_volatile_state)) {
+        ready_nodes.insert(node.layout);
+      }
+    }
+  }
+  for (const NodeStatus& node : status.pool_nodes) {
+    if (node.report && node.report->activity != kRegisteringActivity)
+      ready_nodes.insert(node.layout);
+  }
+  return std::ranges::all_of(started_processes, [&](const ClusterProcess& entry) {
+    if (entry.layout->kind == ProcessKind::kNode) return ready_nodes.contains(entry.layout);
+    return entry.layout->kind == ProcessKind::kEtcd ||
+           std::filesystem::exists(entry.layout->ready_path);
+  });
 }
 
-bool is_etcd_healthy(const EtcdOptions& etcd) {
-  HttpClient client(load_tls_context(etcd.tls_directory, TlsPurpose::kConnectToEtcd));
-  const HttpRequest request{
-      .address = etcd.endpoints.front(), .path = "/health", .timeout = milliseconds(500)};
-  return client.send_request(request).get().error.empty();
+void check_processes_are_running(const std::vector<ClusterProcess>& processes) {
+  for (const auto& [layout, process] : processes) {
+    if (process.wait_for_exit({})) {
+      throw std::runtime_error(fmt::format("{} exited during startup; {} ends with:\n{}",
+                                           layout->name, layout->log_path.string(),
+                                           read_log_tail(layout->log_path)));
+    }
+  }
+}
+
+// Writes the fleet directory if etcd is new. If etcd has lost its data after nodes moved, only an
+// operator can tell which nodes belong together.
+void initialize_directory(const ClusterLayout& layout,
+                          const std::vector<ClusterProcess>& started_processes) {
+  const auto write_initial_directory = [&](FleetDirectory& directory) {
+    if (directory.nodes.empty() && std::ranges::none_of(layout.get_pool_nodes(), has_node_data,
+                                                        &ProcessLayout::data_directory)) {
+      directory = layout.build_initial_directory();
+    }
+  };
+  // A refused connection is expected here, so it is not logged.
+  spdlog::set_level(spdlog::level::err);
+  FleetClient fleet(layout.build_etcd_options(), Duration::zero());
+  for (const auto deadline = Clock::now() + kStartTimeout;;
+       std::this_thread::sleep_for(kPollInterval)) {
+    check_processes_are_running(started_processes);
+    try {
+      fleet.update_directory(write_initial_directory);
+      return;
+    } catch (const EtcdUnavailableError&) {
+      if (Clock::now() > deadline) throw;
+    }
+  }
 }
 
 void wait_until_ready(const ClusterLayout& layout,
                       const std::vector<ClusterProcess>& started_processes) {
   HttpClient client(layout.load_status_tls_context());
-  const bool has_started_etcd = std::ranges::any_of(
-      started_processes, [&](const auto& entry) { return entry.layout == &layout.get_etcd(); });
   const auto deadline = Clock::now() + kStartTimeout;
   auto progress_time = Clock::now() + kProgressInterval;
   for (;;) {
-    for (const auto& [process_layout, process] : started_processes) {
-      if (process.wait_for_exit({})) {
-        throw std::runtime_error(fmt::format(
-            "{} exited during startup; {} ends with:\n{}", process_layout->name,
-            process_layout->log_path.string(), read_log_tail(process_layout->log_path)));
-      }
-    }
-    const std::vector<PairStatus> pairs = fetch_cluster_status(layout, client);
-    if (is_cluster_ready(pairs, started_processes) &&
-        (!has_started_etcd || is_etcd_healthy(layout.build_etcd_options()))) {
-      return;
-    }
+    check_processes_are_running(started_processes);
+    const ClusterStatus status = fetch_cluster_status(layout, client);
+    if (is_cluster_ready(status, started_processes)) return;
     if (Clock::now() > deadline) {
       throw std::runtime_error(fmt::format("the cluster is not ready after {} minutes:\n{}",
                                            kStartTimeout.count(),
-                                           format_status_table(layout, pairs)));
+                                           format_status_table(layout, status)));
     }
     if (Clock::now() > progress_time) {
-      fmt::print(stderr, "waiting for the cluster:\n{}", format_status_table(layout, pairs));
+      fmt::print(stderr, "waiting for the cluster:\n{}", format_status_table(layout, status));
       progress_time = Clock::now() + kProgressInterval;
     }
     std::this_thread::sleep_for(kPollInterval);
@@ -251,7 +276,7 @@ ClusterLayout start_cluster(const std::filesystem::path& directory,
   const FileDescriptor lock = lock_cluster(directory);
   const std::optional<ClusterOptions> stored_options = ClusterLayout::read_options(directory);
   ClusterLayout layout(directory, merge_options(stored_options, flags));
-  const std::vector<const ProcessLayout*> down_processes = list_down_processes(layout);
+  std::vector<const ProcessLayout*> down_processes = list_down_processes(layout);
   check_ports_are_free(layout, down_processes);
   if (!stored_options) {
     create_cluster(layout, directory, flags.backup_paths);
@@ -262,15 +287,18 @@ ClusterLayout start_cluster(const std::filesystem::path& directory,
   std::vector<ClusterProcess> started_processes;
   auto stop_on_failure = absl::MakeCleanup([&] { stop_processes(started_processes); });
   started_processes.reserve(down_processes.size());
+  const bool is_etcd_down = std::erase(down_processes, &layout.get_etcd()) > 0;
+  if (is_etcd_down) {
+    started_processes.push_back({&layout.get_etcd(), start_process(layout, layout.get_etcd())});
+  }
+  // Without the cache, an earlier start may have been interrupted before this step.
+  if (is_etcd_down || !std::filesystem::exists(layout.get_gateways().front().cache_path)) {
+    initialize_directory(layout, started_processes);
+  }
   for (const ProcessLayout* process : down_processes) {
     started_processes.push_back({process, start_process(layout, *process)});
   }
   wait_until_ready(layout, started_processes);
-  if (!down_processes.empty() && down_processes.front() == &layout.get_etcd()) {
-    FleetClient(layout.build_etcd_options()).update_directory([&](FleetDirectory& fleet) {
-      if (fleet.nodes.empty()) fleet = layout.build_initial_directory();
-    });
-  }
   std::move(stop_on_failure).Cancel();
   return layout;
 }

@@ -15,6 +15,7 @@ struct ClusterStartFlags {
   std::optional<std::uint64_t> pair_count;
   std::optional<std::uint64_t> spare_count;
   std::optional<std::uint64_t> gateway_count;
+  std::optional<std::uint64_t> pool_node_count;
   std::optional<std::uint64_t> buffer_pool_size;
   bool has_tls = false;
   std::vector<std::filesystem::path> backup_paths;  // Only for a new cluster.

@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <array>
 #include <limits>
@@ -12,13 +11,14 @@
 #include "cli/certificates.h"
 #include "cli/option_values.h"
 #include "cli/text_file.h"
+#include "fleet/placement.h"
 #include "io/directory.h"
 #include "io/system_random.h"
 
 namespace holdfast::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterOptions, port, pair_count, spare_count, gateway_count,
-                                   buffer_pool_size, has_tls)
+                                   pool_node_count, buffer_pool_size, has_tls)
 
 namespace {
 
@@ -71,6 +71,10 @@ ClusterLayout::ClusterLayout(const std::filesystem::path& directory, const Clust
           ProcessKind::kNode, fmt::format("{}-node{}", pair.name, number), allocate_addresses(3)));
     }
   }
+  for (std::uint64_t number = 1; number <= options.pool_node_count; ++number) {
+    pool_nodes_.push_back(make_process(ProcessKind::kNode, fmt::format("pool-node{}", number),
+                                       allocate_addresses(3)));
+  }
   if (next_port - 1 > std::numeric_limits<std::uint16_t>::max()) {
     throw std::runtime_error(fmt::format("the cluster needs ports {} to {}; choose a lower --port",
                                          options.port, next_port - 1));
@@ -117,8 +121,8 @@ void ClusterLayout::create_files() const {
   write_private_file(directory_ / kClusterSecretPath, generate_secret() + '\n');
   write_private_file(directory_ / kPasswordPath, generate_secret() + '\n');
   write_certificates();
-  for (const PairLayout& pair : pairs_) {
-    for (const ProcessLayout& node : pair.nodes) write_node_config(pair, node);
+  for (const ProcessLayout* process : list_processes()) {
+    if (process->kind == ProcessKind::kNode) write_node_config(*process);
   }
   for (const ProcessLayout& gateway : gateways_) write_gateway_config(gateway);
   write_private_file(get_admin_config_path(),
@@ -139,6 +143,7 @@ std::vector<const ProcessLayout*> ClusterLayout::list_processes() const {
   for (const PairLayout& pair : pairs_) {
     for (const ProcessLayout& node : pair.nodes) processes.push_back(&node);
   }
+  for (const ProcessLayout& node : pool_nodes_) processes.push_back(&node);
   for (const ProcessLayout& gateway : gateways_) processes.push_back(&gateway);
   return processes;
 }
@@ -189,17 +194,17 @@ std::filesystem::path ClusterLayout::get_admin_config_path() const {
 
 FleetDirectory ClusterLayout::build_initial_directory() const {
   FleetDirectory directory;
+  for (const ProcessLayout* node : list_processes()) {
+    if (node->kind != ProcessKind::kNode) continue;
+    directory.nodes[node->name] = {{.name = node->name,
+                                    .client_address = node->get_client_address(),
+                                    .peer_address = node->get_peer_address(),
+                                    .status_address = node->get_status_address(),
+                                    .machine = node->name}};
+  }
   for (const PairLayout& pair : pairs_) {
     directory.pairs[pair.name] = {.spare_count = options_.spare_count};
-    for (const ProcessLayout& node : pair.nodes) {
-      directory.nodes[node.name] = {{.name = node.name,
-                                     .client_address = node.get_client_address(),
-                                     .peer_address = node.get_peer_address(),
-                                     .status_address = node.get_status_address(),
-                                     .machine = node.name},
-                                    NodeState::kAssigned,
-                                    pair.name};
-    }
+    for (const ProcessLayout& node : pair.nodes) assign_node(directory, node.name, pair.name);
   }
   return directory;
 }
@@ -214,11 +219,11 @@ std::optional<TlsContext> ClusterLayout::load_status_tls_context() const {
   return TlsContext(get_tls_directory(CertificateRole::kAdministrator), TlsPurpose::kConnectToNode);
 }
 
-std::string ClusterLayout::build_uri(const PairLayout& pair) const {
+std::string ClusterLayout::build_uri(const std::string& pair_name) const {
   std::string uri =
       fmt::format("postgresql://{}:{}@{}/{}", kUser,
                   escape_uri_component(read_secret_file(directory_ / kPasswordPath, 1)),
-                  gateways_.at(0).get_client_address(), pair.name);
+                  gateways_.at(0).get_client_address(), pair_name);
   if (options_.has_tls) {
     uri += "?sslmode=verify-full&sslrootcert=" +
            escape_uri_component((directory_ / kCertificatesPath / kGatewayAuthorityPath).string());
@@ -235,7 +240,8 @@ ProcessLayout ClusterLayout::make_process(ProcessKind kind, const std::string& n
           .pid_path = directory_ / "run" / (name + ".pid"),
           .config_path = directory_ / "config" / (name + ".toml"),
           .data_directory = directory_ / "data" / name,
-          .ready_path = directory_ / "run" / (name + ".ready")};
+          .ready_path = directory_ / "run" / (name + ".ready"),
+          .cache_path = directory_ / "run" / (name + ".directory.json")};
 }
 
 std::filesystem::path ClusterLayout::get_tls_directory(CertificateRole role) const {
@@ -258,48 +264,41 @@ void ClusterLayout::write_certificates() const {
   if (!request.identities.empty()) create_certificates(request);
 }
 
-void ClusterLayout::write_node_config(const PairLayout& pair, const ProcessLayout& node) const {
-  std::vector<std::string> peers;
-  for (const ProcessLayout& peer : pair.nodes) {
-    if (peer.name != node.name) peers.push_back(peer.name + '=' + peer.get_peer_address());
-  }
+// Each node declares a machine of its own, because the nodes of a pair may not share one.
+void ClusterLayout::write_node_config(const ProcessLayout& node) const {
   write_private_file(
       node.config_path,
-      fmt::format(R"(pair = "{0}"
-name = "{1}"
-data_dir = "../data/{1}"
-client_address = "{2}"
-peer_address = "{3}"
-status_address = "{4}"
-peers = {5}
-etcd_endpoints = ["{6}"]
-cluster_secret_file = "../{7}"
-user = "{8}"
-password_file = "../{9}"
-{10}
+      fmt::format(R"(name = "{0}"
+machine = "{0}"
+data_dir = "../data/{0}"
+client_address = "{1}"
+peer_address = "{2}"
+status_address = "{3}"
+etcd_endpoints = ["{4}"]
+cluster_secret_file = "../{5}"
+user = "{6}"
+password_file = "../{7}"
+{8}
 )",
-                  pair.name, node.name, node.get_client_address(), node.get_peer_address(),
-                  node.get_status_address(), peers, etcd_.get_client_address(), kClusterSecretPath,
-                  kUser, kPasswordPath, format_tls_option(CertificateRole::kNode)));
+                  node.name, node.get_client_address(), node.get_peer_address(),
+                  node.get_status_address(), etcd_.get_client_address(), kClusterSecretPath, kUser,
+                  kPasswordPath, format_tls_option(CertificateRole::kNode)));
 }
 
+// etcd does not trust gateways, but these run as the same user as the nodes anyway.
 void ClusterLayout::write_gateway_config(const ProcessLayout& gateway) const {
-  std::string pair_lines;
-  for (const PairLayout& pair : pairs_) {
-    std::vector<std::string> addresses;
-    addresses.reserve(pair.nodes.size());
-    for (const ProcessLayout& node : pair.nodes) addresses.push_back(node.get_client_address());
-    pair_lines += fmt::format("  \"{}={}\",\n", pair.name, fmt::join(addresses, ","));
-  }
   write_private_file(
       gateway.config_path,
       fmt::format(R"(listen_address = "{}"
+etcd_endpoints = ["{}"]
+directory_cache_file = "../run/{}"
 cluster_secret_file = "../{}"
-pairs = [
-{}]
+etcd_tls_directory = "../{}"
 {}
 )",
-                  gateway.get_client_address(), kClusterSecretPath, pair_lines,
+                  gateway.get_client_address(), etcd_.get_client_address(),
+                  gateway.cache_path.filename().string(), kClusterSecretPath,
+                  get_tls_directory(CertificateRole::kNode).lexically_relative(directory_).string(),
                   options_.has_tls ? format_tls_option(CertificateRole::kGateway) : ""));
 }
 

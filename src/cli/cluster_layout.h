@@ -16,6 +16,7 @@ struct ClusterOptions {
   std::uint64_t pair_count = 1;
   std::uint64_t spare_count = 1;  // Per pair.
   std::uint64_t gateway_count = 1;
+  std::uint64_t pool_node_count = 0;
   std::uint64_t buffer_pool_size = std::uint64_t{1} << 30;
   bool has_tls = false;  // etcd has TLS regardless, because it has no other authentication.
 };
@@ -31,6 +32,7 @@ struct ProcessLayout {
   std::filesystem::path config_path;     // Node and gateway.
   std::filesystem::path data_directory;  // Node and etcd.
   std::filesystem::path ready_path;      // Gateway.
+  std::filesystem::path cache_path;      // Gateway: its copy of the fleet directory.
 
   // etcd has the first two addresses, and a gateway the first.
   [[nodiscard]] const std::string& get_client_address() const { return listen_addresses.at(0); }
@@ -59,7 +61,9 @@ class ClusterLayout {
   void store_options() const;
 
   [[nodiscard]] const ProcessLayout& get_etcd() const { return etcd_; }
+  // The pairs and the pool that the cluster is created with. Nodes may move between them later.
   [[nodiscard]] const std::vector<PairLayout>& get_pairs() const { return pairs_; }
+  [[nodiscard]] const std::vector<ProcessLayout>& get_pool_nodes() const { return pool_nodes_; }
   [[nodiscard]] const std::vector<ProcessLayout>& get_gateways() const { return gateways_; }
   // Returns etcd, the nodes and the gateways, in that order.
   [[nodiscard]] std::vector<const ProcessLayout*> list_processes() const;
@@ -72,7 +76,7 @@ class ClusterLayout {
   [[nodiscard]] EtcdOptions build_etcd_options() const;
   [[nodiscard]] std::optional<TlsContext> load_status_tls_context() const;
   // The result contains the password.
-  [[nodiscard]] std::string build_uri(const PairLayout& pair) const;
+  [[nodiscard]] std::string build_uri(const std::string& pair_name) const;
 
  private:
   [[nodiscard]] ProcessLayout make_process(ProcessKind kind, const std::string& name,
@@ -80,13 +84,14 @@ class ClusterLayout {
   [[nodiscard]] std::filesystem::path get_tls_directory(CertificateRole role) const;
   [[nodiscard]] std::string format_tls_option(CertificateRole role) const;
   void write_certificates() const;
-  void write_node_config(const PairLayout& pair, const ProcessLayout& node) const;
+  void write_node_config(const ProcessLayout& node) const;
   void write_gateway_config(const ProcessLayout& gateway) const;
 
   std::filesystem::path directory_;
   ClusterOptions options_;
   ProcessLayout etcd_;
   std::vector<PairLayout> pairs_;
+  std::vector<ProcessLayout> pool_nodes_;
   std::vector<ProcessLayout> gateways_;
 };
 

@@ -6,7 +6,9 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "cli/directory_cache.h"
 #include "cli/process.h"
+#include "node/node.h"
 #include "node/status_server.h"
 
 namespace holdfast::cli {
@@ -43,6 +45,37 @@ std::string format_table_row(const std::string& name, const std::string& state,
   return row + '\n';
 }
 
+Json format_nodes(const std::vector<NodeStatus>& nodes) {
+  Json result = Json::array();
+  for (const NodeStatus& node : nodes) {
+    result.push_back({{"name", node.layout->name},
+                      {"role", node.role},
+                      {"pid", format_pid(node.pid)},
+                      {"data_directory", node.layout->data_directory},
+                      {"client_address", node.layout->get_client_address()},
+                      {"status_address", node.layout->get_status_address()}});
+  }
+  return result;
+}
+
+std::string format_node_rows(const std::vector<NodeStatus>& nodes) {
+  std::string rows;
+  for (const NodeStatus& node : nodes) {
+    rows += format_table_row(node.layout->name, node.role, node.pid,
+                             node.report ? node.report->activity : "");
+  }
+  return rows;
+}
+
+// The directory may be old, so it counts only for a node that cannot tell.
+std::string find_pair_name(const NodeStatus& node, const FleetDirectory& directory) {
+  if (node.report && node.report->activity != kRegisteringActivity) return node.report->pair_name;
+  const auto entry = directory.nodes.find(node.layout->name);
+  const bool is_assigned =
+      entry != directory.nodes.end() && entry->second.state == NodeState::kAssigned;
+  return is_assigned ? entry->second.pair_name : "";
+}
+
 }  // namespace
 
 NodeReport parse_node_report(const nlohmann::json& document) {
@@ -50,7 +83,8 @@ NodeReport parse_node_report(const nlohmann::json& document) {
                     .activity = document.at("activity"),
                     .epoch = document.at("epoch"),
                     .is_in_sync = document.at("in_sync"),
-                    .has_volatile_state = document.at("has_volatile_state")};
+                    .has_volatile_state = document.at("has_volatile_state"),
+                    .pair_name = document.at("pair")};
 }
 
 PairStatus summarize_pair(std::vector<NodeStatus> nodes) {
@@ -74,7 +108,7 @@ PairStatus summarize_pair(std::vector<NodeStatus> nodes) {
   return pair;
 }
 
-std::vector<PairStatus> fetch_cluster_status(const ClusterLayout& layout, HttpClient& client) {
+ClusterStatus fetch_cluster_status(const ClusterLayout& layout, HttpClient& client) {
   std::map<std::string, std::future<HttpResult>> results_by_node;
   for (const ProcessLayout* process : layout.list_processes()) {
     if (process->kind != ProcessKind::kNode || !find_running_pid(*process)) continue;
@@ -83,41 +117,43 @@ std::vector<PairStatus> fetch_cluster_status(const ClusterLayout& layout, HttpCl
   }
   for (const auto& [name, result] : results_by_node) result.wait();
 
-  std::vector<PairStatus> pairs;
-  for (const PairLayout& pair : layout.get_pairs()) {
-    std::vector<NodeStatus> nodes;
-    for (const ProcessLayout& node_layout : pair.nodes) {
-      // Looked up again, because the node may have died since it answered.
-      NodeStatus& node = nodes.emplace_back(find_running_pid(node_layout));
-      if (node.pid && results_by_node.contains(node_layout.name)) {
-        node.report = parse_report(results_by_node[node_layout.name].get(), *node.pid);
-      }
+  const FleetDirectory directory = read_directory_cache(layout.get_gateways().front().cache_path)
+                                       .value_or(layout.build_initial_directory());
+  std::map<std::string, std::vector<NodeStatus>> nodes_by_pair;
+  for (const ProcessLayout* process : layout.list_processes()) {
+    if (process->kind != ProcessKind::kNode) continue;
+    // Looked up again, because the node may have died since it answered.
+    NodeStatus node{.pid = find_running_pid(*process), .layout = process};
+    if (node.pid && results_by_node.contains(process->name)) {
+      node.report = parse_report(results_by_node[process->name].get(), *node.pid);
     }
-    pairs.push_back(summarize_pair(std::move(nodes)));
+    nodes_by_pair[find_pair_name(node, directory)].push_back(node);
   }
-  return pairs;
+
+  ClusterStatus status;
+  const auto take_pair = [&](std::string name) {
+    auto entry = nodes_by_pair.extract(name);
+    if (!entry) return;
+    PairStatus pair = summarize_pair(std::move(entry.mapped()));
+    if (name.empty()) {
+      status.pool_nodes = std::move(pair.nodes);
+    } else {
+      status.pairs.emplace_back(std::move(pair)).name = std::move(name);
+    }
+  };
+  for (const PairLayout& pair : layout.get_pairs()) take_pair(pair.name);
+  while (!nodes_by_pair.empty()) take_pair(nodes_by_pair.begin()->first);
+  return status;
 }
 
-std::string format_status_json(const ClusterLayout& layout, const std::vector<PairStatus>& pairs) {
-  Json document;
-  for (std::size_t pair_index = 0; pair_index < pairs.size(); ++pair_index) {
-    const PairLayout& pair_layout = layout.get_pairs()[pair_index];
-    const PairStatus& pair = pairs[pair_index];
-    Json nodes;
-    for (std::size_t index = 0; index < pair.nodes.size(); ++index) {
-      const ProcessLayout& node_layout = pair_layout.nodes[index];
-      nodes.push_back({{"name", node_layout.name},
-                       {"role", pair.nodes[index].role},
-                       {"pid", format_pid(pair.nodes[index].pid)},
-                       {"data_directory", node_layout.data_directory},
-                       {"client_address", node_layout.get_client_address()},
-                       {"status_address", node_layout.get_status_address()}});
-    }
-    document["pairs"].push_back({{"name", pair_layout.name},
-                                 {"uri", layout.build_uri(pair_layout)},
+std::string format_status_json(const ClusterLayout& layout, const ClusterStatus& status) {
+  Json document{{"pairs", Json::array()}, {"pool", format_nodes(status.pool_nodes)}};
+  for (const PairStatus& pair : status.pairs) {
+    document["pairs"].push_back({{"name", pair.name},
+                                 {"uri", layout.build_uri(pair.name)},
                                  {"epoch", pair.epoch},
                                  {"in_sync", pair.is_in_sync},
-                                 {"nodes", std::move(nodes)}});
+                                 {"nodes", format_nodes(pair.nodes)}});
   }
   for (const ProcessLayout& gateway : layout.get_gateways()) {
     document["gateways"].push_back(format_process(gateway));
@@ -126,19 +162,14 @@ std::string format_status_json(const ClusterLayout& layout, const std::vector<Pa
   return document.dump(2) + '\n';
 }
 
-std::string format_status_table(const ClusterLayout& layout, const std::vector<PairStatus>& pairs) {
+std::string format_status_table(const ClusterLayout& layout, const ClusterStatus& status) {
   std::string table;
-  for (std::size_t pair_index = 0; pair_index < pairs.size(); ++pair_index) {
-    const PairLayout& pair_layout = layout.get_pairs()[pair_index];
-    const PairStatus& pair = pairs[pair_index];
-    table += fmt::format("{}: {}, epoch {}\n", pair_layout.name,
-                         pair.is_in_sync ? "in sync" : "NOT in sync", pair.epoch);
-    for (std::size_t index = 0; index < pair.nodes.size(); ++index) {
-      const NodeStatus& node = pair.nodes[index];
-      table += format_table_row(pair_layout.nodes[index].name, node.role, node.pid,
-                                node.report ? node.report->activity : "");
-    }
+  for (const PairStatus& pair : status.pairs) {
+    table +=
+        fmt::format("{}: {}, epoch {}\n{}", pair.name, pair.is_in_sync ? "in sync" : "NOT in sync",
+                    pair.epoch, format_node_rows(pair.nodes));
   }
+  if (!status.pool_nodes.empty()) table += "pool:\n" + format_node_rows(status.pool_nodes);
   table += "shared processes:\n";
   for (const ProcessLayout* process : layout.list_processes()) {
     if (process->kind == ProcessKind::kNode) continue;

@@ -20,18 +20,26 @@ struct NodeReport {
   std::uint64_t epoch = 0;
   bool is_in_sync = false;
   bool has_volatile_state = false;
+  std::string pair_name;  // Empty if it has none.
 };
 
 struct NodeStatus {
   std::optional<pid_t> pid;          // Absent if the process is down.
   std::optional<NodeReport> report;  // Absent if it did not answer.
   std::string role;                  // primary, standby, spare, unreachable or down.
+  const ProcessLayout* layout = nullptr;
 };
 
 struct PairStatus {
   std::uint64_t epoch = 0;  // The highest that a node reports.
   bool is_in_sync = false;
-  std::vector<NodeStatus> nodes;  // In the order of PairLayout::nodes.
+  std::vector<NodeStatus> nodes;
+  std::string name;
+};
+
+struct ClusterStatus {
+  std::vector<PairStatus> pairs;       // Those of get_pairs() first.
+  std::vector<NodeStatus> pool_nodes;  // Unassigned or retired.
 };
 
 // `document` is an answer of a node's status endpoint.
@@ -41,11 +49,11 @@ NodeReport parse_node_report(const nlohmann::json& document);
 // claim in the highest epoch counts, and both members must confirm that they are in sync.
 PairStatus summarize_pair(std::vector<NodeStatus> nodes);
 
-// Asks all nodes concurrently, for at most half a second. The result is in the order of
-// get_pairs().
-std::vector<PairStatus> fetch_cluster_status(const ClusterLayout& layout, HttpClient& client);
+// Asks all nodes concurrently, for at most half a second, and does not depend on etcd. The result
+// refers to `layout`.
+ClusterStatus fetch_cluster_status(const ClusterLayout& layout, HttpClient& client);
 
-std::string format_status_json(const ClusterLayout& layout, const std::vector<PairStatus>& pairs);
-std::string format_status_table(const ClusterLayout& layout, const std::vector<PairStatus>& pairs);
+std::string format_status_json(const ClusterLayout& layout, const ClusterStatus& status);
+std::string format_status_table(const ClusterLayout& layout, const ClusterStatus& status);
 
 }  // namespace holdfast::cli

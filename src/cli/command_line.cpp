@@ -17,6 +17,8 @@
 #include "cli/cluster_control.h"
 #include "cli/cluster_status.h"
 #include "cli/command.h"
+#include "cli/directory_cache.h"
+#include "cli/fleet_commands.h"
 #include "cli/option_values.h"
 #include "cli/process.h"
 #include "cli/promote_command.h"
@@ -53,7 +55,12 @@ void run_command(const NodeCommand& command) {
 
 void run_command(const GatewayCommand& command) {
   start_logging("gateway", command.log_level);
-  run_gateway(command.options, [&] {
+  GatewayOptions options = command.options;
+  if (const std::filesystem::path& path = command.directory_cache_file; !path.empty()) {
+    options.cached_directory = read_directory_cache(path);
+    options.store_directory = std::bind_front(write_directory_cache, path);
+  }
+  run_gateway(options, [&] {
     if (!command.ready_file.empty()) write_private_file(command.ready_file, "");
   });
 }
@@ -104,6 +111,9 @@ std::vector<OptionDefinition> define_start_options(ClusterStartFlags& flags) {
        .description = "Create the cluster from backups: one for each pair, in order",
        .kind = OptionKind::kList,
        .apply_value = [&flags](const std::string& text) { flags.backup_paths.emplace_back(text); }},
+      define_integer("pool_nodes", "COUNT",
+                     "Unassigned nodes, for new pairs and as replacements (default: 0)",
+                     flags.pool_node_count, 0, kMaxPairCount),
       {.key = "buffer_pool",
        .value_name = "SIZE",
        .description = fmt::format("Memory for cached pages on each node (default: {})",
@@ -122,15 +132,15 @@ struct ClusterCommand {
 };
 
 void print_uris(const ClusterLayout& layout) {
-  for (const PairLayout& pair : layout.get_pairs()) fmt::print("{}\n", layout.build_uri(pair));
+  for (const PairLayout& pair : layout.get_pairs()) fmt::print("{}\n", layout.build_uri(pair.name));
 }
 
 void print_cluster_status(const ClusterCommand& command) {
   const ClusterLayout layout = ClusterLayout::open_existing(command.directory);
   HttpClient client(layout.load_status_tls_context());
-  const std::vector<PairStatus> pairs = fetch_cluster_status(layout, client);
-  fmt::print("{}", command.is_json ? format_status_json(layout, pairs)
-                                   : format_status_table(layout, pairs));
+  const ClusterStatus status = fetch_cluster_status(layout, client);
+  fmt::print("{}", command.is_json ? format_status_json(layout, status)
+                                   : format_status_table(layout, status));
 }
 
 void add_cluster_commands(CLI::App& parent) {
@@ -185,7 +195,7 @@ int run_command_line(int argument_count, char** arguments) {
   program.set_version_flag("--version", "holdfast " HOLDFAST_VERSION);
   program.require_subcommand(1);
   add_cluster_commands(program);
-  add_server_command<NodeCommand>(program, "node", "Run one node of a pair");
+  add_server_command<NodeCommand>(program, "node", "Run one node of a fleet");
   add_server_command<GatewayCommand>(program, "gateway", "Serve PostgreSQL connections");
   add_server_command<EtcdProxyCommand>(
       program, "etcd-proxy", "Let gateways read the fleet directory without access to etcd");
@@ -194,6 +204,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_switchover_command(program);
   add_promote_command(program);
   add_backup_commands(program);
+  add_fleet_commands(program);
   add_bench_command(program);
   try {
     raise_descriptor_limit();

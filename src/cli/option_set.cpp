@@ -37,6 +37,8 @@ OptionValue read_value(const OptionDefinition& definition, const toml::node& nod
     value.text = std::to_string(integer->get());
   } else if (const auto* string = node.as_string()) {
     value.text = string->get();
+  } else if (const auto* boolean = node.as_boolean()) {
+    value.text = boolean->get() ? "true" : "false";
   } else {
     throw std::runtime_error(fmt::format("{}: wrong type of value; expected {} = \"{}\"",
                                          value.origin, definition.key, definition.value_name));

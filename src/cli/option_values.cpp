@@ -99,16 +99,6 @@ std::string parse_name(const std::string& text) {
   return text;
 }
 
-std::pair<std::string, std::string> parse_named_value(const std::string& text,
-                                                      const std::string& expected_form) {
-  const std::size_t separator_index = text.find('=');
-  if (separator_index == std::string::npos) {
-    throw_invalid_value("\"{}\" does not have the form {}", text, expected_form);
-  }
-  return {parse_name(std::string(absl::StripAsciiWhitespace(text.substr(0, separator_index)))),
-          std::string(absl::StripAsciiWhitespace(text.substr(separator_index + 1)))};
-}
-
 std::string read_secret_file(const std::filesystem::path& path, std::size_t minimum_size) {
   using std::filesystem::perms;
   const std::string content = read_text_file(path);

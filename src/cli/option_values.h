@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
-#include <utility>
 
 #include "common/event_loop.h"
 
@@ -25,10 +24,6 @@ std::string format_duration(Duration duration);
 
 // Accepts 1 to 63 ASCII letters, digits, '_' and '-'.
 std::string parse_name(const std::string& text);
-
-// Splits "NAME=VALUE". `expected_form` appears in the error message.
-std::pair<std::string, std::string> parse_named_value(const std::string& text,
-                                                      const std::string& expected_form);
 
 // Returns the only line of a file to which only its owner has access. No error contains the secret.
 std::string read_secret_file(const std::filesystem::path& path, std::size_t minimum_size);

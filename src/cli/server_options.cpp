@@ -1,10 +1,6 @@
 #include "cli/server_options.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
-
-#include <algorithm>
 
 #include "cli/option_values.h"
 #include "cli/tls_options.h"
@@ -114,27 +110,11 @@ OptionDefinition define_log_level(spdlog::level::level_enum& target) {
       target, parse_log_level);
 }
 
-void add_peer(ReplicaOptions& options, const std::filesystem::path& tls_directory,
-              const std::string& text) {
-  const auto [name, address] = parse_named_value(text, "NAME=IP:PORT");
-  if (name == options.node_name ||
-      std::ranges::count(options.peers, name, &PeerAddress::node_name) > 0) {
-    throw std::invalid_argument(
-        fmt::format("node name \"{}\" is used twice; list each other node once", name));
+bool parse_boolean(const std::string& text) {
+  if (text != "true" && text != "false") {
+    throw std::invalid_argument(fmt::format("\"{}\" is neither true nor false", text));
   }
-  options.peers.push_back({name, parse_address(address, tls_directory)});
-}
-
-void add_pair(GatewayOptions& options, const std::string& text) {
-  const auto [name, address_list] = parse_named_value(text, "NAME=IP:PORT,IP:PORT");
-  if (options.pairs.contains(name)) {
-    throw std::invalid_argument(
-        fmt::format("pair \"{}\" is listed twice; separate its addresses with commas", name));
-  }
-  for (const auto address : absl::StrSplit(address_list, ',')) {
-    options.pairs[name].push_back(
-        parse_address(std::string(absl::StripAsciiWhitespace(address)), options.tls_directory));
-  }
+  return text == "true";
 }
 
 }  // namespace
@@ -156,21 +136,28 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
   NodeOptions& node = command.options;
   ReplicaOptions& replica = node.replica;
   return {
-      mark_required(define_name("pair", "Name of the pair and of its database", replica.pair_name)),
       mark_required(
-          define_name("name", "Name of this node, unique in the pair", replica.node_name)),
+          define_name("name", "Name of this node, unique in the fleet", replica.node_name)),
       mark_required(
           define_path("data_dir", "Data directory; created if missing", node.data_directory)),
-      define_tls_directory(CertificateRole::kNode, node.tls_directory, node.etcd.tls_directory),
+      define_tls_directory(CertificateRole::kNode, node.tls_directory, {&node.etcd.tls_directory}),
       define_etcd_tls_directory(node.etcd.tls_directory),
       mark_required(define_address("client_address", "Listen address for gateways",
                                    replica.client_address, node.tls_directory)),
       mark_required(define_address("peer_address", "Listen address for the other nodes",
                                    replica.peer_address, node.tls_directory)),
-      define_address("status_address", "Listen address for status, metrics and health",
-                     node.status_address, node.tls_directory),
-      define_list("peers", "NAME=IP:PORT", "Name and peer address of each other node of the pair",
-                  [&](const std::string& text) { add_peer(replica, node.tls_directory, text); }),
+      mark_required(define_address("status_address",
+                                   "Listen address for status, metrics and health",
+                                   node.status_address, node.tls_directory)),
+      define_scalar("machine", "TEXT", "This node's machine (default: the host name)", node.machine,
+                    std::identity()),
+      define_scalar("zone", "TEXT", "The machine's failure zone (default: none)", node.zone,
+                    std::identity()),
+      define_scalar("spare_host", "true|false",
+                    "Whether the machine is meant for spares (default: false)", node.is_spare_host,
+                    parse_boolean),
+      define_duration("replacement_delay", "Absence after which the pool replaces a node",
+                      node.replacement_delay),
       define_etcd_endpoints(node.etcd),
       define_cluster_secret(replica.cluster_secret),
       define_name("user", append_default("Database user", node.user), node.user),
@@ -215,13 +202,15 @@ std::vector<OptionDefinition> define_options(GatewayCommand& command) {
   GatewayOptions& gateway = command.options;
   return {
       define_tls_directory(CertificateRole::kGateway, gateway.tls_directory,
-                           gateway.application_tls_directory),
+                           {&gateway.application_tls_directory, &gateway.etcd.tls_directory}),
+      define_etcd_tls_directory(gateway.etcd.tls_directory),
       define_application_tls_directory(gateway.application_tls_directory),
       define_address("listen_address",
                      append_default("Listen address for applications", gateway.listen_address),
                      gateway.listen_address, gateway.application_tls_directory),
-      define_list("pairs", "NAME=IP:PORT,...", "Name of each pair and its nodes' client addresses",
-                  [&](const std::string& text) { add_pair(gateway, text); }),
+      define_etcd_endpoints(gateway.etcd),
+      define_path("directory_cache_file", "Copy of the fleet directory, for a start without etcd",
+                  command.directory_cache_file),
       define_cluster_secret(gateway.cluster_secret),
       define_scalar(
           "threads", "COUNT", append_default("Number of threads", gateway.thread_count),
@@ -242,7 +231,7 @@ std::vector<OptionDefinition> define_options(GatewayCommand& command) {
 std::vector<OptionDefinition> define_options(AdminOptions& options) {
   return {
       define_tls_directory(CertificateRole::kAdministrator, options.tls_directory,
-                           options.etcd.tls_directory),
+                           {&options.etcd.tls_directory}),
       define_etcd_tls_directory(options.etcd.tls_directory),
       define_etcd_endpoints(options.etcd),
       define_cluster_secret(options.cluster_secret),

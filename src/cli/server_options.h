@@ -28,7 +28,8 @@ struct EtcdProxyCommand {
 
 struct GatewayCommand {
   GatewayOptions options;
-  std::filesystem::path ready_file;  // Empty: none.
+  std::filesystem::path ready_file;            // Empty: none.
+  std::filesystem::path directory_cache_file;  // Empty: none.
   spdlog::level::level_enum log_level = spdlog::level::info;
 };
 

@@ -46,16 +46,18 @@ std::string resolve_host(const std::string& host) {
 }  // namespace
 
 OptionDefinition define_tls_directory(CertificateRole role, std::filesystem::path& directory,
-                                      std::filesystem::path& other_directory) {
+                                      std::vector<std::filesystem::path*> other_directories) {
   return define_directory(
       "tls_directory", "Directory with tls.crt, tls.key and ca.crt; required beyond loopback",
-      [role, &directory, &other_directory](const std::string& text) {
+      [role, &directory,
+       other_directories = std::move(other_directories)](const std::string& text) {
         if (TlsContext(text, TlsPurpose::kConnectToNode).get_own_role() != role) {
           throw std::invalid_argument(fmt::format(
               "{0}/{1} is not a certificate with the role {2}: its subject must have OU={2}", text,
               kCertificateFileName, get_role_name(role)));
         }
-        directory = other_directory = text;
+        directory = text;
+        for (std::filesystem::path* other_directory : other_directories) *other_directory = text;
       });
 }
 

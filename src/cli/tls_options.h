@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "cli/option_set.h"
 #include "io/tls_context.h"
@@ -13,9 +14,9 @@ namespace holdfast::cli {
 // Options apply in the order of their definitions, so these must precede every address.
 
 // Defines tls_directory, whose certificate must have `role`. It sets `directory`, and is the
-// default of `other_directory`, which one of the next two options overrides.
+// default of `other_directories`, which the next two options override.
 OptionDefinition define_tls_directory(CertificateRole role, std::filesystem::path& directory,
-                                      std::filesystem::path& other_directory);
+                                      std::vector<std::filesystem::path*> other_directories);
 OptionDefinition define_etcd_tls_directory(std::filesystem::path& directory);
 OptionDefinition define_application_tls_directory(std::filesystem::path& directory);
 

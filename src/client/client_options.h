@@ -10,7 +10,8 @@ namespace holdfast {
 struct ClientOptions {
   std::string pair_name;
   std::string cluster_secret;
-  // The client addresses of all nodes of the pair, spares included.
+  // The client addresses of all nodes of the pair, spares included. See
+  // PairClient::set_node_addresses().
   std::vector<std::string> node_addresses;
 
   Duration heartbeat_interval = std::chrono::milliseconds(100);

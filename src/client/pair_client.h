@@ -38,6 +38,11 @@ class PairClient {
   PairClient& operator=(const PairClient&) = delete;
   ~PairClient();
 
+  // Follows a change of the pair's nodes. Sessions are unaffected.
+  void set_node_addresses(const std::vector<std::string>& addresses) {
+    router_.set_node_addresses(addresses);
+  }
+
   // The answer is a SaltReply.
   CallId request_salt(std::string user, CallCallback on_answer);
   // Cancels whichever request of the session is in progress, given its BackendKeyData. The session

@@ -120,12 +120,21 @@ PrimaryRouter::PrimaryRouter(EventLoop& loop, Network& network, Random& random,
       handlers_(std::move(handlers)),
       client_id_(random.generate_value<ClientId>()),
       outage_start_(loop.get_time()) {
-  for (const std::string& address : options.node_addresses) {
-    links_.push_back(std::make_unique<NodeLink>(*this, address));
-  }
+  set_node_addresses(options.node_addresses);
 }
 
 PrimaryRouter::~PrimaryRouter() = default;
+
+void PrimaryRouter::set_node_addresses(const std::vector<std::string>& addresses) {
+  std::erase_if(links_, [&](const std::unique_ptr<NodeLink>& link) {
+    return link.get() != primary_ && std::ranges::count(addresses, link->get_address()) == 0;
+  });
+  for (const std::string& address : addresses) {
+    if (std::ranges::count(links_, address, &NodeLink::get_address) == 0) {
+      links_.push_back(std::make_unique<NodeLink>(*this, address));
+    }
+  }
+}
 
 bool PrimaryRouter::send_message(const ClientMessageView& message) {
   if (primary_ == nullptr) return false;

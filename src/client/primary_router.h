@@ -31,6 +31,9 @@ class PrimaryRouter {
   PrimaryRouter& operator=(const PrimaryRouter&) = delete;
   ~PrimaryRouter();
 
+  // Connects to new nodes and disconnects from unlisted ones. The primary stays connected, because
+  // it may be newer than `addresses`.
+  void set_node_addresses(const std::vector<std::string>& addresses);
   // Returns false, and drops `message`, if there is no primary.
   bool send_message(const ClientMessageView& message);
 

@@ -22,34 +22,50 @@ using WatchMessage = NoticeOrMessage<PeerStatus>;
 PeerMonitor::PeerMonitor(NodeContext& context, ConfigurationTracker& tracker,
                          std::function<PeerStatus()> make_status)
     : context_(context), tracker_(tracker), make_status_(std::move(make_status)) {
-  for (const PeerAddress& address : context.options.peers) {
-    Peer& peer = peers_[address.node_name];
-    const auto handle_message = [this, &address, &peer](std::string_view message) {
-      const std::string& name = address.node_name;
-      std::visit(Overloaded{[&](const PeerStatus& status) { handle_status(name, peer, status); },
-                            [&](const BusyNotice&) { handle_busy_notice(name); },
-                            [&](const CrashNotice& notice) { handle_crash_notice(name, notice); }},
-                 decode_value<WatchMessage>(message));
-    };
-    const auto handle_closure = [this, &peer](CloseReason reason) {
-      if (reason == CloseReason::kRefused && !std::exchange(peer.has_refused, true)) {
-        context_.role_event.notify_all();
-      }
-    };
-    peer.subscription = std::make_unique<PeerSubscription>(
-        context, address.node_name,
-        PeerSubscription::Handlers{
-            .make_request = [this] { return WatchRequest{context_.self.node_name}; },
-            .on_message = handle_message,
-            .on_closed = handle_closure});
+  update_peers();
+}
+
+void PeerMonitor::update_peers() {
+  const std::vector<PeerAddress>& addresses = context_.options.peers;
+  std::erase_if(peers_, [&](const auto& entry) {
+    const PeerAddress address{entry.first, context_.peer_addresses.at(entry.first)};
+    return std::ranges::count(addresses, address) == 0;
+  });
+  for (const PeerAddress& address : addresses) {
+    context_.peer_addresses[address.node_name] = address.address;
+    if (const auto [entry, is_new] = peers_.try_emplace(address.node_name); is_new) {
+      subscribe_to_peer(entry->first, entry->second);
+    }
   }
+  context_.role_event.notify_all();
+}
+
+void PeerMonitor::subscribe_to_peer(const std::string& name, Peer& peer) {
+  const auto handle_message = [this, &name, &peer](std::string_view message) {
+    std::visit(Overloaded{[&](const PeerStatus& status) { handle_status(name, peer, status); },
+                          [&](const BusyNotice&) { handle_busy_notice(name); },
+                          [&](const CrashNotice& notice) { handle_crash_notice(name, notice); }},
+               decode_value<WatchMessage>(message));
+  };
+  const auto handle_closure = [this, &peer](CloseReason reason) {
+    if (reason == CloseReason::kRefused && !std::exchange(peer.has_refused, true)) {
+      context_.role_event.notify_all();
+    }
+  };
+  peer.subscription = std::make_unique<PeerSubscription>(
+      context_, name,
+      PeerSubscription::Handlers{
+          .make_request = [this] { return WatchRequest{context_.self.node_name}; },
+          .on_message = handle_message,
+          .on_closed = handle_closure});
 }
 
 void PeerMonitor::accept_watcher(const WatchRequest& request,
                                  std::unique_ptr<PeerChannel> channel) {
   const auto entry = peers_.find(request.node_name);
   if (entry == peers_.end()) {
-    context_.logger.warn("node \"{}\" connected, but is not a configured peer", request.node_name);
+    context_.logger.debug("node \"{}\" connected, but is not a known peer", request.node_name);
+    unknown_peer_time_ = context_.loop.get_time();
     return;
   }
   channel->set_handlers({.on_message = [](std::string_view) {}});
@@ -97,10 +113,7 @@ void PeerMonitor::handle_status(const std::string& node_name, Peer& peer, PeerSt
 
 // A busy spare must not delay the detection of a member's failure.
 void PeerMonitor::handle_busy_notice(const std::string& node_name) {
-  if (!tracker_.get_latest()) return;
-  const Configuration& configuration = tracker_.get_latest()->configuration;
-  if (configuration.primary.node_name == node_name ||
-      (configuration.standby && configuration.standby->node_name == node_name)) {
+  if (tracker_.get_latest() && tracker_.get_latest()->configuration.has_member(node_name)) {
     context_.clock.suspend_for(kTicksPerBusyNotice * get_tick_interval(context_.options));
   }
 }
@@ -121,6 +134,16 @@ std::vector<PeerStatus> PeerMonitor::get_live_statuses() const {
     }
   }
   return statuses;
+}
+
+PeerActivity PeerMonitor::get_activity() const {
+  PeerActivity activity{.has_unknown_peer =
+                            unknown_peer_time_ && context_.loop.get_time() - *unknown_peer_time_ <
+                                                      4 * context_.options.failure_timeout};
+  for (const auto& [node_name, peer] : peers_) {
+    activity.silences_by_peer[node_name] = peer.subscription->get_silence();
+  }
+  return activity;
 }
 
 bool PeerMonitor::is_known_dead(const Member& member) const {

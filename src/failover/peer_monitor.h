@@ -8,6 +8,7 @@
 
 #include "failover/configuration_tracker.h"
 #include "failover/peer_status.h"
+#include "failover/replica_status.h"
 #include "replication/peer_channel.h"
 
 namespace holdfast {
@@ -18,12 +19,15 @@ class PeerMonitor {
   PeerMonitor(NodeContext& context, ConfigurationTracker& tracker,
               std::function<PeerStatus()> make_status);
 
+  // Follows a change of ReplicaOptions::peers.
+  void update_peers();
   void accept_watcher(const WatchRequest& request, std::unique_ptr<PeerChannel> channel);
   void broadcast_status();
   void handle_tick();
 
   // Returns the statuses of the peers that were heard within failure_timeout.
   [[nodiscard]] std::vector<PeerStatus> get_live_statuses() const;
+  [[nodiscard]] PeerActivity get_activity() const;
   // Returns whether the node refused a connection or reported a later incarnation.
   [[nodiscard]] bool is_known_dead(const Member& member) const;
   // Returns the oldest checkpoint of any peer, after which it may need this node's WAL.
@@ -38,6 +42,7 @@ class PeerMonitor {
     std::unique_ptr<PeerChannel> watcher;  // Its subscription to this node.
   };
 
+  void subscribe_to_peer(const std::string& name, Peer& peer);
   void handle_status(const std::string& node_name, Peer& peer, PeerStatus status);
   void handle_busy_notice(const std::string& node_name);
   void handle_crash_notice(const std::string& node_name, const CrashNotice& notice);
@@ -47,6 +52,7 @@ class PeerMonitor {
   std::function<PeerStatus()> make_status_;
   std::map<std::string, Peer> peers_;
   TimePoint broadcast_time_;
+  std::optional<TimePoint> unknown_peer_time_;
 };
 
 }  // namespace holdfast

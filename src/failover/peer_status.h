@@ -22,7 +22,8 @@ struct PeerStatus {
   bool is_primary = false;
   std::uint32_t heard_client_count = 0;  // Within failure_timeout.
   LogDescription log;
-  bool is_stopping = false;  // The node exits as soon as it is not a member.
+  bool is_stopping = false;   // The node exits as soon as it is not a member.
+  bool is_resigning = false;  // The node wants to be a spare.
   std::optional<HandoverOffer> handover;
 };
 

@@ -23,9 +23,14 @@ class Replica::Implementation {
   Implementation(ReplicaEnvironment environment, ReplicaOptions options);
 
   void handle_task_failure(const std::exception_ptr& failure);
+  void set_peers(std::vector<PeerAddress> peers);
   [[nodiscard]] ReplicaStatus get_status() const;
+  [[nodiscard]] PeerActivity get_peer_activity() const {
+    return peers_ ? peers_->get_activity() : PeerActivity{};
+  }
   bool start_switchover();
   void start_shutdown(std::function<void()> on_finished);
+  void start_resignation() { switchover_.start_resigning(); }
   [[nodiscard]] ReplicatedState* get_state() const;
 
  private:
@@ -113,6 +118,7 @@ PeerStatus Replica::Implementation::make_peer_status() const {
           .heard_client_count = heard_client_count_,
           .log = resources_.describe_log(),
           .is_stopping = switchover_.is_stopping(),
+          .is_resigning = switchover_.is_resigning(),
           .handover = switchover_.get_offer()};
 }
 
@@ -278,6 +284,11 @@ void Replica::Implementation::stop_node(const std::string& message) {
   on_fatal_error_(message);
 }
 
+void Replica::Implementation::set_peers(std::vector<PeerAddress> peers) {
+  options_.peers = std::move(peers);
+  if (peers_) peers_->update_peers();
+}
+
 ReplicaStatus Replica::Implementation::get_status() const {
   if (!controller_) return {.activity = "stopped"};
   ReplicaStatus status{.activity = controller_->get_activity(),
@@ -349,6 +360,12 @@ void Replica::handle_task_failure(const std::exception_ptr& failure) {
   implementation_->handle_task_failure(failure);
 }
 
+void Replica::set_peers(std::vector<PeerAddress> peers) {
+  implementation_->set_peers(std::move(peers));
+}
+
+PeerActivity Replica::get_peer_activity() const { return implementation_->get_peer_activity(); }
+
 ReplicaStatus Replica::get_status() const { return implementation_->get_status(); }
 
 bool Replica::start_switchover() { return implementation_->start_switchover(); }
@@ -356,6 +373,8 @@ bool Replica::start_switchover() { return implementation_->start_switchover(); }
 void Replica::start_shutdown(std::function<void()> on_finished) {
   implementation_->start_shutdown(std::move(on_finished));
 }
+
+void Replica::start_resignation() { implementation_->start_resignation(); }
 
 ReplicatedState* Replica::get_state() { return implementation_->get_state(); }
 

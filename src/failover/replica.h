@@ -45,7 +45,11 @@ class Replica {
   // Corrupt data is replaced by a peer's copy; any other failure is fatal.
   void handle_task_failure(const std::exception_ptr& failure);
 
+  // Replaces ReplicaOptions::peers. The list decides only whom the node talks to, and never a role.
+  void set_peers(std::vector<PeerAddress> peers);
+
   [[nodiscard]] ReplicaStatus get_status() const;
+  [[nodiscard]] PeerActivity get_peer_activity() const;
 
   // Starts handing the primary role to the standby. Returns false, and does nothing, unless this
   // node is a primary that is in sync. get_status() shows when the role has changed.
@@ -54,6 +58,10 @@ class Replica {
   // evicted. `on_finished` is called once, on the loop, when the process should exit: the node is
   // no longer a member, no other node could take its role, or shutdown_timeout has passed.
   void start_shutdown(std::function<void()> on_finished);
+
+  // Gives up the role in the same way, but keeps running as a spare. If no other node takes the
+  // role within a few failure timeouts, this one may have it again.
+  void start_resignation();
 
   // Returns the state machine, or null while the data is closed. For diagnostics and tests.
   [[nodiscard]] ReplicatedState* get_state();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -31,6 +32,11 @@ struct FollowerStatus {
   bool has_volatile_state = false;
   // Stream bytes that it has not applied. Absent while it is behind the frames in memory.
   std::optional<std::uint64_t> lag_size;
+};
+
+struct PeerActivity {
+  std::map<std::string, Duration> silences_by_peer;
+  bool has_unknown_peer = false;  // A node that is not among the peers has just connected.
 };
 
 struct ReplicaStatus {

@@ -8,7 +8,8 @@ namespace holdfast {
 namespace {
 
 constexpr const char* kRequestCause = "a switchover was requested";
-constexpr int kBackoffFactor = 40;  // Of failure_timeout.
+constexpr int kBackoffFactor = 40;     // Of failure_timeout.
+constexpr int kResignationFactor = 4;  // Of failure_timeout.
 constexpr int kPreferenceTickCount = 2;
 
 }  // namespace
@@ -24,6 +25,12 @@ void SwitchoverPolicy::start_stopping() {
   context_.role_event.notify_all();
 }
 
+void SwitchoverPolicy::start_resigning() {
+  resignation_end_time_ =
+      context_.loop.get_time() + kResignationFactor * context_.options.failure_timeout;
+  context_.role_event.notify_all();
+}
+
 void SwitchoverPolicy::observe_pair(const Configuration& configuration, const PeerStatus& self,
                                     const std::vector<PeerStatus>& live_peers) {
   if (requested_epoch_ && (*requested_epoch_ != configuration.epoch || !self.is_primary)) {
@@ -34,6 +41,9 @@ void SwitchoverPolicy::observe_pair(const Configuration& configuration, const Pe
                                   : nullptr;
   cause_ = compare_client_counts(self, standby);
   if (requested_epoch_) cause_ = kRequestCause;
+  if (is_resigning() && standby != nullptr) {
+    cause_ = fmt::format("node {} resigns", self.member.node_name);
+  }
   if (is_stopping_ && standby != nullptr) {
     cause_ = fmt::format("node {} is stopping", self.member.node_name);
   }
@@ -88,12 +98,12 @@ void SwitchoverPolicy::prefer_candidate(const Member& member) {
 bool SwitchoverPolicy::may_admit(const Member& member,
                                  const std::vector<PeerStatus>& live_peers) const {
   const PeerStatus* status = find_live_member(live_peers, member);
-  if (status != nullptr && status->is_stopping) return false;
+  if (status != nullptr && (status->is_stopping || status->is_resigning)) return false;
   if (member == preferred_candidate_ || context_.loop.get_time() >= preference_end_time_) {
     return true;
   }
   const PeerStatus* preferred = find_live_member(live_peers, preferred_candidate_);
-  return preferred == nullptr || preferred->is_stopping;
+  return preferred == nullptr || preferred->is_stopping || preferred->is_resigning;
 }
 
 }  // namespace holdfast

@@ -21,6 +21,8 @@ class SwitchoverPolicy {
   // The request lapses with `epoch`.
   void request_switchover(Epoch epoch);
   void start_stopping();
+  // Lapses after a few failure timeouts.
+  void start_resigning();
   // Called before each selection of a transition.
   void observe_pair(const Configuration& configuration, const PeerStatus& self,
                     const std::vector<PeerStatus>& live_peers);
@@ -41,6 +43,9 @@ class SwitchoverPolicy {
   [[nodiscard]] const std::optional<HandoverOffer>& get_offer() const { return offer_; }
   [[nodiscard]] const std::string& get_last_failure() const { return last_failure_; }
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }
+  [[nodiscard]] bool is_resigning() const {
+    return context_.loop.get_time() < resignation_end_time_;
+  }
 
  private:
   std::optional<std::string> compare_client_counts(const PeerStatus& self,
@@ -55,6 +60,7 @@ class SwitchoverPolicy {
   bool is_stopping_ = false;
   std::optional<TimePoint> client_deficit_time_;  // Since when the standby hears more clients.
   TimePoint backoff_end_time_;
+  TimePoint resignation_end_time_;
   Member preferred_candidate_;
   TimePoint preference_end_time_;
 };

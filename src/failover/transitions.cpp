@@ -67,8 +67,9 @@ Transition select_as_primary(const Observation& observation, const Configuration
                              to_milliseconds(health.disk_wait_time))};
   }
   if (const PeerStatus* peer = find_live_member(observation.live_peers, standby);
-      peer != nullptr && peer->is_stopping) {
-    return Evict{fmt::format("node {} is stopping", standby.node_name)};
+      peer != nullptr && (peer->is_stopping || peer->is_resigning)) {
+    return Evict{fmt::format("node {} {}", standby.node_name,
+                             peer->is_stopping ? "is stopping" : "resigns")};
   }
   if (health.silence < timeouts.failure_timeout / 2) {
     if (is_only_stalled_disk(observation.disk_wait_time, health.disk_wait_time, timeouts)) {

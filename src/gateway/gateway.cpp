@@ -11,8 +11,8 @@
 #include <stdexcept>
 #include <thread>
 
+#include "gateway/directory_watcher.h"
 #include "gateway/gateway_worker.h"
-#include "io/socket_address.h"
 #include "io/system_event_loop.h"
 #include "io/system_random.h"
 #include "io/tcp_acceptor.h"
@@ -38,31 +38,31 @@ void check_options(const GatewayOptions& options) {
                                             options.thread_count, kMaxThreadCount));
   }
   if (options.cluster_secret.empty()) throw std::invalid_argument("the cluster secret is empty");
-  if (options.pairs.empty()) throw std::invalid_argument("the gateway needs at least one pair");
-  for (const auto& [name, addresses] : options.pairs) {
-    if (addresses.empty()) {
-      throw std::invalid_argument(fmt::format("pair \"{}\" has no node address", name));
-    }
-    for (const std::string& address : addresses) static_cast<void>(SocketAddress(address));
-  }
+  if (options.etcd.endpoints.empty()) throw std::invalid_argument("there is no etcd endpoint");
 }
 
 // Listens from construction on. Destruction shuts the worker down and joins its thread.
 class GatewayThread {
  public:
   // `on_stopped` is called on the thread when it has shut down.
-  GatewayThread(const GatewayOptions& options, std::function<void()> on_stopped)
+  GatewayThread(const GatewayOptions& options, const PairAddresses& pairs,
+                std::function<void()> on_stopped)
       : loop_(options.polling_mode),
         network_(loop_, options.tls_directory),
         worker_(loop_, network_, random_, options),
         acceptor_(std::in_place, loop_, options.listen_address, PortSharing::kShared,
                   [this](auto socket) { worker_.serve_socket(std::move(socket)); }),
-        thread_([this, on_stopped = std::move(on_stopped)] {
+        thread_([this, pairs, on_stopped = std::move(on_stopped)] {
+          worker_.update_pairs(pairs);
           loop_.run_until_stopped();
           on_stopped();
         }) {}
 
   ~GatewayThread() { request_shutdown(Duration::zero()); }
+
+  void update_pairs(const PairAddresses& pairs) {
+    loop_.post_callback([this, pairs] { worker_.update_pairs(pairs); });
+  }
 
   void request_shutdown(Duration drain_timeout) {
     loop_.post_callback([this, drain_timeout] {
@@ -120,16 +120,23 @@ void run_gateway(const GatewayOptions& options, const std::function<void()>& on_
     const Duration timeout = mode == StopMode::kGraceful ? options.drain_timeout : Duration::zero();
     spdlog::info("gateway is shutting down; open transactions have {} ms", timeout.count() / 1000);
     for (GatewayThread& thread : threads) thread.request_shutdown(timeout);
+    if (threads.empty()) signal_loop.request_stop();
   });
-  while (threads.size() < options.thread_count) {
-    threads.emplace_back(options, [&] {
-      if (--running_count == 0) signal_loop.request_stop();
-    });
-  }
-  spdlog::info("gateway listens on {} with {} threads for {} pairs", options.listen_address,
-               options.thread_count, options.pairs.size());
-  if (on_listening) on_listening();
-
+  const auto handle_pairs = [&](const PairAddresses& pairs) {
+    for (GatewayThread& thread : threads) thread.update_pairs(pairs);
+    if (!threads.empty()) return;
+    while (threads.size() < options.thread_count) {
+      threads.emplace_back(options, pairs, [&] {
+        if (--running_count == 0) signal_loop.request_stop();
+      });
+    }
+    spdlog::info("gateway listens on {} with {} threads", options.listen_address,
+                 options.thread_count);
+    if (on_listening) on_listening();
+  };
+  const DirectoryWatcher watcher(options, [&](PairAddresses pairs) {
+    signal_loop.post_callback([&, pairs = std::move(pairs)] { handle_pairs(pairs); });
+  });
   signal_loop.run_until_stopped();
 }
 

@@ -4,13 +4,22 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "common/event_loop.h"
+#include "fleet/directory.h"
 #include "io/polling_policy.h"
+#include "node/etcd_client.h"
 
 namespace holdfast {
+
+// How often a gateway asks etcd whether the fleet directory has changed.
+inline constexpr Duration kDirectoryPollInterval = std::chrono::milliseconds(250);
+
+// The client addresses of each pair's nodes, by the name that applications give as the database.
+using PairAddresses = std::map<std::string, std::vector<std::string>>;
 
 struct GatewayOptions {
   // Several gateways may share it. Unless it is a loopback address, logins require TLS.
@@ -21,9 +30,10 @@ struct GatewayOptions {
   // The credentials for connections to nodes, and from applications. Empty: plaintext.
   std::filesystem::path tls_directory;
   std::filesystem::path application_tls_directory;
-  // The client addresses of each pair's nodes. The key is the pair's name, which applications give
-  // as the database name.
-  std::map<std::string, std::vector<std::string>> pairs;
+  EtcdOptions etcd;
+  // Lets the gateway start while etcd is down: the last directory that `store_directory` was given.
+  std::optional<FleetDirectory> cached_directory;
+  std::function<void(const FleetDirectory&)> store_directory;  // May be empty.
   // A connection that has not logged in after this time is closed.
   Duration startup_timeout = std::chrono::seconds(60);
   std::string status_address;  // Empty: no status endpoint.
@@ -33,8 +43,8 @@ struct GatewayOptions {
 
 // Serves PostgreSQL connections until SIGTERM or SIGINT, then closes its sessions and returns.
 // After the first SIGTERM it accepts no connections, and closes each session once that is idle.
-// Calls `on_listening`, if given, once every thread accepts connections. Throws an exception that
-// names the cause if an option is invalid or the address cannot be bound.
+// Calls `on_listening`, if given, once it has the fleet directory and accepts connections. Throws
+// an exception that names the cause if an option is invalid or the address cannot be bound.
 void run_gateway(const GatewayOptions& options, const std::function<void()>& on_listening = {});
 
 }  // namespace holdfast

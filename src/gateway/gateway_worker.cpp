@@ -14,18 +14,22 @@ constexpr Duration kShutdownPollInterval = std::chrono::milliseconds(5);
 GatewayWorker::GatewayWorker(EventLoop& loop, Network& network, Random& random,
                              const GatewayOptions& options)
     : loop_(loop),
+      network_(network),
       random_(random),
+      cluster_secret_(options.cluster_secret),
       startup_options_{.timeout = options.startup_timeout,
                        .tls_context = load_tls_context(options.application_tls_directory,
                                                        TlsPurpose::kAcceptApplications),
                        .is_tls_required = !SocketAddress(options.listen_address).is_loopback()},
       connections_(loop),
-      shutdown_timer_(loop, [this] { poll_shutdown(); }) {
-  for (const auto& [name, addresses] : options.pairs) {
-    clients_.try_emplace(name, loop, network, random,
-                         ClientOptions{.pair_name = name,
-                                       .cluster_secret = options.cluster_secret,
-                                       .node_addresses = addresses});
+      shutdown_timer_(loop, [this] { poll_shutdown(); }) {}
+
+void GatewayWorker::update_pairs(const PairAddresses& pairs) {
+  for (const auto& [name, addresses] : pairs) {
+    const ClientOptions options{.pair_name = name, .cluster_secret = cluster_secret_};
+    PairClient& client =
+        clients_.try_emplace(name, loop_, network_, random_, options).first->second;
+    client.set_node_addresses(addresses);
   }
 }
 

@@ -17,6 +17,8 @@ class GatewayWorker {
   // `network` leads to the nodes.
   GatewayWorker(EventLoop& loop, Network& network, Random& random, const GatewayOptions& options);
 
+  // Adds pairs and updates their nodes. A pair that is not listed keeps its sessions and nodes.
+  void update_pairs(const PairAddresses& pairs);
   void serve_socket(std::unique_ptr<TcpSocket> socket);
   // Ends each connection with 57P01 once it is idle, and the others after `drain_timeout`. Calls
   // `on_stopped` once the pairs have confirmed the end of the sessions and the output is delivered,
@@ -32,7 +34,9 @@ class GatewayWorker {
   void poll_shutdown();
 
   EventLoop& loop_;
+  Network& network_;
   Random& random_;
+  std::string cluster_secret_;
   StartupOptions startup_options_;
   PairClients clients_;
   ConnectionSet connections_;

@@ -178,6 +178,7 @@ void StartupConnection::start_cancel(const postgres::BackendKeyData& key) {
   }
   start_timeout(kCancelTimeout);
   step_ = Step::kPairAnswer;
+  if (calls_.empty()) finish_phase();
 }
 
 void StartupConnection::start_exchange(std::string_view body) {

@@ -23,9 +23,11 @@ constexpr Duration kStatusTimeout = milliseconds(500);
 
 }  // namespace
 
-FleetClient::FleetClient(EtcdOptions options, Duration timeout)
+FleetClient::FleetClient(EtcdOptions options, Duration timeout,
+                         std::filesystem::path node_tls_directory)
     : options_(std::move(options)),
       timeout_(timeout),
+      node_tls_directory_(std::move(node_tls_directory)),
       scheduler_(loop_, [](const std::exception_ptr& failure) { std::rethrow_exception(failure); }),
       etcd_(loop_, scheduler_, options_) {}
 
@@ -83,7 +85,9 @@ bool FleetClient::write_record(const std::string& pair_name, std::int64_t expect
 }
 
 std::vector<nlohmann::json> FleetClient::fetch_statuses(const std::vector<DirectoryNode>& nodes) {
-  if (!status_client_) status_client_.emplace();
+  if (!status_client_) {
+    status_client_.emplace(load_tls_context(node_tls_directory_, TlsPurpose::kConnectToNode));
+  }
   std::vector<std::future<HttpResult>> results;
   results.reserve(nodes.size());
   for (const DirectoryNode& node : nodes) {
@@ -99,6 +103,14 @@ std::vector<nlohmann::json> FleetClient::fetch_statuses(const std::vector<Direct
     }
   }
   return statuses;
+}
+
+std::set<std::string> FleetClient::list_live_nodes(const std::vector<DirectoryNode>& nodes) {
+  std::set<std::string> names;
+  for (const nlohmann::json& status : fetch_statuses(nodes)) {
+    if (!status.is_null()) names.insert(status.at("name").get<std::string>());
+  }
+  return names;
 }
 
 StoredValue FleetClient::call_etcd(

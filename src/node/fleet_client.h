@@ -3,6 +3,7 @@
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -26,11 +27,18 @@ class EtcdUnavailableError : public std::runtime_error {
 // `timeout`. One thread at a time may use the client.
 class FleetClient {
  public:
-  explicit FleetClient(EtcdOptions options, Duration timeout = std::chrono::seconds(10));
+  static constexpr Duration kDefaultTimeout = std::chrono::seconds(10);
+
+  // `node_tls_directory` has the credentials for the status endpoints, or is empty for plaintext.
+  explicit FleetClient(EtcdOptions options, Duration timeout = kDefaultTimeout,
+                       std::filesystem::path node_tls_directory = {});
 
   // Transfers the directory only if it has changed. Never returns an older one than before. The
   // reference is valid until the next call.
   const FleetDirectory& fetch_directory();
+  // Return the result of the latest fetch or update. The revision is 0 if there is no directory.
+  [[nodiscard]] const FleetDirectory& get_directory() const { return directory_; }
+  [[nodiscard]] std::int64_t get_directory_revision() const { return directory_revision_; }
   // Applies `change` to the current directory and stores the result, unless it is equal. Repeats
   // both if another process wrote first. `change` may throw to refuse.
   const FleetDirectory& update_directory(const std::function<void(FleetDirectory&)>& change);
@@ -45,6 +53,8 @@ class FleetClient {
   // Asks `nodes` concurrently, for at most half a second. Returns their status documents in the
   // same order, with null for each node that does not answer under its name.
   std::vector<nlohmann::json> fetch_statuses(const std::vector<DirectoryNode>& nodes);
+  // Returns the names of those that answer.
+  std::set<std::string> list_live_nodes(const std::vector<DirectoryNode>& nodes);
 
  private:
   StoredValue call_etcd(const std::function<std::optional<StoredValue>(Duration)>& send_request);
@@ -52,6 +62,7 @@ class FleetClient {
 
   EtcdOptions options_;
   Duration timeout_;
+  std::filesystem::path node_tls_directory_;
   SystemEventLoop loop_;
   Scheduler scheduler_;
   EtcdClient etcd_;

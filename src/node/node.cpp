@@ -1,9 +1,12 @@
 #include "node/node.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/ip/host_name.hpp>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "engine/engine.h"
 #include "failover/replica.h"
@@ -13,9 +16,11 @@
 #include "io/system_disk.h"
 #include "io/system_event_loop.h"
 #include "io/system_random.h"
+#include "io/tcp_acceptor.h"
 #include "io/tcp_network.h"
 #include "io/termination_signals.h"
 #include "node/etcd_configuration_store.h"
+#include "node/fleet_agent.h"
 #include "node/metrics_format.h"
 #include "node/status_format.h"
 #include "node/status_server.h"
@@ -27,6 +32,7 @@ namespace {
 
 // No statement within the limits comes near this; a step that does is taken for an endless loop.
 constexpr Duration kMaxStepCpuTime = std::chrono::seconds(10);
+constexpr Duration kReportInterval = std::chrono::milliseconds(500);
 
 EngineOptions make_engine_options(const NodeOptions& options) {
   // A login may get its salt from one primary and send its proof to the next, so every node derives
@@ -49,59 +55,163 @@ EngineOptions make_engine_options(const NodeOptions& options) {
   std::_Exit(EXIT_FAILURE);
 }
 
-}  // namespace
+NodeRegistration make_registration(const NodeOptions& options) {
+  return {.name = options.replica.node_name,
+          .client_address = options.replica.client_address,
+          .peer_address = options.replica.peer_address,
+          .status_address = options.status_address,
+          .machine = options.machine.empty() ? boost::asio::ip::host_name() : options.machine,
+          .zone = options.zone,
+          .is_spare_host = options.is_spare_host};
+}
 
-void run_node(NodeOptions options) {
-  options.replica.logger = spdlog::default_logger();
+// Runs a replica for as long as the fleet directory gives the node a pair.
+class Node {
+ public:
+  explicit Node(NodeOptions options);
 
-  SystemEventLoop loop(options.polling_mode);
-  Replica* replica_pointer = nullptr;
-  const TerminationSignals signals(loop, [&](StopMode mode) {
-    if (mode == StopMode::kGraceful) {
-      replica_pointer->start_shutdown([&] { loop.request_stop(); });
-    } else {
-      loop.request_stop();
-    }
-  });
-  Scheduler scheduler(loop, [&](const std::exception_ptr& failure) {
-    replica_pointer->handle_task_failure(failure);
-  });
-  SystemDisk disk(loop, scheduler, options.data_directory);
-  MemoryPrefaulter prefaulter(loop, scheduler);
-  options.replica.prefault_memory = [&](std::span<std::byte> memory) {
-    prefaulter.prefault_memory(memory);
-  };
-  TcpNetwork network(loop, options.tls_directory, options.replica.client_address);
-  SystemRandom random;
-  EtcdConfigurationStore configuration_store(loop, scheduler, options.etcd,
-                                             make_record_key(options.replica.pair_name));
-  Replica replica(
-      {.scheduler = scheduler,
-       .network = network,
-       .disk = disk,
-       .random = random,
-       .configuration_store = configuration_store,
-       .create_state = make_engine_factory(scheduler, random, make_engine_options(options)),
-       .on_fatal_error = exit_with_error},
-      options.replica);
-  replica_pointer = &replica;
+  void run_until_signal();
 
-  std::optional<StatusServer> status_server;
-  if (!options.status_address.empty()) {
-    status_server.emplace(
-        loop, options.status_address,
-        load_tls_context(options.tls_directory, TlsPurpose::kAcceptPeers),
-        StatusHandlers{[&] { return format_status(options.replica, replica.get_status()); },
-                       format_node_metrics});
+ private:
+  [[nodiscard]] FleetAgentHandlers make_agent_handlers();
+  void apply_assignment(const Assignment& assignment);
+  void start_replica();
+  void report_to_agent();
+  void handle_signal(StopMode mode);
+  [[nodiscard]] ReplicaStatus get_status() const {
+    return replica_ ? replica_->get_status() : ReplicaStatus{.activity = activity_};
   }
 
-  spdlog::info("node of pair {} started: clients on {}, peers on {}, data in {}",
-               options.replica.pair_name, options.replica.client_address,
-               options.replica.peer_address, options.data_directory.string());
+  NodeOptions options_;
+  std::string activity_ = kRegisteringActivity;  // While there is no replica.
+  bool is_stopping_ = false;
+  SystemEventLoop loop_{options_.polling_mode};
+  TerminationSignals signals_{loop_, [this](StopMode mode) { handle_signal(mode); }};
+  Scheduler scheduler_{loop_, [this](const std::exception_ptr& failure) {
+                         if (replica_) replica_->handle_task_failure(failure);
+                       }};
+  SystemDisk disk_{loop_, scheduler_, options_.data_directory};
+  MemoryPrefaulter prefaulter_{loop_, scheduler_};
+  TcpNetwork network_{loop_, options_.tls_directory, options_.replica.client_address};
+  SystemRandom random_;
+  std::optional<EtcdConfigurationStore> configuration_store_;
+  std::optional<Replica> replica_;
+  std::optional<StepWatchdog> watchdog_;
+  StatusServer status_server_{
+      loop_, options_.status_address,
+      load_tls_context(options_.tls_directory, TlsPurpose::kAcceptPeers),
+      StatusHandlers{[this] { return format_status(options_.replica, get_status()); },
+                     format_node_metrics}};
+  Timer report_timer_{loop_, [this] { report_to_agent(); }};
+  std::optional<FleetAgent> agent_;
+};
+
+Node::Node(NodeOptions options) : options_(std::move(options)) {
+  options_.replica.logger = spdlog::default_logger();
+  options_.replica.prefault_memory = [this](std::span<std::byte> memory) {
+    prefaulter_.prefault_memory(memory);
+  };
+  // A node of the pool must not find its ports taken only when a pair needs it.
+  for (const auto& address : {options_.replica.client_address, options_.replica.peer_address}) {
+    open_listening_socket(address, PortSharing::kExclusive);
+  }
+  agent_.emplace(FleetAgentOptions{.etcd = options_.etcd,
+                                   .tls_directory = options_.tls_directory,
+                                   .registration = make_registration(options_),
+                                   .data_directory = options_.data_directory,
+                                   .replacement_delay = options_.replacement_delay},
+                 make_agent_handlers());
+}
+
+void Node::run_until_signal() {
+  spdlog::info("node started: clients on {}, peers on {}, data in {}",
+               options_.replica.client_address, options_.replica.peer_address,
+               options_.data_directory.string());
   install_crash_handler();
-  const StepWatchdog watchdog(loop, get_tick_interval(options.replica), kMaxStepCpuTime);
-  loop.run_until_stopped();
+  loop_.run_until_stopped();
   spdlog::info("stopping on a signal");
 }
+
+FleetAgentHandlers Node::make_agent_handlers() {
+  const auto post_assignment = [this](const Assignment& assignment) {
+    loop_.post_callback([this, assignment] { apply_assignment(assignment); });
+  };
+  const auto post_resignation = [this](Epoch epoch) {
+    loop_.post_callback([this, epoch] {
+      if (replica_ && replica_->get_status().epoch == epoch) replica_->start_resignation();
+    });
+  };
+  return {.on_assignment = post_assignment,
+          .on_resignation_due = post_resignation,
+          .on_fatal_error = [this](const std::string& message) {
+            loop_.post_callback([message] { throw std::runtime_error(message); });
+          }};
+}
+
+void Node::apply_assignment(const Assignment& assignment) {
+  if (is_stopping_) return;
+  if (assignment.pair_name != options_.replica.pair_name) {
+    replica_.reset();
+    watchdog_.reset();
+  }
+  options_.replica.pair_name = assignment.pair_name;
+  options_.replica.peers = assignment.peers;
+  if (assignment.pair_name.empty()) {
+    activity_ = assignment.is_retired
+                    ? "retired; empty the data directory to return this node to the pool"
+                    : "waiting in the pool";
+    spdlog::info("{}", activity_);
+    return;
+  }
+  spdlog::info("in pair {} with nodes {}", assignment.pair_name,
+               fmt::join(assignment.peers | std::views::transform(&PeerAddress::node_name), ", "));
+  if (replica_) {
+    replica_->set_peers(assignment.peers);
+  } else {
+    start_replica();
+  }
+}
+
+void Node::start_replica() {
+  configuration_store_.emplace(loop_, scheduler_, options_.etcd,
+                               make_record_key(options_.replica.pair_name));
+  replica_.emplace(ReplicaEnvironment{.scheduler = scheduler_,
+                                      .network = network_,
+                                      .disk = disk_,
+                                      .random = random_,
+                                      .configuration_store = *configuration_store_,
+                                      .create_state = make_engine_factory(
+                                          scheduler_, random_, make_engine_options(options_)),
+                                      .on_fatal_error = exit_with_error},
+                   options_.replica);
+  watchdog_.emplace(loop_, get_tick_interval(options_.replica), kMaxStepCpuTime);
+  report_timer_.start_after(kReportInterval);
+}
+
+void Node::report_to_agent() {
+  if (!replica_ || is_stopping_) return;
+  report_timer_.start_after(kReportInterval);
+  const ReplicaStatus status = replica_->get_status();
+  PeerActivity activity = replica_->get_peer_activity();
+  agent_->set_report({.view = {options_.replica.pair_name, status.primary_name, status.standby_name,
+                               std::move(activity.silences_by_peer)},
+                      .role = status.role,
+                      .epoch = status.epoch,
+                      .is_in_sync = status.is_in_sync,
+                      .has_unknown_peer = activity.has_unknown_peer});
+}
+
+void Node::handle_signal(StopMode mode) {
+  is_stopping_ = true;
+  if (mode == StopMode::kGraceful && replica_) {
+    replica_->start_shutdown([this] { loop_.request_stop(); });
+  } else {
+    loop_.request_stop();
+  }
+}
+
+}  // namespace
+
+void run_node(NodeOptions options) { Node(std::move(options)).run_until_signal(); }
 
 }  // namespace holdfast

@@ -10,20 +10,29 @@
 
 namespace holdfast {
 
+// The activity of a node until etcd has told it whether it has a pair.
+inline constexpr const char* kRegisteringActivity = "registering in the fleet directory";
+
 struct NodeOptions {
-  ReplicaOptions replica;  // run_node sets the logger.
+  ReplicaOptions replica;  // run_node sets the logger, the pair and the peers.
   EngineLimits limits;
   std::filesystem::path data_directory;
   EtcdOptions etcd;
-  std::string status_address;           // Empty: no status endpoint.
+  std::string status_address;
   std::filesystem::path tls_directory;  // Empty: plaintext.
+  std::string machine;                  // Empty: the host name.
+  std::string zone;
+  bool is_spare_host = false;
+  // A spare, or a former member, that is silent for this long is replaced from the pool.
+  Duration replacement_delay = std::chrono::minutes(5);
   std::string user = "holdfast";
   std::string password;
   PollingMode polling_mode = choose_polling_mode();
 };
 
-// Runs one node of a pair until SIGTERM or SIGINT. Throws std::runtime_error if it cannot start.
-// A later fatal error is logged and ends the process with status 1.
+// Runs one node, in the pool or in the pair that the fleet directory names, until SIGTERM or
+// SIGINT. Throws std::runtime_error if it cannot start. A later fatal error is logged and ends the
+// process with status 1.
 void run_node(NodeOptions options);
 
 }  // namespace holdfast

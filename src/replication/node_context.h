@@ -37,6 +37,8 @@ struct NodeContext {
   // From the latest crash notices of the other nodes.
   std::deque<TaskLabel> crash_labels;
   std::map<std::string, TimePoint> handshake_warning_times;  // By peer name.
+  // By node name. Former peers stay, because a stream or a copy from one may still be in progress.
+  std::map<std::string, std::string> peer_addresses;
 };
 
 }  // namespace holdfast

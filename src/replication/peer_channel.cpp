@@ -45,9 +45,9 @@ PeerChannel::PeerChannel(NodeContext& context, std::unique_ptr<Connection> trans
 std::unique_ptr<PeerChannel> PeerChannel::connect_to(NodeContext& context,
                                                      const std::string& node_name,
                                                      const PeerRequest& request) {
-  const auto peer = std::ranges::find(context.options.peers, node_name, &PeerAddress::node_name);
-  HOLDFAST_CHECK(peer != context.options.peers.end());
-  auto channel = std::make_unique<PeerChannel>(context, context.network.connect_to(peer->address),
+  const auto peer = context.peer_addresses.find(node_name);
+  HOLDFAST_CHECK(peer != context.peer_addresses.end());
+  auto channel = std::make_unique<PeerChannel>(context, context.network.connect_to(peer->second),
                                                HandshakeRole::kInitiator, node_name);
   channel->send_message(encode_value(request));
   return channel;

@@ -18,6 +18,8 @@ namespace holdfast {
 struct PeerAddress {
   std::string node_name;
   std::string address;  // That node's peer_address.
+
+  friend bool operator==(const PeerAddress&, const PeerAddress&) = default;
 };
 
 struct ReplicaOptions {
@@ -25,7 +27,7 @@ struct ReplicaOptions {
   std::string node_name;
   std::string client_address;      // Listen address for gateways and other clients.
   std::string peer_address;        // Listen address for the other nodes of the pair.
-  std::vector<PeerAddress> peers;  // Every other node of the pair.
+  std::vector<PeerAddress> peers;  // The other nodes; see Replica::set_peers().
   std::string cluster_secret;
 
   // A member that is silent for this long is replaced.

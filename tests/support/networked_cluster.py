@@ -40,7 +40,8 @@ class NetworkedCluster(Cluster):
         self.hosts = ETCD_MEMBERS + self.node_names + GATEWAYS
         self.network = Network(self.hosts)
         self.processes = {}
-        # Read whenever a node starts, so that a test can insert a proxy.
+        self.has_pair = False
+        # Read whenever a process starts, so that a test can insert a proxy.
         self.etcd_endpoints = [self.get_address(name, ETCD_CLIENT_PORT) for name in ETCD_MEMBERS]
         for name in ["data", "logs", "secrets"]:
             (directory / name).mkdir(mode=0o700)
@@ -101,30 +102,34 @@ class NetworkedCluster(Cluster):
             "--logger=zap",
         ]
 
+    def list_common_options(self, identity):
+        return [
+            f"--tls-directory=secrets/tls/{identity}",
+            "--cluster-secret-file=secrets/cluster_secret",
+            *[f"--etcd-endpoints={endpoint}" for endpoint in self.etcd_endpoints],
+        ]
+
     def build_command(self, name):
         if name in ETCD_MEMBERS:
             return self.build_etcd_command(name)
-        options = [
-            f"--tls-directory=secrets/tls/{'gateway' if name in GATEWAYS else 'node'}-{name}",
-            "--cluster-secret-file=secrets/cluster_secret",
-        ]
+        options = self.list_common_options(f"{'gateway' if name in GATEWAYS else 'node'}-{name}")
         if name in GATEWAYS:
-            addresses = ",".join(self.get_address(node, CLIENT_PORT) for node in self.node_names)
-            options += [f"--pairs={PAIR_NAME}={addresses}", f"--ready-file=data/{name}.ready"]
+            options += [
+                f"--directory-cache-file=data/{name}.json",
+                f"--ready-file=data/{name}.ready",
+            ]
+            options.append(f"--etcd-tls-directory=secrets/tls/node-{self.node_names[0]}")
             return [HOLDFAST_PROGRAM, "gateway", *options]
-        peers = [peer for peer in self.node_names if peer != name]
         return [
             HOLDFAST_PROGRAM,
             "node",
             *options,
-            f"--pair={PAIR_NAME}",
             f"--name={name}",
+            f"--machine={name}",
             f"--data-dir=data/{name}",
             f"--client-address={self.get_address(name, CLIENT_PORT)}",
             f"--peer-address={self.get_address(name, PEER_PORT)}",
             f"--status-address={self.get_address(name, STATUS_PORT)}",
-            *[f"--peers={peer}={self.get_address(peer, PEER_PORT)}" for peer in peers],
-            *[f"--etcd-endpoints={endpoint}" for endpoint in self.etcd_endpoints],
             "--password-file=secrets/password",
             "--buffer-pool=32MB",
         ]
@@ -167,7 +172,19 @@ class NetworkedCluster(Cluster):
         for name in self.hosts:
             if not self.is_running(name):
                 self.start_process(name)
+        if not self.has_pair:
+            self.create_pair()
         self.wait_until_all_nodes_follow()
+
+    def create_pair(self):
+        for name in self.node_names:
+            wait_until(lambda name=name: "pool" in self.fetch_node_status(name).get("activity", ""))
+        command = [HOLDFAST_PROGRAM, "pair", "create", PAIR_NAME]
+        command += self.list_common_options("administrator-local")
+        command.append(f"--spares={len(self.node_names) - 2}")
+        with self.network.enter_host(GATEWAYS[0]):
+            subprocess.run(command, cwd=self.directory, check=True, stdout=subprocess.DEVNULL)
+        self.has_pair = True
 
     def stop_processes(self):
         self.kill_processes(*self.processes)

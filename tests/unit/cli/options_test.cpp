@@ -15,12 +15,12 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 constexpr const char* kSecret = "0123456789abcdef";
-constexpr const char* kNodeConfig = R"(pair = "sales"
+constexpr const char* kNodeConfig = R"(zone = "east"
 name = "a"
 data_dir = "data"
 client_address = "127.0.0.1:7001"
 peer_address = "[::1]:7002"
-peers = ["b=127.0.0.1:7003", "c = 127.0.0.1:7004"]
+status_address = "127.0.0.1:7003"
 etcd_endpoints = "http://127.0.0.1:7005"
 cluster_secret_file = "secret"
 password_file = "secret"
@@ -44,8 +44,6 @@ TEST_F(OptionsTest, ReadsAFileAndLetsFlagsOverrideIt) {
       read_node_options(kNodeConfig, {{"name", {"z"}}, {"buffer_pool", {"2GB"}}});
   EXPECT_EQ(options.replica.node_name, "z");
   EXPECT_EQ(options.data_directory, std::filesystem::canonical(directory) / "data");
-  EXPECT_EQ(options.replica.peers.at(1).node_name, "c");
-  EXPECT_EQ(options.replica.peers.at(1).address, "127.0.0.1:7004");
   EXPECT_THAT(options.etcd.endpoints, ElementsAre("127.0.0.1:7005"));
   EXPECT_EQ(options.replica.cluster_secret, kSecret);
   EXPECT_EQ(options.replica.failure_timeout, std::chrono::milliseconds(1500));
@@ -54,7 +52,7 @@ TEST_F(OptionsTest, ReadsAFileAndLetsFlagsOverrideIt) {
 
 TEST_F(OptionsTest, ReadsAFileWithAByteOrderMarkAndCrlf) {
   const std::string config = "\xEF\xBB\xBF" + absl::StrReplaceAll(kNodeConfig, {{"\n", "\r\n"}});
-  EXPECT_EQ(read_node_options(config).replica.pair_name, "sales");
+  EXPECT_EQ(read_node_options(config).zone, "east");
 }
 
 TEST_F(OptionsTest, AcceptsAnyAddressWithTheCertificateOfANode) {
@@ -85,9 +83,9 @@ TEST_F(OptionsTest, NamesTheLineAndTheFixOfAnError) {
   };
   const TestCase test_cases[] = {
       {"data_dir", "data-dir",
-       "node.toml:3: unknown key \"data-dir\"; expected one of: pair, name, data_dir"},
+       "node.toml:3: unknown key \"data-dir\"; expected one of: name, data_dir"},
       {"\"1.5s\"", "250", "node.toml:10: failure_timeout: \"250\" is not a duration"},
-      {"\"1.5s\"", "true", "node.toml:10: failure_timeout: wrong type of value"},
+      {"\"1.5s\"", "1.5", "node.toml:10: failure_timeout: wrong type of value"},
       {"\"1.5s\"", "1.5s", "node.toml:10: invalid TOML"},
       {"127.0.0.1:7001", "0.0.0.0:7001",
        "node.toml:4: client_address: 0.0.0.0:7001 is not a loopback"},
@@ -97,8 +95,7 @@ TEST_F(OptionsTest, NamesTheLineAndTheFixOfAnError) {
        "node.toml:11: tls_directory: cannot load"},
       {"127.0.0.1:7001", "127.0.0.1:70001",
        "node.toml:4: client_address: \"127.0.0.1:70001\" is not an address"},
-      {"b=", "a=", "node.toml:6: peers: node name \"a\" is used twice"},
-      {"b=", "", "node.toml:6: peers: \"127.0.0.1:7003\" does not have the form NAME=IP:PORT"},
+      {"zone =", "spare_host =", "node.toml:1: spare_host: \"east\" is neither true nor false"},
       {"\"data\"", "\"\"", "node.toml:3: data_dir: the value is empty"},
       {"name =", "# name =", "node.toml: missing required option(s): name"},
       {"\"secret\"", "\"absent\"", "node.toml:8: cluster_secret_file: cannot open"},

@@ -22,13 +22,15 @@ std::string make_query(std::string_view text) {
 const std::string kTerminate("X\0\0\0\4", 5);
 
 GatewayOptions make_options(Duration startup_timeout = 60s) {
-  return {.cluster_secret = "secret",
-          .pairs = {{"main", FakePair::make_client_options().node_addresses}},
-          .startup_timeout = startup_timeout};
+  return {.cluster_secret = "secret", .startup_timeout = startup_timeout};
 }
+
+PairAddresses make_pairs() { return {{"main", FakePair::make_client_options().node_addresses}}; }
 
 class GatewayTest : public ::testing::Test {
  protected:
+  GatewayTest() { worker.update_pairs(make_pairs()); }
+
   void wait_for_requests(std::size_t count) {
     run_until(loop, [&] { return pair.get_only_session().executed_payloads.size() >= count; });
   }
@@ -100,6 +102,7 @@ TEST_F(GatewayTest, RefusesInvalidStartupPackets) {
 
 TEST_F(GatewayTest, ClosesAConnectionThatDoesNotLogIn) {
   GatewayWorker strict_worker(loop, *network, random, make_options(1ms));
+  strict_worker.update_pairs(make_pairs());
   EXPECT_TRUE(TestApplication(loop, strict_worker).read_end_of_stream());
 }
 
@@ -116,6 +119,7 @@ TEST_F(GatewayTest, CancelsThroughAnotherWorkerDuringATakeover) {
   pair.crash_node(0);
   application.send_bytes(make_query("wait"));
   GatewayWorker other_worker(loop, *network, random, make_options());
+  other_worker.update_pairs(make_pairs());
   TestApplication canceller(loop, other_worker);
   canceller.send_packet(key);
   pair.promote_node(1);
@@ -208,11 +212,11 @@ TEST(GatewayOptionsTest, RefusesInvalidOptionsBeforeListening) {
     EXPECT_THAT([&] { run_gateway(options); },
                 ::testing::ThrowsMessage<std::invalid_argument>(HasSubstr(cause)));
   };
-  // Without pairs, so that no case can get as far as opening a socket.
+  // Without etcd, so that no case can get as far as opening a socket.
   expect_refusal({.listen_address = "0.0.0.0:21500"}, "not a loopback address");
   expect_refusal({.thread_count = 0}, "thread count is 0");
   expect_refusal({}, "cluster secret is empty");
-  expect_refusal({.cluster_secret = "secret"}, "at least one pair");
+  expect_refusal({.cluster_secret = "secret"}, "no etcd endpoint");
 }
 
 }  // namespace

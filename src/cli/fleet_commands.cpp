@@ -1,0 +1,185 @@
+#include "cli/fleet_commands.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/admin_command.h"
+#include "cli/option_values.h"
+#include "fleet/placement.h"
+
+namespace holdfast::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::chrono::seconds kCreationTimeout{60};
+
+struct FleetCommand {
+  std::vector<std::string> names;
+  std::vector<std::string> node_names;
+  std::optional<std::uint64_t> spare_count;
+  bool is_json = false;
+};
+
+// Prints `nodes` with the role that each reports, or "unreachable".
+void print_nodes(FleetClient& fleet, const std::vector<DirectoryNode>& nodes, bool is_json) {
+  const std::vector<nlohmann::json> statuses = fleet.fetch_statuses(nodes);
+  Json rows = Json::array();
+  constexpr const char* kRowFormat = "{:<16} {:<20} {:<24} {:<12} {}\n";
+  std::string table = fmt::format(kRowFormat, "PAIR", "NODE", "STATE", "ZONE", "MACHINE");
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const DirectoryNode& node = nodes[index];
+    std::string state(format_node_state(node.state));
+    if (statuses[index].is_null()) {
+      state = node.state == NodeState::kAssigned ? "unreachable" : state + ", unreachable";
+    } else if (node.state == NodeState::kAssigned) {
+      state = statuses[index].at("role");
+    }
+    rows.push_back({{"pair", node.pair_name},
+                    {"node", node.name},
+                    {"state", state},
+                    {"machine", node.machine},
+                    {"zone", node.zone},
+                    {"spare_host", node.is_spare_host},
+                    {"status_address", node.status_address}});
+    table += fmt::format(kRowFormat, node.pair_name, node.name, state, node.zone,
+                         node.machine + (node.is_spare_host ? " (spare host)" : ""));
+  }
+  fmt::print("{}", is_json ? rows.dump(2) + '\n' : table);
+}
+
+void print_pairs(FleetClient& fleet, const std::vector<std::string>& pair_names, bool is_json) {
+  std::vector<DirectoryNode> nodes;
+  for (const std::string& name : pair_names) {
+    std::ranges::move(fleet.get_directory().list_pair_nodes(name), std::back_inserter(nodes));
+  }
+  print_nodes(fleet, nodes, is_json);
+}
+
+// Each pause exceeds the gateways' poll interval, so that they know the pairs afterwards.
+void wait_until_in_sync(FleetClient& fleet, std::vector<std::string> pair_names) {
+  const auto is_in_sync = [&](const std::string& name) {
+    return std::ranges::any_of(fleet.fetch_statuses(fleet.get_directory().list_pair_nodes(name)),
+                               [](const nlohmann::json& status) {
+                                 return status.is_object() && status.at("in_sync") == true;
+                               });
+  };
+  const auto deadline = std::chrono::steady_clock::now() + kCreationTimeout;
+  while (!pair_names.empty()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw std::runtime_error(
+          fmt::format("created, but not in sync after {} s: {}; see the logs of the nodes",
+                      kCreationTimeout.count(), fmt::join(pair_names, ", ")));
+    }
+    std::this_thread::sleep_for(2 * kDirectoryPollInterval);
+    std::erase_if(pair_names, is_in_sync);
+  }
+}
+
+// One write creates all of the pairs or none.
+void create_pairs(const FleetCommand& command, FleetClient& fleet) {
+  for (const std::string& name : command.names) parse_name(name);
+  if (!command.node_names.empty() && (command.names.size() > 1 || command.spare_count)) {
+    throw std::runtime_error("--nodes lists every node of one pair; give one name and no --spares");
+  }
+  const NodeNames live_nodes =
+      fleet.list_live_nodes(fleet.fetch_directory().list_unassigned_nodes());
+  fleet.update_directory([&](FleetDirectory& directory) {
+    for (const std::string& name : command.names) {
+      if (command.node_names.empty()) {
+        create_pair(directory, name, command.spare_count.value_or(1), live_nodes);
+      } else {
+        create_pair_from_nodes(directory, name, command.node_names);
+      }
+    }
+  });
+  wait_until_in_sync(fleet, command.names);
+  print_pairs(fleet, command.names, command.is_json);
+}
+
+void list_pairs(const FleetCommand& command, FleetClient& fleet) {
+  std::vector<std::string> names;
+  for (const auto& [name, pair] : fleet.fetch_directory().pairs) names.push_back(name);
+  print_pairs(fleet, names, command.is_json);
+}
+
+void list_pool(const FleetCommand& command, FleetClient& fleet) {
+  std::vector<DirectoryNode> nodes;
+  for (const auto& [name, node] : fleet.fetch_directory().nodes) {
+    if (node.state != NodeState::kAssigned) nodes.push_back(node);
+  }
+  print_nodes(fleet, nodes, command.is_json);
+}
+
+void check_node_is_removable(FleetClient& fleet, const DirectoryNode& node) {
+  if (!fleet.list_live_nodes({node}).empty()) {
+    throw std::runtime_error(
+        fmt::format("node \"{}\" is running; stop it with SIGTERM first", node.name));
+  }
+  if (node.state != NodeState::kAssigned) return;
+  const auto record = fleet.fetch_record(node.pair_name);
+  if (record && record->configuration.has_member(node.name)) {
+    throw std::runtime_error(fmt::format(
+        R"(node "{}" is a member of pair "{}" in epoch {}, and may hold the only copy of its )"
+        "commits; remove it when another node has taken its role",
+        node.name, node.pair_name, to_integer(record->configuration.epoch)));
+  }
+}
+
+void remove_nodes(const FleetCommand& command, FleetClient& fleet) {
+  fleet.update_directory([&](FleetDirectory& directory) {
+    for (const std::string& name : command.names) {
+      check_node_is_removable(fleet, directory.get_node(name));
+      directory.nodes.erase(name);
+    }
+  });
+}
+
+std::vector<OptionDefinition> define_create_options(FleetCommand& command) {
+  return {{.key = "spares",
+           .value_name = "0|1",
+           .description = "Spares per pair (default: 1)",
+           .apply_value =
+               [&](const std::string& text) { command.spare_count = parse_integer(text, 0, 1); }},
+          {.key = "nodes",
+           .value_name = "NAME",
+           .description = "The pair's nodes (default: chosen from the pool)",
+           .kind = OptionKind::kList,
+           .apply_value = [&](const std::string& text) { command.node_names.push_back(text); }}};
+}
+
+}  // namespace
+
+void add_fleet_commands(CLI::App& parent) {
+  const auto command = std::make_shared<FleetCommand>();
+  const auto bind_command = [command](auto run_command) {
+    return [command, run_command](const AdminOptions& options) {
+      FleetClient fleet(options.etcd, FleetClient::kDefaultTimeout, options.tls_directory);
+      run_command(*command, fleet);
+    };
+  };
+  CLI::App& pair = *parent.add_subcommand("pair", "Create and list the pairs of a fleet");
+  CLI::App& pool = *parent.add_subcommand("pool", "List the nodes outside pairs; remove nodes");
+  pair.require_subcommand(1);
+  pool.require_subcommand(1);
+
+  CLI::App& create = add_admin_command(pair, "create", "Create pairs from the nodes of the pool",
+                                       define_create_options(*command), bind_command(create_pairs));
+  create.add_option("NAME", command->names, "Name of each pair and of its database")->required();
+  for (CLI::App* listing :
+       {&create,
+        &add_admin_command(pair, "list", "List each pair's nodes", {}, bind_command(list_pairs)),
+        &add_admin_command(pool, "list", "List the unassigned and the retired nodes", {},
+                           bind_command(list_pool))}) {
+    listing->add_flag("--json", command->is_json, "Print JSON");
+  }
+  add_admin_command(pool, "remove", "Remove stopped nodes from the fleet", {},
+                    bind_command(remove_nodes))
+      .add_option("NAME", command->names, "Name of each node")
+      ->required();
+}
+
+}  // namespace holdfast::cli

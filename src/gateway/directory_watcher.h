@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "gateway/gateway.h"
+#include "node/fleet_client.h"
+#include "node/periodic_thread.h"
+
+namespace holdfast {
+
+// Follows the fleet directory on its own thread. While etcd is down, nothing changes.
+class DirectoryWatcher {
+ public:
+  // `on_change` is called on that thread: first with the directory in etcd or, if etcd does not
+  // answer, the cached one, and then after each change. `options` must outlive the watcher.
+  DirectoryWatcher(const GatewayOptions& options, std::function<void(PairAddresses)> on_change);
+
+ private:
+  Duration check_directory();
+  void announce_pairs(const FleetDirectory& directory);
+
+  const GatewayOptions& options_;
+  std::function<void(PairAddresses)> on_change_;
+  FleetClient fleet_;
+  std::optional<std::int64_t> announced_revision_;  // 0 for the cached directory.
+  std::string last_warning_;
+  PeriodicThread thread_{"directory", [this] { return check_directory(); }};
+};
+
+}  // namespace holdfast

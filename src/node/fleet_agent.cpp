@@ -1,0 +1,169 @@
+#include "node/fleet_agent.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kStepInterval = std::chrono::seconds(1);
+// A node that hears exactly the peers that it expects has little reason to read the directory.
+constexpr int kStepsPerIdleRefresh = 10;
+
+bool is_member(const std::optional<VersionedConfiguration>& record, const std::string& node_name) {
+  return record && record->configuration.has_member(node_name);
+}
+
+Assignment make_assignment(const FleetDirectory& directory, const DirectoryNode& self) {
+  if (self.state != NodeState::kAssigned) return {.is_retired = self.state == NodeState::kRetired};
+  Assignment assignment{.pair_name = self.pair_name};
+  for (const DirectoryNode& node : directory.list_pair_nodes(self.pair_name)) {
+    if (node.name != self.name) assignment.peers.push_back({node.name, node.peer_address});
+  }
+  return assignment;
+}
+
+}  // namespace
+
+bool has_node_data(const std::filesystem::path& data_directory) {
+  return std::filesystem::exists(data_directory) &&
+         std::ranges::any_of(std::filesystem::directory_iterator(data_directory),
+                             [](const auto& entry) { return entry.is_regular_file(); });
+}
+
+// A step makes one attempt at each request, so that the node can stop promptly.
+FleetAgent::FleetAgent(FleetAgentOptions options, FleetAgentHandlers handlers)
+    : options_(std::move(options)),
+      handlers_(std::move(handlers)),
+      fleet_(options_.etcd, Duration::zero(), options_.tls_directory) {}
+
+void FleetAgent::set_report(ReplicaReport report) {
+  const std::scoped_lock lock(report_mutex_);
+  report_ = std::move(report);
+}
+
+Duration FleetAgent::run_step() {
+  std::optional<ReplicaReport> report;
+  {
+    const std::scoped_lock lock(report_mutex_);
+    report.swap(report_);
+  }
+  try {
+    if (!is_registered_) register_self();
+    ++steps_since_refresh_;
+    if (is_refresh_due(report)) follow_directory();
+    if (report && report->view.pair_name == assignment_->pair_name) {
+      if (report->role == Role::kPrimary) repair_pair(report->view);
+      if (report->is_in_sync) check_resignation(*report);
+    }
+  } catch (const EtcdUnavailableError&) {
+    // EtcdClient has logged it.
+  } catch (const std::exception& error) {
+    if (!is_registered_) {
+      handlers_.on_fatal_error(error.what());
+    } else if (std::exchange(last_warning_, error.what()) != error.what()) {
+      spdlog::warn("{}", error.what());
+    }
+  }
+  // A node that has just started is likely to get its pair soon.
+  const bool has_pair = assignment_ && !assignment_->pair_name.empty();
+  step_interval_ = has_pair ? kStepInterval : std::min(step_interval_ * 5 / 4, kStepInterval);
+  return step_interval_;
+}
+
+void FleetAgent::register_self() {
+  fleet_.update_directory([&](FleetDirectory& directory) {
+    check_name_is_unused();
+    register_node(directory, options_.registration, has_node_data(options_.data_directory));
+  });
+  is_registered_ = true;
+}
+
+// A node may move to another address, but not while a process answers at the old one.
+void FleetAgent::check_name_is_unused() {
+  const auto& nodes = fleet_.get_directory().nodes;
+  const auto entry = nodes.find(get_name());
+  if (entry == nodes.end()) return;
+  const DirectoryNode& node = entry->second;
+  if (node.status_address != options_.registration.status_address &&
+      !fleet_.list_live_nodes({node}).empty()) {
+    throw std::runtime_error(
+        fmt::format("a node named \"{}\" is already running at {}; give this one another name",
+                    node.name, node.status_address));
+  }
+}
+
+bool FleetAgent::is_refresh_due(const std::optional<ReplicaReport>& report) const {
+  if (!assignment_ || assignment_->pair_name.empty()) return true;
+  if (steps_since_refresh_ >= kStepsPerIdleRefresh) return true;
+  const auto is_silent = [](const auto& entry) { return entry.second >= kStepInterval; };
+  return report && (report->has_unknown_peer ||
+                    std::ranges::any_of(report->view.silences_by_peer, is_silent));
+}
+
+void FleetAgent::follow_directory() {
+  const auto& nodes = fleet_.fetch_directory().nodes;
+  steps_since_refresh_ = 0;
+  const auto entry = nodes.find(get_name());
+  const bool is_listed = entry != nodes.end();
+  if (!is_listed || entry->second.state == NodeState::kRetired) {
+    // A primary with an older directory may have admitted this node just after it was replaced.
+    std::string pair_name = assignment_ ? assignment_->pair_name : "";
+    if (is_listed) pair_name = entry->second.pair_name;
+    if (!pair_name.empty() && is_member(fleet_.fetch_record(pair_name), get_name())) {
+      fleet_.update_directory([&](FleetDirectory& directory) {
+        reinstate_node(directory, options_.registration, pair_name);
+      });
+    } else if (!is_listed || !has_node_data(options_.data_directory)) {
+      register_self();
+    }
+  }
+  const FleetDirectory& directory = fleet_.get_directory();
+  const Assignment assignment = make_assignment(directory, directory.get_node(get_name()));
+  if (std::exchange(assignment_, assignment) != assignment) handlers_.on_assignment(assignment);
+}
+
+void FleetAgent::repair_pair(const PairView& view) {
+  const auto select_due_repair = [&](const FleetDirectory& directory) {
+    return select_repair(directory, view, options_.replacement_delay);
+  };
+  const std::optional<Repair> repair = select_due_repair(fleet_.get_directory());
+  if (!repair) return;
+  const NodeNames live_nodes = fleet_.list_live_nodes(
+      list_candidates(fleet_.fetch_directory(), view.pair_name, repair->node_to_retire));
+  if (repair->needs_node && live_nodes.empty()) {
+    throw std::runtime_error(fmt::format(
+        "pair {} needs another node, but the pool has no running node on a suitable machine",
+        view.pair_name));
+  }
+  // The view may be a second old, or that of a deposed primary.
+  const std::optional<VersionedConfiguration> record = fleet_.fetch_record(view.pair_name);
+  if (!record || record->configuration.primary.node_name != get_name() ||
+      (repair->node_to_retire && is_member(record, *repair->node_to_retire))) {
+    return;
+  }
+  fleet_.update_directory([&](FleetDirectory& directory) {
+    if (select_due_repair(directory) == repair) {
+      apply_repair(directory, view.pair_name, *repair, live_nodes);
+    }
+  });
+  last_warning_.clear();
+  follow_directory();
+}
+
+void FleetAgent::check_resignation(const ReplicaReport& report) {
+  const auto is_ready = [&](const nlohmann::json& status) {
+    return status.is_object() && status.at("pair") == report.view.pair_name &&
+           status.at("epoch") == report.epoch && status.at("has_volatile_state") == true;
+  };
+  const auto nodes = list_preferred_members(fleet_.get_directory(), report.view, get_name());
+  if (!nodes.empty() && std::ranges::any_of(fleet_.fetch_statuses(nodes), is_ready)) {
+    handlers_.on_resignation_due(report.epoch);
+  }
+}
+
+}  // namespace holdfast

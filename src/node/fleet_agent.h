@@ -1,0 +1,89 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "failover/replica_status.h"
+#include "fleet/replacement.h"
+#include "node/fleet_client.h"
+#include "node/periodic_thread.h"
+#include "replication/replica_options.h"
+
+namespace holdfast {
+
+struct FleetAgentOptions {
+  EtcdOptions etcd;
+  std::filesystem::path tls_directory;  // For the status endpoints. Empty: plaintext.
+  NodeRegistration registration;
+  std::filesystem::path data_directory;
+  Duration replacement_delay{};
+};
+
+// What the directory tells a node to do.
+struct Assignment {
+  std::string pair_name;  // Empty: wait, in the pool or retired.
+  bool is_retired = false;
+  std::vector<PeerAddress> peers;
+
+  friend bool operator==(const Assignment&, const Assignment&) = default;
+};
+
+// What a node that has a pair tells its agent.
+struct ReplicaReport {
+  PairView view;
+  Role role = Role::kSpare;
+  Epoch epoch{};
+  bool is_in_sync = false;
+  bool has_unknown_peer = false;
+};
+
+// All are called on the agent's thread.
+struct FleetAgentHandlers {
+  std::function<void(Assignment)> on_assignment;
+  // The node should give up the role that it has in this epoch; see list_preferred_members().
+  std::function<void(Epoch)> on_resignation_due;
+  // The directory refuses the node.
+  std::function<void(std::string message)> on_fatal_error;
+};
+
+// Returns whether `data_directory` holds any file of a node.
+bool has_node_data(const std::filesystem::path& data_directory);
+
+// A node's part in the fleet. It registers the node, follows the directory, and executes the
+// decisions of fleet/replacement.h. It has its own thread, and while etcd is down it does nothing,
+// so the node continues with its last assignment.
+class FleetAgent {
+ public:
+  FleetAgent(FleetAgentOptions options, FleetAgentHandlers handlers);
+
+  // Call at least once per second, on any thread.
+  void set_report(ReplicaReport report);
+
+ private:
+  Duration run_step();
+  void register_self();
+  void check_name_is_unused();
+  void follow_directory();
+  [[nodiscard]] bool is_refresh_due(const std::optional<ReplicaReport>& report) const;
+  void repair_pair(const PairView& view);
+  void check_resignation(const ReplicaReport& report);
+  [[nodiscard]] const std::string& get_name() const { return options_.registration.name; }
+
+  FleetAgentOptions options_;
+  FleetAgentHandlers handlers_;
+  FleetClient fleet_;
+  bool is_registered_ = false;
+  std::optional<Assignment> assignment_;
+  Duration step_interval_ = std::chrono::milliseconds(20);
+  int steps_since_refresh_ = 0;
+  std::string last_warning_;
+  std::mutex report_mutex_;
+  std::optional<ReplicaReport> report_;
+  PeriodicThread thread_{"fleet-agent", [this] { return run_step(); }};
+};
+
+}  // namespace holdfast
