@@ -40,6 +40,12 @@ class LruCache {
  private:
   static constexpr std::size_t kEntryBytes = 128;
 
+  // Abseil falls back to the slower std::hash for a std::string_view.
+  struct KeyHash {
+    std::size_t operator()(std::string_view key) const {
+      return absl::HashOf(absl::string_view(key.data(), key.size()));
+    }
+  };
   struct CacheEntry {
     std::string key;
     T value;
@@ -56,7 +62,7 @@ class LruCache {
   std::size_t capacity_bytes_;
   std::size_t size_bytes_ = 0;
   std::list<CacheEntry> entries_;  // The most recently used is first.
-  absl::flat_hash_map<std::string_view, Position> positions_;
+  absl::flat_hash_map<std::string_view, Position, KeyHash> positions_;
 };
 
 }  // namespace holdfast::sql

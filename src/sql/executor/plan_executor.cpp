@@ -97,6 +97,7 @@ std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosi
     ++row_count;
     if (plan_->columns && !write_output_row(sink) && can_pause) {
       position_.tree_id = get_scanned_tree(*plan_->resumable_scan);
+      position_.last_key = current_key_;
       *position = position_;
       break;
     }

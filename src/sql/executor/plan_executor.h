@@ -73,9 +73,11 @@ class PlanExecutor final : private SubqueryEvaluator {
   [[nodiscard]] CteBuffer& get_cte(std::uint32_t index) { return ctes_[index]; }
   [[nodiscard]] RowBuffer& get_work_table(std::uint32_t index) { return work_tables_[index]; }
 
-  // The scan and the LIMIT of a resumable plan read this when they start, if is_resuming(), and
-  // keep it up to date.
+  // The scan and the LIMIT of a resumable plan read this when they start, if is_resuming(). The
+  // LIMIT keeps it up to date.
   [[nodiscard]] ResumePosition& get_position() { return position_; }
+  // The key of the resumable scan's row. It must stay valid until that scan is advanced.
+  void set_current_key(std::string_view key) { current_key_ = key; }
   [[nodiscard]] bool is_resuming() const { return is_resuming_; }
 
  private:
@@ -92,6 +94,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   std::vector<RowBuffer> work_tables_;
   std::vector<std::unique_ptr<SubqueryRunner>> subqueries_;  // Each is built at its first use.
   ResumePosition position_;
+  std::string_view current_key_;
   bool is_resuming_ = false;
   std::vector<Value> output_row_;
   std::vector<const Value*> output_leaves_;  // Evaluator::find_leaf_value() of each output.

@@ -36,27 +36,47 @@ void RowFilter::add_conjunct(const Expression& conjunct, const TableDefinition& 
     return &slots_[column.slot] != left && &slots_[column.slot] != right;
   });
   const TypeId type = conjunct.argument_types[0];
-  comparisons_.push_back({.decoder = make_slot_decoder(table, operand_columns),
-                          .left = left,
-                          .right = right,
-                          .type = type,
-                          .is_byte_string = get_type_info(type).family == TypeFamily::kString,
-                          .mask = get_comparison_mask(conjunct.function->comparison_kind),
-                          .has_one_slot = (conjunct.arguments[0]->kind == ExpressionKind::kSlot) !=
-                                          (conjunct.arguments[1]->kind == ExpressionKind::kSlot)});
+  const TypeFamily family = get_type_info(type).family;
+  Comparison comparison{.decoder = make_slot_decoder(table, operand_columns),
+                        .left = left,
+                        .right = right,
+                        .type = type,
+                        .is_byte_string = family == TypeFamily::kString,
+                        .mask = get_comparison_mask(conjunct.function->comparison_kind)};
+  const bool is_left_slot = conjunct.arguments[0]->kind == ExpressionKind::kSlot;
+  if (conjunct.function->comparison_kind == ComparisonKind::kEqual &&
+      is_left_slot != (conjunct.arguments[1]->kind == ExpressionKind::kSlot)) {
+    comparison.column = &slots_[conjunct.arguments[is_left_slot ? 0 : 1]->index];
+    comparison.required_value = is_left_slot ? right : left;
+    comparison.can_compare_encodings =
+        comparison.decoder.has_targets() &&
+        (comparison.is_byte_string || family == TypeFamily::kInteger);
+  }
+  comparisons_.push_back(std::move(comparison));
   unloaded_columns.erase(operand_columns.begin(), operand_columns.end());
 }
 
-const Value* RowFilter::find_required_value(Slot slot) const {
-  for (const Comparison& comparison : comparisons_) {
-    if (!comparison.has_one_slot ||
-        comparison.mask != get_comparison_mask(ComparisonKind::kEqual)) {
-      continue;
+void RowFilter::bind_parameters() {
+  constexpr std::size_t kMaxEncodedOperandSize = 256;
+  for (Comparison& comparison : comparisons_) {
+    comparison.encoded_operand.clear();
+    if (comparison.can_compare_encodings && !comparison.required_value->is_null() &&
+        comparison.required_value->get_heap_size() <= kMaxEncodedOperandSize) {
+      comparison.decoder.append_target_encoding(comparison.encoded_operand,
+                                                *comparison.required_value);
     }
-    if (comparison.left == &slots_[slot]) return comparison.right;
-    if (comparison.right == &slots_[slot]) return comparison.left;
   }
-  return nullptr;
+}
+
+bool RowFilter::load_and_compare(const Comparison& comparison, std::string_view key,
+                                 std::string_view value, KnownKeyPrefix prefix) const {
+  comparison.decoder.decode_row(key, value, slots_, prefix);
+  return comparison.test_operands();
+}
+
+const Value* RowFilter::find_required_value(Slot slot) const {
+  const auto comparison = std::ranges::find(comparisons_, &slots_[slot], &Comparison::column);
+  return comparison == comparisons_.end() ? nullptr : comparison->required_value;
 }
 
 }  // namespace holdfast::sql

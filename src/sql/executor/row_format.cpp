@@ -62,6 +62,14 @@ RowDecoder::RowDecoder(const TableDefinition& table, std::span<const Target> tar
   }
 }
 
+void RowDecoder::append_target_encoding(std::string& output, const Value& value) const {
+  if (key_steps_.empty()) {
+    append_stored_value(output, value);
+  } else {
+    append_key_value(output, key_steps_.back().type, value);
+  }
+}
+
 RowFormat::RowFormat(const TableDefinition& table) : decoder_(make_full_decoder(table)) {
   for (const IndexKey& key : get_primary_keys(table)) {
     key_columns_.push_back(

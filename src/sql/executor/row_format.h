@@ -70,6 +70,29 @@ class RowDecoder {
     }
   }
 
+  [[nodiscard]] bool has_targets() const { return !key_steps_.empty() || !value_steps_.empty(); }
+  // The next two require exactly one target.
+  // Appends the bytes that store `value` in the target column.
+  void append_target_encoding(std::string& output, const Value& value) const;
+  // Returns the rest of `key` or `value` from the target column on, which is empty if the row ends
+  // before it.
+  [[nodiscard, gnu::always_inline]] std::string_view find_target(std::string_view key,
+                                                                 std::string_view value,
+                                                                 KnownKeyPrefix prefix) const {
+    if (key_steps_.empty()) {
+      for (auto count = value_steps_.front().skip_count; count > 0 && !value.empty(); --count) {
+        skip_stored_value(value);
+      }
+      return value;
+    }
+    if (prefix.column_count > first_target_step_index_) prefix = {};
+    key.remove_prefix(prefix.size);
+    for (std::uint32_t index = prefix.column_count; index < first_target_step_index_; ++index) {
+      skip_key_value(key, key_steps_[index].type);
+    }
+    return key;
+  }
+
  private:
   static constexpr std::uint32_t kSkipped = ~std::uint32_t{0};
 

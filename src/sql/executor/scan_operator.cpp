@@ -76,6 +76,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     resume_key_.reset();
     if (position_ != nullptr && executor_.is_resuming()) resume_key_ = position_->last_key;
     ranges_.start_ranges();
+    filter_.bind_parameters();
     key_suffix_.clear();
     // Without a hint the filter alone rejects the rows, so a large value is not worth encoding.
     if (last_key_value_ != nullptr && last_key_value_->get_heap_size() == 0) {
@@ -102,7 +103,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
  private:
-  bool find_next_row() {
+  [[gnu::always_inline]] bool find_next_row() {
     while (true) {
       while (scanner_) {
         const Entry* entry = is_secondary_ ? scanner_->read_next() : load_next_row();
@@ -126,7 +127,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
   // Precondition: `scanner_` reads the table's own tree.
-  const Entry* load_next_row() {
+  [[gnu::always_inline]] const Entry* load_next_row() {
     return scanner_->read_next(
         [this](std::string_view key, std::string_view value)
             __attribute__((always_inline)) { return filter_.load_row(key, value, key_prefix_); });
@@ -228,7 +229,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   // Precondition: the entry's row is loaded.
   [[gnu::always_inline]] bool accept_table_entry(const Entry& entry) {
-    if (position_ != nullptr) copy_key(entry.key, position_->last_key);
+    if (position_ != nullptr) executor_.set_current_key(entry.key);
     if (node_.target.key_slot || (node_.lock && !range_lock_)) copy_key(entry.key, row_key_);
     return accept_loaded_row();
   }
@@ -238,7 +239,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
   bool load_indexed_row(const Entry& entry) {
-    if (position_ != nullptr) position_->last_key = entry.key;
+    if (position_ != nullptr) executor_.set_current_key(entry.key);
     if (read_mode_ == ReadMode::kLatest) index_entry_key_ = entry.key;
     row_key_ = get_indexed_row_key(*node_.index, entry.key, entry.value);
     if (!node_.is_index_only) {
@@ -297,10 +298,10 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   const TableDefinition& table_;
   const TreeId tree_id_;
   const bool is_secondary_;
-  ResumePosition* const position_;  // Null unless this is the resumable scan.
+  const ResumePosition* const position_;  // Null unless this is the resumable scan.
   KeyRangeIterator ranges_;
   const std::vector<std::optional<Slot>> index_key_slots_;
-  const RowFilter filter_;
+  RowFilter filter_;
   const Value* const last_key_value_;  // See find_last_key_value().
   std::string key_suffix_;             // Its key encoding, or empty.
   RowDecoder latest_row_decoder_;

@@ -172,6 +172,30 @@ TEST_F(SqlProcessorTest, SortsManyRowsStablyByShortAndLongKeys) {
   }
 }
 
+TEST_F(SqlProcessorTest, AnEqualityFilterAgreesWithTheEvaluatedComparison) {
+  run_sql(R"(CREATE TABLE u (a text, b int, c int8, d text, PRIMARY KEY (a, b));
+             INSERT INTO u SELECT repeat('k', i % 12), i / 12 * 70 - 140, nullif(i % 7 * 100 - 200, 400),
+               nullif(repeat('v', i % 11) || i % 2, '0') FROM generate_series(0, 239) i;
+             ALTER TABLE u ADD e int DEFAULT 300;
+             UPDATE u SET e = b WHERE c = 0)");
+  const auto check_equality = [&](std::string_view column, const std::string& operand) {
+    const std::string condition = fmt::format("{} = {}", column, operand);
+    EXPECT_EQ(run_sql("SELECT * FROM u WHERE " + condition + " ORDER BY a, b"),
+              run_sql("SELECT * FROM u WHERE (" + condition + ") IS TRUE ORDER BY a, b"))
+        << condition;
+  };
+  for (const std::string_view column : {"b", "c", "e"}) {
+    for (int number = -200; number <= 420; number += 10) {
+      check_equality(column, std::to_string(number));
+    }
+    check_equality(column, "NULL");
+  }
+  for (std::size_t size = 0; size < 12; ++size) {
+    check_equality("d", fmt::format("'{}1'", std::string(size, 'v')));
+    check_equality("d", fmt::format("'x{}0'", std::string(size, 'v')));
+  }
+}
+
 TEST_F(SqlProcessorTest, JoinsTablesThatAreLargeEnoughForPrefetching) {
   run_sql(R"(CREATE TABLE orders (id int PRIMARY KEY, owner int, code text UNIQUE, next_id int);
              CREATE INDEX ON orders (owner);
