@@ -270,8 +270,7 @@ void DataAccess::account_for_record(std::size_t size) {
   } else if (!is_first_record) {
     return;
   }
-  const Transaction* transaction = manager_.versions.get_table().find_transaction(session_id_);
-  const std::size_t memory_size = (transaction == nullptr ? 0 : transaction->get_memory_size()) +
+  const std::size_t memory_size = manager_.versions.get_table().get_session_memory_size(session_id_) +
                                   manager_.locks.get_memory_size(session_id_);
   if (memory_size > manager_.transaction_memory_limit) {
     throw SqlException(

@@ -41,7 +41,7 @@ void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_
   if (write_set->has_written_system_tree(kCatalogTree)) ++catalog_writer_count_;
   if (write_set->state == WriteState::kRolledBack) return;
   if (write_set->state == WriteState::kReserved) {
-    reserved_write_sets_[write_set->session_id].push_back(write_set);
+    add_to_reservation(write_set);
     return;
   }
   if (write_set->state == WriteState::kPublished) {
@@ -64,7 +64,7 @@ void TransactionTable::reserve_write_sets(SessionId session_id, WriteId first_wr
     HOLDFAST_CHECK(!transaction.is_committing());
     WriteSetList& write_sets = transaction.write_sets;
     write_sets.back()->state = WriteState::kReserved;
-    reserved_write_sets_[session_id].push_back(std::move(write_sets.back()));
+    add_to_reservation(std::move(write_sets.back()));
     write_sets.pop_back();
     if (write_sets.empty()) {
       transactions_.erase_value(session_id);
@@ -75,10 +75,16 @@ void TransactionTable::reserve_write_sets(SessionId session_id, WriteId first_wr
   }
 }
 
+void TransactionTable::add_to_reservation(std::shared_ptr<WriteSet> write_set) {
+  Reservation& reservation = reservations_[write_set->session_id];
+  reservation.memory_size += write_set->get_memory_size();
+  reservation.write_sets.push_back(std::move(write_set));
+}
+
 WriteSetList TransactionTable::roll_back_write_sets(SessionId session_id, WriteId first_write_id) {
   reserve_write_sets(session_id, first_write_id);
-  WriteSetList write_sets = std::move(reserved_write_sets_.at(session_id));
-  reserved_write_sets_.erase(session_id);
+  WriteSetList write_sets = std::move(reservations_.at(session_id).write_sets);
+  reservations_.erase(session_id);
   for (const auto& write_set : write_sets) write_set->state = WriteState::kRolledBack;
   return write_sets;
 }
@@ -91,7 +97,7 @@ bool TransactionTable::has_open_writes(SessionId session_id, WriteId first_write
 std::set<SessionId> TransactionTable::list_writing_sessions() const {
   const std::vector<SessionId> open_ids = transactions_.list_ids();
   std::set<SessionId> session_ids(open_ids.begin(), open_ids.end());
-  for (const auto& [session_id, write_sets] : reserved_write_sets_) session_ids.insert(session_id);
+  for (const auto& [session_id, reservation] : reservations_) session_ids.insert(session_id);
   return session_ids;
 }
 
@@ -151,6 +157,13 @@ void TransactionTable::remember_write(WriteSet& write_set, const UndoRecord& rec
   memory_size_ -= write_set.get_memory_size();
   write_set.remember_write(record);
   memory_size_ += write_set.get_memory_size();
+}
+
+std::size_t TransactionTable::get_session_memory_size(SessionId session_id) const {
+  const Transaction* transaction = find_transaction(session_id);
+  const auto reservation = reservations_.find(session_id);
+  return (transaction == nullptr ? 0 : transaction->get_memory_size()) +
+         (reservation == reservations_.end() ? 0 : reservation->second.memory_size);
 }
 
 void TransactionTable::mark_system_tree(WriteSet& write_set, TreeId tree_id) {

@@ -70,6 +70,8 @@ class TransactionTable {
   void remember_write(WriteSet& write_set, const UndoRecord& record);
   // Of all write sets, including published ones that a snapshot still needs.
   [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
+  // Of the session's unpublished write sets, including reserved ones.
+  [[nodiscard]] std::size_t get_session_memory_size(SessionId session_id) const;
 
   void mark_system_tree(WriteSet& write_set, TreeId tree_id);
   [[nodiscard]] std::optional<std::uint64_t> get_stable_catalog_version() const {
@@ -80,7 +82,7 @@ class TransactionTable {
   [[nodiscard]] std::optional<Lsn> get_oldest_published_commit() const;
   [[nodiscard]] bool has_open_writes(SessionId session_id, WriteId first_write_id) const;
   [[nodiscard]] bool has_reserved_writes(SessionId session_id) const {
-    return reserved_write_sets_.contains(session_id);
+    return reservations_.contains(session_id);
   }
   // Returns the sessions that have a transaction or reserved write sets.
   [[nodiscard]] std::set<SessionId> list_writing_sessions() const;
@@ -91,13 +93,19 @@ class TransactionTable {
  private:
   static constexpr WriteId kNoWriteId{~std::uint64_t{0}};
 
+  struct Reservation {
+    WriteSetList write_sets;
+    std::size_t memory_size = 0;
+  };
+
   [[nodiscard]] Transaction& get_transaction(SessionId session_id);
+  void add_to_reservation(std::shared_ptr<WriteSet> write_set);
   void set_state(Transaction& transaction, WriteState state, Lsn commit_lsn);
 
   absl::btree_map<WriteId, std::shared_ptr<WriteSet>> write_sets_;
   WriteId oldest_write_id_ = kNoWriteId;
   SessionMap<Transaction> transactions_;
-  absl::btree_map<SessionId, WriteSetList> reserved_write_sets_;
+  absl::btree_map<SessionId, Reservation> reservations_;
   std::deque<std::pair<Lsn, SessionId>> pending_commits_;       // In log order.
   std::deque<std::shared_ptr<WriteSet>> published_write_sets_;  // In commit order.
   std::size_t memory_size_ = 0;

@@ -202,6 +202,24 @@ TEST_F(DataAccessTest, RollsBackABulkInsertThatHasNoUndoRecords) {
   });
 }
 
+TEST_F(DataAccessTest, CountsReservedWritesTowardTheTransactionMemoryLimit) {
+  const auto write_row = [&] {
+    start_statement(kFirst).put_entry(kTree, "a", std::string(100'000, 'v'));
+  };
+  run_task([&] {
+    write_row();
+    commit_transaction(kFirst);
+    primary->manager->transaction_memory_limit = 250'000;
+    for (int count = 0; count < 3; ++count) {
+      write_row();
+      get_versions().reserve_writes(kFirst, WriteId{});
+    }
+    EXPECT_THROW(write_row(), SqlException);
+    primary->manager->roll_back_transaction(kFirst);
+    EXPECT_NO_THROW(write_row());
+  });
+}
+
 // Writers with savepoints, old snapshots and a restarting follower, against maps of the rows.
 TEST_F(DataAccessTest, MatchesAModelUnderRandomOperations) {
   constexpr std::uint32_t kWriterCount = 3;
