@@ -41,15 +41,10 @@ void Session::close_portals_if(const std::function<bool(const Portal&)>& should_
 
 void Session::settle_advisory_locks(LockTable& locks) {
   if (!std::exchange(has_unsettled_advisory_locks, false)) return;
-  const SessionLocks* held_locks = locks.get_state().find_session(id);
-  if (held_locks == nullptr) return;
-  for (const std::string& bytes : std::set(held_locks->session_requests)) {
-    const auto lock = decode_value<LockRequest>(bytes);
-    if (advisory_lock_counts.find(std::pair(std::string(lock.target.begin), lock.mode)) ==
-        nullptr) {
-      locks.release_session_lock(id, lock);
-    }
-  }
+  locks.release_advisory_locks_if(id, [this](const LockRequest& lock) {
+    return advisory_lock_counts.find(std::pair(std::string(lock.target.begin), lock.mode)) ==
+           nullptr;
+  });
 }
 
 void Session::drop_primary_state() {

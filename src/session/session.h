@@ -44,7 +44,7 @@ struct Session : SessionState {
   // Has no effect if there is no such portal.
   void close_portal(std::string_view name);
   void close_portals_if(const std::function<bool(const Portal&)>& should_close);
-  // Releases the session-scope locks whose count is zero, including any that an unfinished step
+  // Releases the advisory locks whose count is zero, including any that an unfinished step
   // took on an earlier primary.
   void settle_advisory_locks(LockTable& locks);
   // Throws 54000 if `count` of `description`, such as "savepoints", leaves no room for another, and

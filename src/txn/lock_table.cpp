@@ -34,46 +34,69 @@ LockResult LockTable::acquire_lock(SessionId session_id, const LockRequest& requ
                                    WaitPolicy policy, Signal& grant_signal) {
   if (state_.is_held(session_id, request)) return LockResult::kGranted;
 
-  const Waiter* inherited_waiter = state_.find_waiter(session_id);
-  if (inherited_waiter == nullptr || inherited_waiter->request != request) {
+  if (!is_queued(session_id, request)) {
     if (!is_contended(session_id, request)) {
       emit_record({session_id, GrantRecord{request}});
       return LockResult::kGranted;
     }
-    const bool must_wait =
-        state_.find_session(session_id) == nullptr ||
-        state_.find_conflicting_holders(session_id, request, [](SessionId) { return true; });
-    // Otherwise only queued requests are in the way, and they may be waiting for this session.
-    if (policy == WaitPolicy::kNoWait && (must_wait || inherited_waiter != nullptr)) {
+    if (policy == WaitPolicy::kNoWait && !can_pass_queue(session_id, request)) {
       return LockResult::kUnavailable;
     }
-    // A repeated statement may need another mode for the key that it queued for.
-    const Ticket ticket =
-        inherited_waiter != nullptr && is_same_key(inherited_waiter->request, request)
-            ? inherited_waiter->ticket
-            : state_.get_next_ticket();
-    const LockRecord record{session_id, EnqueueRecord{request, ticket}};
-    inherited_waiter != nullptr ? emit_removal(record) : emit_record(record);
-    if (const auto& turn = state_.find_session(session_id)->turn_request;
-        turn && request.space != kTransactionLockSpace &&
-        !is_same_key(decode_value<LockRequest>(*turn), request)) {
-      release_turn(session_id);
-    }
+    enqueue_request(session_id, request);
   }
-
-  state_.find_waiter(session_id)->grant_signal = &grant_signal;
-  reconsider_waiter(session_id);
-  resolve_cycles(session_id);
-  if (state_.find_waiter(session_id) == nullptr) return LockResult::kGranted;
+  if (activate_waiter(session_id, grant_signal)) return LockResult::kGranted;
   if (policy == WaitPolicy::kWait) return LockResult::kQueued;
   cancel_wait(session_id);
   return LockResult::kUnavailable;
 }
 
+bool LockTable::is_queued(SessionId session_id, const LockRequest& request) const {
+  const Waiter* waiter = state_.find_waiter(session_id);
+  return waiter != nullptr && waiter->request == request;
+}
+
+bool LockTable::has_conflicting_holder(SessionId session_id, const LockRequest& request) const {
+  return state_.find_conflicting_holders(session_id, request, [](SessionId) { return true; });
+}
+
 bool LockTable::is_contended(SessionId session_id, const LockRequest& request) const {
-  return state_.find_conflicting_holders(session_id, request, [](SessionId) { return true; }) ||
+  return has_conflicting_holder(session_id, request) ||
          state_.find_conflicting_waiters(session_id, request,
                                          [](SessionId, Ticket) { return true; });
+}
+
+bool LockTable::can_pass_queue(SessionId session_id, const LockRequest& request) const {
+  const SessionLocks* locks = state_.find_session(session_id);
+  return locks != nullptr && !locks->waiter && !has_conflicting_holder(session_id, request);
+}
+
+void LockTable::enqueue_request(SessionId session_id, const LockRequest& request) {
+  const Waiter* inherited_waiter = state_.find_waiter(session_id);
+  if (inherited_waiter == nullptr) {
+    emit_record({session_id, EnqueueRecord{request, state_.get_next_ticket()}});
+    return;
+  }
+  // A repeated statement may need another mode for the key that it queued for.
+  const Ticket ticket = is_same_key(inherited_waiter->request, request) ? inherited_waiter->ticket
+                                                                        : state_.get_next_ticket();
+  emit_removal({session_id, EnqueueRecord{request, ticket}});
+}
+
+bool LockTable::activate_waiter(SessionId session_id, Signal& grant_signal) {
+  state_.find_waiter(session_id)->grant_signal = &grant_signal;
+  reconsider_waiter(session_id);
+  release_unrelated_turn(session_id);
+  resolve_cycles(session_id);
+  return state_.find_waiter(session_id) == nullptr;
+}
+
+void LockTable::release_unrelated_turn(SessionId session_id) {
+  const SessionLocks& locks = *state_.find_session(session_id);
+  // The holder of a turn waits for the key's writer in kTransactionLockSpace.
+  if (locks.waiter && locks.turn_request && locks.waiter->request.space != kTransactionLockSpace &&
+      !is_same_key(decode_value<LockRequest>(*locks.turn_request), locks.waiter->request)) {
+    release_turn(session_id);
+  }
 }
 
 void LockTable::grant_implicit_lock(SessionId writer_id, TreeId tree_id, std::string_view key) {
@@ -143,7 +166,7 @@ void LockTable::release_turn(SessionId session_id) {
   const SessionLocks* locks = state_.find_session(session_id);
   if (locks == nullptr || !locks->turn_request) return;
   const std::string bytes = *locks->turn_request;
-  release_session_lock(session_id, decode_value<LockRequest>(bytes));
+  emit_removal({session_id, ReleaseSessionLockRecord{decode_value<LockRequest>(bytes)}});
 }
 
 void LockTable::release_transaction_locks(SessionId session_id, SavepointNumber first_number) {
@@ -154,19 +177,23 @@ void LockTable::release_transaction_locks(SessionId session_id, SavepointNumber 
   }
 }
 
-void LockTable::release_session_lock(SessionId session_id, const LockRequest& request) {
-  if (state_.is_held(session_id, request)) {
-    emit_removal({session_id, ReleaseSessionLockRecord{request}});
+void LockTable::release_advisory_locks_if(
+    SessionId session_id, absl::FunctionRef<bool(const LockRequest&)> should_release) {
+  const SessionLocks* locks = state_.find_session(session_id);
+  if (locks == nullptr) return;
+  for (const std::string& bytes : std::set(locks->session_requests)) {
+    const auto request = decode_value<LockRequest>(bytes);
+    if (request.space == kAdvisoryLockSpace && should_release(request)) {
+      emit_removal({session_id, ReleaseSessionLockRecord{request}});
+    }
   }
 }
 
 void LockTable::release_all_locks(SessionId session_id) {
   cancel_wait(session_id);
   release_transaction_locks(session_id);
-  while (const SessionLocks* locks = state_.find_session(session_id)) {
-    const std::string bytes = *locks->session_requests.begin();
-    release_session_lock(session_id, decode_value<LockRequest>(bytes));
-  }
+  release_turn(session_id);
+  release_advisory_locks_if(session_id, [](const LockRequest&) { return true; });
 }
 
 void LockTable::wake_waiters(SessionId session_id, TreeId space) {

@@ -17,7 +17,10 @@ enum class LockResult { kGranted, kQueued, kUnavailable };
 //
 // A *turn* is a session-scope lock on a key of a tree. A statement queues for it to get its
 // position among all waiters for that key before it knows which lock it will need, if any. A
-// session has at most one, and loses it when its step ends or when it queues for another key.
+// session has at most one, and loses it when its step ends or when it waits for another key.
+//
+// A waiter is *inactive* until its statement calls acquire_lock() for it on this node, as after a
+// takeover. It holds its position in the queue, but no search for a deadlock has started from it.
 //
 // No function suspends.
 class LockTable {
@@ -43,7 +46,9 @@ class LockTable {
   void cancel_wait(SessionId session_id);
   void release_turn(SessionId session_id);
   void release_transaction_locks(SessionId session_id, SavepointNumber first_number = {});
-  void release_session_lock(SessionId session_id, const LockRequest& request);
+  // Applies to the advisory locks in session scope.
+  void release_advisory_locks_if(SessionId session_id,
+                                 absl::FunctionRef<bool(const LockRequest&)> should_release);
   void release_all_locks(SessionId session_id);
 
   // Ends, without a grant, the waits for the locks of `session_id` in `space`.
@@ -58,6 +63,16 @@ class LockTable {
   [[nodiscard]] const LockState& get_state() const { return state_; }
 
  private:
+  [[nodiscard]] bool is_queued(SessionId session_id, const LockRequest& request) const;
+  [[nodiscard]] bool has_conflicting_holder(SessionId session_id, const LockRequest& request) const;
+  // Returns whether only waiters block `request`, which may themselves wait for `session_id`.
+  [[nodiscard]] bool can_pass_queue(SessionId session_id, const LockRequest& request) const;
+  // Adds an inactive waiter, which replaces the session's inherited one.
+  void enqueue_request(SessionId session_id, const LockRequest& request);
+  // Returns whether the request is granted at once. Throws 40P01.
+  bool activate_waiter(SessionId session_id, Signal& grant_signal);
+  // Releases the session's turn if the session waits for another key.
+  void release_unrelated_turn(SessionId session_id);
   void emit_record(const LockRecord& record);
   void emit_removal(const LockRecord& record);
   // Returns those of `dependent_ids` that are still attached to `blocker_id`, in queue order.
