@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/background_job.h"
 #include "common/overloaded.h"
 #include "txn/system_trees.h"
 
@@ -9,6 +10,9 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxImmediateReleaseCount = 64;
+constexpr std::size_t kMinLargeGroupLockCount = 4096;
+// Every search visits each private index, so further groups use the shared one.
+constexpr std::size_t kMaxLargeGroupCount = 8;
 constexpr std::size_t kMaxRequestOverhead = 24;
 constexpr std::size_t kIndexBytesPerLock = 36;
 
@@ -69,20 +73,31 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
           !savepoint_numbers_by_generation_.try_emplace(last_generation_, request.savepoint_number)
                .second);
       group.owner = {session_id, last_generation_};
-    } else if (index_.find_covering_locks(session_id, request, 1U << to_integer(request.mode),
+    } else if (find_covering_locks(session_id, request, 1U << to_integer(request.mode),
                                           [&](LockOwner owner) { return owner == group.owner; })) {
       return;
     }
     const std::size_t old_memory_size = get_memory_size(group);
-    const auto ordinal = static_cast<std::uint32_t>(group.requests.get_record_count());
-    const std::string_view bytes = group.requests.append_record(
-        request, request.target.begin.size() + request.target.end.size() + kMaxRequestOverhead);
-    index_.insert_lock(group.owner, decode_value<LockRequest>(bytes), ordinal);
+    insert_group_lock(group, request);
     const std::size_t added_size = get_memory_size(group) - old_memory_size;
     locks.transaction_memory_size += added_size;
     total_memory_size_ += added_size;
   }
   ++lock_count_;
+}
+
+void LockState::insert_group_lock(LockGroup& group, const LockRequest& request) {
+  const auto ordinal = static_cast<std::uint32_t>(group.requests.get_record_count());
+  if (ordinal >= kMinLargeGroupLockCount && !group.private_index &&
+      large_groups_.size() < kMaxLargeGroupCount) {
+    group.private_index = std::make_unique<LockIndex>();
+    large_groups_.push_back(&group);
+  }
+  if (!group.private_index) ++group.shared_lock_count;
+  const std::string_view bytes = group.requests.append_record(
+      request, request.target.begin.size() + request.target.end.size() + kMaxRequestOverhead);
+  LockIndex& index = group.private_index ? *group.private_index : index_;
+  index.insert_lock(group.owner, decode_value<LockRequest>(bytes), ordinal);
 }
 
 void LockState::apply_enqueue(SessionId session_id, SessionLocks& locks,
@@ -115,6 +130,7 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
        entry = groups.erase(entry)) {
     LockGroup& group = entry->second;
     savepoint_numbers_by_generation_.erase(group.owner.generation);
+    if (group.private_index) std::erase(large_groups_, &group);
     locks.transaction_memory_size -= get_memory_size(group);
     total_memory_size_ -= get_memory_size(group);
     released_count += group.requests.get_record_count();
@@ -141,9 +157,8 @@ void LockState::apply_session_release(SessionId session_id, SessionLocks& locks,
 
 void LockState::erase_from_index(const LockGroup& group, absl::FunctionRef<void()> after_each) {
   RecordLog<LockRequest>::Cursor cursor;
-  for (std::uint32_t ordinal = 0; const auto request = group.requests.read_record(cursor);
-       ++ordinal) {
-    index_.erase_lock(group.owner, *request, ordinal);
+  for (std::uint32_t ordinal = 0; ordinal < group.shared_lock_count; ++ordinal) {
+    index_.erase_lock(group.owner, *group.requests.read_record(cursor), ordinal);
     after_each();
   }
 }
@@ -151,7 +166,9 @@ void LockState::erase_from_index(const LockGroup& group, absl::FunctionRef<void(
 void LockState::free_released_locks() {
   while (true) {
     released_.wait_until([this] { return !released_locks_.empty(); });
-    erase_from_index(released_locks_.front(), [this] { scheduler_.yield_if_due(); });
+    LockGroup& group = released_locks_.front();
+    erase_from_index(group, [this] { scheduler_.yield_if_due(); });
+    if (group.private_index) destroy_in_background(scheduler_.get_loop(), std::move(group));
     released_locks_.pop_front();
   }
 }
@@ -160,6 +177,7 @@ void LockState::clear_locks() {
   if (sessions_.empty() && released_locks_.empty()) return;
   cleanup_task_ = scheduler_.start_task([this] { free_released_locks(); });
   index_ = {};
+  large_groups_.clear();
   sessions_.clear();
   savepoint_numbers_by_generation_.clear();
   released_locks_.clear();
@@ -196,7 +214,7 @@ bool LockState::is_held(SessionId session_id, const LockRequest& request) const 
   if (request.scope == LockScope::kSession) {
     return locks->session_requests.contains(encode_value(request));
   }
-  return index_.find_covering_locks(
+  return find_covering_locks(
       session_id, request, kCoveringModeMasks[to_integer(request.mode)], [&](LockOwner owner) {
         const auto entry = savepoint_numbers_by_generation_.find(owner.generation);
         return entry != savepoint_numbers_by_generation_.end() &&
@@ -204,8 +222,24 @@ bool LockState::is_held(SessionId session_id, const LockRequest& request) const 
       });
 }
 
+bool LockState::find_covering_locks(SessionId session_id, const LockRequest& request,
+                                    unsigned mode_mask, LockIndex::HolderVisitor visit) const {
+  return index_.find_covering_locks(session_id, request, mode_mask, visit) ||
+         std::ranges::any_of(large_groups_, [&](const LockGroup* group) {
+           return group->owner.session_id == session_id &&
+                  group->private_index->find_covering_locks(session_id, request, mode_mask, visit);
+         });
+}
+
 bool LockState::find_conflicting_holders(SessionId session_id, const LockRequest& request,
                                          absl::FunctionRef<bool(SessionId)> visit) const {
+  for (const LockGroup* group : large_groups_) {
+    if (group->owner.session_id != session_id &&
+        group->private_index->find_conflicting_holders(request, [](LockOwner) { return true; }) &&
+        visit(group->owner.session_id)) {
+      return true;
+    }
+  }
   return index_.find_conflicting_holders(request, [&](LockOwner owner) {
     return owner.session_id != session_id && !is_released(owner) && visit(owner.session_id);
   });

@@ -33,6 +33,9 @@ struct Waiter {
 struct LockGroup {
   LockOwner owner{};
   RecordLog<LockRequest> requests;
+  // This many of the first requests are in the shared index, and the rest in `private_index`.
+  std::uint32_t shared_lock_count = 0;
+  std::unique_ptr<LockIndex> private_index;
 };
 
 struct SessionLocks {
@@ -50,7 +53,10 @@ struct SessionLocks {
 };
 
 // Who holds and who waits for what. It changes only by applying lock records and decides nothing.
-// Releasing a group of locks takes constant time; a background task frees large sets.
+//
+// Releasing a group of locks takes constant time: a background task removes its entries from the
+// shared index. A large group has an index of its own, so that no search for a range walks over
+// millions of locks that are released or that belong to the searching session.
 class LockState {
  public:
   explicit LockState(Scheduler& scheduler);
@@ -88,6 +94,10 @@ class LockState {
 
  private:
   [[nodiscard]] bool is_released(LockOwner owner) const;
+  // Like LockIndex::find_covering_locks(), for all indexes.
+  bool find_covering_locks(SessionId session_id, const LockRequest& request, unsigned mode_mask,
+                           LockIndex::HolderVisitor visit) const;
+  void insert_group_lock(LockGroup& group, const LockRequest& request);
   void apply_grant(SessionId session_id, SessionLocks& locks, const LockRequest& request);
   void apply_enqueue(SessionId session_id, SessionLocks& locks, const EnqueueRecord& record);
   void apply_dequeue(SessionLocks& locks);
@@ -98,6 +108,7 @@ class LockState {
 
   Scheduler& scheduler_;
   LockIndex index_;
+  std::vector<const LockGroup*> large_groups_;  // Held, and with a private index.
   absl::flat_hash_map<SessionId, std::unique_ptr<SessionLocks>> sessions_;
   // The generations of the groups that are held.
   absl::flat_hash_map<std::uint32_t, SavepointNumber> savepoint_numbers_by_generation_;

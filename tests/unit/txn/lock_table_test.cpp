@@ -129,6 +129,42 @@ TEST_F(LockTableTest, ReleasesManyLocksAtOnce) {
   EXPECT_EQ(acquire_lock(3, kShared, make_key("5")), kQueued);
 }
 
+// There are more transactions than private indexes, and each has locks in the shared index too.
+TEST_F(LockTableTest, FindsAndReleasesTheLocksOfLargeTransactions) {
+  constexpr std::uint32_t kHolderCount = 10;
+  constexpr std::uint32_t kProbeSession = kHolderCount + 1;
+  constexpr int kLockCount = 5000;
+  const auto format_key = [](std::uint32_t session, int index) {
+    return std::to_string(index) + "/" + std::to_string(session);
+  };
+  const auto acquire_all = [&] {
+    for (std::uint32_t session = 1; session <= kHolderCount; ++session) {
+      for (int index = 0; index < kLockCount; ++index) {
+        ASSERT_EQ(acquire_lock(session, kExclusive, make_key(format_key(session, index))), kGranted);
+      }
+    }
+  };
+  acquire_all();
+  acquire_all();
+  EXPECT_EQ(table->get_state().get_lock_count(), kHolderCount * kLockCount);
+
+  for (std::uint32_t session = 1; session <= kHolderCount; ++session) {
+    for (const int index : {0, kLockCount - 1}) {
+      EXPECT_EQ(acquire_lock(kProbeSession, kShared, make_key(format_key(session, index)),
+                             WaitPolicy::kNoWait),
+                LockResult::kUnavailable);
+    }
+  }
+  EXPECT_EQ(acquire_lock(kProbeSession, kShared, make_range("4999/", "49990")), kQueued);
+  for (std::uint32_t session = 1; session <= kHolderCount; ++session) {
+    EXPECT_EQ(table->find_blockers(SessionId{kProbeSession}).size(), kHolderCount + 1 - session);
+    release_locks(session);
+  }
+  EXPECT_EQ(table->get_state().get_waiter_count(), 0U);
+  loop.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(acquire_lock(kProbeSession, kExclusive, make_range("0", "a")), kGranted);
+}
+
 TEST_F(LockTableTest, ReleasesBySavepointNumberOnANodeThatJoinedByImage) {
   const auto acquire_numbered = [&](std::string_view key, std::uint64_t number) {
     return table->acquire_lock(
