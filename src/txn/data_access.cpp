@@ -31,6 +31,12 @@ LockRequest make_transaction_lock(const std::string& encoded_id, LockMode mode) 
   return {kTransactionLockSpace, mode, LockScope::kTransaction, LockTarget::make_key(encoded_id)};
 }
 
+LockRequest make_writer_lock(const WriteSet& write_set, TreeId tree_id, std::string_view key,
+                             LockMode mode) {
+  return {tree_id, mode, LockScope::kTransaction, LockTarget::make_key(key),
+          write_set.savepoint_number};
+}
+
 }  // namespace
 
 DataAccess::DataAccess(TransactionManager& manager, SessionId session_id, Interrupts& interrupts,
@@ -159,7 +165,7 @@ bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view ke
 
 WriteId DataAccess::get_current_write_id() {
   if (current_write_id_) return *current_write_id_;
-  const WriteSet& write_set = manager_.versions.open_write_set(session_id_);
+  const WriteSet& write_set = manager_.versions.open_write_set(session_id_, savepoint_number_);
   current_write_id_ = write_set.id;
   if (write_set.id == write_set.transaction_id) {
     acquire_lock(make_transaction_lock(encode_value(write_set.id), LockMode::kExclusive),
@@ -185,7 +191,8 @@ void DataAccess::wait_for_writer(TreeId tree_id, std::string_view key, const Wri
     wait_for_transaction(write_set.transaction_id, ReadMode::kCurrent);
     return;
   }
-  locks.grant_implicit_lock(write_set.session_id, tree_id, key);
+  locks.grant_implicit_lock(write_set.session_id,
+                            make_writer_lock(write_set, tree_id, key, LockMode::kForNoKeyUpdate));
   locks.release_turn(session_id_);
   acquire_lock(turn, WaitPolicy::kWait);
 }
@@ -230,13 +237,63 @@ bool DataAccess::lock_key(TreeId space, std::string_view key, LockMode mode, Wai
   return acquire_lock(request, policy);
 }
 
+bool DataAccess::lock_entry(TreeId tree_id, std::string_view key, LockMode mode,
+                            WaitPolicy policy) {
+  const LockRequest request{tree_id, mode, LockScope::kTransaction, LockTarget::make_key(key),
+                            savepoint_number_};
+  if (key.size() <= kMaxKeySize && can_meet_implicit_locks(request, policy)) {
+    TreeCursor cursor(manager_.versions.get_pages(), tree_id);
+    std::set<SessionId> writer_ids;
+    if (cursor.seek_exact(key)) make_lock_explicit(tree_id, cursor, writer_ids);
+  }
+  return lock_key(tree_id, key, mode, policy);
+}
+
 bool DataAccess::lock_range(TreeId space, const KeyRange& range, LockMode mode, WaitPolicy policy) {
   LockTarget target = LockTarget::make_range(range);
   target.begin = truncate_bound(target.begin);
   target.end = truncate_bound(target.end);
   if (!target.extends_to(target.begin)) return true;
   account_for_record(target.begin.size() + target.end.size());
-  return acquire_lock({space, mode, LockScope::kTransaction, target, savepoint_number_}, policy);
+  const LockRequest request{space, mode, LockScope::kTransaction, target, savepoint_number_};
+  if (can_meet_implicit_locks(request, policy)) {
+    // The search suspends, so writes behind it must queue, which gives them explicit locks.
+    manager_.locks.reserve_queue_position(session_id_, request);
+    TreeCursor cursor(manager_.versions.get_pages(), space);
+    std::set<SessionId> writer_ids;
+    for (bool has_entry = cursor.seek_at_or_after(target.begin);
+         has_entry && target.extends_to(cursor.get_key()); has_entry = cursor.move_next()) {
+      make_lock_explicit(space, cursor, writer_ids);
+      check_interrupts();
+    }
+  }
+  return acquire_lock(request, policy);
+}
+
+// A reader that held its lock while it waited for a writer would deadlock with that writer's next
+// request in the target. A kNoWait reader fails instead of waiting.
+bool DataAccess::can_meet_implicit_locks(const LockRequest& request, WaitPolicy policy) const {
+  return policy == WaitPolicy::kWait &&
+         manager_.versions.get_table().may_have_implicit_locks(request.space, session_id_) &&
+         !manager_.locks.get_state().is_held(session_id_, request);
+}
+
+// Gives the writer of the entry at `cursor`, if any, an explicit lock on it. One for each writer
+// makes a request wait, so `writer_ids` collects those that have one.
+void DataAccess::make_lock_explicit(TreeId tree_id, const TreeCursor& cursor,
+                                    std::set<SessionId>& writer_ids) {
+  Entry entry{.key = cursor.get_key()};
+  const WriteSet* write_set =
+      resolve_version(tree_id, cursor.get_value(), ReadMode::kLocking, entry).blocking_write_set;
+  if (write_set == nullptr || writer_ids.contains(write_set->session_id)) return;
+  const bool is_insert =
+      resolve_version(tree_id, cursor.get_value(), ReadMode::kLatest, entry).kind ==
+      Resolution::Kind::kAbsent;
+  const LockMode mode = is_insert ? LockMode::kForUpdate : LockMode::kForNoKeyUpdate;
+  if (manager_.locks.grant_implicit_lock(write_set->session_id,
+                                         make_writer_lock(*write_set, tree_id, entry.key, mode))) {
+    writer_ids.insert(write_set->session_id);
+  }
 }
 
 bool DataAccess::acquire_lock(const LockRequest& request, WaitPolicy policy) {
@@ -270,8 +327,9 @@ void DataAccess::account_for_record(std::size_t size) {
   } else if (!is_first_record) {
     return;
   }
-  const std::size_t memory_size = manager_.versions.get_table().get_session_memory_size(session_id_) +
-                                  manager_.locks.get_memory_size(session_id_);
+  const std::size_t memory_size =
+      manager_.versions.get_table().get_session_memory_size(session_id_) +
+      manager_.locks.get_memory_size(session_id_);
   if (memory_size > manager_.transaction_memory_limit) {
     throw SqlException(
         {.sqlstate = sqlstate::kOutOfMemory,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -83,6 +84,10 @@ class DataAccess {
   // The lock functions return false only with kNoWait. `space` is a tree or a lock space.
   bool lock_key(TreeId space, std::string_view key, LockMode mode,
                 WaitPolicy policy = WaitPolicy::kWait, LockScope scope = LockScope::kTransaction);
+  // These two precede a kLocking read. They are granted only after the transactions that have
+  // written an entry in the target have ended, and let those pass in the meantime.
+  bool lock_entry(TreeId tree_id, std::string_view key, LockMode mode,
+                  WaitPolicy policy = WaitPolicy::kWait);
   bool lock_range(TreeId space, const KeyRange& range, LockMode mode,
                   WaitPolicy policy = WaitPolicy::kWait);
   // Replaces the snapshot with the latest one if it belongs to this statement alone, as after a
@@ -148,6 +153,9 @@ class DataAccess {
   WriteId get_current_write_id();
   void wait_for_writer(TreeId tree_id, std::string_view key, const WriteSet& write_set);
   void wait_for_transaction(WriteId transaction_id, ReadMode mode);
+  [[nodiscard]] bool can_meet_implicit_locks(const LockRequest& request, WaitPolicy policy) const;
+  void make_lock_explicit(TreeId tree_id, const TreeCursor& cursor,
+                          std::set<SessionId>& writer_ids);
   bool has_inserted_key(TreeId tree_id, std::string_view key);
   bool acquire_lock(const LockRequest& request, WaitPolicy policy);
   void wait_for_grant();

@@ -17,6 +17,7 @@ namespace holdfast {
 struct WriteSetRecord {
   WriteId write_id;
   SessionId session_id;
+  SavepointNumber savepoint_number;
 };
 
 struct WriteRecord {

@@ -99,13 +99,24 @@ void LockTable::release_unrelated_turn(SessionId session_id) {
   }
 }
 
-void LockTable::grant_implicit_lock(SessionId writer_id, TreeId tree_id, std::string_view key) {
-  // The write may follow any savepoint, so every rollback to one releases this lock.
-  const LockRequest request{tree_id, LockMode::kForNoKeyUpdate, LockScope::kTransaction,
-                            LockTarget::make_key(key), SavepointNumber{std::uint64_t{1} << 62}};
-  if (!state_.is_held(writer_id, request) && !is_contended(writer_id, request)) {
-    emit_record({writer_id, GrantRecord{request}});
+void LockTable::reserve_queue_position(SessionId session_id, const LockRequest& request) {
+  if (state_.find_waiter(session_id) == nullptr) enqueue_request(session_id, request);
+}
+
+bool LockTable::grant_implicit_lock(SessionId writer_id, const LockRequest& request) {
+  if (state_.is_held(writer_id, request)) return true;
+  const auto would_start_waiting_for_writer = [&](SessionId waiter_id, Ticket) {
+    const Waiter& waiter = *state_.find_waiter(waiter_id);
+    return waiter.grant_signal != nullptr &&
+           !state_.find_conflicting_holders(waiter_id, waiter.request,
+                                            [&](SessionId id) { return id == writer_id; });
+  };
+  if (has_conflicting_holder(writer_id, request) ||
+      state_.find_conflicting_waiters(writer_id, request, would_start_waiting_for_writer)) {
+    return false;
   }
+  emit_record({writer_id, GrantRecord{request}});
+  return true;
 }
 
 void LockTable::reconsider_waiter(SessionId session_id) {

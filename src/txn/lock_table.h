@@ -37,10 +37,13 @@ class LockTable {
   // Returns whether another session holds or awaits a lock that conflicts with `request`.
   [[nodiscard]] bool is_contended(SessionId session_id, const LockRequest& request) const;
 
-  // Turns the implicit lock of `writer_id` on a key into an explicit one, so that others can queue
-  // for
-  // it. Has no effect if another session holds or awaits that key.
-  void grant_implicit_lock(SessionId writer_id, TreeId tree_id, std::string_view key);
+  // Makes `request` an inactive waiter, so that later conflicting requests and writes queue behind
+  // it until acquire_lock() is called for it. Has no effect if the session is a waiter already.
+  void reserve_queue_position(SessionId session_id, const LockRequest& request);
+  // Turns an implicit lock of `writer_id` into an explicit one, so that others can queue for it.
+  // Returns false, with no effect, if it conflicts with a holder, or with an active waiter that
+  // does not wait for `writer_id` yet: no search would find a deadlock that this caused.
+  bool grant_implicit_lock(SessionId writer_id, const LockRequest& request);
 
   // These have no effect if there is nothing to remove, and grant what becomes available.
   void cancel_wait(SessionId session_id);

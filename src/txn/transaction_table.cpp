@@ -1,11 +1,19 @@
 #include "txn/transaction_table.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/check.h"
 #include "txn/system_trees.h"
 
 namespace holdfast {
+namespace {
+
+std::uint64_t get_tree_bit(TreeId tree_id) {
+  return std::uint64_t{1} << (to_integer(tree_id) % 64);
+}
+
+}  // namespace
 
 Transaction& TransactionTable::get_transaction(SessionId session_id) {
   Transaction* transaction = transactions_.find_value(session_id);
@@ -25,13 +33,15 @@ std::string_view TransactionTable::skip_rolled_back_versions(TreeId tree_id, std
   return entry;
 }
 
-void TransactionTable::open_write_set(WriteId write_id, SessionId session_id) {
+void TransactionTable::open_write_set(WriteId write_id, SessionId session_id,
+                                      SavepointNumber savepoint_number) {
   const Transaction* transaction = find_transaction(session_id);
   HOLDFAST_CHECK(transaction == nullptr || !transaction->is_committing());
   restore_write_set(std::make_shared<WriteSet>(WriteSetHeader{
       .id = write_id,
       .transaction_id = transaction != nullptr ? transaction->write_sets.front()->id : write_id,
-      .session_id = session_id}));
+      .session_id = session_id,
+      .savepoint_number = savepoint_number}));
 }
 
 void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_set) {
@@ -56,6 +66,15 @@ void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_
     pending_commits_.insert(std::ranges::upper_bound(pending_commits_, commit), commit);
   }
   transaction.write_sets.push_back(write_set);
+  add_key_changes(transaction, write_set->key_change_mask);
+}
+
+void TransactionTable::erase_transaction(SessionId session_id) {
+  for (std::uint64_t mask = get_transaction(session_id).key_change_mask; mask != 0;
+       mask &= mask - 1) {
+    --key_changer_counts_[std::countr_zero(mask)];
+  }
+  transactions_.erase_value(session_id);
 }
 
 void TransactionTable::reserve_write_sets(SessionId session_id, WriteId first_write_id) {
@@ -67,7 +86,7 @@ void TransactionTable::reserve_write_sets(SessionId session_id, WriteId first_wr
     add_to_reservation(std::move(write_sets.back()));
     write_sets.pop_back();
     if (write_sets.empty()) {
-      transactions_.erase_value(session_id);
+      erase_transaction(session_id);
     } else {
       transaction.earlier_memory_size -=
           std::min(transaction.earlier_memory_size, write_sets.back()->get_memory_size());
@@ -122,7 +141,7 @@ std::optional<SessionId> TransactionTable::publish_next_commit(Lsn lsn) {
   Transaction& transaction = get_transaction(session_id);
   set_state(transaction, WriteState::kPublished, commit_lsn);
   std::ranges::move(transaction.write_sets, std::back_inserter(published_write_sets_));
-  transactions_.erase_value(session_id);
+  erase_transaction(session_id);
   return session_id;
 }
 
@@ -164,6 +183,30 @@ std::size_t TransactionTable::get_session_memory_size(SessionId session_id) cons
   const auto reservation = reservations_.find(session_id);
   return (transaction == nullptr ? 0 : transaction->get_memory_size()) +
          (reservation == reservations_.end() ? 0 : reservation->second.memory_size);
+}
+
+void TransactionTable::mark_key_change(WriteSet& write_set, TreeId tree_id) {
+  if ((write_set.key_change_mask & get_tree_bit(tree_id)) != 0) return;
+  write_set.key_change_mask |= get_tree_bit(tree_id);
+  add_key_changes(get_transaction(write_set.session_id), write_set.key_change_mask);
+}
+
+void TransactionTable::add_key_changes(Transaction& transaction, std::uint64_t key_change_mask) {
+  for (std::uint64_t mask = key_change_mask & ~transaction.key_change_mask; mask != 0;
+       mask &= mask - 1) {
+    ++key_changer_counts_[std::countr_zero(mask)];
+  }
+  transaction.key_change_mask |= key_change_mask;
+}
+
+bool TransactionTable::may_have_implicit_locks(TreeId tree_id, SessionId session_id) const {
+  // Reservations are rare, so their trees are not tracked.
+  if (reservations_.size() > reservations_.count(session_id)) return true;
+  const std::uint64_t bit = get_tree_bit(tree_id);
+  const std::uint32_t transaction_count = key_changer_counts_[std::countr_zero(bit)];
+  if (transaction_count != 1) return transaction_count > 1;
+  const Transaction* own_transaction = find_transaction(session_id);
+  return own_transaction == nullptr || (own_transaction->key_change_mask & bit) == 0;
 }
 
 void TransactionTable::mark_system_tree(WriteSet& write_set, TreeId tree_id) {

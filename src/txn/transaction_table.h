@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -19,6 +20,7 @@ using WriteSetList = std::vector<std::shared_ptr<WriteSet>>;
 struct Transaction {
   WriteSetList write_sets;              // Ascending, never empty, and all in the same state.
   std::size_t earlier_memory_size = 0;  // Of all write sets but the last.
+  std::uint64_t key_change_mask = 0;    // The union of those of its write sets, even undone ones.
 
   [[nodiscard]] bool is_committing() const {
     return write_sets.front()->state == WriteState::kCommitting;
@@ -53,7 +55,7 @@ class TransactionTable {
   [[nodiscard]] std::string_view skip_rolled_back_versions(TreeId tree_id, std::string_view key,
                                                            std::string_view entry) const;
 
-  void open_write_set(WriteId write_id, SessionId session_id);
+  void open_write_set(WriteId write_id, SessionId session_id, SavepointNumber savepoint_number);
   // Restores a write set from a checkpoint. Published ones must arrive in commit order, and others
   // in id order.
   void restore_write_set(const std::shared_ptr<WriteSet>& write_set);
@@ -72,6 +74,11 @@ class TransactionTable {
   [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
   // Of the session's unpublished write sets, including reserved ones.
   [[nodiscard]] std::size_t get_session_memory_size(SessionId session_id) const;
+
+  // Notes that the open `write_set` has inserted or erased a key, which it locks only implicitly.
+  void mark_key_change(WriteSet& write_set, TreeId tree_id);
+  // Returns false only if no other session than `session_id` has such a lock in the tree.
+  [[nodiscard]] bool may_have_implicit_locks(TreeId tree_id, SessionId session_id) const;
 
   void mark_system_tree(WriteSet& write_set, TreeId tree_id);
   [[nodiscard]] std::optional<std::uint64_t> get_stable_catalog_version() const {
@@ -99,12 +106,16 @@ class TransactionTable {
   };
 
   [[nodiscard]] Transaction& get_transaction(SessionId session_id);
+  void add_key_changes(Transaction& transaction, std::uint64_t key_change_mask);
+  void erase_transaction(SessionId session_id);
   void add_to_reservation(std::shared_ptr<WriteSet> write_set);
   void set_state(Transaction& transaction, WriteState state, Lsn commit_lsn);
 
   absl::btree_map<WriteId, std::shared_ptr<WriteSet>> write_sets_;
   WriteId oldest_write_id_ = kNoWriteId;
   SessionMap<Transaction> transactions_;
+  // For each bit of Transaction::key_change_mask, the number of transactions that have it.
+  std::array<std::uint32_t, 64> key_changer_counts_{};
   absl::btree_map<SessionId, Reservation> reservations_;
   std::deque<std::pair<Lsn, SessionId>> pending_commits_;       // In log order.
   std::deque<std::shared_ptr<WriteSet>> published_write_sets_;  // In commit order.

@@ -15,7 +15,8 @@ VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages, std::string_v
 void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
   std::visit(Overloaded{
                  [&](const WriteSetRecord& opening) {
-                   table_.open_write_set(opening.write_id, opening.session_id);
+                   table_.open_write_set(opening.write_id, opening.session_id,
+                                         opening.savepoint_number);
                    state_.next_write_id = get_successor(opening.write_id);
                  },
                  [&](const WriteRecord& write) {
@@ -52,6 +53,9 @@ void VersionStore::apply_write(TreeSlot& slot, const WriteRecord& record) {
       record.tree_id, record.key, slot.get_value().value_or(std::string_view()));
   if (previous_entry.empty() || decode_version(previous_entry).write_id != record.write_id) {
     table_.remember_write(write_set, {record.tree_id, record.key, previous_entry});
+  }
+  if (!record.payload || previous_entry.empty() || decode_version(previous_entry).is_tombstone) {
+    table_.mark_key_change(write_set, record.tree_id);
   }
   write_set.has_tombstones |= !record.payload;
   if (record.tree_id < kTableLockSpace) table_.mark_system_tree(write_set, record.tree_id);
@@ -116,9 +120,9 @@ void VersionStore::emit_record(const DataRecord& record) {
   apply_record(record, writer_->get_lsn());
 }
 
-WriteSet& VersionStore::open_write_set(SessionId session_id) {
+WriteSet& VersionStore::open_write_set(SessionId session_id, SavepointNumber savepoint_number) {
   const WriteId write_id = state_.next_write_id;
-  emit_record(WriteSetRecord{write_id, session_id});
+  emit_record(WriteSetRecord{write_id, session_id, savepoint_number});
   return get_write_set(write_id);
 }
 

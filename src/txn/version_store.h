@@ -33,7 +33,7 @@ class VersionStore {
   // Primary: each of these appends a record to the stream and applies it, without suspending.
 
   void set_record_writer(RecordWriter& writer) { writer_ = &writer; }
-  WriteSet& open_write_set(SessionId session_id);
+  WriteSet& open_write_set(SessionId session_id, SavepointNumber savepoint_number);
   void write_entry(TreeSlot& slot, const WriteRecord& record);
   void expire_entry(TreeSlot& slot, const ExpireRecord& record);
   TreeId allocate_id(WriteId write_id);

@@ -11,6 +11,7 @@
 #include "common/encoding.h"
 #include "common/ids.h"
 #include "common/record_log.h"
+#include "txn/lock_request.h"
 
 namespace holdfast {
 
@@ -68,10 +69,13 @@ struct WriteSetHeader {
   WriteId id;
   WriteId transaction_id;  // The id of the transaction's first write set.
   SessionId session_id;
+  SavepointNumber savepoint_number{};  // Of its implicit locks.
   WriteState state = WriteState::kOpen;
   Lsn commit_lsn{};  // Meaningful in kCommitting and kPublished.
   bool has_tombstones = false;
   std::uint8_t system_tree_mask = 0;  // Bit N: it wrote the system tree N.
+  // Bit N: it inserted or erased a key in a tree whose id is N modulo 64.
+  std::uint64_t key_change_mask = 0;
   std::vector<InsertedRange> inserted_ranges;
   std::vector<TreeId> allocated_ids;
   std::vector<TreeId> dropped_ids;

@@ -43,7 +43,7 @@ class ReferencedEntry {
   }
 
   void lock_entry(DataAccess& access) const {
-    access.lock_key(index_.tree_id, entry_key_, LockMode::kForKeyShare);
+    access.lock_entry(index_.tree_id, entry_key_, LockMode::kForKeyShare);
   }
 
  private:

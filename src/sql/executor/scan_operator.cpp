@@ -221,7 +221,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   std::optional<Entry> read_entry(TreeId tree_id, std::string_view key) {
     DataAccess& access = runtime_.get_access();
     if (range_lock_ &&
-        !access.lock_key(tree_id, key, range_lock_->mode, get_wait_policy(*range_lock_))) {
+        !access.lock_entry(tree_id, key, range_lock_->mode, get_wait_policy(*range_lock_))) {
       throw_row_lock_unavailable(table_);
     }
     return access.read_entry(tree_id, key, read_mode_);

@@ -174,6 +174,35 @@ TEST_F(DataAccessTest, FiltersTheSnapshotOfARangeWhileAnotherSessionChangesItsLe
   }
 }
 
+// The reader's search for written entries yields many times, and each insert lands behind it.
+TEST_F(DataAccessTest, LetsAnInserterWriteIntoARangeWhileItsReaderSearchesIt) {
+  constexpr int kCommittedCount = 20'000;
+  constexpr int kInsertCount = 50;
+  run_task([&] {
+    for (int index = 0; index < kCommittedCount; ++index) {
+      start_statement(kFirst).put_entry(kTree, fmt::format("m{:05}", index), "committed");
+    }
+    commit_transaction(kFirst);
+    start_statement(kFirst).put_entry(kTree, "z", "uncommitted");
+  });
+  Interrupts reader_interrupts(scheduler);
+  std::size_t row_count = 0;
+  const Task reader = scheduler.start_task([&] {
+    DataAccess access(*primary->manager, kSecond, reader_interrupts);
+    access.lock_range(kTree, {}, LockMode::kForShare);
+    row_count = scan_rows(std::move(access), ReadMode::kLocking).size();
+  });
+  run_task([&] {
+    for (int index = 0; index < kInsertCount; ++index) {
+      scheduler.yield_now();
+      start_statement(kFirst).put_entry(kTree, fmt::format("a{}", index), "uncommitted");
+    }
+    commit_transaction(kFirst);
+  });
+  loop.run_until([&] { return row_count > 0; });
+  EXPECT_EQ(row_count, kCommittedCount + kInsertCount + 1);
+}
+
 TEST_F(DataAccessTest, BlocksAnInsertIntoALockedRange) {
   run_task([&] {
     start_statement(kFirst).lock_range(kTree, {"b", "d"}, LockMode::kForShare);
