@@ -96,6 +96,16 @@ class Engine final : public ReplicatedState {
 
   bool has_volatile_state() const override { return server_ || mirror_.is_complete(); }
 
+  unsigned get_max_stall_count() const override {
+    unsigned stall_count = 0;
+    for (const Session* session : sessions_.list_sessions()) {
+      if (session->progress->stall_count > stall_count && is_running_step(*session)) {
+        stall_count = session->progress->stall_count;
+      }
+    }
+    return std::min(stall_count, kMaxStallCount);
+  }
+
   void start_epoch(PrimaryHost& host, EpochKind kind, Lsn published_lsn) override {
     const bool is_recovery = kind == EpochKind::kRecovery;
     HOLDFAST_CHECK(is_recovery ? !server_ : has_volatile_state());
@@ -105,6 +115,7 @@ class Engine final : public ReplicatedState {
     mirror_.set_record_writer(host.get_record_writer());
     transactions_.versions.start_epoch({published_lsn, is_recovery});
     commits_.set_commits_enabled(false);
+    if (kind == EpochKind::kTakeoverAfterSilence) count_stall();
     if (!server_) server_.emplace(host, options_, environment_, sessions_, mirror_, commits_);
   }
 
@@ -142,6 +153,20 @@ class Engine final : public ReplicatedState {
   }
 
  private:
+  // A step that waits for a lock or for its commit cannot be why its primary is silent.
+  bool is_running_step(const Session& session) const {
+    return session.is_request_in_progress() && session.progress->phase != Phase::kAwaitCommit &&
+           transactions_.locks.get_state().find_waiter(session.id) == nullptr;
+  }
+
+  void count_stall() {
+    for (Session* session : sessions_.list_sessions()) {
+      if (!is_running_step(*session) || session->progress->stall_count > kMaxStallCount) continue;
+      ++session->progress.edit().stall_count;
+      mirror_.mark_changed(*session);
+    }
+  }
+
   void apply_data_record(const DataRecord& record, Lsn lsn) {
     const auto* epoch_start = std::get_if<EpochStartRecord>(&record);
     if (epoch_start != nullptr && epoch_start->is_recovery) mirror_.discard_state();

@@ -18,8 +18,13 @@ namespace holdfast {
 
 enum class EpochKind : std::uint8_t {
   kContinuation,  // Takeover or evict: sessions and open transactions continue.
-  kRecovery,      // The volatile state was lost: sessions end and open transactions roll back.
+  // Like kContinuation, but the former primary was silent, perhaps because of a running request.
+  kTakeoverAfterSilence,
+  kRecovery,  // The volatile state was lost: sessions end and open transactions roll back.
 };
+
+// A step of a request that is interrupted more often than this fails instead of running again.
+inline constexpr unsigned kMaxStallCount = 3;
 
 // What the primary's engine needs from replication.
 class PrimaryHost {
@@ -76,6 +81,9 @@ class ReplicatedState {
   // Returns true once a whole image round has been applied with no durable-only frame or recovery
   // epoch after its start. Only then may the node be admitted.
   [[nodiscard]] virtual bool has_volatile_state() const = 0;
+  // Returns the highest number of kTakeoverAfterSilence epochs that have interrupted one step that
+  // is still running, which is at most kMaxStallCount. Visits every session.
+  [[nodiscard]] virtual unsigned get_max_stall_count() const = 0;
 
   // Primary.
 

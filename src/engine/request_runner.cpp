@@ -2,8 +2,11 @@
 
 #include "engine/request_runner.h"
 
+#include <fmt/core.h>
+
 #include "common/check.h"
 #include "common/disk.h"
+#include "engine/replicated_state.h"
 #include "sql/types/utf8.h"
 #include "storage/storage_error.h"
 
@@ -107,6 +110,7 @@ void RequestRunner::finish_step() {
   progress.message_offset += std::exchange(message_size_, 0);
   VersionStore& versions = environment_.transactions.versions;
   progress.first_write_id = versions.get_next_write_id();
+  progress.stall_count = 0;
   // Ends the reservations of a repeated step.
   if (!session_.transaction->keeps_every_lock()) {
     versions.roll_back_writes(session_.id, progress.first_write_id);
@@ -196,6 +200,13 @@ void RequestRunner::restart_timeout() {
 }
 
 void RequestRunner::throw_if_work_is_refused() const {
+  if (session_.progress->stall_count > kMaxStallCount) {
+    throw SqlException(
+        {.sqlstate = sqlstate::kInsufficientResources,
+         .message = fmt::format("{} primaries stopped responding while running this statement",
+                                session_.progress->stall_count),
+         .hint = "Split the statement, or raise failure_timeout."});
+  }
   if (!is_work_refused_) return;
   throw SqlException(
       {.sqlstate = sqlstate::kInternalError,

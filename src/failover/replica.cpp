@@ -42,6 +42,7 @@ class Replica::Implementation {
   [[nodiscard]] bool must_wait_for_successor() const;
   [[nodiscard]] NodeInspection inspect_node() const;
   void handle_tick();
+  void extend_timeout_for_stalled_step();
   void handle_verification_failure();
   void start_controller();
   void discard_corrupt_data(const std::string& cause);
@@ -51,6 +52,7 @@ class Replica::Implementation {
   std::function<void(const std::string&)> on_fatal_error_;
   NodeContext context_;
   std::uint32_t heard_client_count_ = 0;
+  bool is_source_silent_ = false;
   RoleLog role_log_{context_};
   SwitchoverPolicy switchover_{context_};
   Timer tick_timer_;
@@ -210,6 +212,7 @@ bool Replica::Implementation::must_wait_for_successor() const {
 void Replica::Implementation::handle_tick() {
   tick_timer_.start_after(get_tick_interval(options_));
   context_.clock.record_tick();
+  extend_timeout_for_stalled_step();
   heard_client_count_ = std::ranges::count_if(clients_.get_connected_clients(), [&](ClientId id) {
     return context_.clock.get_time_since(*clients_.get_last_receive_time(id)) <
            options_.failure_timeout;
@@ -220,6 +223,17 @@ void Replica::Implementation::handle_tick() {
   admin_server_->handle_tick();
   context_.role_event.notify_all();
   handle_verification_failure();
+}
+
+// A step that silenced earlier primaries may silence this one too, and then needs more time to
+// finish. The extension is granted once for each period of silence (journal/long-steps.md).
+void Replica::Implementation::extend_timeout_for_stalled_step() {
+  const StreamReceiver* receiver = resources_.get_receiver();
+  const bool is_silent =
+      receiver != nullptr && receiver->get_silence() > options_.failure_timeout / 2;
+  if (std::exchange(is_source_silent_, is_silent) || !is_silent) return;
+  const unsigned stall_count = resources_.get_data()->get_state()->get_max_stall_count();
+  if (stall_count > 0) context_.clock.suspend_for(2 * stall_count * options_.failure_timeout);
 }
 
 // Damage that no statement has needed waits until a peer can replace or repair this node.

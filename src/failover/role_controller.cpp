@@ -153,12 +153,14 @@ void RoleController::execute_transition(const transition::Recover& recover) {
 void RoleController::execute_transition(const transition::TakeOver& take_over) {
   if (!confirm_transition<transition::TakeOver>()) return;
   set_activity("taking over");
+  const bool is_silent = !take_over.is_handover && !observe_partner().is_known_dead;
+  const EpochKind kind = is_silent ? EpochKind::kTakeoverAfterSilence : EpochKind::kContinuation;
   // This stops the acknowledgements before anything else, and so fences the primary.
   const Position start_position = resources_.prepare_promotion();
   const LocalData& data = *resources_.get_data();
   const Lsn published_lsn =
       std::max(data.get_state()->get_published_lsn(), data.get_log().get_flush_marker());
-  if (!serve_alone(start_position, published_lsn, EpochKind::kContinuation)) return;
+  if (!serve_alone(start_position, published_lsn, kind)) return;
   if (take_over.is_handover) switchover_.prefer_candidate(configuration_.primary);
   role_log_.record_role(
       Role::kPrimary, tracker_.get_epoch(),

@@ -162,6 +162,8 @@ struct RequestProgress {
   bool is_cancel_requested = false;
   // Write sets from this id on belong to the unfinished step.
   WriteId first_write_id{};
+  // The number of primaries that were replaced for silence while they ran the unfinished step.
+  std::uint8_t stall_count = 0;
   WallTime arrival_time;  // For now() and statement_timestamp().
   // The start of the current statement or commit wait, from Session::request_start_time.
   Duration timeout_start_offset{};

@@ -1,4 +1,4 @@
-"""A request that crashed the primary fails on the next primary instead of running again."""
+"""A request that crashes or stalls each primary does not cause takeovers forever."""
 
 import os
 import signal
@@ -20,6 +20,11 @@ def get_cpu_tick_count(node):
     return int(fields[11])
 
 
+def wait_until_busy(node):
+    start_tick_count = get_cpu_tick_count(node)
+    wait_until(lambda: get_cpu_tick_count(node) > start_tick_count + 20)
+
+
 def crash_primary_during(cluster, connection, statement, signal_number):
     """Return the Future of the statement, after the primary has crashed while running it.
 
@@ -31,8 +36,7 @@ def crash_primary_during(cluster, connection, statement, signal_number):
         cluster.start_processes()
         primary = cluster.find_node("primary")
         log_path = cluster.directory / "logs" / f"{primary.name}.log"
-        start_tick_count = get_cpu_tick_count(primary)
-        wait_until(lambda: get_cpu_tick_count(primary) > start_tick_count + 20)
+        wait_until_busy(primary)
         primary.send_signal(signal_number)
         wait_until(lambda: cluster.find_node("primary").name != primary.name)
         if "fatal signal while running a request" in log_path.read_text():
@@ -94,3 +98,20 @@ def test_suspended_request_is_not_blamed_for_a_crash(cluster, connection):
     cluster.find_node("primary").send_signal(signal.SIGSEGV)
     execution.result(timeout=30)
     assert query_column(connection, LIST_SALES) == [1]
+
+
+def test_statement_that_stalls_every_primary_gets_more_time_and_then_fails(cluster, connection):
+    execution = start_call(connection.execute, ENDLESS_QUERY)
+    for expected_timeout_s in (0.25, 0.75, 1.25, 1.75):
+        cluster.wait_until_in_sync()
+        wait_until_busy(cluster.find_node("primary"))
+        assert not execution.done()
+        standby = cluster.find_node("standby")
+        with cluster.pause_node("primary"):
+            pause_time = time.monotonic()
+            wait_until(lambda: standby.fetch_status()["role"] == "primary")
+            # The last heartbeat may precede the pause by an interval, and `pause_time` follows it.
+            assert time.monotonic() - pause_time > expected_timeout_s - 0.2
+    with pytest.raises(psycopg.errors.InsufficientResources, match="4 primaries stopped"):
+        execution.result(timeout=30)
+    assert query_column(connection, LIST_SALES) == []

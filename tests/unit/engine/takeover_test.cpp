@@ -215,6 +215,25 @@ TEST_F(TakeoverTest, ReportsTheCommitOfARequestThatCrashedThePrimary) {
   EXPECT_TRUE(pair.are_digests_equal());
 }
 
+TEST_F(TakeoverTest, FailsOnlyARunningStepThatOutlastsSeveralSilentPrimaries) {
+  first.run_query("BEGIN;" + make_update("a") + "; SAVEPOINT before_sleep");
+  EXPECT_EQ(second.run_query(make_update("b")), "(waiting)");
+  EXPECT_EQ(first.run_query("SELECT pg_sleep(1000)"), "(waiting)");
+  for (unsigned count = 1; count <= kMaxStallCount; ++count) {
+    pair.take_over();
+    EXPECT_TRUE(pair.are_digests_equal());
+    pair.take_over(EpochKind::kTakeoverAfterSilence);
+    EXPECT_TRUE(pair.are_digests_equal());
+    EXPECT_EQ(pair.get_primary().get_max_stall_count(), count);
+  }
+  pair.take_over(EpochKind::kTakeoverAfterSilence);
+  EXPECT_EQ(first.wait_for_result(), "E:53000|Z:E");
+  EXPECT_EQ(pair.get_primary().get_max_stall_count(), 0U);
+  EXPECT_EQ(first.run_query("ROLLBACK TO before_sleep; COMMIT"), "C:ROLLBACK|C:COMMIT|Z:I");
+  EXPECT_EQ(second.wait_for_result(), "C:UPDATE 1|Z:I");
+  EXPECT_EQ(read_owner(), make_owner_result("ab"));
+}
+
 TEST_F(TakeoverTest, EndsAClosedSessionOnceItsCommitIsDecided) {
   pair.is_publication_enabled = false;
   EXPECT_EQ(first.run_query(make_update("a")), "(waiting)");
