@@ -35,6 +35,19 @@ def wait_until(get_result: Callable[[], Result | None], timeout_s: float = 30) -
     return result
 
 
+def wait_for_increase(get_count: Callable[[], int], increase: int, step: int = 50) -> None:
+    """Wait until `get_count` has risen by `increase`. The timeout applies to each `step` of it."""
+    count = get_count()
+    expected_count = count + increase
+
+    def get_count_after_step() -> int | None:
+        new_count = get_count()
+        return new_count if new_count >= min(count + step, expected_count) else None
+
+    while count < expected_count:
+        count = wait_until(get_count_after_step)
+
+
 def run_holdfast(*arguments: object, timeout_s: float = 120) -> subprocess.CompletedProcess[str]:
     command = [str(argument) for argument in (HOLDFAST_PROGRAM, *arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
