@@ -1,5 +1,6 @@
 // Targets for the on-disk formats. An input is a list of patches to the files of a small valid data
-// directory. Its first byte selects whether the checksums are recomputed afterwards.
+// directory, or to the chunks of its copy. Its first byte selects whether the checksums are
+// recomputed afterwards.
 
 #include <algorithm>
 #include <array>
@@ -8,6 +9,7 @@
 
 #include "common/encoding.h"
 #include "fuzz/fuzz_target.h"
+#include "storage/checkpoint_copy.h"
 #include "storage/checksum.h"
 #include "storage/storage_error.h"
 #include "storage/superblock.h"
@@ -27,6 +29,7 @@ constexpr std::size_t kSegmentSize = 2 * kDiskBlockSize;
 constexpr std::size_t kEntryCount = 12;
 constexpr std::size_t kEntrySize = 1000;
 constexpr std::size_t kRowCount = 40;
+constexpr std::size_t kCopiedRowCount = 3600;
 constexpr std::size_t kRowSize = 300;
 
 Files read_files(DiskContent& content) {
@@ -202,6 +205,20 @@ void repair_data_file(std::string& bytes, const std::string& valid_bytes) {
   repair_header(bytes, kDiskBlockSize, kSectorSize, 0);
 }
 
+void check_store_content(StorageProcess& process, std::size_t expected_row_count) {
+  process.run_task([&] {
+    check_equal(process.store->take_opened_metadata(), "metadata", "the metadata is intact");
+    std::size_t row_count = 0;
+    for (const auto& [key, value] : testing::read_tree(*process.store)) {
+      check_equal(key + value,
+                  testing::make_key(row_count) + testing::make_value(row_count, kRowSize),
+                  "a damaged page is never served");
+      ++row_count;
+    }
+    check_property(row_count == expected_row_count, "no row is lost silently");
+  });
+}
+
 void run_data_file(std::string_view input) {
   static const Files kValidFiles = make_data_files();
   const bool repairs_checksums = take_byte(input) % 2 == 1;
@@ -219,19 +236,76 @@ void run_data_file(std::string_view input) {
   write_files(process, files);
   run_allowing_damage([&] {
     process.open_store();
-    if (repairs_checksums) return;
-    process.run_task([&] {
-      check_equal(process.store->take_opened_metadata(), "metadata", "the metadata is intact");
-      std::size_t row_count = 0;
-      for (const auto& [key, value] : testing::read_tree(*process.store)) {
-        check_equal(key + value,
-                    testing::make_key(row_count) + testing::make_value(row_count, kRowSize),
-                    "a damaged page is never served");
-        ++row_count;
+    if (!repairs_checksums) check_store_content(process, kRowCount);
+  });
+}
+
+Strings make_chunks() {
+  DiskContent content;
+  StorageProcess process(content);
+  process.open_store();
+  Strings chunks;
+  process.run_task([&] {
+    testing::fill_tree(*process.store, kCopiedRowCount, kRowSize);
+    testing::run_checkpoint(*process.store, "metadata");
+    CheckpointExporter exporter(*process.store);
+    for (std::string chunk; !(chunk = exporter.read_chunk()).empty();) chunks.push_back(chunk);
+  });
+  check_property(chunks.size() == 2, "the copy has two chunks");
+  return chunks;
+}
+
+// `patch` selects the header or the pages, whether to truncate or to overwrite them, and an offset
+// of two bytes. The rest is the bytes to store there.
+std::string patch_chunk(std::string_view chunk, std::string_view patch, bool repairs_checksum) {
+  Decoder decoder(chunk);
+  auto [checksum, header] = decoder.read_value<std::pair<std::uint64_t, std::string>>();
+  std::string pages(decoder.get_remaining_bytes());
+  const std::size_t bits = take_byte(patch);
+  std::string& bytes = (bits & 1) == 0 ? header : pages;
+  std::size_t offset = take_byte(patch);
+  offset = std::min(offset + 256 * take_byte(patch), bytes.size());
+  bytes.replace(offset, (bits & 2) == 0 ? patch.size() : std::string::npos, patch);
+  if (repairs_checksum) checksum = compute_checksum(header, 0);
+  return encode_value(std::pair(checksum, header)) + pages;
+}
+
+Strings make_chunk_seeds() {
+  Strings seeds;
+  for (const std::string mode : {"0", "1"}) {
+    seeds.push_back(mode + join_parts({"0", "1"}));
+    for (char offset = 0; offset < 40; ++offset) {
+      const std::string patch{'0', offset, '\0', '\x03'};
+      seeds.push_back(mode + join_parts({"0" + patch, "1" + patch}));
+      seeds.push_back(mode + join_parts({"0", "1" + patch}));
+    }
+  }
+  return seeds;
+}
+
+// Each part sends one chunk of a valid copy: its index, and a patch.
+void run_checkpoint_copy(std::string_view input) {
+  static const Strings kChunks = make_chunks();
+  const bool repairs_checksums = take_byte(input) % 2 == 1;
+  DiskContent content;
+  StorageProcess process(content);
+  bool is_installed = false;
+  process.run_task([&] {
+    is_installed = run_allowing<DecodeError>([&] {
+      CheckpointImporter importer(process.disk);
+      for (std::string_view part : split_parts(input)) {
+        const std::string& chunk = kChunks[take_byte(part) % kChunks.size()];
+        importer.write_chunk(patch_chunk(chunk, part, repairs_checksums));
       }
-      check_property(row_count == kRowCount, "no row is lost silently");
+      importer.install_file();
     });
   });
+  if (!is_installed) return;
+  const auto read_copy = [&] {
+    process.open_store();
+    if (!repairs_checksums) check_store_content(process, kCopiedRowCount);
+  };
+  repairs_checksums ? run_allowing_damage(read_copy) : read_copy();
 }
 
 }  // namespace
@@ -246,6 +320,10 @@ std::vector<FuzzTarget> make_storage_targets() {
        .run_input = run_data_file,
        .make_seeds = make_patch_seeds,
        .quick_input_count = 3000},
+      {.name = "checkpoint_copy",
+       .run_input = run_checkpoint_copy,
+       .make_seeds = make_chunk_seeds,
+       .quick_input_count = 300},
   };
 }
 

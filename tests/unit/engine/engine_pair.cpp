@@ -82,6 +82,7 @@ void EnginePair::seal_frame() {
   const Position position{Epoch{takeover_count}, lsn};
   unapplied_frames_.push_back({{.position = position}, std::string(writer_.get_records())});
   frame_sealed_.notify_all();
+  if (on_frame_sealed) on_frame_sealed(writer_.get_records());
   if (std::string records = extract_durable_records(writer_.get_records()); !records.empty()) {
     wal_.push_back({{.position = position, .is_durable_only = true}, std::move(records)});
   }
