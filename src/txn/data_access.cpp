@@ -256,6 +256,10 @@ bool DataAccess::lock_range(TreeId space, const KeyRange& range, LockMode mode, 
   if (!target.extends_to(target.begin)) return true;
   account_for_record(target.begin.size() + target.end.size());
   const LockRequest request{space, mode, LockScope::kTransaction, target, savepoint_number_};
+  const LockState& locks = manager_.locks.get_state();
+  if (locks.is_search_slow(session_id_, request)) {
+    locks.wait_for_cleanup([this](Duration duration) { sleep_for(duration); });
+  }
   if (can_meet_implicit_locks(request, policy)) {
     // The search suspends, so writes behind it must queue, which gives them explicit locks.
     manager_.locks.reserve_queue_position(session_id_, request);

@@ -13,6 +13,9 @@ constexpr std::size_t kMaxImmediateReleaseCount = 64;
 constexpr std::size_t kMinLargeGroupLockCount = 4096;
 // Every search visits each private index, so further groups use the shared one.
 constexpr std::size_t kMaxLargeGroupCount = 8;
+// About 100 us of search.
+constexpr std::size_t kMaxSkippedLockCount = 2048;
+constexpr Duration kCleanupPollInterval = std::chrono::milliseconds(1);
 constexpr std::size_t kMaxRequestOverhead = 24;
 constexpr std::size_t kIndexBytesPerLock = 36;
 
@@ -74,7 +77,7 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
                .second);
       group.owner = {session_id, last_generation_};
     } else if (find_covering_locks(session_id, request, 1U << to_integer(request.mode),
-                                          [&](LockOwner owner) { return owner == group.owner; })) {
+                                   [&](LockOwner owner) { return owner == group.owner; })) {
       return;
     }
     const std::size_t old_memory_size = get_memory_size(group);
@@ -170,7 +173,23 @@ void LockState::free_released_locks() {
     erase_from_index(group, [this] { scheduler_.yield_if_due(); });
     if (group.private_index) destroy_in_background(scheduler_.get_loop(), std::move(group));
     released_locks_.pop_front();
+    ++freed_group_count_;
   }
+}
+
+bool LockState::is_search_slow(SessionId session_id, const LockRequest& request) const {
+  if (released_locks_.empty() || request.target.kind == LockTarget::Kind::kKey) return false;
+  std::size_t skipped_count = 0;
+  index_.find_conflicting_holders(request, [&](LockOwner owner) {
+    return is_released(owner) ? ++skipped_count > kMaxSkippedLockCount
+                              : owner.session_id != session_id;
+  });
+  return skipped_count > kMaxSkippedLockCount;
+}
+
+void LockState::wait_for_cleanup(absl::FunctionRef<void(Duration)> pause) const {
+  const std::uint64_t expected_count = freed_group_count_ + released_locks_.size();
+  while (freed_group_count_ < expected_count) pause(kCleanupPollInterval);
 }
 
 void LockState::clear_locks() {
@@ -180,6 +199,7 @@ void LockState::clear_locks() {
   large_groups_.clear();
   sessions_.clear();
   savepoint_numbers_by_generation_.clear();
+  freed_group_count_ += released_locks_.size();
   released_locks_.clear();
   transaction_count_ = 0;
   lock_count_ = 0;
@@ -194,6 +214,7 @@ void LockState::drop_primary_state() {
     locks->waiter->grant_signal = nullptr;
     locks->waiter->blocker_id.reset();
     locks->waiter->may_pass_queue = false;
+    locks->waiter->awaits_cleanup = false;
   }
 }
 

@@ -27,6 +27,7 @@ struct Waiter {
   Signal* grant_signal = nullptr;
   std::optional<SessionId> blocker_id;
   bool may_pass_queue = false;
+  bool awaits_cleanup = false;
 };
 
 // The locks of one transaction that have the same savepoint number.
@@ -79,6 +80,12 @@ class LockState {
   bool find_conflicting_waiters(SessionId session_id, const LockRequest& request,
                                 LockIndex::WaiterVisitor visit) const;
 
+  // Returns whether a search for the holders of `request` would pass so many released locks that it
+  // should wait for their cleanup.
+  [[nodiscard]] bool is_search_slow(SessionId session_id, const LockRequest& request) const;
+  // Calls `pause`, which suspends, until the locks released so far have left the index.
+  void wait_for_cleanup(absl::FunctionRef<void(Duration)> pause) const;
+
   // Passes `consume` the records that recreate the session's locks. `consume` may suspend; locks
   // that change meanwhile have records of their own.
   void produce_image(SessionId session_id,
@@ -113,6 +120,7 @@ class LockState {
   // The generations of the groups that are held.
   absl::flat_hash_map<std::uint32_t, SavepointNumber> savepoint_numbers_by_generation_;
   std::deque<LockGroup> released_locks_;  // Still in the index, but without effect.
+  std::uint64_t freed_group_count_ = 0;   // Of those that have left `released_locks_`.
   std::uint32_t last_generation_ = 0;
   Ticket next_ticket_{1};
   std::uint64_t transaction_count_ = 0;

@@ -30,6 +30,12 @@ bool is_same_key(const LockRequest& left, const LockRequest& right) {
 
 }  // namespace
 
+LockTable::LockTable(Scheduler& scheduler)
+    : state_(scheduler),
+      waiter_deferred_(scheduler),
+      deferral_task_(
+          scheduler.start_task([this, &scheduler] { reconsider_deferred_waiters(scheduler); })) {}
+
 LockResult LockTable::acquire_lock(SessionId session_id, const LockRequest& request,
                                    WaitPolicy policy, Signal& grant_signal) {
   if (state_.is_held(session_id, request)) return LockResult::kGranted;
@@ -122,6 +128,7 @@ bool LockTable::grant_implicit_lock(SessionId writer_id, const LockRequest& requ
 void LockTable::reconsider_waiter(SessionId session_id) {
   Waiter& waiter = *state_.find_waiter(session_id);
   waiter.blocker_id.reset();
+  waiter.awaits_cleanup = false;
   // Attaching to the nearest predecessor makes a queue a chain, so a release wakes one waiter.
   if (!waiter.may_pass_queue) {
     Ticket nearest_ticket{};
@@ -148,6 +155,30 @@ void LockTable::reconsider_waiter(SessionId session_id) {
   if (waiter.grant_signal != nullptr) waiter.grant_signal->notify_all();
   emit_record({session_id, GrantRecord{waiter.request}});
   emit_record({session_id, DequeueRecord{}});
+}
+
+void LockTable::reconsider_dependent(SessionId session_id) {
+  Waiter& waiter = *state_.find_waiter(session_id);
+  if (!state_.is_search_slow(session_id, waiter.request)) {
+    reconsider_waiter(session_id);
+    return;
+  }
+  waiter.blocker_id.reset();
+  waiter.awaits_cleanup = true;
+  deferred_waiter_ids_.push_back(session_id);
+  waiter_deferred_.notify_all();
+}
+
+void LockTable::reconsider_deferred_waiters(Scheduler& scheduler) {
+  while (true) {
+    waiter_deferred_.wait_until([this] { return !deferred_waiter_ids_.empty(); });
+    state_.wait_for_cleanup([&](Duration duration) { scheduler.sleep_for(duration); });
+    for (const SessionId session_id : std::exchange(deferred_waiter_ids_, {})) {
+      const Waiter* waiter = state_.find_waiter(session_id);
+      if (waiter != nullptr && waiter->awaits_cleanup) reconsider_dependent(session_id);
+      scheduler.yield_if_due();
+    }
+  }
 }
 
 void LockTable::resolve_cycles(SessionId session_id) {
@@ -243,7 +274,7 @@ void LockTable::emit_removal(const LockRecord& record) {
       std::exchange(state_.find_session(record.session_id)->dependent_ids, {});
   emit_record(record);
   for (const SessionId id : sort_dependents(record.session_id, std::move(dependent_ids))) {
-    reconsider_waiter(id);
+    reconsider_dependent(id);
   }
 }
 

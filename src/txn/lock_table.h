@@ -25,7 +25,7 @@ enum class LockResult { kGranted, kQueued, kUnavailable };
 // No function suspends.
 class LockTable {
  public:
-  explicit LockTable(Scheduler& scheduler) : state_(scheduler) {}
+  explicit LockTable(Scheduler& scheduler);
 
   void set_record_writer(RecordWriter& writer) { writer_ = &writer; }
 
@@ -83,10 +83,16 @@ class LockTable {
                                                        std::vector<SessionId> dependent_ids) const;
   // Grants the queued request, or attaches the waiter to the session that blocks it.
   void reconsider_waiter(SessionId session_id);
+  // Like reconsider_waiter(), but later if the search for a holder would be slow now.
+  void reconsider_dependent(SessionId session_id);
+  void reconsider_deferred_waiters(Scheduler& scheduler);
   void resolve_cycles(SessionId session_id);
 
   LockState state_;
   RecordWriter* writer_ = nullptr;
+  std::vector<SessionId> deferred_waiter_ids_;
+  Signal waiter_deferred_;
+  Task deferral_task_;
 };
 
 }  // namespace holdfast

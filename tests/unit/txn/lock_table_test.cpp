@@ -140,7 +140,8 @@ TEST_F(LockTableTest, FindsAndReleasesTheLocksOfLargeTransactions) {
   const auto acquire_all = [&] {
     for (std::uint32_t session = 1; session <= kHolderCount; ++session) {
       for (int index = 0; index < kLockCount; ++index) {
-        ASSERT_EQ(acquire_lock(session, kExclusive, make_key(format_key(session, index))), kGranted);
+        ASSERT_EQ(acquire_lock(session, kExclusive, make_key(format_key(session, index))),
+                  kGranted);
       }
     }
   };
@@ -160,9 +161,23 @@ TEST_F(LockTableTest, FindsAndReleasesTheLocksOfLargeTransactions) {
     EXPECT_EQ(table->find_blockers(SessionId{kProbeSession}).size(), kHolderCount + 1 - session);
     release_locks(session);
   }
-  EXPECT_EQ(table->get_state().get_waiter_count(), 0U);
   loop.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(table->get_state().get_waiter_count(), 0U);
   EXPECT_EQ(acquire_lock(kProbeSession, kExclusive, make_range("0", "a")), kGranted);
+}
+
+TEST_F(LockTableTest, GrantsARangeInOrderAfterTheCleanupOfManyLocksInIt) {
+  for (int index = 0; index < 3000; ++index) {
+    ASSERT_EQ(acquire_lock(1, kExclusive, make_key(std::to_string(index))), kGranted);
+  }
+  EXPECT_EQ(acquire_lock(2, kExclusive, make_range("0", "a")), kQueued);
+  release_locks(1);
+  EXPECT_EQ(acquire_lock(3, kShared, make_key("5")), kQueued);
+  EXPECT_THAT(get_waiters(), ElementsAre(2, 3));
+  loop.run_for(std::chrono::seconds(1));
+  EXPECT_THAT(get_waiters(), ElementsAre(3));
+  release_locks(2);
+  EXPECT_THAT(get_waiters(), IsEmpty());
 }
 
 TEST_F(LockTableTest, ReleasesBySavepointNumberOnANodeThatJoinedByImage) {
