@@ -1,0 +1,2 @@
+add_executable(lock_release_benchmark lock_release_benchmark.cpp)
+target_link_libraries(lock_release_benchmark PRIVATE holdfast_txn holdfast_io)
