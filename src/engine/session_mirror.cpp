@@ -161,6 +161,9 @@ void SessionMirror::apply_session_record(std::string_view body) {
                    }
                    auto session = std::make_unique<Session>(transactions_, session_id);
                    apply_content(*session, get_time(), image.content, statement_pool_);
+                   if (session->identity->token == SessionToken{}) {
+                     throw DecodeError("session image has no identity");
+                   }
                    sessions_.insert_session(std::move(session));
                  },
                  [&](const EndRecord& end) {

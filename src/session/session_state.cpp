@@ -50,6 +50,11 @@ void SessionState::apply_changes(std::string_view changes, StatementPool& statem
           source = statement_pool.intern_source(decoder.read_value<StatementSource>());
         });
       },
+      // Sessions are indexed by their identity.
+      [&](decltype(identity)& part) {
+        if (part->token != SessionToken{}) throw DecodeError("record changes a session's identity");
+        part.apply_changes(decoder);
+      },
       [&](auto& part) { part.apply_changes(decoder); }};
   std::uint64_t mask = decoder.read_varint();
   visit_parts(*this, [&](auto& part) {
