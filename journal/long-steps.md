@@ -43,6 +43,36 @@ one iteration, and for at most 10 s of it; then the node aborts and names the re
 a blocked thread are detected as before. The price is that an endless loop takes 10 s to fail over
 instead of 250 ms, but formerly it would then have stopped the standby too.
 
+## A stall that stops the watchdog too
+
+Under TSan on a loaded machine, a 10 MiB INSERT caused about 100 epochs. On an idle one the test
+passed in 32 s. Pinned to two cores beside five busy loops, it had a takeover every 21 to 31 s.
+
+Sampling `/proc/PID/task/*/wchan` every 30 ms showed the engine thread running throughout, and the
+watchdog in a futex wait for 570 ms, from 230 ms before the takeover. The guess of `mmap_lock` was
+wrong: the stacks showed the watchdog in `__tsan::SlotLock`, and the engine in `__tsan::DoReset`,
+which stops every thread while it remaps the shadow memory. Its duration grows with the heap. To
+its peers that process is paused, so the takeover is right. The fault is the loop: the next primary
+ran the same statement, built the same heap and paused again. Any pause that a statement causes
+would do the same.
+
+| option | verdict |
+|---|---|
+| Keep the watchdog out of the sanitizer's runtime | Fixes the test, not the loop |
+| A watchdog process | Survives this pause but not a throttled or swapping machine, and its notices would race with the closure of the connection |
+| The watchdog reports that it woke late, and peers raise their timeout for a while | Slows later takeovers for every statement, and loops if the statement outlasts that while |
+| Double the timeout without limit while a repeated statement runs | `pg_sleep` through ten pauses would make it minutes |
+| Count the takeovers for silence in the mirrored step; wait longer for each; fail after four (chosen) | Bounded, and costs a byte in the progress record |
+
+The objection to counting under "Naming the request" is met by skipping steps that wait for a lock
+or a commit, and takeovers for a known death or a switchover. The longest wait, 7 times
+`failure_timeout`, stays under the 3 s bound. A follower suspends its running clock rather than
+raising one timeout, because its idle connections, which carry the notices, would close after 500 ms.
+It does so only once the primary is silent; a notice in every tick would have stopped the detection
+of a stalled disk for as long as the statement ran.
+
+A request that stalls a primary before any frame holds it is resent as a new one and is not counted.
+
 ## Naming the request
 
 Notices use the status connection between peers. The standby learns of a death from the refusal

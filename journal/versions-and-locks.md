@@ -51,9 +51,6 @@ the second kind lets that waiter pass the queue; only a cycle of holders is an e
 Under two-phase locking, locks stay after ROLLBACK TO SAVEPOINT, as in InnoDB, because the client has
 already seen what they protect. The other levels release them; see `isolation-checks.md`.
 
-Locks stay after ROLLBACK TO SAVEPOINT, as in InnoDB. PostgreSQL releases them, but under two-phase
-locking the client has already seen what they protect.
-
 ## Two faults of implicit locks
 
 The independent check found both; neither the simulator nor the unit tests had a workload for them.
@@ -66,3 +63,28 @@ The independent check found both; neither the simulator nor the unit tests had a
   of 1,015 waiters was overtaken. The first waiter now makes the writer's lock explicit, and all queue
   on the key for a *turn* that lasts one step. A lock for the whole transaction would have made
   `ON CONFLICT DO NOTHING` block and deadlock where PostgreSQL does not.
+
+## A reader that waits for an inserter
+
+A serializable scan locked its range, met an uncommitted row and waited for its inserter. The
+inserter's next insert or scan in that range then closed a cycle, although the reader had returned
+nothing yet. With an explicit lock on the row, the reader would only have been queued.
+
+| option | verdict |
+|---|---|
+| Give back the unread part of the range | The inserter's scan still conflicts with the part that was read |
+| Release the lock, wait, and run the statement again | The reader loses its position, and starves under a stream of inserts |
+| Index every uncommitted insert | Memory for each row of a bulk insert |
+| Queue first, search the range for writers, give each one explicit lock, then ask for the grant (chosen) | A second pass over the range |
+
+The reader is queued during the search because the search suspends, and an insert behind it must not
+stay implicit. Such an inactive waiter already existed, for takeovers. The second pass is skipped
+unless another transaction has inserted or erased a key in the tree, which 64 counters track; the
+booking workload's ranges are in a table without inserts. Its cost where it does run is not measured.
+
+The first sketch granted the writer's lock regardless of waiters. That adds an edge from a waiter
+whose deadlock search has already run, so a cycle could go unnoticed. The grant is refused unless
+each such waiter already waits for that writer; the reader then waits in the old way.
+
+Write sets now record their savepoint number. Before, a lock that was made explicit had the highest
+number, and any ROLLBACK TO SAVEPOINT of the writer would have let the reader in.
