@@ -171,7 +171,9 @@ void LockState::free_released_locks() {
     released_.wait_until([this] { return !released_locks_.empty(); });
     LockGroup& group = released_locks_.front();
     erase_from_index(group, [this] { scheduler_.yield_if_due(); });
-    if (group.private_index) destroy_in_background(scheduler_.get_loop(), std::move(group));
+    if (group.requests.get_record_count() >= kMinLargeGroupLockCount) {
+      destroy_in_background(scheduler_.get_loop(), std::move(group));
+    }
     released_locks_.pop_front();
     ++freed_group_count_;
   }
