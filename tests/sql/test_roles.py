@@ -139,6 +139,20 @@ def test_copy_needs_privileges(admin, app):
         run_copy()
 
 
+def test_violation_in_a_cascade_shows_values_only_to_a_role_that_can_read_them(admin, app):
+    admin.execute(
+        """
+        CREATE TABLE crew (train_id int NOT NULL REFERENCES trains ON DELETE SET NULL, name text);
+        INSERT INTO crew VALUES (1, 'Ada');
+        GRANT SELECT, DELETE ON trains TO app
+        """
+    )
+    for connection, expected_detail in [(admin, "Failing row contains (null, Ada)."), (app, None)]:
+        with pytest.raises(psycopg.errors.NotNullViolation) as error:
+            connection.execute("DELETE FROM trains")
+        assert error.value.diag.message_detail == expected_detail
+
+
 def test_only_the_owner_changes_the_schema_and_only_administrators_change_roles(admin, app):
     def list_permitted_statements():
         statements = OWNER_STATEMENTS + ADMINISTRATOR_STATEMENTS

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/authorizer.h"
 #include "sql/executor/row_format.h"
 #include "sql/types/utf8.h"
 #include "sql/types/wire_format.h"
@@ -23,7 +24,14 @@ std::string describe_failing_row(const TableDefinition& table, std::span<const V
     if (text.size() > kMaxFieldSize) text = std::string(truncate_utf8(text, kMaxFieldSize)) + "...";
     fields.push_back(std::move(text));
   }
+  if (!has_any_privilege(context, table.id, kSelectPrivilege)) return {};
   return fmt::format("Failing row contains ({}).", fmt::join(fields, ", "));
+}
+
+std::string describe_key(const TableDefinition& table, std::span<const std::string_view> names,
+                         std::span<const std::string> texts, const ExecutionContext& context) {
+  if (!has_any_privilege(context, table.id, kSelectPrivilege)) return "Key";
+  return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(texts, ", "));
 }
 
 std::string describe_column_key(const TableDefinition& table, std::span<const ColumnNumber> columns,
@@ -35,7 +43,7 @@ std::string describe_column_key(const TableDefinition& table, std::span<const Co
     names.emplace_back(column.name);
     texts.push_back(describe_value(column.type_id, values[index], context));
   }
-  return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(texts, ", "));
+  return describe_key(table, names, texts, context);
 }
 
 void throw_table_error(const TableDefinition& table, SqlError error) {

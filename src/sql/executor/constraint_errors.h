@@ -1,6 +1,7 @@
 #pragma once
 
-// PostgreSQL's wording of the values in constraint violations.
+// PostgreSQL's wording of the values in constraint violations. A role without SELECT on the table
+// gets no values, because a cascade can fail on a row that the role may not read.
 
 #include <span>
 #include <string>
@@ -18,7 +19,10 @@ std::string describe_value(TypeId type, const Value& value, const ExecutionConte
 std::string describe_failing_row(const TableDefinition& table, std::span<const Value> row,
                                  const ExecutionContext& context);
 
-// Returns "Key (a, b)=(1, 2)". `values` is parallel to `columns`.
+// Returns "Key (a, b)=(1, 2)".
+std::string describe_key(const TableDefinition& table, std::span<const std::string_view> names,
+                         std::span<const std::string> texts, const ExecutionContext& context);
+// The same for columns. `values` is parallel to `columns`.
 std::string describe_column_key(const TableDefinition& table, std::span<const ColumnNumber> columns,
                                 std::span<const Value> values, const ExecutionContext& context);
 

@@ -299,7 +299,7 @@ std::string TableWriter::describe_index_key(std::size_t index, std::span<const V
                                    evaluator_.evaluate_expression(*bound_index.keys[key_index]),
                                    runtime_.get_context()));
   }
-  return fmt::format("Key ({})=({})", fmt::join(names, ", "), fmt::join(texts, ", "));
+  return describe_key(get_table(), names, texts, runtime_.get_context());
 }
 
 }  // namespace holdfast::sql

@@ -1,0 +1,56 @@
+# TLS, and who may connect to what
+
+## Problem
+
+Nodes and gateways proved a shared secret and then spoke plaintext, in networks that the operator
+declared as trusted. Every gateway, and so every application host, held the secret that also opened
+the replication stream. etcd had no authentication: any local user could name the primary.
+
+## Where TLS sits
+
+| option | judgement |
+|---|---|
+| OpenSSL on the descriptor | A write can want a read and the reverse, and decrypted input can wait inside OpenSSL where level-triggered polling does not see it. |
+| A second socket class around `TcpSocket` | Makes every gateway call virtual, and needs its own flush hook and its own view of the descriptor for notices. |
+| A filter without I/O inside `TcpSocket` (chosen) | Connecting, refusal, batching and flow control stay as they are. Plaintext pays a null check for each send, flush and read. |
+
+The messages of one loop iteration share a record. A client creates its key share only once TCP has
+connected, so the refused reconnect that proves a peer dead costs what it did before. A TLS failure
+is `kFailed`, never `kRefused`: an expired certificate is no proof of death.
+
+## Notices
+
+The watchdog and the crash handler write into a peer connection while the loop cannot. A private
+record type between TLS records, with a MAC under an exported key, would be strictly signal-safe, but
+is cryptography of our own. Instead the flag that keeps a notice out of the middle of a message now
+also guards the `SSL` object, and the notice is an ordinary record. A short message waits as plaintext
+until the flush, so a status that was queued before a long step does not block that step's notices.
+
+I assumed that `SSL_write` allocates nothing once its buffers exist. A test that counted OpenSSL's
+allocations found three. I next blamed the error queue of a new thread, also wrongly: they are in the
+write path itself. An arena for the handler would have to replace OpenSSL's allocator for the whole
+process. The handler sets a 1 s alarm instead, so a crash inside the allocator can lose the notice
+but cannot hang the node.
+
+## Gateway credentials
+
+A second secret for the peer address was the first idea. It is redundant: a gateway on another machine
+implies TLS on all of a node's listeners, and there the role in the certificate decides. Roles are
+checked instead of host names, because a node's certificate already opens everything that
+impersonating another node would.
+
+etcd accepts any certificate of an authority that it trusts, so gateways have a second authority.
+They still have to read the fleet directory.
+
+| option | judgement |
+|---|---|
+| etcd's users and roles | Its JSON gateway takes no user from a certificate. Nodes too would need tokens, which expire, on the path of a takeover. |
+| Nodes serve the directory | A gateway would need seed nodes, and the pool replaces nodes. |
+| A read-only proxy beside each member (chosen) | One more process, and no change to gateways or to the takeover. |
+
+A gateway chooses the SCRAM message that a proof signs, so it can repeat a login that it has relayed.
+A nonce from the node would not help much, since the gateway can also just keep the session.
+
+## Measurements
+
+MEASUREMENTS
