@@ -3,7 +3,7 @@
 // The frame of the commands that administer a fleet. For example:
 //
 //   add_admin_command(program, "count", "Count the pairs", {}, [](const AdminOptions& options) {
-//     FleetClient fleet(options.etcd);
+//     FleetClient fleet = create_fleet_client(options);
 //     fmt::print("{}\n", fleet.fetch_directory().pairs.size());
 //   });
 
@@ -12,6 +12,12 @@
 #include "node/fleet_client.h"
 
 namespace holdfast::cli {
+
+// Returns a client with the administrator's credentials, for etcd and for the status endpoints.
+inline FleetClient create_fleet_client(const AdminOptions& options,
+                                       Duration timeout = FleetClient::kDefaultTimeout) {
+  return FleetClient(options.etcd, timeout, options.tls_directory);
+}
 
 // Adds a command with `definitions` and the options of AdminOptions. They come from flags, and from
 // the file that --config names or the one of the local cluster in --data-dir.

@@ -126,7 +126,7 @@ void run_backup(const AdminOptions& options, BackupCommand command) {
   if (fs::exists(command.output_path) && !fs::is_regular_file(command.output_path)) {
     throw std::runtime_error(command.output_path.string() + " is not a regular file");
   }
-  FleetClient fleet(options.etcd);
+  FleetClient fleet = create_fleet_client(options);
   const FleetDirectory& directory = fleet.fetch_directory();
   command.pair_name = select_pair_name(directory, command.pair_name);
   AdminClient client(options.cluster_secret, options.tls_directory);

@@ -155,7 +155,7 @@ std::vector<std::filesystem::path> create_certificates(const CertificateRequest&
         identity.role == CertificateRole::kGateway ? gateway_authority : cluster_authority,
         identity, request.validity);
     std::string trusted_certificates = cluster_authority.certificate;
-    if (identity.role == CertificateRole::kNode) {
+    if (identity.role != CertificateRole::kEtcd) {
       trusted_certificates += gateway_authority.certificate;
     }
     create_directory_with_files(directories[index], {{kCertificateFileName, issued.certificate},

@@ -157,7 +157,7 @@ void add_fleet_commands(CLI::App& parent) {
   const auto command = std::make_shared<FleetCommand>();
   const auto bind_command = [command](auto run_command) {
     return [command, run_command](const AdminOptions& options) {
-      FleetClient fleet(options.etcd, FleetClient::kDefaultTimeout, options.tls_directory);
+      FleetClient fleet = create_fleet_client(options);
       run_command(*command, fleet);
     };
   };

@@ -131,7 +131,7 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
   for (std::string& address : command.peer_addresses) {
     address = parse_address(address, options.tls_directory);
   }
-  FleetClient fleet(options.etcd);
+  FleetClient fleet = create_fleet_client(options);
   if (command.peer_addresses.empty()) {
     const FleetDirectory& directory = fleet.fetch_directory();
     if (directory.pairs.empty()) {

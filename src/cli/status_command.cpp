@@ -37,7 +37,7 @@ std::string fetch_output(FleetClient& fleet, const FleetDirectory& directory, St
 }
 
 void print_status(const AdminOptions& options, StatusFlags flags) {
-  FleetClient fleet(options.etcd, kEtcdTimeout);
+  FleetClient fleet = create_fleet_client(options, kEtcdTimeout);
   FleetDirectory directory = fleet.fetch_directory();
   const bool should_clear = flags.is_watching && !flags.is_json && isatty(STDOUT_FILENO) != 0;
   while (true) {

@@ -84,7 +84,7 @@ std::string switch_pair(const std::string& pair_name, const Selection& selection
 
 // One pair at a time, so that the pairs do not lengthen each other's stalls through etcd or a disk.
 void run_switchover(const AdminOptions& options, const Selection& selection) {
-  FleetClient fleet(options.etcd);
+  FleetClient fleet = create_fleet_client(options);
   AdminClient client(options.cluster_secret, options.tls_directory);
   const FleetDirectory directory = fleet.fetch_directory();
   const std::vector<std::string> pair_names = list_pair_names(directory, selection);

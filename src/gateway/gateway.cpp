@@ -113,7 +113,7 @@ void run_gateway(const GatewayOptions& options, const std::function<void()>& on_
   if (!options.status_address.empty()) {
     status_server.emplace(
         signal_loop, options.status_address,
-        load_tls_context(options.tls_directory, TlsPurpose::kAcceptPeers),
+        load_tls_context(options.tls_directory, TlsPurpose::kAcceptClients),
         StatusHandlers{[&] { return collect_status(threads); }, format_gateway_metrics});
   }
   const TerminationSignals signals(signal_loop, [&](StopMode mode) {

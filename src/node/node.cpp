@@ -99,7 +99,7 @@ class Node {
   std::optional<StepWatchdog> watchdog_;
   StatusServer status_server_{
       loop_, options_.status_address,
-      load_tls_context(options_.tls_directory, TlsPurpose::kAcceptPeers),
+      load_tls_context(options_.tls_directory, TlsPurpose::kAcceptClients),
       StatusHandlers{[this] { return format_status(options_.replica, get_status()); },
                      format_node_metrics}};
   Timer report_timer_{loop_, [this] { report_to_agent(); }};

@@ -6,7 +6,7 @@ import socket
 import ssl
 import struct
 import subprocess
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 import psycopg
 import pytest
@@ -84,23 +84,56 @@ def test_etcd_of_a_default_cluster_serves_only_nodes_and_administrators(create_c
             assert connection.getresponse().status == 200
 
 
+@contextmanager
+def run_server(*arguments, ready_text):
+    with subprocess.Popen([HOLDFAST_PROGRAM, *arguments], stderr=subprocess.PIPE) as server:
+        try:
+            assert any(ready_text in line for line in server.stderr)
+            yield
+        finally:
+            server.terminate()
+    assert server.returncode == 0
+
+
 @pytest.fixture
 def proxy_port(cluster):
     with reserve_ports(1) as port:
-        command = [
-            HOLDFAST_PROGRAM,
+        with run_server(
             "etcd-proxy",
             f"--listen-address=localhost:{port}",
             f"--etcd-endpoint=127.0.0.1:{cluster.port + 1}",
             f"--tls-directory={cluster.get_tls_directory('node')}",
-        ]
-        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as proxy:
-            try:
-                assert "serving the fleet directory" in proxy.stderr.readline()
-                yield port
-            finally:
-                proxy.terminate()
-        assert proxy.returncode == 0
+            ready_text=b"serving the fleet directory",
+        ):
+            yield port
+
+
+def test_gateway_with_only_its_own_certificate_discovers_pairs(cluster, proxy_port):
+    with reserve_ports(1) as port, run_server(
+        "gateway",
+        f"--listen-address=127.0.0.1:{port}",
+        f"--etcd-endpoints=127.0.0.1:{proxy_port}",
+        f"--tls-directory={cluster.get_tls_directory('gateway')}",
+        f"--cluster-secret-file={cluster.directory}/secrets/cluster_secret",
+        ready_text=b"gateway listens on",
+    ):
+        with cluster.open_connection(port=port) as connection:
+            assert query_value(connection, "SELECT current_database()") == "pair1"
+
+
+def test_administrative_commands_need_an_administrator_certificate(cluster, tmp_path):
+    def run_command(*arguments):
+        return run_holdfast(*arguments, "--data-dir", cluster.directory)
+
+    standby = cluster.find_node("standby")
+    gateway_option = f"--tls-directory={cluster.get_tls_directory('gateway')}"
+    assert "role administrator" in run_command("switchover", "--all", gateway_option).stderr
+    for arguments in [["switchover", "--all"], ["backup", "--output", tmp_path / "backup"]]:
+        result = run_command(*arguments)
+        assert result.returncode == 0, result.stderr
+    assert cluster.find_node("primary").name == standby.name
+    assert "unreachable" not in run_command("status").stdout
+    assert '"primary"' in run_command("status", "--json").stdout
 
 
 def test_etcd_proxy_lets_a_gateway_read_the_directory_and_nothing_else(cluster, proxy_port):

@@ -174,10 +174,10 @@ TEST_F(TlsTest, DecryptsByteByByteAndDetectsAModifiedByte) {
   EXPECT_EQ(receiver.get_state(), TlsStream::State::kFailed);
 }
 
-TEST_F(TlsTest, ServesTheStatusToAdministratorsOnly) {
-  const StatusServer status_server(loop, port.get_address(),
-                                   TlsContext(directory / "node-a", TlsPurpose::kAcceptPeers),
-                                   [] { return nlohmann::json{{"role", "primary"}}; });
+TEST_F(TlsTest, ServesTheStatusOnlyToAllowedRoles) {
+  const StatusServer status_server(
+      loop, port.get_address(), TlsContext(directory / "node-a", TlsPurpose::kAcceptPeers),
+      {.get_status = [] { return nlohmann::json{{"role", "primary"}}; }});
   const auto fetch_status = [&](const std::string& name) {
     HttpClient http_client(
         load_tls_context(name.empty() ? "" : directory / name, TlsPurpose::kConnectToNode));
