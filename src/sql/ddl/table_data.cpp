@@ -15,46 +15,38 @@
 namespace holdfast::sql {
 namespace {
 
-// Passes rows to `write_row` in batches sorted by key, so that each batch visits a page of the new
-// tree once. Rows whose keys have ascended from the start bypass the sort.
-template <typename WriteRow>
-class SortedRowFeed {
+// Passes entries to `write_entry` in batches sorted by key, so that each batch visits a page of the
+// new tree once. Input that has ascended from its start for a while bypasses the sort.
+template <typename WriteEntry>
+class SortedFeed {
  public:
-  // Only `slots` of each row are preserved.
-  SortedRowFeed(StatementRuntime& runtime, std::size_t column_count, std::vector<Slot> slots,
-                WriteRow write_row)
+  SortedFeed(StatementRuntime& runtime, WriteEntry write_entry)
       : sorter_(runtime),
         max_batch_size_(runtime.get_context().memory_limit / 2),
-        slots_(std::move(slots)),
-        row_(column_count),
-        write_row_(std::move(write_row)) {}
+        write_entry_(std::move(write_entry)) {}
 
-  void add_row(std::string_view sort_key, std::string_view row_key, std::span<const Value> row) {
-    is_ascending_ = is_ascending_ && sort_key >= last_sort_key_;
-    if (is_ascending_) {
-      last_sort_key_ = sort_key;
-      write_row_(row_key, row);
+  void add_entry(std::string_view key, std::string_view value) {
+    is_ascending_ = is_ascending_ && key >= last_key_;
+    if (is_ascending_) last_key_ = key;
+    // An early bypass would put a high key into the tree, and no later insert would be an append.
+    if (is_ascending_ && ++ascending_count_ > kMinAscendingCount) {
+      if (sorter_.get_row_count() > 0) flush_entries();
+      write_entry_(key, value);
       return;
     }
-    record_.clear();
-    append_encoded(record_, row_key);
-    append_slots(record_, row.data(), slots_);
-    sorter_.add_row(sort_key, record_);
-    batch_size_ += sort_key.size() + record_.size() + kRecordOverhead;
-    if (batch_size_ >= max_batch_size_) flush_rows();
+    sorter_.add_row(key, value);
+    batch_size_ += key.size() + value.size() + kRecordOverhead;
+    if (batch_size_ >= max_batch_size_) flush_entries();
   }
 
-  void flush_rows() {
+  void flush_entries() {
     sorter_.sort_rows();
     for (std::size_t index = 0; index < sorter_.get_row_count(); ++index) {
-      // Sorted order is random in memory, so each row would otherwise be a cache miss.
+      // Sorted order is random in memory, so each entry would otherwise be a cache miss.
       if (index + kPrefetchDistance < sorter_.get_row_count()) {
-        __builtin_prefetch(sorter_.get_row(index + kPrefetchDistance).data());
+        __builtin_prefetch(sorter_.get_key(index + kPrefetchDistance).data());
       }
-      Decoder decoder(sorter_.get_row(index));
-      const auto row_key = decoder.read_value<std::string_view>();
-      restore_slots(decoder.get_remaining_bytes(), row_.data(), slots_);
-      write_row_(row_key, row_);
+      write_entry_(sorter_.get_key(index), sorter_.get_row(index));
     }
     sorter_.clear();
     batch_size_ = 0;
@@ -63,15 +55,14 @@ class SortedRowFeed {
  private:
   static constexpr std::size_t kRecordOverhead = 32;
   static constexpr std::size_t kPrefetchDistance = 8;
+  static constexpr std::size_t kMinAscendingCount = 100;
 
   RowSorter sorter_;
   std::size_t max_batch_size_;
-  std::vector<Slot> slots_;
-  Row row_;
-  WriteRow write_row_;
+  WriteEntry write_entry_;
   bool is_ascending_ = true;
-  std::string last_sort_key_;
-  std::string record_;
+  std::size_t ascending_count_ = 0;
+  std::string last_key_;
   std::size_t batch_size_ = 0;
 };
 
@@ -148,31 +139,29 @@ void insert_rewritten_row(TableWriter& writer, std::span<const Value> row) {
 void build_index(CatalogEditor& editor, const TableDefinition& table, ObjectId index_id) {
   const IndexDefinition& index = *table.find_index(index_id);
   const WritePlanPtr plan = bind_storage_plan(editor, table, &index);
-  const BoundIndex& bound_index = plan->indexes.back();
+  const std::size_t position = plan->indexes.size() - 1;
   StatementRuntime runtime(editor.get_context());
   TableWriter writer(plan, runtime, nullptr);
-  Evaluator evaluator(runtime, std::max<std::size_t>(plan->slot_count, table.columns.size()));
+  SortedFeed feed(runtime, [&](std::string_view key, std::string_view value) {
+    writer.insert_index_entry(position, key, value);
+  });
 
-  std::vector<Slot> slots;
-  std::ranges::transform(index.referenced_columns, std::back_inserter(slots), get_column_index);
-  SortedRowFeed feed(runtime, table.columns.size(), slots,
-                     [&](std::string_view row_key, std::span<const Value> row) {
-                       writer.build_index_entry(plan->indexes.size() - 1, row_key, row);
-                     });
-  std::string sort_key;
-  for (TableScanner scanner = open_scanner(editor, table); scanner.read_next();) {
-    for (const Slot slot : slots) evaluator.get_slots()[slot] = scanner.get_row()[slot];
-    if (!evaluator.test_condition(bound_index.predicate)) continue;
-    sort_key.clear();
-    for (std::size_t key_index = 0; key_index < index.keys.size(); ++key_index) {
-      const IndexKey& key = index.keys[key_index];
-      append_key_value(sort_key, key.type_id,
-                       evaluator.evaluate_expression(*bound_index.keys[key_index]),
-                       get_key_order(key));
-    }
-    feed.add_row(sort_key, scanner.get_key(), scanner.get_row());
+  std::vector<RowDecoder::Target> targets;
+  for (const ColumnNumber number : index.referenced_columns) {
+    targets.push_back({number, static_cast<std::uint32_t>(get_column_index(number))});
   }
-  feed.flush_rows();
+  const RowDecoder decoder(table, targets);
+  Row row(table.columns.size());
+  prepare_scan(editor, table);
+  Scanner scanner(editor.get_access(), table.tree_id, {}, ScanDirection::kForward,
+                  ReadMode::kLatest);
+  for (std::string key; const Entry* row_entry = scanner.read_next();) {
+    key = row_entry->key;
+    decoder.decode_row(key, row_entry->value, row.data());
+    const TableWriter::IndexEntry& entry = writer.make_index_entry(position, key, row);
+    if (entry.is_present) feed.add_entry(entry.key, entry.value);
+  }
+  feed.flush_entries();
 }
 
 void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, TableDefinition& table,
@@ -187,12 +176,14 @@ void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, Tabl
   TableWriter writer(bind_storage_plan(editor, table, nullptr), runtime, nullptr);
   Evaluator evaluator(runtime, std::max<std::size_t>(conversion ? conversion->value.slot_count : 0,
                                                      table.columns.size()));
-  SortedRowFeed feed(runtime, table.columns.size(), slots,
-                     [&](std::string_view /*row_key*/, std::span<const Value> row) {
-                       insert_rewritten_row(writer, row);
-                     });
+  Row sorted_row(table.columns.size());
+  SortedFeed feed(runtime, [&](std::string_view /*key*/, std::string_view encoded_row) {
+    restore_slots(encoded_row, sorted_row.data(), slots);
+    insert_rewritten_row(writer, sorted_row);
+  });
   Row row;
   std::string sort_key;
+  std::string values;
   for (TableScanner scanner = open_scanner(editor, old_table); scanner.read_next();) {
     row = scanner.get_row();
     if (conversion) {
@@ -205,9 +196,11 @@ void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, Tabl
     }
     sort_key.clear();
     if (table.find_primary_key() != nullptr) writer.get_row_format().append_key(sort_key, row);
-    feed.add_row(sort_key, {}, row);
+    values.clear();
+    append_slots(values, row.data(), slots);
+    feed.add_entry(sort_key, values);
   }
-  feed.flush_rows();
+  feed.flush_entries();
   for (const IndexDefinition& index : table.indexes) {
     if (!index.is_primary) build_index(editor, table, index.id);
   }

@@ -130,10 +130,10 @@ void KeyTable::grow_buckets() {
 void RowSorter::add_row(std::string_view key, std::string_view row) {
   std::array<unsigned char, sizeof(std::uint64_t)> prefix{};
   key.copy(reinterpret_cast<char*>(prefix.data()), prefix.size());
-  record_bytes_.assign(key).append(row);
+  const std::string_view bytes = row.empty() ? key : record_bytes_.assign(key).append(row);
   records_.push_back({.key_prefix = boost::endian::load_big_u64(prefix.data()),
                       .arrival_index = arrival_count_++,
-                      .bytes = arena_.copy_bytes(record_bytes_).data(),
+                      .bytes = arena_.copy_bytes(bytes).data(),
                       .key_size = static_cast<std::uint32_t>(key.size()),
                       .row_size = static_cast<std::uint32_t>(row.size())});
   if (row_limit_ && records_.size() / 2 > std::max(*row_limit_, kMinDiscardedRowCount)) {

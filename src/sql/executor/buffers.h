@@ -184,6 +184,9 @@ class RowSorter {
   [[nodiscard]] std::string_view get_row(std::size_t index) const {
     return records_[index].get_row();
   }
+  [[nodiscard]] std::string_view get_key(std::size_t index) const {
+    return records_[index].get_key();
+  }
   void clear();
 
  private:

@@ -159,15 +159,25 @@ void TableWriter::delete_row(std::string_view key, std::span<const Value> old_ro
   if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, key, old_row, {}, {});
 }
 
-void TableWriter::build_index_entry(std::size_t index, std::string_view key,
-                                    std::span<const Value> row) {
-  const IndexDefinition& definition = get_table().indexes[index];
+const TableWriter::IndexEntry& TableWriter::make_index_entry(std::size_t index,
+                                                             std::string_view key,
+                                                             std::span<const Value> row) {
   IndexEntry& entry = new_entries_[get_tree_index(index)];
   load_row_if_needed(row);
   encode_index_entry(index, key, row, entry);
-  if (!entry.is_present ||
-      runtime_.get_access().insert_entry(definition.tree_id, entry.key, entry.value)) {
-    return;
+  return entry;
+}
+
+void TableWriter::insert_index_entry(std::size_t index, std::string_view entry_key,
+                                     std::string_view entry_value) {
+  DataAccess& access = runtime_.get_access();
+  const IndexDefinition& definition = get_table().indexes[index];
+  if (access.insert_entry(definition.tree_id, entry_key, entry_value)) return;
+  const std::string_view row_key = get_indexed_row_key(definition, entry_key, entry_value);
+  Row row(get_table().columns.size());
+  if (const std::optional<Entry> entry =
+          access.read_entry(tree_ids_[0], row_key, ReadMode::kLatest)) {
+    format_.decode_row(row_key, entry->value, row);
   }
   throw_table_error(
       get_table(), {.sqlstate = sqlstate::kUniqueViolation,

@@ -34,6 +34,14 @@ class TableWriter {
     std::string entry_key;
   };
 
+  // A row's entry in one of the table's trees.
+  struct IndexEntry {
+    bool is_present = false;  // False if the predicate of a partial index excludes the row.
+    bool is_unique = false;
+    std::string key;
+    std::string value;
+  };
+
   // Without `foreign_keys`, as in a table rewrite, foreign keys are not enforced.
   TableWriter(WritePlanPtr plan, StatementRuntime& runtime, ForeignKeyEnforcer* foreign_keys);
 
@@ -52,22 +60,19 @@ class TableWriter {
                   std::span<const Value> new_row);
   void delete_row(std::string_view key, std::span<const Value> old_row);
 
-  // For CREATE INDEX: adds the entry of the stored row `key` to the secondary index at `index` of
-  // TableDefinition::indexes. A duplicate throws 23505 "could not create unique index".
-  void build_index_entry(std::size_t index, std::string_view key, std::span<const Value> row);
+  // For CREATE INDEX. `index` is the position of a secondary index in TableDefinition::indexes.
+
+  // Returns the entry of the stored row `key`, which is valid until the next call.
+  const IndexEntry& make_index_entry(std::size_t index, std::string_view key,
+                                     std::span<const Value> row);
+  // Inserts such an entry. A duplicate throws 23505 "could not create unique index".
+  void insert_index_entry(std::size_t index, std::string_view entry_key,
+                          std::string_view entry_value);
 
   // Drops the values of the finished statement.
   void clear_values();
 
  private:
-  // A row's entry in one of the table's trees.
-  struct IndexEntry {
-    bool is_present = false;  // False if the predicate of a partial index excludes the row.
-    bool is_unique = false;
-    std::string key;
-    std::string value;
-  };
-
   void check_constraints(std::span<const Value> row);
   // Fills `new_entries_`. `key` is the row's current key, or empty for a new row.
   void encode_new_entries(std::string_view key, std::span<const Value> row);
