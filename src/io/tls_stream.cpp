@@ -35,9 +35,11 @@ std::string describe_peer(int descriptor) {
 }  // namespace
 
 TlsStream::TlsStream(const TlsContext& context,
-                     std::function<void(std::string_view)> send_ciphertext)
+                     std::function<void(std::string_view)> send_ciphertext,
+                     std::uint64_t bytes_per_key)
     : send_ciphertext_(std::move(send_ciphertext)),
-      connection_(SSL_new(context.get_native_handle()), SSL_free) {
+      connection_(SSL_new(context.get_native_handle()), SSL_free),
+      bytes_per_key_(bytes_per_key) {
   BIO* bio = BIO_new(get_bio_method());
   HOLDFAST_CHECK(connection_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
@@ -159,6 +161,12 @@ const BIO_METHOD* TlsStream::get_bio_method() {
 
 void TlsStream::encrypt_plaintext(std::string_view plaintext) {
   if (plaintext.empty() || state_ != State::kOpen) return;
+  if (bytes_with_current_key_ >= bytes_per_key_ &&
+      SSL_version(connection_.get()) >= TLS1_3_VERSION) {
+    SSL_key_update(connection_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    bytes_with_current_key_ = 0;
+  }
+  bytes_with_current_key_ += plaintext.size();
   std::size_t written_size = 0;
   const int result =
       SSL_write_ex(connection_.get(), plaintext.data(), plaintext.size(), &written_size);

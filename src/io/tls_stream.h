@@ -21,9 +21,12 @@ class TlsStream {
   enum class State : std::uint8_t { kHandshake, kOpen, kClosedByPeer, kFailed };
 
   static constexpr std::size_t kMaxRecordSize = 16384;
+  // Far below the 2^24.5 records that RFC 8446 allows for one AES-GCM key.
+  static constexpr std::uint64_t kDefaultBytesPerKey = std::uint64_t{16} << 30;
 
   // `send_ciphertext` is called from within the functions below.
-  TlsStream(const TlsContext& context, std::function<void(std::string_view)> send_ciphertext);
+  TlsStream(const TlsContext& context, std::function<void(std::string_view)> send_ciphertext,
+            std::uint64_t bytes_per_key = kDefaultBytesPerKey);
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
   ~TlsStream();
@@ -62,6 +65,8 @@ class TlsStream {
 
   std::function<void(std::string_view)> send_ciphertext_;
   std::unique_ptr<SSL, void (*)(SSL*)> connection_;
+  std::uint64_t bytes_per_key_;
+  std::uint64_t bytes_with_current_key_ = 0;
   State state_ = State::kHandshake;
   std::string failure_;
   std::string queued_plaintext_;

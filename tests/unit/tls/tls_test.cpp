@@ -149,11 +149,13 @@ TEST_F(TlsTest, DeliversMessagesOfAnySizeBetweenNoticesOfAnotherThread) {
   EXPECT_EQ(server.close_reason, std::nullopt);
 }
 
-TEST_F(TlsTest, DecryptsByteByByteAndDetectsAModifiedByte) {
+TEST_F(TlsTest, DecryptsByteByByteAcrossKeysAndDetectsAModifiedByte) {
   std::string to_server;
   std::string to_client;
-  TlsStream sender(TlsContext(directory / "node-a", TlsPurpose::kConnectToNode),
-                   [&](std::string_view bytes) { to_server += bytes; });
+  TlsStream sender(
+      TlsContext(directory / "node-a", TlsPurpose::kConnectToNode),
+      [&](std::string_view bytes) { to_server += bytes; },
+      /*bytes_per_key=*/TlsStream::kMaxRecordSize);
   TlsStream receiver(TlsContext(directory / "node-a", TlsPurpose::kAcceptPeers),
                      [&](std::string_view bytes) { to_client += bytes; });
   const std::string expected_text(2 * TlsStream::kMaxRecordSize + 1, 'p');
@@ -166,6 +168,16 @@ TEST_F(TlsTest, DecryptsByteByByteAndDetectsAModifiedByte) {
     for (const char byte : std::exchange(to_server, {})) text += receiver.decrypt_input({&byte, 1});
   }
   EXPECT_TRUE(text == expected_text);
+
+  const auto send_text = [&] {
+    sender.queue_plaintext("text");
+    sender.flush_plaintext();
+    const std::size_t ciphertext_size = to_server.size();
+    EXPECT_EQ(receiver.decrypt_input(std::exchange(to_server, {})), "text");
+    return ciphertext_size;
+  };
+  const std::size_t size_with_key_update = send_text();
+  EXPECT_LT(send_text(), size_with_key_update);
 
   sender.queue_plaintext("modified");
   sender.flush_plaintext();
