@@ -20,7 +20,7 @@ json format_followers(const std::vector<FollowerStatus>& followers) {
                       {"received_lsn", follower.received_lsn},
                       {"durable_lsn", follower.durable_lsn},
                       {"has_volatile_state", follower.has_volatile_state},
-{"lag_size", format_optional(follower.lag_size)}});
+                      {"lag_size", format_optional(follower.lag_size)}});
   }
   return result;
 }

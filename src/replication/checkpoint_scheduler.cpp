@@ -15,7 +15,8 @@ std::string encode_checkpoint_metadata(const CheckpointMetadata& metadata) {
 
 CheckpointMetadata decode_checkpoint_metadata(std::string_view bytes) {
   Decoder decoder(bytes);
-  if (const auto version = decoder.read_value<std::uint32_t>(); !kFormatVersions.can_read(version)) {
+  if (const auto version = decoder.read_value<std::uint32_t>();
+      !kFormatVersions.can_read(version)) {
     throw FormatVersionError(fmt::format("checkpoint metadata has format version {}, expected {}",
                                          version, kFormatVersions.written));
   }

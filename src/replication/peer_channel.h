@@ -16,7 +16,8 @@ namespace holdfast {
 class PeerChannel {
  public:
   // `peer_name` is for the log, and is empty if unknown.
-  PeerChannel(NodeContext& context, std::unique_ptr<Connection> transport, HandshakeRole role, const std::string& peer_name = {});
+  PeerChannel(NodeContext& context, std::unique_ptr<Connection> transport, HandshakeRole role,
+              const std::string& peer_name = {});
 
   // Connects to a configured peer and sends `request`.
   static std::unique_ptr<PeerChannel> connect_to(NodeContext& context, const std::string& node_name,

@@ -30,7 +30,8 @@ Frame decode_frame(std::string_view bytes) {
     throw DecodeError("frame checksum does not match");
   }
   Decoder decoder(content);
-  if (const auto version = decoder.read_value<std::uint32_t>(); !kFormatVersions.can_read(version)) {
+  if (const auto version = decoder.read_value<std::uint32_t>();
+      !kFormatVersions.can_read(version)) {
     throw DecodeError(
         fmt::format("frame has format version {}, expected {}", version, kFormatVersions.written));
   }

@@ -71,6 +71,13 @@ def test_status_shows_roles_locks_and_a_paused_node(cluster):
     deletion.result(timeout=10)
 
 
+def test_status_reaches_the_pair_and_the_pool_through_tls(create_cluster):
+    cluster = create_cluster(spares=0, pool_nodes=1, has_tls=True)
+    fleet = json.loads(run_status(cluster, "--json"))
+    assert [pair["in_sync"] for pair in fleet["pairs"]] == [True]
+    assert [node["role"] for node in fleet["pool"]] == ["unassigned"]
+
+
 def test_watch_prints_a_line_of_json_for_each_refresh(cluster):
     arguments = [HOLDFAST_PROGRAM, "status", "--data-dir", cluster.directory, "--watch", "--json"]
     with subprocess.Popen(arguments, stdout=subprocess.PIPE) as command:

@@ -59,13 +59,14 @@ def test_switchovers_under_load_keep_the_memory_of_both_members(create_cluster, 
 
 
 def test_switchover_selects_the_fleet_or_the_primary_on_one_node(create_cluster):
-    cluster = create_cluster(pairs=2, spares=0)
+    cluster = create_cluster(pairs=2, spares=0, has_tls=True)
     standbys = [cluster.find_node("standby", index).name for index in range(2)]
     old_primary = cluster.find_node("primary").name
     assert run_switchover(cluster, "--all").returncode == 0
     assert list_primaries(cluster) == standbys
-    for _ in range(2):
-        assert run_switchover(cluster, "--from-node", standbys[0]).returncode == 0
+    # A local cluster's machines have the names of their nodes. The second command changes nothing.
+    for flag in "--from-machine", "--from-node":
+        assert run_switchover(cluster, flag, standbys[0]).returncode == 0
         assert list_primaries(cluster) == [old_primary, standbys[1]]
 
     for arguments, expected_status, expected_error in [

@@ -33,10 +33,14 @@ class HandshakeTest : public ::testing::Test {
   void start_handshake(HandshakeEnd& end, std::unique_ptr<Connection> transport, HandshakeRole role,
                        const HandshakeOptions& options) {
     end = {};
-    end.adopt_connection(authenticate_connection(
-        std::move(transport), role, options, loop, random,
-        {.on_authenticated = [&end] { end.is_authenticated = true; },
-         .on_failed = [&end](const HandshakeFailure& failure) { end.error = failure.error; end.error_message = failure.message; }}));
+    end.adopt_connection(
+        authenticate_connection(std::move(transport), role, options, loop, random,
+                                {.on_authenticated = [&end] { end.is_authenticated = true; },
+                                 .on_failed =
+                                     [&end](const HandshakeFailure& failure) {
+                                       end.error = failure.error;
+                                       end.error_message = failure.message;
+                                     }}));
     end.connection->set_max_message_size(10000);
     end.connection->send_message(large_message);
   }
@@ -105,7 +109,8 @@ TEST_F(HandshakeTest, RejectsSilenceGarbageAndOtherVersions) {
 TEST_F(HandshakeTest, OnlyAdjacentStepsOfARollingUpgradeConnect) {
   const VersionSupport steps[] = {{1, 1, 1}, {1, 1, 2}, {2, 1, 2}, {2, 2, 2}};
   acceptor_options.purpose = ConnectionPurpose::kReplication;
-  for (const auto kind : {&HandshakeOptions::protocol_versions, &HandshakeOptions::format_versions}) {
+  for (const auto kind :
+       {&HandshakeOptions::protocol_versions, &HandshakeOptions::format_versions}) {
     HandshakeOptions initiator_options = acceptor_options;
     for (int first = 0; first < 4; ++first) {
       for (int second = 0; second < 4; ++second) {
