@@ -40,7 +40,9 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
     : StatementScope(environment, session, choose_mode(*session.transaction, purpose),
                      {.snapshot_lsn = session.transaction->snapshot_lsn,
                       .lock_timeout = session.get_settings().lock_timeout,
-                      .savepoint_number = choose_savepoint_number(session)}) {}
+                      .savepoint_number = choose_savepoint_number(session)}) {
+  context_.is_sole_query = purpose == Purpose::kSoleQuery;
+}
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session,
                                const ReadView& view)

@@ -81,6 +81,8 @@ struct ExecutionContext {
   bool is_read_only;  // A statement that writes or locks rows fails with 25006.
   // Whether a plain query takes table locks. Without them it reads the definitions of its snapshot.
   bool locks_read_tables = concurrency_mode == ConcurrencyMode::kTwoPhaseLocking;
+  // The query is its whole transaction, so it needs table locks only to wait behind DDL.
+  bool is_sole_query = false;
   WallTime transaction_time;
   WallTime statement_time;
   RoleId role_id;

@@ -76,6 +76,12 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
   check_all_privileges(context, plan.get_plan().required_privileges);
   if (!syntax.has_write_or_lock && !context.locks_read_tables) return true;
   DataAccess& access = context.access;
+  const auto is_contended = [&](const TableLock& lock) {
+    return access.is_key_contended(kTableLockSpace, encode_value(lock.table_id), lock.mode);
+  };
+  if (context.is_sole_query && std::ranges::none_of(plan.get_plan().table_locks, is_contended)) {
+    return true;
+  }
   for (const TableLock& lock : plan.get_plan().table_locks) {
     lock_table(access, lock.table_id, lock.mode);
   }

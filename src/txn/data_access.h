@@ -90,6 +90,11 @@ class DataAccess {
                   WaitPolicy policy = WaitPolicy::kWait);
   bool lock_range(TreeId space, const KeyRange& range, LockMode mode,
                   WaitPolicy policy = WaitPolicy::kWait);
+  // Returns whether another session holds or awaits a lock that conflicts with `mode` on `key`.
+  [[nodiscard]] bool is_key_contended(TreeId space, std::string_view key, LockMode mode) const {
+    return manager_.locks.is_contended(
+        session_id_, {space, mode, LockScope::kTransaction, LockTarget::make_key(key)});
+  }
   // Replaces the snapshot with the latest one if it belongs to this statement alone, as after a
   // wait for a table lock under READ COMMITTED. Has no effect on a transaction's or a cursor's
   // snapshot.
