@@ -273,6 +273,7 @@ bool SessionServer::signal_session(const Session& sender, bool is_administrator,
 void SessionServer::prefetch_session(const Session& session) const {
   prefetch_memory(&session, sizeof(Session));
   sessions_.prefetch_slot(session.id);
+  environment_.transactions.locks.get_state().prefetch_session(session.id);
   environment_.transactions.versions.get_table().prefetch_transaction(session.id);
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 
 namespace holdfast {
 namespace {
@@ -26,6 +27,15 @@ void check_entry_size(std::string_view key, std::string_view value) {
 
 // No stored key is longer than kMaxKeySize, so one more byte preserves every comparison with one.
 std::string_view truncate_bound(std::string_view key) { return key.substr(0, kMaxKeySize + 1); }
+
+// Big-endian, so that new transactions share the end of the lock index. Seven bytes fit its key
+// head.
+std::string encode_transaction_id(WriteId transaction_id) {
+  std::string key(7, '\0');
+  boost::endian::store_big_u56(reinterpret_cast<unsigned char*>(key.data()),
+                               to_integer(transaction_id));
+  return key;
+}
 
 LockRequest make_transaction_lock(const std::string& encoded_id, LockMode mode) {
   return {kTransactionLockSpace, mode, LockScope::kTransaction, LockTarget::make_key(encoded_id)};
@@ -168,7 +178,7 @@ WriteId DataAccess::get_current_write_id() {
   const WriteSet& write_set = manager_.versions.open_write_set(session_id_, savepoint_number_);
   current_write_id_ = write_set.id;
   if (write_set.id == write_set.transaction_id) {
-    acquire_lock(make_transaction_lock(encode_value(write_set.id), LockMode::kExclusive),
+    acquire_lock(make_transaction_lock(encode_transaction_id(write_set.id), LockMode::kExclusive),
                  WaitPolicy::kWait);
   }
   return *current_write_id_;
@@ -220,7 +230,7 @@ void DataAccess::wait_for_transaction(WriteId transaction_id, ReadMode mode) {
   if (mode == ReadMode::kLockingNoWait) {
     throw_sql_error(sqlstate::kLockNotAvailable, "could not obtain lock on row");
   }
-  acquire_lock(make_transaction_lock(encode_value(transaction_id), LockMode::kShare),
+  acquire_lock(make_transaction_lock(encode_transaction_id(transaction_id), LockMode::kShare),
                WaitPolicy::kWait);
 }
 
@@ -403,8 +413,9 @@ bool Scanner::seek_to_start() {
 }
 
 bool Scanner::is_past_range(std::string_view key) const {
-  return direction_ == ScanDirection::kForward ? range_.end && compare_short_bytes(key, *range_.end) >= 0
-                                               : compare_short_bytes(key, range_.begin) < 0;
+  return direction_ == ScanDirection::kForward
+             ? range_.end && compare_short_bytes(key, *range_.end) >= 0
+             : compare_short_bytes(key, range_.begin) < 0;
 }
 
 // Returns whether the cursor is on an entry of the range.

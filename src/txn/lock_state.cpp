@@ -42,9 +42,7 @@ LockState::LockState(Scheduler& scheduler)
 
 void LockState::apply_record(const LockRecord& record) {
   const SessionId session_id = record.session_id;
-  const auto entry = sessions_.try_emplace(session_id).first;
-  if (!entry->second) entry->second = std::make_unique<SessionLocks>();
-  SessionLocks& locks = *entry->second;
+  SessionLocks& locks = sessions_.get_or_create_value(session_id);
   std::visit(Overloaded{
                  [&](const GrantRecord& grant) { apply_grant(session_id, locks, grant.request); },
                  [&](const EnqueueRecord& enqueue) { apply_enqueue(session_id, locks, enqueue); },
@@ -57,7 +55,7 @@ void LockState::apply_record(const LockRecord& record) {
                  },
              },
              record.change);
-  if (!locks.holds_locks() && !locks.waiter) sessions_.erase(entry);
+  if (!locks.holds_locks() && !locks.waiter) sessions_.erase_value(session_id);
 }
 
 void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const LockRequest& request) {
@@ -82,6 +80,10 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
     }
     const std::size_t old_memory_size = get_memory_size(group);
     insert_group_lock(group, request);
+    if (request.space == kTableLockSpace) {
+      locks.table_locks.push_back(
+          {decode_value<TreeId>(request.target.begin), request.mode, request.savepoint_number});
+    }
     const std::size_t added_size = get_memory_size(group) - old_memory_size;
     locks.transaction_memory_size += added_size;
     total_memory_size_ += added_size;
@@ -144,6 +146,9 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
       released_.notify_all();
     }
   }
+  const auto released_tables = std::ranges::remove_if(
+      locks.table_locks, [&](const auto& lock) { return lock.savepoint_number >= first_number; });
+  locks.table_locks.erase(released_tables.begin(), released_tables.end());
   lock_count_ -= released_count;
   if (released_count > 0 && groups.empty()) --transaction_count_;
 }
@@ -195,11 +200,11 @@ void LockState::wait_for_cleanup(absl::FunctionRef<void(Duration)> pause) const 
 }
 
 void LockState::clear_locks() {
-  if (sessions_.empty() && released_locks_.empty()) return;
+  if (sessions_.get_size() == 0 && released_locks_.empty()) return;
   cleanup_task_ = scheduler_.start_task([this] { free_released_locks(); });
   index_ = {};
   large_groups_.clear();
-  sessions_.clear();
+  sessions_ = {};
   savepoint_numbers_by_generation_.clear();
   freed_group_count_ += released_locks_.size();
   released_locks_.clear();
@@ -210,7 +215,8 @@ void LockState::clear_locks() {
 }
 
 void LockState::drop_primary_state() {
-  for (const auto& [session_id, locks] : sessions_) {
+  for (const SessionId session_id : sessions_.list_ids()) {
+    SessionLocks* locks = find_session(session_id);
     locks->dependent_ids.clear();
     if (!locks->waiter) continue;
     locks->waiter->grant_signal = nullptr;
@@ -218,11 +224,6 @@ void LockState::drop_primary_state() {
     locks->waiter->may_pass_queue = false;
     locks->waiter->awaits_cleanup = false;
   }
-}
-
-SessionLocks* LockState::find_session(SessionId session_id) const {
-  const auto entry = sessions_.find(session_id);
-  return entry == sessions_.end() ? nullptr : entry->second.get();
 }
 
 Waiter* LockState::find_waiter(SessionId session_id) const {
@@ -236,6 +237,13 @@ bool LockState::is_held(SessionId session_id, const LockRequest& request) const 
   // Session-scope locks are released one mode at a time, so a stronger mode does not stand in.
   if (request.scope == LockScope::kSession) {
     return locks->session_requests.contains(encode_value(request));
+  }
+  if (request.space == kTableLockSpace) {
+    const auto table_id = decode_value<TreeId>(request.target.begin);
+    return std::ranges::any_of(locks->table_locks, [&](const HeldTableLock& lock) {
+      return lock.table_id == table_id && is_at_least(lock.mode, request.mode) &&
+             lock.savepoint_number <= request.savepoint_number;
+    });
   }
   return find_covering_locks(
       session_id, request, kCoveringModeMasks[to_integer(request.mode)], [&](LockOwner owner) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -14,6 +15,7 @@
 #include "common/scheduler.h"
 #include "txn/lock_index.h"
 #include "txn/lock_records.h"
+#include "txn/session_map.h"
 
 namespace holdfast {
 
@@ -39,7 +41,16 @@ struct LockGroup {
   std::unique_ptr<LockIndex> private_index;
 };
 
+struct HeldTableLock {
+  TreeId table_id;
+  LockMode mode;
+  SavepointNumber savepoint_number;
+};
+
 struct SessionLocks {
+  // A copy of those in `transaction_locks`. Every statement asks for them again, and the index has
+  // an entry for each transaction that uses the table.
+  absl::InlinedVector<HeldTableLock, 4> table_locks;
   std::map<SavepointNumber, LockGroup> transaction_locks;
   std::size_t transaction_memory_size = 0;
   std::set<std::string> session_requests;   // Encoded LockRequests.
@@ -69,7 +80,10 @@ class LockState {
   void drop_primary_state();
 
   // Returns nullptr if the session neither holds nor awaits a lock.
-  [[nodiscard]] SessionLocks* find_session(SessionId session_id) const;
+  [[nodiscard]] SessionLocks* find_session(SessionId session_id) const {
+    return sessions_.find_value(session_id);
+  }
+  void prefetch_session(SessionId session_id) const { sessions_.prefetch_value(session_id); }
   [[nodiscard]] Waiter* find_waiter(SessionId session_id) const;
   // Returns whether the session holds the target of `request` in its scope, in at least its mode
   // and for at least as long.
@@ -116,7 +130,7 @@ class LockState {
   Scheduler& scheduler_;
   LockIndex index_;
   std::vector<const LockGroup*> large_groups_;  // Held, and with a private index.
-  absl::flat_hash_map<SessionId, std::unique_ptr<SessionLocks>> sessions_;
+  SessionMap<SessionLocks> sessions_;
   // The generations of the groups that are held.
   absl::flat_hash_map<std::uint32_t, SavepointNumber> savepoint_numbers_by_generation_;
   std::deque<LockGroup> released_locks_;  // Still in the index, but without effect.
