@@ -12,6 +12,7 @@
 #include "cli/option_values.h"
 #include "cli/text_file.h"
 #include "fleet/placement.h"
+#include "gateway/gateway.h"
 #include "io/directory.h"
 #include "io/system_random.h"
 
@@ -287,16 +288,19 @@ password_file = "../{7}"
 
 // etcd does not trust gateways, but these run as the same user as the nodes anyway.
 void ClusterLayout::write_gateway_config(const ProcessLayout& gateway) const {
+  const std::size_t thread_count =
+      std::max<std::size_t>(1, choose_gateway_thread_count() / gateways_.size());
   write_private_file(
       gateway.config_path,
       fmt::format(R"(listen_address = "{}"
+threads = {}
 etcd_endpoints = ["{}"]
 directory_cache_file = "../run/{}"
 cluster_secret_file = "../{}"
 etcd_tls_directory = "../{}"
 {}
 )",
-                  gateway.get_client_address(), etcd_.get_client_address(),
+                  gateway.get_client_address(), thread_count, etcd_.get_client_address(),
                   gateway.cache_path.filename().string(), kClusterSecretPath,
                   get_tls_directory(CertificateRole::kNode).lexically_relative(directory_).string(),
                   options_.has_tls ? format_tls_option(CertificateRole::kGateway) : ""));

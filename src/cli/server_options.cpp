@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t kMinClusterSecretSize = 16;
 constexpr std::uint64_t kMinSize = std::uint64_t{1} << 20;
-constexpr std::uint64_t kMaxThreadCount = 1024;
+constexpr std::uint64_t kMaxThreadCount = 256;
 
 template <typename Target, typename Parser>
 OptionDefinition define_scalar(const std::string& key, const std::string& value_name,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <atomic>
 #include <deque>
 #include <future>
@@ -13,6 +14,7 @@
 
 #include "gateway/directory_watcher.h"
 #include "gateway/gateway_worker.h"
+#include "io/cpu_limits.h"
 #include "io/system_event_loop.h"
 #include "io/system_random.h"
 #include "io/tcp_acceptor.h"
@@ -26,6 +28,7 @@ namespace {
 
 constexpr std::size_t kMaxThreadCount = 256;
 constexpr Duration kThreadStatusTimeout = std::chrono::milliseconds(250);
+constexpr std::size_t kMaxDefaultThreadCount = 4;
 
 void check_options(const GatewayOptions& options) {
   if (!SocketAddress(options.listen_address).is_loopback() &&
@@ -102,6 +105,10 @@ nlohmann::json collect_status(std::deque<GatewayThread>& threads) {
 }
 
 }  // namespace
+
+std::size_t choose_gateway_thread_count() {
+  return std::clamp<std::size_t>(get_usable_core_count() / 2, 1, kMaxDefaultThreadCount);
+}
 
 void run_gateway(const GatewayOptions& options, const std::function<void()>& on_listening) {
   check_options(options);

@@ -21,10 +21,14 @@ inline constexpr Duration kDirectoryPollInterval = std::chrono::milliseconds(250
 // The client addresses of each pair's nodes, by the name that applications give as the database.
 using PairAddresses = std::map<std::string, std::vector<std::string>>;
 
+// Returns half of the usable cores, and at most 4. Each thread has its own connection to a primary,
+// which pays a system call for each connection in every round of replies.
+std::size_t choose_gateway_thread_count();
+
 struct GatewayOptions {
   // Several gateways may share it. Unless it is a loopback address, logins require TLS.
   std::string listen_address = "127.0.0.1:5432";
-  std::size_t thread_count = 1;
+  std::size_t thread_count = choose_gateway_thread_count();
   PollingMode polling_mode = choose_polling_mode();
   std::string cluster_secret;
   // The credentials for connections to nodes, and from applications. Empty: plaintext.
