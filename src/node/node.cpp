@@ -19,7 +19,6 @@
 #include "io/tcp_acceptor.h"
 #include "io/tcp_network.h"
 #include "io/termination_signals.h"
-#include "io/threaded_network.h"
 #include "node/etcd_configuration_store.h"
 #include "node/fleet_agent.h"
 #include "node/metrics_format.h"
@@ -66,16 +65,6 @@ NodeRegistration make_registration(const NodeOptions& options) {
           .is_spare_host = options.is_spare_host};
 }
 
-// The network thread takes system calls off the engine thread. It is off because it needs another
-// core and weakens failure detection; set the variable only to measure (journal/busy-polling.md).
-std::unique_ptr<Network> make_network(SystemEventLoop& loop, const NodeOptions& options) {
-  const std::string& address = options.replica.client_address;
-  if (secure_getenv("HOLDFAST_NETWORK_THREAD") != nullptr) {
-    return std::make_unique<ThreadedNetwork>(loop, options.tls_directory, address);
-  }
-  return std::make_unique<TcpNetwork>(loop, options.tls_directory, address);
-}
-
 // Runs a replica for as long as the fleet directory gives the node a pair.
 class Node {
  public:
@@ -103,7 +92,7 @@ class Node {
                        }};
   SystemDisk disk_{loop_, scheduler_, options_.data_directory};
   MemoryPrefaulter prefaulter_{loop_, scheduler_};
-  std::unique_ptr<Network> network_ = make_network(loop_, options_);
+  TcpNetwork network_{loop_, options_.tls_directory, options_.replica.client_address};
   SystemRandom random_;
   std::optional<EtcdConfigurationStore> configuration_store_;
   std::optional<Replica> replica_;
@@ -187,7 +176,7 @@ void Node::start_replica() {
   configuration_store_.emplace(loop_, scheduler_, options_.etcd,
                                make_record_key(options_.replica.pair_name));
   replica_.emplace(ReplicaEnvironment{.scheduler = scheduler_,
-                                      .network = *network_,
+                                      .network = network_,
                                       .disk = disk_,
                                       .random = random_,
                                       .configuration_store = *configuration_store_,
