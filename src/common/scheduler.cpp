@@ -10,10 +10,13 @@
 namespace holdfast {
 namespace {
 
-// A ready task gets the largest slice, so that an ordinary statement never yields.
-constexpr Duration kMaxSliceBudget{200};
+// An ordinary statement ends within its first slice.
+constexpr Duration kReadySliceBudget{200};
 constexpr Duration kMinSliceBudget{50};
-constexpr Duration kRoundBudget{400};
+// Replies wait for the end of a round, and each round costs system calls. So the budget is small
+// at first, and grows while a backlog lasts.
+constexpr Duration kMinRoundBudget{200};
+constexpr Duration kMaxRoundBudget{1000};
 constexpr int kCallsPerClockCheck = 32;
 constexpr Duration kJobInterruptInterval = std::chrono::milliseconds(10);
 
@@ -126,10 +129,10 @@ void Scheduler::suspend_in(TaskList& list) {
   if (task.is_cancelled) throw TaskCancellation{};
 }
 
-void Scheduler::make_ready(TaskState& task) {
+void Scheduler::make_ready(TaskState& task, TaskPriority priority) {
+  const bool is_first = std::max(priority, task.priority) == TaskPriority::kHigh;
   task.unlink();
-  ready_tasks_.insert(
-      task.priority == TaskPriority::kHigh ? ready_tasks_.begin() : ready_tasks_.end(), task);
+  ready_tasks_.insert(is_first ? ready_tasks_.begin() : ready_tasks_.end(), task);
   round_timer_.start_soon();
 }
 
@@ -145,10 +148,11 @@ void Scheduler::yield_if_budget_is_used() {
 }
 
 void Scheduler::run_round() {
-  if (!yielded_tasks_.empty() && (ready_round_time_ || ready_tasks_.empty())) {
+  if (!yielded_tasks_.empty() && (is_slice_next_ || ready_tasks_.empty())) {
     // Yielded tasks get a third of a saturated thread, and delay a lightly loaded one little.
-    const Duration share = std::exchange(ready_round_time_, std::nullopt).value_or(Duration{}) / 2;
-    run_first_task(yielded_tasks_, std::clamp(share, kMinSliceBudget, kMaxSliceBudget));
+    const Duration share =
+        std::exchange(is_slice_next_, false) ? ready_round_time_ / 2 : Duration{};
+    run_first_task(yielded_tasks_, std::clamp(share, kMinSliceBudget, kMaxRoundBudget / 2));
   } else {
     run_ready_tasks();
   }
@@ -158,12 +162,14 @@ void Scheduler::run_round() {
 }
 
 void Scheduler::run_ready_tasks() {
+  const Duration budget = std::clamp(ready_round_time_ * 5 / 4, kMinRoundBudget, kMaxRoundBudget);
   const TimePoint start_time = loop_.get_time();
   while (!ready_tasks_.empty()) {
-    run_first_task(ready_tasks_, kMaxSliceBudget);
-    if (loop_.has_used_budget(start_time, kRoundBudget)) break;
+    run_first_task(ready_tasks_, kReadySliceBudget);
+    if (loop_.has_used_budget(start_time, budget)) break;
   }
   ready_round_time_ = loop_.get_time() - start_time;
+  is_slice_next_ = true;
 }
 
 void Scheduler::run_first_task(TaskList& list, Duration slice_budget) {
@@ -200,8 +206,8 @@ bool Signal::wait_until_deadline(TimePoint deadline) {
   return !has_timed_out;
 }
 
-void Signal::notify_all() {
-  while (!waiting_tasks_.empty()) scheduler_.make_ready(waiting_tasks_.front());
+void Signal::notify_all(TaskPriority priority) {
+  while (!waiting_tasks_.empty()) scheduler_.make_ready(waiting_tasks_.front(), priority);
 }
 
 }  // namespace holdfast

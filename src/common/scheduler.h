@@ -82,7 +82,7 @@ class Scheduler {
 
   // Suspends until I/O and the ready tasks have had a turn.
   void yield_now();
-  // Yields if the task has used its time slice, which is at most 200 microseconds. Cheap enough to
+  // Yields if the task has used its time slice, of 50 to 500 microseconds. Cheap enough to
   // call for each row.
   void yield_if_due() {
     if (--calls_until_clock_check_ <= 0) yield_if_budget_is_used();
@@ -103,7 +103,7 @@ class Scheduler {
   using TaskList = scheduler_detail::TaskList;
 
   void suspend_in(TaskList& list);
-  void make_ready(TaskState& task);
+  void make_ready(TaskState& task, TaskPriority priority = TaskPriority::kNormal);
   void yield_if_budget_is_used();
   void run_round();
   void run_ready_tasks();
@@ -116,8 +116,8 @@ class Scheduler {
   // A round runs either the ready tasks or one slice of a yielded task, in turn. So the number of
   // long-running tasks does not affect latency, and the output of a round precedes the next slice.
   TaskList yielded_tasks_;
-  // The duration of the last round, if it ran the ready tasks.
-  std::optional<Duration> ready_round_time_;
+  bool is_slice_next_ = false;
+  Duration ready_round_time_{};  // Of the last round that ran the ready tasks.
   TaskState* current_task_ = nullptr;
   TimePoint slice_start_time_;
   Duration slice_budget_{};
@@ -143,8 +143,9 @@ class Signal {
     while (!is_satisfied()) wait_for_notification();
   }
 
-  // Makes the waiters ready. Does not suspend, and may be called outside a task.
-  void notify_all();
+  // Makes the waiters ready. Does not suspend, and may be called outside a task. With kHigh, they
+  // run before the other ready tasks, in any order.
+  void notify_all(TaskPriority priority = TaskPriority::kNormal);
 
  private:
   Scheduler& scheduler_;

@@ -21,7 +21,7 @@ CommitCoordinator::CommitCoordinator(TransactionManager& transactions,
     : transactions_(transactions), standby_wait_timeout_(standby_wait_timeout) {
   transactions.versions.set_publication_observer([this](SessionId session_id) {
     if (const auto waiter = waiters_.find(session_id); waiter != waiters_.end()) {
-      waiter->second->notify_all();
+      waiter->second->notify_all(TaskPriority::kHigh);
     }
   });
 }

@@ -38,6 +38,20 @@ TEST_F(SchedulerTest, RunsAHighPriorityTaskBeforeEarlierOnes) {
   EXPECT_EQ(order, "high;normal;");
 }
 
+TEST_F(SchedulerTest, RunsAWaiterThatIsNotifiedWithHighPriorityFirst) {
+  Signal signal(scheduler);
+  std::string order;
+  const Task waiter_task = scheduler.start_task([&] {
+    signal.wait_for_notification();
+    order += "waiter;";
+  });
+  loop.run_for(1ms);
+  const Task new_task = scheduler.start_task([&] { order += "new;"; });
+  signal.notify_all(TaskPriority::kHigh);
+  loop.run_for(1ms);
+  EXPECT_EQ(order, "waiter;new;");
+}
+
 TEST_F(SchedulerTest, RunsTheTimersOfARoundBeforeTheNextSlice) {
   std::string order;
   Timer output_timer(loop, [&] { order += "output;"; });
