@@ -19,6 +19,11 @@ class DiskError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+struct FileRange {
+  std::uint64_t offset;
+  std::span<const std::byte> buffer;
+};
+
 // Every operation of File and Disk must be called from a task, suspends that task until it
 // completes, and throws DiskError on failure. Operations of different tasks run concurrently. When
 // a task is cancelled, its operation has ended, with or without effect, before the task unwinds.
@@ -31,6 +36,10 @@ class File {
   // Extends the file as needed. Until the next sync_data, a power loss may keep any subset of the
   // written 512-byte sectors.
   virtual void write_at(std::uint64_t offset, std::span<const std::byte> buffer) = 0;
+  // write_at for each range. A real file suspends only once, which saves thread wake-ups.
+  virtual void write_ranges(std::span<const FileRange> ranges) {
+    for (const FileRange& range : ranges) write_at(range.offset, range.buffer);
+  }
   // Makes all completed writes and size changes durable.
   virtual void sync_data() = 0;
   // write_at and then sync_data. A real file suspends only once, which shortens every commit.

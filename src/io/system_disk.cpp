@@ -49,6 +49,12 @@ class SystemDisk::DirectFile final : public File {
     disk_.write_pool_.run_call([&] { write_fully(offset, buffer); });
   }
 
+  void write_ranges(std::span<const FileRange> ranges) override {
+    disk_.write_pool_.run_call([&] {
+      for (const FileRange& range : ranges) write_fully(range.offset, range.buffer);
+    });
+  }
+
   void sync_data() override {
     disk_.write_pool_.run_call([&] { sync_blocking(); });
   }

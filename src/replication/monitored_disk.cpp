@@ -32,6 +32,10 @@ class MonitoredDisk::MonitoredFile final : public File {
     owner_.time_operation([&] { file_->write_at(offset, buffer); });
     unsynced_size_ += buffer.size();
   }
+  void write_ranges(std::span<const FileRange> ranges) override {
+    owner_.time_operation([&] { file_->write_ranges(ranges); });
+    for (const FileRange& range : ranges) unsynced_size_ += range.buffer.size();
+  }
   void sync_data() override {
     owner_.time_operation([&] { file_->sync_data(); }, take_sync_allowance());
   }

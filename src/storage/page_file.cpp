@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::size_t kMaxBatchPageCount = 32;
 constexpr std::size_t kMaxWriterCount = 8;
+// The disk timeout applies to all ranges of a call together.
+constexpr std::size_t kMaxRangesPerWrite = 8;
 constexpr std::size_t kBackgroundBatchCount = 4;
 
 std::uint32_t compute_page_checksum(BlockNumber block, const char* page) {
@@ -93,11 +95,16 @@ void PageFile::write_batches() {
 
 void PageFile::write_batch(const Batch& batch) {
   const std::vector<BlockNumber>& blocks = batch.blocks;
+  std::vector<FileRange> ranges;
   for (std::size_t start = 0, end = 0; start < blocks.size(); start = end) {
     end = start + 1;
     while (end < blocks.size() && blocks[end] == blocks[end - 1] + 1) ++end;
-    file_->write_at(blocks[start] * kPageSize,
-                    batch.buffer.get_bytes(start * kPageSize, (end - start) * kPageSize));
+    ranges.push_back({blocks[start] * kPageSize,
+                      batch.buffer.get_bytes(start * kPageSize, (end - start) * kPageSize)});
+    if (ranges.size() == kMaxRangesPerWrite || end == blocks.size()) {
+      file_->write_ranges(ranges);
+      ranges.clear();
+    }
   }
 }
 

@@ -41,6 +41,18 @@ TEST_F(SystemDiskTest, ReadsWrittenBlocksAndZerosElsewhere) {
   });
 }
 
+TEST_F(SystemDiskTest, WritesEachRangeAtItsOffset) {
+  run_task([&] {
+    const auto file = disk.open_file("pages");
+    block->fill(std::byte{7});
+    file->write_ranges(std::array{FileRange{2 * kDiskBlockSize, *block}, FileRange{0, *block}});
+    for (const std::size_t block_index : {0, 1, 2}) {
+      file->read_at(block_index * kDiskBlockSize, *block);
+      EXPECT_THAT(std::span(*block), Each(block_index == 1 ? std::byte{0} : std::byte{7}));
+    }
+  });
+}
+
 TEST_F(SystemDiskTest, RenamesRemovesAndListsFiles) {
   run_task([&] {
     for (const char* name : {"d", "c", "b", "a"}) disk.open_file(name);
