@@ -11,6 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::size_t kMinCoreCount = 4;
 // The number of recent waits that dominate the mean.
 constexpr int kMeanWaitCount = 16;
 // A poll that takes longer was interrupted by another thread.
@@ -27,7 +28,8 @@ TimePoint read_clock() {
 }  // namespace
 
 PollingMode choose_polling_mode() {
-  return read_cpu_quota() ? PollingMode::kOff : PollingMode::kAdaptive;
+  const bool has_spare_cores = !read_cpu_quota() && get_usable_core_count() >= kMinCoreCount;
+  return has_spare_cores ? PollingMode::kAdaptive : PollingMode::kOff;
 }
 
 bool PollingPolicy::should_poll(TimePoint now) const {

@@ -10,7 +10,8 @@ namespace holdfast {
 
 enum class PollingMode : std::uint8_t { kAdaptive, kOff };
 
-// Returns kOff under a CPU quota, which polling would use up, and otherwise kAdaptive.
+// Returns kAdaptive, unless the process has a CPU quota, which polling would use up, or fewer than
+// four cores, where it gains nothing.
 PollingMode choose_polling_mode();
 
 // Decides whether a thread polls for its next event before it blocks. Waking a blocked thread costs
