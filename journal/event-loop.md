@@ -45,5 +45,5 @@ of 2,000 operations on one 4 KiB block of a preallocated file with `O_DIRECT`; t
 | `pwrite` and `fdatasync` on the calling thread: the limit | 177 to 189 |
 
 A wake-up of an idle virtual CPU costs about 45 µs, so `File::write_and_sync_at` exists for the WAL.
-Calling the disk on the engine thread would stop statements and heartbeats during every sync. Spinning
-workers and io_uring were not tried.
+Calling the disk on the engine thread would stop statements and heartbeats during every sync. io_uring
+was not tried; busy-polling.md covers polling.
