@@ -290,17 +290,18 @@ password_file = "../{7}"
 void ClusterLayout::write_gateway_config(const ProcessLayout& gateway) const {
   const std::size_t thread_count =
       std::max<std::size_t>(1, choose_gateway_thread_count() / gateways_.size());
+  const std::string threads_line =
+      gateways_.size() > 1 ? fmt::format("threads = {}\n", thread_count) : "";
   write_private_file(
       gateway.config_path,
       fmt::format(R"(listen_address = "{}"
-threads = {}
-etcd_endpoints = ["{}"]
+{}etcd_endpoints = ["{}"]
 directory_cache_file = "../run/{}"
 cluster_secret_file = "../{}"
 etcd_tls_directory = "../{}"
 {}
 )",
-                  gateway.get_client_address(), thread_count, etcd_.get_client_address(),
+                  gateway.get_client_address(), threads_line, etcd_.get_client_address(),
                   gateway.cache_path.filename().string(), kClusterSecretPath,
                   get_tls_directory(CertificateRole::kNode).lexically_relative(directory_).string(),
                   options_.has_tls ? format_tls_option(CertificateRole::kGateway) : ""));
