@@ -40,6 +40,29 @@ only member now waits while its log ends in a later epoch than the record; any c
 does not cover is in such a log, or in one that contains the record's start position. The random faults
 never take the only member's disk, so `only_member_test.cpp` scripts these schedules.
 
+## Repair of the only member from more nodes
+
+Two tests hung for their whole timeout although the data existed:
+
+- The former standby had every commit, but uncommitted writes had recycled the WAL that it needed. Its
+  data copy failed at the member's damaged page, forever, and the member waited for a standby before
+  giving up its role. It now gives up its sessions when no node can follow it and one can repair it. A
+  failed copy or backup also records the damage, instead of leaving it to the next verification pass.
+- A statement had read the damaged page, and the only other node lacked one commit. The member exited
+  with that commit in an intact WAL. It now reopens its log without the state, the other node follows
+  it, and the member then copies from that node. The copy replaces the last other WAL with those
+  commits, so it waits until the source has synced them.
+
+Failing only the statement with XX001 was not built: the read fails in the buffer pool's own task, and
+recovery, purge and rollback may need the same page. recovery-model.md has the model check.
+
+## Stalls of the data file
+
+Reads and writes of the data file were already timed, and the new tests for them passed at once. A
+stalled sync was not: checkpoints never committed and the WAL grew without bound. It had been left out
+because a large checkpoint's sync is slow on a healthy disk. Its timing now starts after 1 s per 16 MB
+written since the previous sync. Directory operations are timed too.
+
 ## Restarts filled the disk
 
 Over 200 takeovers by SIGKILL, the largest data directory in each quarter was 304, 576, 832 and 1,104

@@ -115,6 +115,11 @@ void download_backup(AdminClient& client, const std::string& pair_name, const Ba
     }
     const auto& piece = std::get<BackupPiece>(reply);
     write_bytes(output, output_path, piece.bytes);
+    // One large sync at the end would delay the commits of any node that shares the disk.
+    if (sync_file_range(output.get_value(), 0, 0,
+                        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) != 0) {
+      throw_system_error("cannot write " + output_path.string());
+    }
     request.offset += piece.bytes.size();
     is_complete = piece.is_last;
     progress.report_progress(request.offset, piece.estimated_total_size);

@@ -7,7 +7,6 @@
 
 #include "cli/admin_command.h"
 #include "cli/progress_printer.h"
-#include "cli/tls_options.h"
 #include "common/check.h"
 #include "node/admin_client.h"
 
@@ -19,13 +18,11 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 
 struct PromoteCommand {
   std::string pair_name;
-  std::vector<std::string> peer_addresses;  // Empty: those of the fleet directory.
   bool is_forced = false;
 };
 
 struct Survey {
   std::vector<NodeInspection> inspections;
-  std::map<std::string, std::string> addresses_by_node_name;
   std::size_t absent_node_count = 0;
 };
 
@@ -77,34 +74,26 @@ std::string describe_loss(const PromotionPlan& plan, const std::optional<Configu
   HOLDFAST_UNREACHABLE();
 }
 
-// A retired node may still have the pair's data.
-std::vector<std::string> list_peer_addresses(const FleetDirectory& directory,
-                                             const std::string& pair_name) {
-  std::vector<std::string> addresses;
-  for (const auto& [name, node] : directory.nodes) {
-    if (node.pair_name == pair_name) addresses.push_back(node.peer_address);
-  }
-  return addresses;
-}
-
-Survey inspect_nodes(AdminClient& client, const PromoteCommand& command) {
+// A retired node runs no replica, and so could not be promoted.
+Survey inspect_nodes(AdminClient& client, const FleetDirectory& directory,
+                     const std::string& pair_name) {
+  const std::vector<DirectoryNode> nodes = directory.list_pair_nodes(pair_name);
   std::vector<AdminCall> calls;
-  calls.reserve(command.peer_addresses.size());
-  for (const std::string& address : command.peer_addresses) {
-    calls.push_back({command.pair_name, address, InspectionRequest{}});
+  calls.reserve(nodes.size());
+  for (const DirectoryNode& node : nodes) {
+    calls.push_back({pair_name, node.peer_address, InspectionRequest{}});
   }
   const std::vector<AdminReply> replies = client.send_requests(calls, kRequestTimeout);
   Survey survey;
   for (std::size_t index = 0; index < replies.size(); ++index) {
     if (const auto* error = std::get_if<AdminError>(&replies[index])) {
-      fmt::print("  {}\n", error->message);
+      fmt::print("  {}: {}\n", nodes[index].name, error->message);
       ++survey.absent_node_count;
       continue;
     }
     const auto& inspection =
         survey.inspections.emplace_back(std::get<NodeInspection>(replies[index]));
     const std::string& name = inspection.status.member.node_name;
-    survey.addresses_by_node_name[name] = calls[index].peer_address;
     fmt::print("  {}: {}\n", name, describe_node(inspection));
   }
   return survey;
@@ -128,26 +117,14 @@ void wait_until_primary(AdminClient& client, const AdminCall& call) {
 }
 
 void run_promotion(const AdminOptions& options, PromoteCommand command) {
-  for (std::string& address : command.peer_addresses) {
-    address = parse_address(address, options.tls_directory);
-  }
   FleetClient fleet = create_fleet_client(options);
-  if (command.peer_addresses.empty()) {
-    const FleetDirectory& directory = fleet.fetch_directory();
-    if (directory.pairs.empty()) {
-      throw std::runtime_error(
-          "etcd lists no pair; name it with --pair, and each of its nodes with --peer-address");
-    }
-    command.pair_name = select_pair_name(directory, command.pair_name);
-    command.peer_addresses = list_peer_addresses(directory, command.pair_name);
-  } else if (command.pair_name.empty()) {
-    throw std::runtime_error("--peer-address requires --pair");
-  }
+  const FleetDirectory& directory = fleet.fetch_directory();
+  command.pair_name = select_pair_name(directory, command.pair_name);
   const std::optional<VersionedConfiguration> stored = fleet.fetch_record(command.pair_name);
   const auto record = stored ? std::optional(stored->configuration) : std::nullopt;
   fmt::print("{}\n", describe_record(record));
   AdminClient client(options.cluster_secret, options.tls_directory);
-  const Survey survey = inspect_nodes(client, command);
+  const Survey survey = inspect_nodes(client, directory, command.pair_name);
   std::fflush(stdout);
 
   PromotionPlan plan = plan_forced_promotion(record, survey.inspections, survey.absent_node_count);
@@ -169,7 +146,7 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
         "the pair's record changed meanwhile; repeat the command to see the new state");
   }
   wait_until_primary(
-      client, {command.pair_name, survey.addresses_by_node_name.at(node_name), StatusRequest{}});
+      client, {command.pair_name, directory.get_node(node_name).peer_address, StatusRequest{}});
   fmt::print("Node {} is the primary. Commits resume once it has admitted a standby.\n", node_name);
 }
 
@@ -177,16 +154,10 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
 
 void add_promote_command(CLI::App& parent) {
   const auto command = std::make_shared<PromoteCommand>();
-  add_admin_command(
-      parent, "promote", "Show, and with --force start, the recovery of a pair that has no primary",
-      {define_pair_option(command->pair_name),
-       {.key = "peer_address",
-        .value_name = "HOST:PORT",
-        .description = "Every node of the pair, if etcd has lost the fleet directory",
-        .kind = OptionKind::kList,
-        .apply_value =
-            [command](const std::string& text) { command->peer_addresses.push_back(text); }}},
-      [command](const AdminOptions& options) { run_promotion(options, *command); })
+  add_admin_command(parent, "promote",
+                    "Show, and with --force start, the recovery of a pair that has no primary",
+                    {define_pair_option(command->pair_name)},
+                    [command](const AdminOptions& options) { run_promotion(options, *command); })
       .add_flag("--force", command->is_forced, "Promote the node, and accept the stated loss");
 }
 

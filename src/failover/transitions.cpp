@@ -188,7 +188,6 @@ bool has_examined_all_peers(const Observation& observation) {
 // No node can repair this one yet. A node with intact pages may get the missing commits from here.
 Transition select_with_corrupt_data(const Observation& observation,
                                     const Configuration& configuration) {
-  if (observation.can_open_log) return OpenLog{};
   const LogDescription& log = observation.self.log;
   for (const PeerStatus& peer : observation.live_peers) {
     if (has_published_commits(peer.log, configuration) ||
@@ -208,6 +207,7 @@ Transition select_with_corrupt_data(const Observation& observation,
 Transition select_solo_recovery(const Observation& observation,
                                 const Configuration& configuration) {
   const LogDescription& log = observation.self.log;
+  if (observation.can_open_log) return OpenLog{};
   // The record is stale. A peer that satisfies it may lack commits that only this log has.
   if (log.end_position.epoch > configuration.epoch) {
     return wait_for(fmt::format("waiting for a newer record: the log ends at {}, after epoch {}",

@@ -123,7 +123,7 @@ def test_restore_creates_the_first_node_of_a_new_pair(create_cluster, tmp_path):
 
 
 def test_damaged_backup_is_refused(create_cluster, tmp_path):
-    cluster = create_cluster(spares=0, buffer_pool="16MB")
+    cluster = create_cluster(spares=0, buffer_pool="16MB", has_tls=True)
     LargeTable(cluster, size_mib=2)
     intact_path, path = tmp_path / "intact", tmp_path / "damaged"
     assert take_backup(cluster, intact_path).returncode == 0

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -9,7 +10,6 @@ import pytest
 from holdfast_tools.cluster import run_holdfast, wait_until
 from node_tools import (
     expect_log_text,
-    fetch_role,
     kill_nodes,
     promote_node,
     start_without_waiting,
@@ -41,17 +41,24 @@ def wait_for_last_commit(cluster, node):
     wait_until(lambda: node.fetch_status()["stream"]["published_lsn"] >= lsn)
 
 
+def wait_for_promotion(cluster):
+    """Force a promotion once every node of the pair has started and has opened its data."""
+
+    def is_plan_complete():
+        result = run_promote(cluster)
+        return result.returncode == 0 and "no reply" not in result.stdout
+
+    wait_until(is_plan_complete)
+    result = run_promote(cluster, "--force")
+    assert result.returncode == 0, result.stderr
+    return result
+
+
 def promote_after_etcd_loss(cluster):
     """Start the stopped cluster with an empty etcd, and return the output of the promotion."""
     shutil.rmtree(cluster.directory / "data/etcd")
     with start_without_waiting(cluster) as start_command:
-        for node in cluster.fetch_pair().nodes:
-            wait_until(lambda: fetch_role(cluster, node) == "spare")
-            wait_until(lambda: "record" in node.fetch_status()["activity"])
-        ports = [int(node.client_address.split(":")[1]) + 1 for node in cluster.fetch_pair().nodes]
-        addresses = [f"--peer-address=127.0.0.1:{port}" for port in ports]
-        result = run_promote(cluster, "--force", "--pair=pair1", *addresses)
-        assert result.returncode == 0, result.stderr
+        result = wait_for_promotion(cluster)
         assert start_command.wait(30) == 0
     assert "etcd has no record" in result.stdout
     return result.stdout
@@ -128,6 +135,32 @@ def test_superseded_members_keep_their_history_aside(create_cluster):
     assert list_sales(scratch)[:2] == [1, 2]
 
 
+def test_members_with_old_disks_wait_for_the_operator(create_cluster, tmp_path):
+    cluster = create_cluster(spares=0)
+    cluster.restart_with_node_options(progress_interval="10ms")
+    commit_sale(cluster, 1)
+    nodes = cluster.fetch_pair().nodes
+    for node in nodes:
+        node.send_signal(signal.SIGSTOP)
+    for node in nodes:
+        shutil.copytree(node.data_directory, tmp_path / node.name)
+    for node in nodes:
+        node.send_signal(signal.SIGCONT)
+    commit_sale(cluster, 2)
+    lsn = cluster.find_node("primary").fetch_status()["stream"]["published_lsn"]
+    wait_until(lambda: f"/{lsn} or later" in run_promote(cluster).stdout)
+    kill_nodes(cluster, nodes)
+    for node in nodes:
+        shutil.rmtree(node.data_directory)
+        shutil.move(tmp_path / node.name, node.data_directory)
+
+    with start_without_waiting(cluster) as start_command:
+        wait_until(lambda: "cannot recover" in cluster.get_log_path(nodes[0]).read_text())
+        assert "ARE LOST" in wait_for_promotion(cluster).stdout
+        assert start_command.wait(30) == 0
+    assert list_sales(cluster) == [1]
+
+
 def test_lost_record_is_recreated_without_loss(cluster):
     commit_sale(cluster, 1)
     kill_nodes(cluster, cluster.fetch_pair().nodes)
@@ -151,3 +184,34 @@ def test_former_member_replaces_a_lost_only_member_without_its_refused_commit(cr
     result = run_promote(cluster, "--force")
     assert "No acknowledged commit is lost." in result.stdout, result.stderr
     assert list_sales(cluster) == [1]
+
+
+def test_restored_pair_in_a_fleet_survives_the_loss_of_etcd(create_cluster, tmp_path):
+    cluster = create_cluster(spares=0, pool_nodes=2, buffer_pool="16MB")
+    options = ["--data-dir", cluster.directory]
+    commit_sale(cluster, 1)
+    assert run_holdfast("backup", *options, "--output", tmp_path / "backup").returncode == 0
+    empty_node, restored_node = cluster.fetch_status()["pool"]
+    cluster.stop_processes()
+    result = run_holdfast(
+        "restore", "--input", tmp_path / "backup", "--node-dir", restored_node["data_directory"]
+    )
+    assert result.returncode == 0, result.stderr
+    cluster.start_processes()
+    create_arguments = ["pair", "create", "copy", *options, "--nodes"]
+    create_arguments += [empty_node["name"], restored_node["name"]]
+    result = run_holdfast(*create_arguments)
+    assert result.returncode == 0, result.stderr
+    cluster.uris = [cluster.uri.replace("/pair1", "/copy")]
+    commit_sale(cluster, 2)
+
+    uris = cluster.uris
+    cluster.stop_processes()
+    shutil.rmtree(cluster.directory / "data/etcd")
+    cluster.start_processes()
+    cluster.uris = uris
+    with ThreadPoolExecutor() as pool:
+        creation = pool.submit(run_holdfast, *create_arguments)
+        assert "etcd has no record" in wait_for_promotion(cluster).stdout
+    assert creation.result().returncode == 0
+    assert list_sales(cluster) == [1, 2]

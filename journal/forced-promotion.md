@@ -1,0 +1,31 @@
+# Forced promotion
+
+## Who acts
+
+| option | outcome |
+|---|---|
+| A request that makes a node promote itself | Not built. It is a second way to become primary, and a node that is repeating a write to etcd would never run it. |
+| **The command writes a record that names the node as the only member** | Chosen. The node runs the ordinary recovery after a restart, and the command's compare-and-swap fails if the pair has acted since it looked. |
+
+## Commit records at the end of the log
+
+The promoted log may end in commit records whose fate it does not show. Publishing all of them could revive a commit that an
+absent primary voided and refused. Voiding all of them loses acknowledged commits after an ordinary power loss, because the
+publication record is not synced before the reply. So they are published where the record proves that no epoch voided them, or,
+without a record, where every node's log is present. Otherwise they are voided, which the stated loss covers.
+
+## Revisions after etcd has lost its data
+
+A new etcd starts its revisions again, so a node that was paused with revision 5 could overwrite a forced record that also has
+revision 5. This was found by reading, not by a test. The compare-and-swap now compares the value too. Epochs have the same
+problem, so the forced epoch jumps by a million.
+
+## What it cannot fence
+
+A primary and a standby that keep running behind a partition commit without etcd, by design. A lease would stop them, at the
+price that fencing.md rejects. The command therefore refuses while any node hears a primary, and tells the operator to stop the rest.
+
+## Keeping the old history
+
+Keeping only the truncated WAL entries would be smaller, but nothing could read them without the pages before them. A superseded
+node keeps its whole directory under a prefix instead, and a scratch cluster can query it.
