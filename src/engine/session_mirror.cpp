@@ -159,6 +159,9 @@ void SessionMirror::apply_session_record(std::string_view body) {
                        sessions_.find_by_id(session_id) != nullptr) {
                      return;
                    }
+                   if (sessions_.is_slot_used(session_id)) {
+                     throw DecodeError("session image names the slot of another session");
+                   }
                    auto session = std::make_unique<Session>(transactions_, session_id);
                    apply_content(*session, get_time(), image.content, statement_pool_);
                    if (session->identity->token == SessionToken{}) {

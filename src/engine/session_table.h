@@ -20,6 +20,10 @@ class SessionTable {
   void erase_session(SessionId session_id);
   void clear_sessions();
 
+  // Returns whether any session has the slot of `session_id`.
+  [[nodiscard]] bool is_slot_used(SessionId session_id) const {
+    return sessions_.is_slot_used(get_slot_number(session_id));
+  }
   [[nodiscard]] Session* find_by_id(SessionId session_id) const;
   [[nodiscard]] Session* find_by_token(const SessionToken& token) const;
   [[nodiscard]] Session* find_by_open_call(std::pair<ClientId, CallId> open_call) const;
