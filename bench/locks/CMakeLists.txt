@@ -1,2 +1,3 @@
 add_executable(lock_release_benchmark lock_release_benchmark.cpp)
 target_link_libraries(lock_release_benchmark PRIVATE holdfast_txn holdfast_io)
+holdfast_use_jemalloc(lock_release_benchmark)
