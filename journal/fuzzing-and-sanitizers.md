@@ -33,7 +33,9 @@ more of the time in LeakSanitizer, which libFuzzer ran after inputs that grew th
   one would add work to every page miss.
 - "A cancelled request ends" failed once. The harness reused a call id, and the engine correctly
   ignored the second cancel request as a duplicate.
-- No target found a fault in the network decoders, the value parsers or SQL.
+- `session_records` found within a second that a record could change a session's identity, which left a
+  dangling pointer under the former token. It is now a `DecodeError`, like an image for a slot in use.
+- No target found a fault in checkpoint copies, the network decoders, the value parsers or SQL.
 
 ## Sanitizers
 
@@ -48,3 +50,6 @@ more of the time in LeakSanitizer, which libFuzzer ran after inputs that grew th
   about 400 files.
 - `replace` on a 60 MiB value ran for minutes under both sanitizers, and looked like a hang. The `memmem`
   interceptor checks the whole remaining text for each match. `intercept_memmem=0` makes it linear again.
+- A test waited 30 s for 5,000 bookings. Under ASan, on a busy machine and at an eighth of the test's size,
+  pgbench made 84 a second with no failure, so that wait was a speed target. It now allows 30 s for every 50.
+- The takeover loop under TSan is in long-steps.md.

@@ -88,3 +88,40 @@ each such waiter already waits for that writer; the reader then waits in the old
 
 Write sets now record their savepoint number. Before, a lock that was made explicit had the highest
 number, and any ROLLBACK TO SAVEPOINT of the writer would have let the reader in.
+
+## The memory and the release of 3 million locks
+
+`bench/memory`, one run each on a busy 32-core virtual machine, with `bigint` keys locked in random
+order. The targets were 64 bytes a lock and 16 KB an idle session. Both were met with no change.
+
+| resident bytes | primary | standby | gateway |
+|---|---|---|---|
+| Per point lock, one transaction | 50.4 | 50.2 | 0 |
+| Per point lock, 1,000 transactions | 56.0 | 56.9 | 0 |
+| Per idle session with one prepared statement, of 10,000 | 4,196 | 3,696 | 486 |
+
+Each further byte of a key adds a byte to its lock. Kernel memory for sockets is not counted, and huge
+pages make the session figures uncertain by some hundred bytes.
+
+A release was believed to take constant time, because it only ends a generation. But a waiter for a
+wide range is reconsidered in that same step, and its search walked over every released entry.
+`lock_release_benchmark` gives the longest release, in CPU time of the engine thread:
+
+| transactions that share the locks | before | private index | and deferred waiters, three runs | longest cleanup step after both |
+|---|---|---|---|---|
+| 1 | 100 ms | 114 us | 42 to 44 us | 288 to 338 us |
+| 100 | 104 ms | 109 ms | 63 to 83 us | 254 to 361 us |
+| 16,000 | 105 ms | 134 ms | 71 to 93 us | 230 to 264 us |
+
+- **Private index.** A group's locks beyond the first 4,096 go into an index of its own, which a release
+  unlinks and another thread frees. That also saves about 3 s of erasing on the engine thread. Every
+  search visits every such index, so there are at most 8.
+- **Deferred waiters.** A search that passes 2,048 released entries stops, and its waiter keeps its
+  position until the cleanup has caught up. It then waits about 3 s instead of stopping every other
+  session for 100 ms.
+
+With glibc's allocator, single cleanup steps took 2 to 3 ms; the benchmark now links jemalloc, as the
+program does. The 99th percentile of 45,000 cleanup steps is 100 to 124 us.
+
+Two searches are still unbounded: the deadlock search of a range request visits every *held* lock of
+other small transactions in its range, and a follower that discards its state frees its locks at once.
