@@ -275,9 +275,10 @@ Strings make_chunk_seeds() {
   for (const std::string mode : {"0", "1"}) {
     seeds.push_back(mode + join_parts({"0", "1"}));
     for (char offset = 0; offset < 40; ++offset) {
-      const std::string patch{'0', offset, '\0', '\x03'};
-      seeds.push_back(mode + join_parts({"0" + patch, "1" + patch}));
-      seeds.push_back(mode + join_parts({"0", "1" + patch}));
+      const std::string first_part{'0', '0', offset, '\0', '\x03'};
+      const std::string second_part{'1', '0', offset, '\0', '\x03'};
+      seeds.push_back(mode + join_parts({first_part, second_part}));
+      seeds.push_back(mode + join_parts({"0", second_part}));
     }
   }
   return seeds;
