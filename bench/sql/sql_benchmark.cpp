@@ -157,6 +157,7 @@ class SqlBenchmark {
                              .format_settings = format_settings_,
                              .concurrency_mode = mode,
                              .role_id = kInitialRoleId,
+                             .user_name = "holdfast",
                              .memory_limit = std::size_t{1} << 30};
     const ExecutionResult result =
         processor_.execute_statement(statement, {}, {}, {}, context, sink_);
