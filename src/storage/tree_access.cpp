@@ -60,6 +60,14 @@ bool TreeCursor::seek_exact(std::string_view key) {
   return seek_entry({key, SeekMode::kExact});
 }
 
+void TreeCursor::start_run(std::optional<std::string_view> end_key) {
+  run_end_index_ = end_key ? leaf_->search_key(*end_key).index : leaf_entry_count_;
+  const std::size_t first_index = entry_.position.index + 1;
+  const std::size_t end_index =
+      std::min<std::size_t>(first_index + kPrefetchDistance, run_end_index_);
+  for (std::size_t index = first_index; index < end_index; ++index) leaf_->prefetch_cell(index);
+}
+
 std::uint32_t TreeCursor::find_suffix(std::string_view suffix, std::uint32_t index,
                                       std::uint32_t end_index) const {
   const char last_byte = suffix.back();

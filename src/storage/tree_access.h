@@ -66,9 +66,7 @@ class TreeCursor {
   // changes, before a value that is not stored in the leaf, and at the next seek.
 
   // Precondition: the cursor has just moved to an entry.
-  void start_run(std::optional<std::string_view> end_key) {
-    run_end_index_ = end_key ? leaf_->search_key(*end_key).index : leaf_entry_count_;
-  }
+  void start_run(std::optional<std::string_view> end_key);
   void end_run() { run_end_index_ = 0; }
   [[nodiscard]] bool has_run_entries() const {
     return entry_.position.index + 1 < run_end_index_ && is_leaf_unchanged();

@@ -24,14 +24,6 @@ std::int64_t add_seconds(std::int64_t timestamp, std::int64_t seconds) {
   return add_checked(timestamp, seconds * kMicrosecondsPerSecond, TypeId::kTimestamp);
 }
 
-constexpr auto kDigitPairs = [] {
-  std::array<std::array<char, 2>, 100> pairs{};
-  for (std::size_t number = 0; number < pairs.size(); ++number) {
-    pairs[number] = {static_cast<char>('0' + number / 10), static_cast<char>('0' + number % 10)};
-  }
-  return pairs;
-}();
-
 // Writes the text of one date or time into kMaxDateTimeSize bytes.
 class DateTimeText {
  public:
@@ -49,7 +41,7 @@ class DateTimeText {
     }
     auto remainder = static_cast<std::uint32_t>(number);
     for (std::size_t index = kPairCount; index-- > 0; remainder /= 100) {
-      std::memcpy(end_ + 2 * index, kDigitPairs[remainder % 100].data(), 2);
+      write_digit_pair(end_ + 2 * index, remainder % 100);
     }
     end_ += 2 * kPairCount;
   }
