@@ -16,3 +16,13 @@ later loss of etcd would restart the pair from one node's log without an operato
 
 A restored pair starts at the backup's epoch, not at 1. The loop that repeats a write until the record reaches its epoch would then
 have overwritten the record of an empty pair that was created at the same moment. It now stops at a record of other data.
+
+## Figures
+
+All processes and the backup file shared one disk, on 32 cores at a load average of 77 to 130. A pair with 1,051 MiB ran 1,000
+single-row updates a second, and none failed. One backup took 5.8 s with its verification, and `cluster start --restore` 8.8 s
+until three nodes were in sync.
+
+In that run, the mean latency rose from between 8 and 60 ms to 397 ms during the 2 s that held the file's final sync. The command now
+starts the write-back of each piece as it arrives. Three more backups took 6.5, 6.8 and 9.5 s. The gain is unmeasured: in two of
+those runs the machine could not sustain the rate even before the backup began.

@@ -8,7 +8,6 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 using ::testing::ElementsAre;
-using ::testing::HasSubstr;
 
 class OldDisksTest : public SalesFixture {
  protected:
@@ -66,16 +65,7 @@ TEST_P(OldDisksTest, PairServesNothingThatIsOlderThanTheRecord) {
   restore_member_disks();
   // The members first read the record as the admission wrote it, which their logs satisfy.
   cluster.world.etcd.faults.lagging_epoch = get_configuration().epoch;
-  cluster.start_nodes();
-  run_monitored(seconds(5));
-  for (const auto& node : cluster.pair.nodes) EXPECT_EQ(node->get_status()->role, Role::kSpare);
-  EXPECT_THAT(primary->get_status()->activity, HasSubstr("cannot recover"));
-
-  standby->kill_process();
-  standby->disk_content = current_disk;
-  standby->start_process();
-  ASSERT_TRUE(cluster.wait_until_healthy());
-  EXPECT_THAT(list_sales(), ElementsAre(1, 2));
+  expect_wait_for_disk(*standby, current_disk);
 }
 
 // The spare has the commit record, but has missed the eviction that voided it.

@@ -9,7 +9,6 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 using ::testing::ElementsAre;
-using ::testing::HasSubstr;
 
 // Each test starts with the spare stopped.
 class OnlyMemberTest : public SalesFixture {
@@ -33,16 +32,7 @@ TEST_P(OnlyMemberTest, WaitsWhileNoNodeHasEveryAcknowledgedCommit) {
   run_monitored(seconds(1));
   const DiskContent intact_disk = remove_primary_disk();
 
-  cluster.start_nodes();
-  run_monitored(seconds(10));
-  for (const auto& node : cluster.pair.nodes) EXPECT_EQ(node->get_status()->role, Role::kSpare);
-  EXPECT_THAT(primary->get_status()->activity, HasSubstr("cannot recover"));
-
-  primary->kill_process();
-  primary->disk_content = intact_disk;
-  primary->start_process();
-  ASSERT_TRUE(cluster.wait_until_healthy());
-  EXPECT_THAT(list_sales(), ElementsAre(1, 2));
+  expect_wait_for_disk(*primary, intact_disk);
 }
 
 TEST_P(OnlyMemberTest, IsRepairedWithEveryAcknowledgedCommitAndNoRefusedOne) {

@@ -74,6 +74,20 @@ class SalesFixture : public ::testing::TestWithParam<std::uint64_t> {
     return result.sqlstate.empty();
   }
 
+  // Expects that no node serves, until `node` restarts with `disk`, which holds sales 1 and 2.
+  void expect_wait_for_disk(SimulatedNode& node, const DiskContent& disk) {
+    cluster.start_nodes();
+    run_monitored(std::chrono::seconds(10));
+    for (const auto& other : cluster.pair.nodes) EXPECT_EQ(other->get_status()->role, Role::kSpare);
+    EXPECT_THAT(primary->get_status()->activity, ::testing::HasSubstr("cannot recover"));
+
+    node.kill_process();
+    node.disk_content = disk;
+    node.start_process();
+    ASSERT_TRUE(cluster.wait_until_healthy());
+    EXPECT_THAT(list_sales(), ::testing::ElementsAre(1, 2));
+  }
+
   [[nodiscard]] Configuration get_configuration() const {
     return cluster.world.etcd.get_configuration().value();
   }
