@@ -76,7 +76,8 @@ class PageStore {
   //   TreeCursor(PageStore&, TreeId)                      point reads and scans
 
   // Brings what seeks for `keys` will read into the CPU's caches. The descents overlap, so a batch
-  // waits for memory about as long as one seek. Changes nothing, and ignores absent pages.
+  // waits for memory about as long as one seek. Seeks are fastest in the order of `keys`, and
+  // for at most 16 keys. Invalidates nothing, and ignores absent pages.
   void prefetch_entries(std::span<const TreeKey> keys) const;
 
   // Empties the tree at once; its pages are freed in the background. Idempotent.

@@ -9,7 +9,6 @@ namespace holdfast::storage {
 namespace {
 
 constexpr std::size_t kReadAheadLeafCount = 32;
-constexpr std::size_t kMaxPrefetchBatchSize = 16;
 
 bool is_forward_mode(SeekMode mode) { return mode != SeekMode::kBefore && mode != SeekMode::kLast; }
 
@@ -77,7 +76,7 @@ FrameIndex TreeSet::find_resident_leaf(TreeId tree_id, std::string_view key) {
 // Each pass over the descents reads what the previous pass prefetched.
 void TreeSet::prefetch_entries(std::span<const TreeKey> keys) {
   struct Descent {
-    const Tree* tree;
+    Tree* tree;
     std::string_view key;
     PageReference* reference;
     TreeNode* node;
@@ -88,6 +87,8 @@ void TreeSet::prefetch_entries(std::span<const TreeKey> keys) {
     for (; !keys.empty() && count < storage.size(); keys = keys.subspan(1)) {
       const auto tree = trees_.find(keys.front().tree_id);
       if (tree == trees_.end()) continue;
+      tree->second.prefetched_layout_version = pool_.get_layout_version();
+      tree->second.prefetched_leaf_count = tree->second.next_prefetched_index = 0;
       storage[count++] = {&tree->second, keys.front().key, &tree->second.root};
     }
     for (bool is_root = true; count > 0; is_root = false) {
@@ -97,8 +98,10 @@ void TreeSet::prefetch_entries(std::span<const TreeKey> keys) {
         descent.node = &get_node(frame);
         if (descent.node->is_leaf()) {
           descent.node->prefetch_cell_of_key(descent.key);
+          descent.tree->prefetched_leaves[descent.tree->prefetched_leaf_count++] = frame;
           continue;
         }
+        pool_.record_access(frame);
         if (!is_root) descent.node->prefetch_slot_group(descent.key);
         storage[count++] = descent;
       }
@@ -119,7 +122,7 @@ MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& reques
     return {};
   }
   Tree& tree = tree_iterator->second;
-  if (try_cached_leaf(tree, request, position)) return {};
+  if (try_remembered_leaves(tree, request, position)) return {};
 
   const bool is_forward = is_forward_mode(request.mode);
   Path path;
@@ -146,21 +149,43 @@ MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& reques
   return {};
 }
 
-// Succeeds if the cached leaf's own keys prove that it holds the result.
-bool TreeSet::try_cached_leaf(const Tree& tree, const SeekRequest& request,
-                              LeafPosition& position) const {
-  if (tree.cached_layout_version != pool_.get_layout_version() || !is_forward_mode(request.mode)) {
-    return false;
+inline bool TreeSet::try_remembered_leaves(Tree& tree, const SeekRequest& request,
+                                           LeafPosition& position) const {
+  if (!is_forward_mode(request.mode)) return false;
+  const std::uint64_t layout_version = pool_.get_layout_version();
+  // A scan that continues was not prefetched.
+  const bool has_prefetched_leaf = tree.next_prefetched_index < tree.prefetched_leaf_count &&
+                                   tree.prefetched_layout_version == layout_version &&
+                                   request.mode != SeekMode::kAfter;
+  if (has_prefetched_leaf &&
+      try_leaf(tree.prefetched_leaves[tree.next_prefetched_index], false, request, position)) {
+    ++tree.next_prefetched_index;
+    tree.cached_leaf = position.frame;
+    tree.cached_layout_version = layout_version;
+    tree.is_cached_leaf_last = false;
+    return true;
   }
-  const TreeNode& leaf = get_node(tree.cached_leaf);
+  if (tree.cached_layout_version == layout_version &&
+      try_leaf(tree.cached_leaf, tree.is_cached_leaf_last, request, position)) {
+    return true;
+  }
+  // The prefetch was probably for this key, which lies before or after all keys of its leaf.
+  if (has_prefetched_leaf) ++tree.next_prefetched_index;
+  return false;
+}
+
+// Succeeds if the leaf's own keys prove that it holds the result. `is_last` may be false if
+// unknown.
+inline bool TreeSet::try_leaf(FrameIndex frame, bool is_last, const SeekRequest& request,
+                              LeafPosition& position) const {
+  const TreeNode& leaf = get_node(frame);
   const SearchResult result = leaf.search_key(request.key);
   if (result.index == 0 && !result.is_exact) return false;
   const std::uint32_t index =
       result.index + (result.is_exact && request.mode == SeekMode::kAfter ? 1 : 0);
   const bool is_at_end = index == leaf.get_entry_count();
-  if (is_at_end && !tree.is_cached_leaf_last) return false;
-  position = {tree.cached_leaf, index,
-              request.mode == SeekMode::kExact ? result.is_exact : !is_at_end};
+  if (is_at_end && !is_last) return false;
+  position = {frame, index, request.mode == SeekMode::kExact ? result.is_exact : !is_at_end};
   return true;
 }
 

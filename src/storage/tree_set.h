@@ -62,6 +62,7 @@ class TreeSet {
 
  private:
   static constexpr std::size_t kMaxHeight = kMaxOperationPageCount / 2;
+  static constexpr std::size_t kMaxPrefetchBatchSize = 16;
 
   struct Tree {
     TreeId id{};
@@ -74,6 +75,11 @@ class TreeSet {
     FrameIndex cached_leaf = kNoFrame;
     bool is_cached_leaf_last = false;
     std::uint64_t cached_layout_version = 0;
+    // The leaves of the last prefetch, likewise. The next seeks try them in order.
+    std::uint64_t prefetched_layout_version = 0;
+    std::uint8_t prefetched_leaf_count = 0;
+    std::uint8_t next_prefetched_index = 0;
+    std::array<FrameIndex, kMaxPrefetchBatchSize> prefetched_leaves{};
   };
   // The nodes from the root down. In an inner node, `index` is the index of the child.
   struct Path {
@@ -87,7 +93,9 @@ class TreeSet {
 
   LeafPosition find_position(TreeId tree_id, const SeekRequest& request);
   MissingPage try_find_position(TreeId tree_id, const SeekRequest& request, LeafPosition& position);
-  bool try_cached_leaf(const Tree& tree, const SeekRequest& request, LeafPosition& position) const;
+  bool try_remembered_leaves(Tree& tree, const SeekRequest& request, LeafPosition& position) const;
+  bool try_leaf(FrameIndex frame, bool is_last, const SeekRequest& request,
+                LeafPosition& position) const;
   [[nodiscard]] LeafPosition search_leaf(FrameIndex frame, const SeekRequest& request) const;
   PageId extend_path(const Tree& tree, Path& path, PageReference& start,
                      const SeekRequest& request) const;

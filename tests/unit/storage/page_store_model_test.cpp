@@ -124,8 +124,8 @@ class StoreSimulation {
 
   // Each result must be correct as of the moment when the move returns.
   void move_cursor(StorageProcess& process, std::size_t tree, std::string key) {
-    process.store->prefetch_entries(
-        std::array{TreeKey{get_tree_id(tree), key}, TreeKey{kTree, ""}});
+    process.store->prefetch_entries(std::array{
+        TreeKey{get_tree_id(tree), key}, TreeKey{kTree, generate_key(value_count_ % key_count_)}});
     TreeCursor cursor(*process.store, get_tree_id(tree));
     const TreeModel& model = model_[tree];
     const auto get_previous = [&](TreeModel::const_iterator entry) {
