@@ -46,6 +46,7 @@ void TransactionTable::open_write_set(WriteId write_id, SessionId session_id,
 
 void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_set) {
   write_sets_.try_emplace(write_sets_.end(), write_set->id, write_set);
+  recent_write_sets_[get_recent_index(write_set->id)] = {write_set->id, write_set.get()};
   memory_size_ += write_set->get_memory_size();
   oldest_write_id_ = std::min(oldest_write_id_, write_set->id);
   if (write_set->has_written_system_tree(kCatalogTree)) ++catalog_writer_count_;
@@ -169,6 +170,8 @@ void TransactionTable::forget_write_set(WriteId write_id) {
   }
   memory_size_ -= entry->second->get_memory_size();
   write_sets_.erase(entry);
+  RecentWriteSet& recent = recent_write_sets_[get_recent_index(write_id)];
+  if (recent.id == write_id) recent.write_set = nullptr;
   oldest_write_id_ = write_sets_.empty() ? kNoWriteId : write_sets_.begin()->first;
 }
 

@@ -40,6 +40,8 @@ class TransactionTable {
  public:
   [[nodiscard]] WriteSet* find_write_set(WriteId write_id) const {
     if (write_id < oldest_write_id_) return nullptr;
+    const RecentWriteSet& recent = recent_write_sets_[get_recent_index(write_id)];
+    if (recent.id == write_id) return recent.write_set;
     const auto entry = write_sets_.find(write_id);
     return entry == write_sets_.end() ? nullptr : entry->second.get();
   }
@@ -99,7 +101,16 @@ class TransactionTable {
 
  private:
   static constexpr WriteId kNoWriteId{~std::uint64_t{0}};
+  static constexpr std::size_t kRecentWriteSetCount = 1024;
 
+  struct RecentWriteSet {
+    WriteId id{};
+    WriteSet* write_set = nullptr;  // Null once it is forgotten.
+  };
+
+  static std::size_t get_recent_index(WriteId write_id) {
+    return to_integer(write_id) % kRecentWriteSetCount;
+  }
   struct Reservation {
     WriteSetList write_sets;
     std::size_t memory_size = 0;
@@ -112,6 +123,8 @@ class TransactionTable {
   void set_state(Transaction& transaction, WriteState state, Lsn commit_lsn);
 
   absl::btree_map<WriteId, std::shared_ptr<WriteSet>> write_sets_;
+  // A direct-mapped cache of `write_sets_`. Most lookups are for one of the latest ids.
+  std::array<RecentWriteSet, kRecentWriteSetCount> recent_write_sets_;
   WriteId oldest_write_id_ = kNoWriteId;
   SessionMap<Transaction> transactions_;
   // For each bit of Transaction::key_change_mask, the number of transactions that have it.
