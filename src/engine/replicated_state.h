@@ -65,7 +65,7 @@ class ReplicatedState {
   [[nodiscard]] virtual Lsn get_published_lsn() const = 0;
   // Captures the durable state that is not in the page store, as of the last applied or sealed
   // frame. Precondition: no frame is being applied, and the frame being built has no records. The
-  // result serializes the captured state; it is called once, from a task, and yields.
+  // result serializes the captured state; it is called from a task and yields.
   [[nodiscard]] virtual std::function<std::string()> capture_checkpoint() = 0;
   // Returns a hash of rows, locks, queue order, undo, sessions and cursors, which is equal on nodes
   // that have volatile state and stand at the same position. Suspends; the state must be idle.

@@ -8,58 +8,39 @@
 namespace holdfast {
 namespace {
 
-constexpr std::size_t kPrefetchDistance = 16;
-
 // Undo logs only grow, so a record count fixes their content without a copy.
 struct CapturedWriteSet {
-  std::shared_ptr<const WriteSet> source;
+  WriteSetHeader header;
   std::size_t record_count;
-  std::size_t header_size;
+  std::shared_ptr<const WriteSet> source;
 };
-
-[[gnu::always_inline]] inline void prefetch_write_set(const WriteSet& write_set) {
-  __builtin_prefetch(&write_set);
-  __builtin_prefetch(&write_set.allocated_ids);
-  __builtin_prefetch(&write_set.get_undo_log() + 1);
-}
 
 }  // namespace
 
 // Format: ScalarState, then for each write set its header, its record count and its undo records.
 std::function<std::string()> VersionStore::capture_checkpoint() const {
-  // This loop cannot yield, so it prefetches the write sets and keeps their headers compact.
-  const auto& sources = table_.get_write_sets();
   std::vector<CapturedWriteSet> captured_sets;
-  captured_sets.reserve(sources.size());
-  std::string captured_headers;
-  auto prefetched = std::ranges::next(sources.begin(), kPrefetchDistance, sources.end());
-  for (const auto& [write_id, write_set] : sources) {
-    if (prefetched != sources.end()) prefetch_write_set(*(prefetched++)->second);
-    const std::size_t header_offset = captured_headers.size();
-    append_encoded<WriteSetHeader>(captured_headers, *write_set);
-    captured_sets.push_back({write_set, write_set->get_undo_log().get_record_count(),
-                             captured_headers.size() - header_offset});
+  captured_sets.reserve(table_.get_write_sets().size());
+  for (const auto& [write_id, write_set] : table_.get_write_sets()) {
+    captured_sets.push_back({*write_set, write_set->get_undo_log().get_record_count(), write_set});
   }
   return [&scheduler = scheduler_, prefix = encode_value(state_),
-          headers = std::move(captured_headers), write_sets = std::move(captured_sets)]() mutable {
+          write_sets = std::move(captured_sets)] {
     std::string output = prefix;
-    std::size_t size_bound = output.size() + headers.size();
+    std::size_t size_bound = output.size();
     for (const CapturedWriteSet& write_set : write_sets) {
-      size_bound +=
-          sizeof write_set.record_count + write_set.source->get_undo_log().get_memory_size();
+      size_bound += sizeof(WriteSetHeader) + write_set.source->get_undo_log().get_memory_size();
       scheduler.yield_if_due();
     }
     output.reserve(size_bound);
-    Decoder header_decoder(headers);
-    for (CapturedWriteSet& write_set : write_sets) {
-      output += header_decoder.read_bytes(write_set.header_size);
+    for (const CapturedWriteSet& write_set : write_sets) {
+      append_encoded(output, write_set.header);
       append_encoded(output, write_set.record_count);
       RecordLog<UndoRecord>::Cursor cursor;
       for (std::size_t index = 0; index < write_set.record_count; ++index) {
         append_encoded(output, *write_set.source->get_undo_log().read_record(cursor));
         scheduler.yield_if_due();
       }
-      write_set.source.reset();
     }
     return output;
   };
