@@ -62,6 +62,7 @@ void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_
   Transaction& transaction = transactions_.get_or_create_value(write_set->session_id);
   if (!transaction.write_sets.empty()) {
     transaction.earlier_memory_size = transaction.get_memory_size();
+    write_set->inherit_bulk_insert(*transaction.write_sets.back());
   } else if (write_set->state == WriteState::kCommitting) {
     const std::pair commit(write_set->commit_lsn, write_set->session_id);
     pending_commits_.insert(std::ranges::upper_bound(pending_commits_, commit), commit);

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kMaxUnindexedRecordCount = 16;
 constexpr std::size_t kMaxRecordCountForInserts = 4096;
+constexpr std::size_t kMaxRecordCountForContinuedInserts = 64;
 constexpr std::size_t kMaxRecordOverhead = 16;
 constexpr std::size_t kIndexEntrySize = 56;
 constexpr std::ptrdiff_t kIndexSliceSize = 64;
@@ -26,7 +27,9 @@ void include_key(std::vector<InsertedRange>& ranges, TreeId tree_id, std::string
 }
 
 void WriteSet::remember_write(const UndoRecord& record) {
-  if (record.previous_entry.empty() && undo_log_.get_record_count() >= kMaxRecordCountForInserts) {
+  const std::size_t max_record_count =
+      continues_bulk_insert_ ? kMaxRecordCountForContinuedInserts : kMaxRecordCountForInserts;
+  if (record.previous_entry.empty() && undo_log_.get_record_count() >= max_record_count) {
     include_key(inserted_ranges, record.tree_id, record.key);
   } else {
     add_undo_record(record);

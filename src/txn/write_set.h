@@ -86,6 +86,12 @@ class WriteSet : public WriteSetHeader {
  public:
   explicit WriteSet(WriteSetHeader header) : WriteSetHeader(std::move(header)) {}
 
+  // Lowers the threshold of remember_write() if `predecessor`, the transaction's previous write
+  // set, has exceeded it. Otherwise each piece of a COPY would keep thousands of undo records.
+  void inherit_bulk_insert(const WriteSet& predecessor) {
+    continues_bulk_insert_ = !predecessor.inserted_ranges.empty();
+  }
+
   // Remembers the first write to a key. Beyond a few thousand records, an insert only widens a
   // range.
   void remember_write(const UndoRecord& record);
@@ -110,6 +116,7 @@ class WriteSet : public WriteSetHeader {
   RecordLog<UndoRecord> undo_log_;
   // Built only when the log is too long to search linearly.
   absl::btree_map<std::pair<TreeId, std::string_view>, std::string_view> previous_entries_;
+  bool continues_bulk_insert_ = false;
 };
 
 }  // namespace holdfast

@@ -203,6 +203,27 @@ TEST_F(DataAccessTest, LetsAnInserterWriteIntoARangeWhileItsReaderSearchesIt) {
   EXPECT_EQ(row_count, kCommittedCount + kInsertCount + 1);
 }
 
+TEST_F(DataAccessTest, KeepsLittleUndoForTheLaterPiecesOfABulkInsertAndRollsThemBack) {
+  run_task([&] {
+    const auto insert_piece = [&](int piece_number) {
+      DataAccess access = start_statement(kFirst);
+      for (int number = 0; number < 4500; ++number) {
+        ASSERT_TRUE(access.insert_entry(kTree, fmt::format("{}/{}", number, piece_number), ""));
+      }
+    };
+    insert_piece(0);
+    const std::size_t first_size = get_versions().get_table().get_memory_size();
+    const WriteId second_write_id = get_versions().get_next_write_id();
+    for (int piece_number = 1; piece_number < 4; ++piece_number) insert_piece(piece_number);
+    EXPECT_LT(get_versions().get_table().get_memory_size(), 2 * first_size);
+
+    get_versions().roll_back_writes(kFirst, second_write_id);
+    seal_frame();
+    EXPECT_EQ(primary->compute_digest(), follower->compute_digest());
+    EXPECT_EQ(primary->pages->get_entry_count(kTree), 4500U);
+  });
+}
+
 TEST_F(DataAccessTest, BlocksAnInsertIntoALockedRange) {
   run_task([&] {
     start_statement(kFirst).lock_range(kTree, {"b", "d"}, LockMode::kForShare);
