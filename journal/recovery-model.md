@@ -28,7 +28,7 @@ first epoch, which makes six epochs feasible.
 | 2 | 4 | 2 | Two old disks; advances | 4,883,757 | pass |
 | 3 | 3 | 2 | Two old disks; advances | 72,109,001 | pass |
 | 3, directed | 6 | 2 | An empty or corrupt disk; an old record | 8,877,035 | pass |
-| 3 | 3 | 3 | An empty or corrupt disk; an old record | 50,097,056 | pass, without the count of copies |
+| 3 | 3 | 3 | An empty or corrupt disk; an old record | 51,184,744 | pass |
 | 3 | 4 | 2 | An empty disk; an old record | 123,521,135 | pass, without the count of copies |
 
 | rule removed | result |
