@@ -23,6 +23,10 @@ by all roles. Each execution compares that list with the role's cached authoriza
 while the catalog version is unchanged. The check reads the latest catalog instead of the snapshot:
 a revocation must reach a transaction that stays open.
 
+In nine alternating runs of a point SELECT on a loaded machine, the primary used 4.1 to 14.2 µs a statement
+for the initial administrator and 5.1 to 20.1 µs for a role with a grant. The role was cheaper in five
+runs, so the cost of the check is below that noise.
+
 The initial administrator has no entry. Creating one would need a commit, and so a standby, before
 the first login, and SQL could lock everybody out. Its statements skip the check.
 

@@ -53,4 +53,25 @@ A nonce from the node would not help much, since the gateway can also just keep 
 
 ## Measurements
 
-MEASUREMENTS
+Two local clusters, one with `--tls`, ran alternately on a 32-core virtual machine with a load average of
+70 to 90, so only large differences mean anything. Both reach etcd through TLS.
+
+| after SIGKILL of the primary, 21 times each | plaintext | TLS |
+|---|---|---|
+| Next statement, median (range) | 14 ms (9 to 22) | 16 ms (10 to 26) |
+| Its commit, median (range) | 20 ms (18 to 34) | 29 ms (21 to 39) |
+
+An earlier run of 9 gave medians of 16 and 25 ms for the statement, and 32 and 50 ms for the commit.
+Gateways are already connected to the standby. The spare opens a new connection to the new primary before
+commits resume, and its handshake is the likely cause of the difference; a standing connection would
+remove it.
+
+| CPU time of a point SELECT, pgbench with 64 sessions, no polling | plaintext | TLS |
+|---|---|---|
+| Primary, µs | 10.0, 7.4, 9.3 | 11.3, 9.6, 15.8 |
+| Gateway, µs | 11.7, 8.8, 11.0 | 23.2, 16.7, 27.1 |
+| Statements/s | 16,188, 30,945, 23,847 | 11,408, 17,764, 12,742 |
+
+pgbench shared the overloaded cores, and pays for TLS too. The gateway's profile is flat, with 20% in
+OpenSSL. An idle TLS session takes 17 KiB in the gateway. The plaintext path was not timed against the
+commit before TLS, because this noise would hide a few null checks.
