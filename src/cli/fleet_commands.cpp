@@ -138,6 +138,18 @@ void remove_nodes(const FleetCommand& command, FleetClient& fleet) {
   });
 }
 
+void reinstate_nodes(const FleetCommand& command, FleetClient& fleet) {
+  fleet.update_directory([&](FleetDirectory& directory) {
+    for (const std::string& name : command.names) {
+      const DirectoryNode node = directory.get_node(name);
+      if (node.pair_name.empty()) {
+        throw std::runtime_error(fmt::format("node \"{}\" has no former pair", name));
+      }
+      reinstate_node(directory, node, node.pair_name);
+    }
+  });
+}
+
 std::vector<OptionDefinition> define_create_options(FleetCommand& command) {
   return {{.key = "spares",
            .value_name = "0|1",
@@ -162,7 +174,7 @@ void add_fleet_commands(CLI::App& parent) {
     };
   };
   CLI::App& pair = *parent.add_subcommand("pair", "Create and list the pairs of a fleet");
-  CLI::App& pool = *parent.add_subcommand("pool", "List the nodes outside pairs; remove nodes");
+  CLI::App& pool = *parent.add_subcommand("pool", "Manage the nodes outside pairs");
   pair.require_subcommand(1);
   pool.require_subcommand(1);
 
@@ -176,10 +188,13 @@ void add_fleet_commands(CLI::App& parent) {
                            bind_command(list_pool))}) {
     listing->add_flag("--json", command->is_json, "Print JSON");
   }
-  add_admin_command(pool, "remove", "Remove stopped nodes from the fleet", {},
-                    bind_command(remove_nodes))
-      .add_option("NAME", command->names, "Name of each node")
-      ->required();
+  for (CLI::App* change :
+       {&add_admin_command(pool, "remove", "Remove stopped nodes from the fleet", {},
+                           bind_command(remove_nodes)),
+        &add_admin_command(pool, "reinstate", "Return retired nodes to their former pairs", {},
+                           bind_command(reinstate_nodes))}) {
+    change->add_option("NAME", command->names, "Name of each node")->required();
+  }
 }
 
 }  // namespace holdfast::cli

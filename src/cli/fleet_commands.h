@@ -4,7 +4,7 @@
 
 namespace holdfast::cli {
 
-// Adds `pair create`, `pair list`, `pool list` and `pool remove`.
+// Adds the subcommands of `pair` and `pool`.
 void add_fleet_commands(CLI::App& parent);
 
 }  // namespace holdfast::cli

@@ -43,7 +43,8 @@ void assign_node(FleetDirectory& directory, const std::string& node_name,
                  const std::string& pair_name);
 // Precondition: the node is assigned.
 void retire_node(FleetDirectory& directory, const std::string& node_name);
-// Returns a node to its pair because the pair's record names it, which outranks every constraint.
+// Returns a node to its pair regardless of machines and zones, because the pair needs its data. The
+// primary retires the surplus node later.
 void reinstate_node(FleetDirectory& directory, const NodeRegistration& registration,
                     const std::string& pair_name);
 

@@ -96,6 +96,23 @@ def test_paused_node_retires_when_it_resumes_and_can_rejoin_its_pair(create_clus
     assert paused_node.name in list_nodes(cluster, "pair")
 
 
+def test_retired_node_with_the_last_copy_can_be_promoted(create_cluster):
+    cluster = create_cluster(spares=0, pool_nodes=1)
+    cluster.restart_with_node_options(replacement_delay="1s")
+    create_seat(cluster.open_connection())
+    with cluster.pause_node("standby") as retired_node:
+        wait_until(lambda: retired_node.name in list_nodes(cluster, "pool"))
+        cluster.wait_until_in_sync()
+        members = [cluster.find_node(role) for role in ["primary", "standby"]]
+        for node in members:
+            node.send_signal(signal.SIGKILL)
+    wait_until(lambda: retired_node.fetch_status()["activity"].startswith("retired"))
+    run_admin_command(cluster, "pool", "reinstate", retired_node.name)
+    wait_until(lambda: retired_node.fetch_status()["activity"] == "waiting for a primary")
+    run_admin_command(cluster, "promote", "--force")
+    assert query_value(cluster.open_connection(), "SELECT seat FROM seats") == 7
+
+
 def test_two_pairs_never_claim_the_same_node(create_cluster):
     cluster = create_cluster(pairs=2, pool_nodes=1)
     cluster.restart_with_node_options(replacement_delay="1s")
