@@ -55,7 +55,7 @@ class PrimaryRouter::NodeLink {
     send_envelope(
         encode_value(ClientEnvelope{ClientHello{router_.client_id_, ++router_.connection_count_}}));
     silence_detector_ = {};
-    heartbeat_timer_.start_after(options_.heartbeat_interval);
+    schedule_heartbeat();
   }
 
   void handle_bytes(std::string_view bytes) {
@@ -80,7 +80,16 @@ class PrimaryRouter::NodeLink {
       return;
     }
     send_envelope(encode_value(ClientEnvelope{ClientHeartbeat{}}));
-    heartbeat_timer_.start_after(options_.heartbeat_interval);
+    schedule_heartbeat();
+  }
+
+  // All links to one pair share a phase, also between the threads and processes of a machine, so
+  // each side wakes once for all of them. Different pairs spread over the interval.
+  void schedule_heartbeat() {
+    const Duration interval = options_.heartbeat_interval;
+    const Duration phase(std::hash<std::string>()(options_.pair_name) % interval.count());
+    const TimePoint now = router_.loop_.get_time();
+    heartbeat_timer_.start_at(now + interval - (now.time_since_epoch() + phase) % interval);
   }
 
   void drop_connection() {

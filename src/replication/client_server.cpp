@@ -12,6 +12,8 @@ namespace {
 
 // A misconfigured client reconnects many times a second.
 constexpr Duration kMinWarningInterval = std::chrono::seconds(10);
+// No request goes to a follower, and a new primary announces itself at once.
+constexpr std::uint64_t kFollowerHeartbeatFactor = 3;
 
 }  // namespace
 
@@ -146,7 +148,10 @@ void ClientServer::handle_heartbeat_timer() {
     log_rejection("no heartbeat within silence_timeout");
     remove_peer(*peer);
   }
-  broadcast_status();
+  if (status_.state != ServingState::kNotPrimary ||
+      ++interval_count_ % kFollowerHeartbeatFactor == 0) {
+    broadcast_status();
+  }
 }
 
 void ClientServer::log_rejection(std::string_view cause) {

@@ -21,6 +21,7 @@ struct ClientServerOptions {
   std::string listen_address;
   std::string cluster_secret;
   std::string pair_name;
+  // A node that is not the primary sends its own heartbeats less often.
   Duration heartbeat_interval = std::chrono::milliseconds(100);
   // A connection that is silent for this long, or takes this long to authenticate, is closed.
   Duration silence_timeout = std::chrono::seconds(5);
@@ -77,6 +78,7 @@ class ClientServer {
   ClientServerHandlers handlers_;
   NodeStatus status_;
   std::uint64_t accept_count_ = 0;
+  std::uint64_t interval_count_ = 0;
   absl::btree_map<std::uint64_t, std::unique_ptr<Peer>> peers_by_accept_number_;
   absl::btree_map<ClientId, Peer*> peers_by_client_id_;
   std::string encode_buffer_;

@@ -105,6 +105,21 @@ TEST_F(PairClientTest, FindsARestartedNodeWithin100Milliseconds) {
   EXPECT_THAT(events, ElementsAre("first"));
 }
 
+TEST_F(PairClientTest, KeepsThePrimaryWhenAnOutdatedDirectoryOmitsIt) {
+  client.set_node_addresses({});
+  session.send_request("first");
+  loop.run_for(200ms);
+  EXPECT_THAT(events, ElementsAre("first"));
+  EXPECT_THAT(pair.nodes[1]->get_connected_clients(), ElementsAre(other_client.get_client_id()));
+
+  client.set_node_addresses({"node1:1"});
+  pair.crash_node(0);
+  pair.promote_node(1);
+  session.send_request("second");
+  loop.run_for(200ms);
+  EXPECT_THAT(events, ElementsAre("first", "second"));
+}
+
 TEST_F(PairClientTest, ReplacesASilentConnection) {
   fabric.cut_two_way("node0", "client", CutMode::kLoss);
   session.send_request("first");
