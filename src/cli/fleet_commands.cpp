@@ -34,7 +34,8 @@ void print_nodes(FleetClient& fleet, const std::vector<DirectoryNode>& nodes, bo
     const DirectoryNode& node = nodes[index];
     std::string state(format_node_state(node.state));
     if (statuses[index].is_null()) {
-      state = node.state == NodeState::kAssigned ? "unreachable" : state + ", unreachable";
+      state = node.state == NodeState::kAssigned ? "unreachable"
+                                                 : fmt::format("{}, unreachable", state);
     } else if (node.state == NodeState::kAssigned) {
       state = statuses[index].at("role");
     }

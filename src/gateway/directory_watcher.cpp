@@ -17,8 +17,8 @@ Duration DirectoryWatcher::check_directory() {
       announce_pairs(directory);
       if (options_.store_directory && !directory.pairs.empty()) options_.store_directory(directory);
     }
-  } catch (const EtcdUnavailableError&) {
-    // EtcdClient has logged it.
+  } catch (const EtcdUnavailableError& error) {
+    spdlog::debug("{}", error.what());
   } catch (const std::exception& error) {
     if (std::exchange(last_warning_, error.what()) != error.what())
       spdlog::warn("{}", error.what());

@@ -15,6 +15,10 @@ using nlohmann::json;
 
 // How long a request continues after its caller's timeout.
 constexpr Duration kMaxAnswerLateness = std::chrono::seconds(5);
+// Each repetition of an unanswered request opens a connection. Without a limit, the TLS handshakes
+// of many nodes keep an overloaded member from recovering. One that is merely slow stays below it.
+constexpr int kMaxUnthrottledCount = 3;
+constexpr Duration kMinRepetitionInterval = std::chrono::milliseconds(750);
 
 // The gateway encodes 64-bit integers as strings.
 std::int64_t parse_integer(const json& field) { return std::stoll(field.get<std::string>()); }
@@ -118,6 +122,7 @@ HttpResult EtcdClient::wait_for_result(HttpRequest request) {
   const Duration timeout = request.timeout;
   const TimePoint deadline = loop_.get_time() + timeout;
   const std::string body = request.json_body;
+  const std::string request_key = request.address + body;
   auto& late_answers = inbox_->late_answers_by_request_body;
   std::erase_if(late_answers,
                 [&](const auto& entry) { return entry.second.expiry_time < loop_.get_time(); });
@@ -125,7 +130,9 @@ HttpResult EtcdClient::wait_for_result(HttpRequest request) {
   // The callback's reference expires when this task stops waiting.
   const auto own_result = std::make_shared<std::optional<HttpResult>>();
   const auto deliver_result = [&loop = loop_, inbox = inbox_, waiter = std::weak_ptr(own_result),
-                               body, timeout](const HttpResult& result) {
+                               body, request_key, timeout](const HttpResult& result) {
+    auto& pending_requests = inbox->pending_by_endpoint_and_body;
+    if (--pending_requests.at(request_key).count == 0) pending_requests.erase(request_key);
     if (const auto destination = waiter.lock()) {
       *destination = result;
     } else if (result.error.empty()) {
@@ -133,10 +140,16 @@ HttpResult EtcdClient::wait_for_result(HttpRequest request) {
     }
     inbox->result_arrived.notify_all();
   };
-  request.timeout += kMaxAnswerLateness;
-  http_client_.send_request(std::move(request), [&loop = loop_, deliver_result](HttpResult result) {
-    loop.post_callback([deliver_result, result = std::move(result)] { deliver_result(result); });
-  });
+  PendingRequests& pending = inbox_->pending_by_endpoint_and_body[request_key];
+  if (pending.count < kMaxUnthrottledCount ||
+      loop_.get_time() - pending.last_send_time >= kMinRepetitionInterval) {
+    pending = {pending.count + 1, loop_.get_time()};
+    request.timeout += kMaxAnswerLateness;
+    http_client_.send_request(std::move(request), [&loop = loop_,
+                                                   deliver_result](HttpResult result) {
+      loop.post_callback([deliver_result, result = std::move(result)] { deliver_result(result); });
+    });
+  }
 
   while (!*own_result && !late_answers.contains(body) &&
          inbox_->result_arrived.wait_until_deadline(deadline)) {

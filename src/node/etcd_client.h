@@ -44,9 +44,14 @@ class EtcdClient {
     HttpResult result;
     TimePoint expiry_time;
   };
+  struct PendingRequests {
+    int count = 0;
+    TimePoint last_send_time;
+  };
   // Shared with the HTTP callbacks, which still run if a task is cancelled or times out.
   struct Inbox {
     Signal result_arrived;
+    std::map<std::string, PendingRequests> pending_by_endpoint_and_body;
     std::map<std::string, LateAnswer> late_answers_by_request_body;
   };
 

@@ -35,11 +35,10 @@ bool has_node_data(const std::filesystem::path& data_directory) {
                              [](const auto& entry) { return entry.is_regular_file(); });
 }
 
-// A step makes one attempt at each request, so that the node can stop promptly.
 FleetAgent::FleetAgent(FleetAgentOptions options, FleetAgentHandlers handlers)
     : options_(std::move(options)),
       handlers_(std::move(handlers)),
-      fleet_(options_.etcd, Duration::zero(), options_.tls_directory) {}
+      fleet_(options_.etcd, FleetClient::kDefaultTimeout, options_.tls_directory) {}
 
 void FleetAgent::set_report(ReplicaReport report) {
   const std::scoped_lock lock(report_mutex_);
@@ -60,8 +59,8 @@ Duration FleetAgent::run_step() {
       if (report->role == Role::kPrimary) repair_pair(report->view);
       if (report->is_in_sync) check_resignation(*report);
     }
-  } catch (const EtcdUnavailableError&) {
-    // EtcdClient has logged it.
+  } catch (const EtcdUnavailableError& error) {
+    spdlog::debug("{}", error.what());
   } catch (const std::exception& error) {
     if (!is_registered_) {
       handlers_.on_fatal_error(error.what());
@@ -71,7 +70,7 @@ Duration FleetAgent::run_step() {
   }
   // A node that has just started is likely to get its pair soon.
   const bool has_pair = assignment_ && !assignment_->pair_name.empty();
-  step_interval_ = has_pair ? kStepInterval : std::min(step_interval_ * 5 / 4, kStepInterval);
+  step_interval_ = has_pair ? kStepInterval : std::min(2 * step_interval_, kStepInterval);
   return step_interval_;
 }
 

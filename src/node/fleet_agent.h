@@ -59,6 +59,7 @@ bool has_node_data(const std::filesystem::path& data_directory);
 class FleetAgent {
  public:
   FleetAgent(FleetAgentOptions options, FleetAgentHandlers handlers);
+  ~FleetAgent() { fleet_.cancel_retries(); }
 
   // Call at least once per second, on any thread.
   void set_report(ReplicaReport report);
@@ -78,7 +79,7 @@ class FleetAgent {
   FleetClient fleet_;
   bool is_registered_ = false;
   std::optional<Assignment> assignment_;
-  Duration step_interval_ = std::chrono::milliseconds(20);
+  Duration step_interval_ = std::chrono::milliseconds(50);
   int steps_since_refresh_ = 0;
   std::string last_warning_;
   std::mutex report_mutex_;

@@ -18,7 +18,7 @@ using std::chrono::milliseconds;
 // After this time, the request is repeated at the next endpoint.
 constexpr Duration kAttemptTimeout = milliseconds(500);
 constexpr Duration kRetryDelay = milliseconds(50);
-constexpr Duration kMaxConflictDelay = std::chrono::seconds(2);
+constexpr Duration kMaxConflictDelay = std::chrono::seconds(10);
 constexpr Duration kStatusTimeout = milliseconds(500);
 
 }  // namespace
@@ -44,7 +44,7 @@ const FleetDirectory& FleetClient::fetch_directory() {
 
 const FleetDirectory& FleetClient::update_directory(
     const std::function<void(FleetDirectory&)>& change) {
-  for (Duration max_delay = kRetryDelay;; max_delay = std::min(2 * max_delay, kMaxConflictDelay)) {
+  for (Duration max_delay = kRetryDelay;; max_delay = std::min(4 * max_delay, kMaxConflictDelay)) {
     FleetDirectory changed_directory = fetch_directory();
     change(changed_directory);
     if (changed_directory == directory_) return directory_;
@@ -62,8 +62,14 @@ const FleetDirectory& FleetClient::update_directory(
     learn_directory(stored);
     if (stored.value == value) return directory_;
     // The jitter spreads the writes of nodes that start together.
-    std::this_thread::sleep_for(
-        Duration(SystemRandom().generate_value<std::uint32_t>() % max_delay.count()));
+    const TimePoint retry_time =
+        loop_.get_time() +
+        Duration(SystemRandom().generate_value<std::uint32_t>() % max_delay.count());
+    while (loop_.get_time() < retry_time) {
+      if (is_cancelled_)
+        throw EtcdUnavailableError("the update of the fleet directory was cancelled");
+      std::this_thread::sleep_for(kRetryDelay);
+    }
   }
 }
 
@@ -117,10 +123,13 @@ StoredValue FleetClient::call_etcd(
     const std::function<std::optional<StoredValue>(Duration)>& send_request) {
   const TimePoint deadline = loop_.get_time() + timeout_;
   std::optional<StoredValue> answer;
+  Duration delay = kRetryDelay;
   const Task task = scheduler_.start_task([&] {
-    for (answer = send_request(kAttemptTimeout); !answer && loop_.get_time() < deadline;
+    for (answer = send_request(kAttemptTimeout);
+         !answer && !is_cancelled_ && loop_.get_time() < deadline;
          answer = send_request(kAttemptTimeout)) {
-      scheduler_.sleep_for(kRetryDelay);
+      scheduler_.sleep_for(delay);
+      delay = std::min(2 * delay, kAttemptTimeout);
     }
     loop_.request_stop();
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -33,6 +34,9 @@ class FleetClient {
   explicit FleetClient(EtcdOptions options, Duration timeout = kDefaultTimeout,
                        std::filesystem::path node_tls_directory = {});
 
+  // Makes the current and all later calls give up within a second. May be called on any thread.
+  void cancel_retries() { is_cancelled_ = true; }
+
   // Transfers the directory only if it has changed. Never returns an older one than before. The
   // reference is valid until the next call.
   const FleetDirectory& fetch_directory();
@@ -62,6 +66,7 @@ class FleetClient {
 
   EtcdOptions options_;
   Duration timeout_;
+  std::atomic<bool> is_cancelled_ = false;
   std::filesystem::path node_tls_directory_;
   SystemEventLoop loop_;
   Scheduler scheduler_;

@@ -1,0 +1,60 @@
+# The fleet directory
+
+**Problem.** Peers and pairs were lists in configuration files. A new pair needed a restart of every
+gateway, and a lost machine needed an operator.
+
+## One value or one key per node
+
+| option | for | against |
+|---|---|---|
+| One JSON value (chosen) | Every rule that spans nodes (one pair per node, distinct zones, all pairs or none) is a pure function and one compare-and-swap. The proxy for gateways has one key to allow. | Concurrent writers conflict, and each change makes every process read about 200 bytes a node. |
+| One key per node (not built) | Registrations never conflict. | Claims need multi-key transactions and a version key, and readers still need all keys. |
+
+Processes poll the key's revision with `keys_only`. A watch needs a streaming HTTP client and its own
+liveness check; 192 nodes and 4 gateways poll only about 35 times a second in total.
+
+## Who replaces a node
+
+The primary does, because it already hears every peer. Leases were rejected: they expire when etcd is
+unreachable, which says nothing about the pair. The directory and the pair's record are separate keys,
+so a node can be retired just as another primary admits it. Instead of a two-key transaction, which a
+primary with an old directory would still bypass, a retired node that finds itself in the record puts
+itself back.
+
+A retired node never deletes its data. The first version overlooked that it also runs no replica, so a
+forced promotion could not reach the last copy; `pool reinstate` closes that gap.
+
+## A wrong guess: that etcd would keep up
+
+208 nodes re-registered at once and then formed 64 pairs, on 20 cores with a load average of about 110
+from other work. Registration took 29 s, and after 60 s only 4 pairs were in sync; etcd did not recover
+while the nodes ran. Each request that timed out was repeated on a new connection while the first stayed
+open for 5 s, so every waiting node cost etcd several TLS handshakes a second.
+
+Once three equal requests are unanswered at one endpoint, the next follows after 750 ms. Agents keep one
+update going instead of starting over, and conflicts back off up to 10 s. These were not measured
+separately. The same run then took 18 s to register and 5 s to create the pairs (load average about
+70). Registration stays slow, because its writes conflict.
+
+The first limit applied from the second request on. A takeover behind an etcd that was 300 ms slow then
+stalled for 3.6 s in `test_etcd_faults.py`: an answer goes to the task that sent the request, so a task
+whose request was suppressed by another's got none.
+
+## Idle CPU
+
+64 pairs, 4 gateways of one thread, 40,000 idle sessions; scheduler time over 10 s, one run each, on the
+same loaded machine. Percentages are of one core.
+
+| version | gateway | node (primary, follower) | etcd | total |
+|---|---|---|---|---|
+| Independent timers | 7.6%, 1,540 wake-ups/s | 1.03%, 0.91% | 7.3% | 222% |
+| One phase per pair; followers send every 300 ms (chosen) | 6.5%, 1,170 wake-ups/s | 1.09%, 0.91% | 7.0% | 221% |
+| The same, and the primary too | 5.6%, 1,010 wake-ups/s | 1.05%, 0.91% | 7.3% | 216% |
+
+The last version failed `PairClientTest.ReplacesASilentConnection`: a cut of 200 ms could fall between
+two heartbeats, and the client then waited for the node's timeout.
+
+Idle sessions cost nothing measurable: a node used the same with none. A wake-up costs about 50 µs on
+this machine, and a node has 190 to 230 a second: its tick, the watchdog's, and its peers' heartbeats.
+Halving the stream heartbeats should save about a fifth, but shortens the margin against false
+takeovers from 225 to 200 ms, so it was not tried. The total is thus unchanged.
