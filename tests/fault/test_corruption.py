@@ -95,6 +95,9 @@ def create_table(create_cluster):
         cluster = create_cluster(spares=spares, buffer_pool="8MB")
         table = LargeTable(cluster, size_mib=10)
         load_lsn = cluster.find_node("primary").fetch_status()["stream"]["published_lsn"]
+        # A spare that restarted without the whole load would take its one checkpoint too early.
+        for node in cluster.fetch_pair().nodes:
+            wait_until(lambda: node.fetch_status()["stream"]["durable_lsn"] >= load_lsn)
         cluster.restart_with_node_options(
             checkpoint_interval="1h", checkpoint_wal_size="8MB", **node_options
         )
