@@ -75,6 +75,7 @@ SessionServer::SessionServer(PrimaryHost& host, const EngineOptions& options,
       commits_(commits),
       scheduler_(environment.transactions.scheduler),
       loop_(scheduler_.get_loop()),
+      purge_blocker_(environment.transactions.versions.restore_snapshot(Lsn{})),
       client_disconnected_(scheduler_),
       orphan_request_queued_(scheduler_),
       login_call_queued_(scheduler_),
@@ -82,18 +83,8 @@ SessionServer::SessionServer(PrimaryHost& host, const EngineOptions& options,
       login_task_(scheduler_.start_task([this] { answer_login_calls(); })),
       orphan_task_(scheduler_.start_task([this] { answer_orphan_requests(); })),
       abandonment_task_(scheduler_.start_task([this] { close_abandoned_sessions(); })),
-      expiry_task_(scheduler_.start_task([this] { expire_outcomes(); })) {
-  const TimePoint start_time = loop_.get_time();
-  for (Session* session : sessions_.list_sessions()) {
-    session->update_snapshot_pin(environment_.transactions.versions);
-    disconnect_times_.try_emplace(session->attachment->client_id, start_time);
-    if (session->is_request_in_progress()) {
-      start_session_task(*session);
-    } else {
-      start_idle_timer(*session);
-    }
-  }
-}
+      expiry_task_(scheduler_.start_task([this] { expire_outcomes(); })),
+      resumption_task_(scheduler_.start_task([this] { resume_sessions(); })) {}
 
 SessionServer::~SessionServer() {
   for (Session* session : sessions_.list_sessions()) session->drop_primary_state();
@@ -214,6 +205,8 @@ void SessionServer::handle_request(ClientId client_id, Request request) {
     if (!session->task.is_active()) start_session_task(*session);
   } else if (!is_busy) {
     send_reply(*session, host_.get_record_writer().get_lsn());
+  } else if (find_waiter(*session) == nullptr) {
+    resume_request(*session);
   }
 }
 
@@ -416,8 +409,10 @@ void SessionServer::answer_orphan_requests() {
 
 void SessionServer::set_client_connected(ClientId client_id, bool is_connected) {
   if (is_connected) {
+    connected_client_ids_.insert(client_id);
     disconnect_times_.erase(client_id);
   } else {
+    connected_client_ids_.erase(client_id);
     disconnect_times_.try_emplace(client_id, loop_.get_time());
     client_disconnected_.notify_all();
   }

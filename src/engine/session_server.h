@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <optional>
@@ -14,7 +15,8 @@
 namespace holdfast {
 
 // The primary's side of the session protocol: it opens and ends sessions, runs each request at most
-// once, and hands replies to the host. Construction resumes what an earlier primary left.
+// once, and hands replies to the host. Construction takes constant time: what an earlier primary
+// left is resumed in the background, or when its client resends it.
 class SessionServer {
  public:
   SessionServer(PrimaryHost& host, const EngineOptions& options, SessionEnvironment& environment,
@@ -39,6 +41,13 @@ class SessionServer {
     ClientId client_id;
     std::variant<SaltRequest, OpenRequest> request;
   };
+
+  // Defined in session_server_takeover.cpp.
+  void resume_sessions();
+  void restore_primary_state(Session& session);
+  // Starts the task of a request that an earlier primary left, unless it has one.
+  void resume_request(Session& session);
+  [[nodiscard]] const Waiter* find_waiter(const Session& session) const;
 
   void queue_login_call(LoginCall call);
   void answer_login_calls();
@@ -76,6 +85,9 @@ class SessionServer {
   Scheduler& scheduler_;
   EventLoop& loop_;
 
+  // Keeps all versions until each inherited session has pinned its snapshot.
+  std::optional<Snapshot> purge_blocker_;
+  absl::flat_hash_set<ClientId> connected_client_ids_;
   absl::btree_map<ClientId, TimePoint> disconnect_times_;
   Signal client_disconnected_;
   std::deque<OrphanRequest> orphan_requests_;  // Their sessions are unknown.
@@ -90,6 +102,7 @@ class SessionServer {
   Task orphan_task_;
   Task abandonment_task_;
   Task expiry_task_;
+  Task resumption_task_;
 };
 
 }  // namespace holdfast
