@@ -21,7 +21,8 @@ RoleController::RoleController(NodeContext& context, ReplicaResources& resources
       switchover_(switchover),
       make_status_(std::move(make_status)),
       creation_time_(context.loop.get_time()),
-      task_(context.scheduler.start_task([this] { run_transitions(); })) {}
+      // Commits wait for an admission, whose steps must not queue behind a backlog of requests.
+      task_(context.scheduler.start_task([this] { run_transitions(); }, TaskPriority::kHigh)) {}
 
 bool RoleController::is_in_sync() const {
   const PrimaryStream* primary = resources_.get_primary();
