@@ -10,6 +10,7 @@
 
 #include "engine/engine.h"
 #include "failover/replica.h"
+#include "io/address_space_holder.h"
 #include "io/crash_handler.h"
 #include "io/memory_prefaulter.h"
 #include "io/step_watchdog.h"
@@ -212,6 +213,9 @@ void Node::handle_signal(StopMode mode) {
 
 }  // namespace
 
-void run_node(NodeOptions options) { Node(std::move(options)).run_until_signal(); }
+void run_node(NodeOptions options) {
+  start_address_space_holder();
+  Node(std::move(options)).run_until_signal();
+}
 
 }  // namespace holdfast
