@@ -12,6 +12,9 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(2);
+constexpr Duration kMaxHeartbeatInterval = std::chrono::minutes(1);
+// With slow heartbeats, the number of connection attempts per interval while there is no primary.
+constexpr int kUrgentAttemptsPerInterval = 8;
 
 }  // namespace
 
@@ -28,19 +31,34 @@ class PrimaryRouter::NodeLink {
   }
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
+  [[nodiscard]] Duration get_announced_interval() const { return announced_interval_; }
   // Precondition: the node has sent its status on the current connection.
   void send_envelope(std::string_view envelope) { connection_->send_message(envelope); }
+
+  // Shortens a long reconnect delay, because this node may be the next primary.
+  void handle_outage() {
+    if (!connection_ && router_.get_slow_heartbeat_interval() > Duration::zero())
+      schedule_reconnect();
+  }
 
   NodeStatus status;
 
  private:
+  [[nodiscard]] Duration get_heartbeat_interval() const {
+    return std::max(options_.heartbeat_interval, announced_interval_);
+  }
+
+  [[nodiscard]] Duration get_silence_timeout(Duration slow_interval) const {
+    return std::max(options_.silence_timeout, kMaxSilentIntervalCount * slow_interval);
+  }
+
   void start_connection() {
     connection_ = authenticate_connection(
         router_.network_.connect_to(address_), HandshakeRole::kInitiator,
         {.cluster_secret = options_.cluster_secret,
          .pair_name = options_.pair_name,
          .purpose = ConnectionPurpose::kSession,
-         .timeout = options_.silence_timeout},
+         .timeout = get_silence_timeout(router_.get_slow_heartbeat_interval())},
         router_.loop_, router_.random_,
         {.on_authenticated = [this] { send_hello(); },
          .on_failed = [this](const HandshakeFailure& failure) { log_failure(failure.message); }});
@@ -54,6 +72,11 @@ class PrimaryRouter::NodeLink {
   void send_hello() {
     send_envelope(
         encode_value(ClientEnvelope{ClientHello{router_.client_id_, ++router_.connection_count_}}));
+    set_heartbeat_interval({});
+  }
+
+  void set_heartbeat_interval(Duration interval) {
+    announced_interval_ = interval;
     silence_detector_ = {};
     schedule_heartbeat();
   }
@@ -69,12 +92,16 @@ class PrimaryRouter::NodeLink {
     }
     reconnect_delay_ = kMinReconnectDelay;
     last_failure_.clear();
-    router_.handle_envelope(*this, envelope);
+    if (const auto* heartbeat = std::get_if<HeartbeatInterval>(&envelope)) {
+      set_heartbeat_interval(std::clamp(heartbeat->interval, {}, kMaxHeartbeatInterval));
+    } else {
+      router_.handle_envelope(*this, envelope);
+    }
   }
 
   void handle_heartbeat_timer() {
-    if (silence_detector_.measure_silence(*connection_, options_.heartbeat_interval) >=
-        options_.silence_timeout) {
+    if (silence_detector_.measure_silence(*connection_, get_heartbeat_interval()) >=
+        get_silence_timeout(announced_interval_)) {
       log_failure("no heartbeat within silence_timeout");
       drop_connection();
       return;
@@ -84,10 +111,14 @@ class PrimaryRouter::NodeLink {
   }
 
   // All links to one pair share a phase, also between the threads and processes of a machine, so
-  // each side wakes once for all of them. Different pairs spread over the interval.
+  // each side wakes once for all of them. Different pairs spread over the interval, and so do the
+  // thousands of links with slow heartbeats.
   void schedule_heartbeat() {
-    const Duration interval = options_.heartbeat_interval;
-    const Duration phase(std::hash<std::string>()(options_.pair_name) % interval.count());
+    const Duration interval = get_heartbeat_interval();
+    const std::uint64_t phase_seed = interval > options_.heartbeat_interval
+                                         ? to_integer(router_.client_id_)
+                                         : std::hash<std::string>()(options_.pair_name);
+    const Duration phase(phase_seed % interval.count());
     const TimePoint now = router_.loop_.get_time();
     heartbeat_timer_.start_at(now + interval - (now.time_since_epoch() + phase) % interval);
   }
@@ -95,12 +126,19 @@ class PrimaryRouter::NodeLink {
   void drop_connection() {
     connection_.reset();
     heartbeat_timer_.cancel();
-    // The jitter spreads the reconnects of many clients.
-    const Duration half_delay = reconnect_delay_ / 2;
-    const auto random_value = router_.random_.generate_value<std::uint32_t>();
-    reconnect_timer_.start_after(half_delay + Duration(random_value % (half_delay.count() + 1)));
+    schedule_reconnect();
     reconnect_delay_ = std::min(2 * reconnect_delay_, options_.max_reconnect_delay);
     router_.handle_status(*this, {});
+  }
+
+  // Slow heartbeats mean that thousands of other clients have lost this node too.
+  void schedule_reconnect() {
+    const Duration min_delay = router_.get_slow_heartbeat_interval() /
+                               (router_.outage_start_ ? kUrgentAttemptsPerInterval : 1);
+    // The jitter spreads their reconnects.
+    const Duration half_delay = std::max(reconnect_delay_, min_delay) / 2;
+    const auto random_value = router_.random_.generate_value<std::uint32_t>();
+    reconnect_timer_.start_after(half_delay + Duration(random_value % (half_delay.count() + 1)));
   }
 
   void log_failure(const std::string& cause) {
@@ -114,6 +152,7 @@ class PrimaryRouter::NodeLink {
   std::string address_;
   std::unique_ptr<Connection> connection_;
   SilenceDetector silence_detector_;
+  Duration announced_interval_{};  // See HeartbeatInterval.
   Duration reconnect_delay_ = kMinReconnectDelay;
   std::string last_failure_;
   Timer reconnect_timer_;
@@ -157,6 +196,12 @@ NodeStatus PrimaryRouter::get_primary_status() const {
   return primary_ != nullptr ? primary_->status : NodeStatus{.epoch = highest_epoch_};
 }
 
+Duration PrimaryRouter::get_slow_heartbeat_interval() const {
+  Duration interval{};
+  for (const auto& link : links_) interval = std::max(interval, link->get_announced_interval());
+  return interval;
+}
+
 void PrimaryRouter::handle_envelope(NodeLink& link, const NodeEnvelope& envelope) {
   if (const auto* stamped = std::get_if<StampedMessage>(&envelope)) {
     if (stamped->epoch >= highest_epoch_) handlers_.on_message(stamped->message);
@@ -181,6 +226,7 @@ void PrimaryRouter::handle_status(NodeLink& link, NodeStatus status) {
     outage_start_.reset();
   } else if (!outage_start_) {
     outage_start_ = loop_.get_time();
+    for (const std::unique_ptr<NodeLink>& other_link : links_) other_link->handle_outage();
   }
   if (is_new_route) {
     spdlog::debug("pair {} has primary {} in epoch {}", options_.pair_name, link.get_address(),

@@ -45,6 +45,8 @@ class PrimaryRouter {
  private:
   class NodeLink;
 
+  // Returns the longest HeartbeatInterval among the latest connections to the nodes.
+  [[nodiscard]] Duration get_slow_heartbeat_interval() const;
   void handle_envelope(NodeLink& link, const NodeEnvelope& envelope);
   void handle_status(NodeLink& link, NodeStatus status);
 

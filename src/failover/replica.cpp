@@ -213,9 +213,8 @@ void Replica::Implementation::handle_tick() {
   tick_timer_.start_after(get_tick_interval(options_));
   context_.clock.record_tick();
   extend_timeout_for_stalled_step();
-  heard_client_count_ = std::ranges::count_if(clients_.get_connected_clients(), [&](ClientId id) {
-    return context_.clock.get_time_since(*clients_.get_last_receive_time(id)) <
-           options_.failure_timeout;
+  heard_client_count_ = clients_.count_heard_clients([&](TimePoint receive_time) {
+    return context_.clock.get_time_since(receive_time) < options_.failure_timeout;
   });
   resources_.handle_tick(peers_->get_needed_lsn());
   peers_->handle_tick();
@@ -307,7 +306,6 @@ ReplicaStatus Replica::Implementation::get_status() const {
   if (!controller_) return {.activity = "stopped"};
   ReplicaStatus status{.activity = controller_->get_activity(),
                        .epoch = tracker_.get_epoch(),
-                       .is_in_sync = controller_->is_in_sync(),
                        .role_change_count = role_log_.get_change_count()};
   std::optional<Member> standby;
   if (const auto& latest = tracker_.get_latest()) {
@@ -330,6 +328,7 @@ ReplicaStatus Replica::Implementation::get_status() const {
                : std::nullopt});
     }
   }
+  status.is_in_sync = status.role != Role::kSpare && controller_->is_in_sync();
   if (const LocalData* data = resources_.get_data()) {
     const LogDescription& log = data->get_log().get_description();
     status.has_volatile_state = status.role == Role::kPrimary || data->has_volatile_state();

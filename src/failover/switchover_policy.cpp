@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "failover/transitions.h"
+#include "protocol/session_envelopes.h"
 
 namespace holdfast {
 namespace {
@@ -11,6 +12,12 @@ constexpr const char* kRequestCause = "a switchover was requested";
 constexpr int kBackoffFactor = 40;     // Of failure_timeout.
 constexpr int kResignationFactor = 4;  // Of failure_timeout.
 constexpr int kPreferenceTickCount = 2;
+
+// Among many clients, some are always starting or stopping.
+bool hears_more_clients(const PeerStatus& standby, const PeerStatus& primary) {
+  const unsigned factor = standby.heard_client_count > kMaxFastClientCount ? 2 : 1;
+  return standby.heard_client_count > factor * primary.heard_client_count;
+}
 
 }  // namespace
 
@@ -52,7 +59,7 @@ void SwitchoverPolicy::observe_pair(const Configuration& configuration, const Pe
 // The counts differ briefly whenever a client starts or stops, so the difference must last.
 std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerStatus& self,
                                                                    const PeerStatus* standby) {
-  if (standby == nullptr || standby->heard_client_count <= self.heard_client_count) {
+  if (standby == nullptr || !hears_more_clients(*standby, self)) {
     client_deficit_time_.reset();
     return std::nullopt;
   }

@@ -44,6 +44,16 @@ struct NodeStatus {
   friend bool operator==(const NodeStatus&, const NodeStatus&) = default;
 };
 
+// Sets the time between the heartbeats of a connection, in both directions. A node slows them down
+// when it has many clients. Zero restores the default, with which each connection starts.
+struct HeartbeatInterval {
+  Duration interval;
+};
+// A connection with a HeartbeatInterval counts as failed after this many silent intervals.
+inline constexpr int kMaxSilentIntervalCount = 3;
+// The number of clients with which a node exchanges heartbeats at the default interval.
+inline constexpr std::size_t kMaxFastClientCount = 512;
+
 // Request and Reply with the same encoding, but without a copy of the payload.
 struct RequestView {
   SessionToken token;
@@ -69,7 +79,7 @@ struct StampedMessage {
 };
 
 using ClientEnvelope = std::variant<ClientMessage, ClientHello, ClientHeartbeat>;
-using NodeEnvelope = std::variant<StampedMessage, NodeStatus>;
+using NodeEnvelope = std::variant<StampedMessage, NodeStatus, HeartbeatInterval>;
 
 // Append the encoding of the ClientEnvelope or NodeEnvelope that would hold `message`.
 void append_client_envelope(std::string& output, const ClientMessageView& message);

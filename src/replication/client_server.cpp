@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/silence_detector.h"
-
 namespace holdfast {
 namespace {
 
@@ -16,13 +14,6 @@ constexpr Duration kMinWarningInterval = std::chrono::seconds(10);
 constexpr std::uint64_t kFollowerHeartbeatFactor = 3;
 
 }  // namespace
-
-struct ClientServer::Peer {
-  std::uint64_t accept_number = 0;
-  std::unique_ptr<Connection> connection;
-  std::optional<ClientHello> hello;
-  SilenceDetector silence_detector;
-};
 
 ClientServer::ClientServer(EventLoop& loop, Network& network, Random& random,
                            ClientServerOptions options, ClientServerHandlers handlers)
@@ -62,10 +53,10 @@ std::vector<ClientId> ClientServer::get_connected_clients() const {
   return client_ids;
 }
 
-std::optional<TimePoint> ClientServer::get_last_receive_time(ClientId client_id) const {
-  const auto entry = peers_by_client_id_.find(client_id);
-  if (entry == peers_by_client_id_.end()) return std::nullopt;
-  return entry->second->connection->get_last_receive_time();
+std::size_t ClientServer::count_heard_clients(absl::FunctionRef<bool(TimePoint)> is_recent) const {
+  return peers_by_client_id_.size() - std::ranges::count_if(fast_peers_, [&](const Peer& peer) {
+           return !is_recent(peer.connection->get_last_receive_time());
+         });
 }
 
 void ClientServer::accept_connection(std::unique_ptr<Connection> transport) {
@@ -80,6 +71,7 @@ void ClientServer::accept_connection(std::unique_ptr<Connection> transport) {
       .on_message = [this, &peer](std::string_view bytes) { handle_envelope(peer, bytes); },
       .on_closed = [this, &peer](CloseReason) { remove_peer(peer); },
   });
+  unidentified_peers_.push_back(peer);
   peers_by_accept_number_.emplace(peer.accept_number, std::move(owned_peer));
 }
 
@@ -115,6 +107,14 @@ void ClientServer::identify_peer(Peer& peer, const ClientHello& hello) {
     peers_by_accept_number_.erase(replaced_number);
   }
   peer.hello = hello;
+  peer.unlink();
+  if (peers_by_client_id_.size() <= kMaxFastClientCount) {
+    fast_peers_.push_back(peer);
+  } else {
+    slow_peer_groups_.at(peer.accept_number % kSlowGroupCount).push_back(peer);
+    peer.connection->send_message(encode_value(
+        NodeEnvelope{HeartbeatInterval{int{kSlowGroupCount} * options_.heartbeat_interval}}));
+  }
   peer.connection->send_message(encode_value(NodeEnvelope{status_}));
   if (is_new_client) handlers_.on_connection_change(hello.client_id, true);
 }
@@ -137,21 +137,39 @@ void ClientServer::broadcast_status() {
 
 void ClientServer::handle_heartbeat_timer() {
   heartbeat_timer_.start_after(options_.heartbeat_interval);
-  std::vector<Peer*> silent_peers;
-  for (const auto& [accept_number, peer] : peers_by_accept_number_) {
-    if (peer->silence_detector.measure_silence(*peer->connection, options_.heartbeat_interval) >=
-        options_.silence_timeout) {
-      silent_peers.push_back(peer.get());
+  exchange_heartbeats(unidentified_peers_, options_.heartbeat_interval, options_.silence_timeout,
+                      false);
+  ++interval_count_;
+  const bool is_status_due =
+      status_.state != ServingState::kNotPrimary || interval_count_ % kFollowerHeartbeatFactor == 0;
+  exchange_heartbeats(fast_peers_, options_.heartbeat_interval, options_.silence_timeout,
+                      is_status_due);
+  PeerList& slow_peers = slow_peer_groups_.at(interval_count_ % kSlowGroupCount);
+  const Duration slow_interval = int{kSlowGroupCount} * options_.heartbeat_interval;
+  exchange_heartbeats(slow_peers, slow_interval, kMaxSilentIntervalCount * slow_interval, true);
+  if (peers_by_client_id_.size() <= kMaxFastClientCount) speed_up_heartbeats(slow_peers);
+}
+
+void ClientServer::exchange_heartbeats(PeerList& peers, Duration interval, Duration silence_timeout,
+                                       bool is_status_due) {
+  const std::string envelope = encode_value(NodeEnvelope{status_});
+  for (auto entry = peers.begin(); entry != peers.end();) {
+    Peer& peer = *entry++;
+    if (peer.silence_detector.measure_silence(*peer.connection, interval) >= silence_timeout) {
+      log_rejection("no heartbeat within silence_timeout");
+      remove_peer(peer);
+    } else if (is_status_due) {
+      peer.connection->send_message(envelope);
     }
   }
-  for (Peer* peer : silent_peers) {
-    log_rejection("no heartbeat within silence_timeout");
-    remove_peer(*peer);
+}
+
+void ClientServer::speed_up_heartbeats(PeerList& slow_peers) {
+  for (Peer& peer : slow_peers) {
+    peer.silence_detector = {};
+    peer.connection->send_message(encode_value(NodeEnvelope{HeartbeatInterval{}}));
   }
-  if (status_.state != ServingState::kNotPrimary ||
-      ++interval_count_ % kFollowerHeartbeatFactor == 0) {
-    broadcast_status();
-  }
+  fast_peers_.splice(fast_peers_.end(), slow_peers);
 }
 
 void ClientServer::log_rejection(std::string_view cause) {

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
+#include <array>
+#include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -14,6 +17,7 @@
 #include "common/random.h"
 #include "protocol/handshake.h"
 #include "protocol/session_envelopes.h"
+#include "protocol/silence_detector.h"
 
 namespace holdfast {
 
@@ -57,11 +61,22 @@ class ClientServer {
 
   // Returns the connected clients in ascending order.
   [[nodiscard]] std::vector<ClientId> get_connected_clients() const;
-  // Returns when a connected client was last heard. A live client is heard about every 100 ms.
-  [[nodiscard]] std::optional<TimePoint> get_last_receive_time(ClientId client_id) const;
+  // Counts the connected clients whose last receive time `is_recent`. A client with slow heartbeats
+  // always counts.
+  [[nodiscard]] std::size_t count_heard_clients(absl::FunctionRef<bool(TimePoint)> is_recent) const;
 
  private:
-  struct Peer;
+  // The ratio of the slow heartbeat interval to the default one.
+  static constexpr std::size_t kSlowGroupCount = 50;
+
+  struct Peer : boost::intrusive::list_base_hook<
+                    boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    std::uint64_t accept_number = 0;
+    std::unique_ptr<Connection> connection;
+    std::optional<ClientHello> hello;
+    SilenceDetector silence_detector;
+  };
+  using PeerList = boost::intrusive::list<Peer, boost::intrusive::constant_time_size<false>>;
 
   void accept_connection(std::unique_ptr<Connection> transport);
   void handle_envelope(Peer& peer, std::string_view bytes);
@@ -69,6 +84,9 @@ class ClientServer {
   void remove_peer(Peer& peer);
   void broadcast_status();
   void handle_heartbeat_timer();
+  void exchange_heartbeats(PeerList& peers, Duration interval, Duration silence_timeout,
+                           bool is_status_due);
+  void speed_up_heartbeats(PeerList& slow_peers);
   void log_rejection(std::string_view cause);
 
   EventLoop& loop_;
@@ -81,6 +99,11 @@ class ClientServer {
   std::uint64_t interval_count_ = 0;
   absl::btree_map<std::uint64_t, std::unique_ptr<Peer>> peers_by_accept_number_;
   absl::btree_map<ClientId, Peer*> peers_by_client_id_;
+  // Each peer is in one of these lists. A heartbeat costs two system calls, so 40,000 clients at
+  // the default interval would need several cores. The slow groups take turns.
+  PeerList unidentified_peers_;
+  PeerList fast_peers_;
+  std::array<PeerList, kSlowGroupCount> slow_peer_groups_;
   std::string encode_buffer_;
   std::optional<TimePoint> last_warning_time_;
   Timer heartbeat_timer_;

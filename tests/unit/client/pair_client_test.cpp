@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "support/virtual_event_loop.h"
 #include "unit/client/fake_pair.h"
 
@@ -135,13 +137,62 @@ TEST_F(PairClientTest, NodeReportsASilentClientAsDisconnected) {
   fabric.isolate_host("client");
   const TimePoint cut_time = loop.get_time();
   loop.run_for(4s);
-  EXPECT_LE(pair.nodes[0]->get_last_receive_time(client.get_client_id()).value(), cut_time);
-  EXPECT_GE(pair.nodes[0]->get_last_receive_time(other_client.get_client_id()),
-            loop.get_time() - 101ms);
+  EXPECT_EQ(pair.nodes[0]->count_heard_clients([&](TimePoint time) { return time <= cut_time; }),
+            1);
+  const auto is_recent = [&](TimePoint time) { return time >= loop.get_time() - 101ms; };
+  EXPECT_EQ(pair.nodes[0]->count_heard_clients(is_recent), 1);
   pair.connection_events.clear();
   loop.run_for(2s);
   EXPECT_THAT(pair.connection_events, ElementsAre(false, false));
   EXPECT_THAT(pair.nodes[0]->get_connected_clients(), ElementsAre(other_client.get_client_id()));
+}
+
+// One more client than the nodes serve with fast heartbeats.
+class SlowHeartbeatTest : public PairClientTest {
+ protected:
+  SlowHeartbeatTest() {
+    for (std::size_t count = 2; count < kMaxFastClientCount; ++count) {
+      fast_clients.emplace_back(loop, *other_network, random, FakePair::make_client_options());
+    }
+    loop.run_for(100ms);
+    slow_client.emplace(loop, *slow_network, random, FakePair::make_client_options());
+    loop.run_for(100ms);
+    pair.connection_events.clear();
+  }
+
+  std::deque<PairClient> fast_clients;
+  std::unique_ptr<Network> slow_network = fabric.attach_process("slow", loop);
+  std::optional<PairClient> slow_client;
+};
+
+TEST_F(SlowHeartbeatTest, ClientStaysConnectedUntilThreeIntervalsAreSilent) {
+  loop.run_for(20s);
+  fabric.isolate_host("slow");
+  loop.run_for(9s);
+  EXPECT_THAT(pair.connection_events, IsEmpty());
+  EXPECT_EQ(slow_client->get_primary_status().state, ServingState::kServing);
+  loop.run_for(12s);
+  EXPECT_THAT(pair.connection_events, ElementsAre(false, false));
+  EXPECT_EQ(slow_client->get_primary_status().state, ServingState::kNotPrimary);
+}
+
+TEST_F(SlowHeartbeatTest, HeartbeatsSpeedUpWhenOtherClientsLeave) {
+  fast_clients.clear();
+  loop.run_for(6s);
+  EXPECT_THAT(pair.connection_events, ::testing::SizeIs(2 * (kMaxFastClientCount - 2)));
+  fabric.isolate_host("slow");
+  loop.run_for(1200ms);
+  EXPECT_EQ(slow_client->get_primary_status().state, ServingState::kNotPrimary);
+}
+
+TEST_F(SlowHeartbeatTest, ClientFindsARestartedNodeSoonWhenItHasNoPrimary) {
+  pair.crash_node(1);
+  loop.run_for(10ms);
+  pair.start_node(1);
+  pair.crash_node(0);
+  pair.promote_node(1);
+  loop.run_for(700ms);
+  EXPECT_EQ(slow_client->get_primary_status(), (NodeStatus{ServingState::kServing, Epoch{2}}));
 }
 
 TEST_F(PairClientTest, LongLockWaitSurvivesATakeoverAndCanBeCancelled) {
