@@ -39,6 +39,7 @@ PrimaryStream::PrimaryStream(NodeContext& context, LocalData& data, StreamSource
   writer_.start_frame(get_successor(log_.get_end_lsn()));
   log_.set_durability_observer([this] { handle_durability(); });
   source_.set_observer([this](FollowerFeed& feed) { handle_acknowledgement(feed); });
+  if (!context.options.sends_residency_hints) return;
   data_.get_store().set_residency_observer([this](const ResidencyHint& hint) {
     if (!is_stopped_) append_residency_record(writer_, hint);
   });

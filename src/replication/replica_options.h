@@ -43,6 +43,11 @@ struct ReplicaOptions {
 
   std::size_t buffer_pool_size = std::size_t{1} << 30;
   std::function<void(std::span<std::byte>)> prefault_memory;  // See PageStoreOptions.
+  // Whether a primary tells its followers which pages to cache. Without the hints, followers read
+  // only the pages that they change, but a takeover starts with a cold cache. Turn them off only to
+  // measure that, or for a follower whose disk cannot sustain the primary's read rate. See
+  // journal/warm-cache.md.
+  bool sends_residency_hints = true;
   std::size_t wal_segment_size = std::size_t{16} << 20;
   // A checkpoint starts after this many bytes of WAL, or after checkpoint_interval with any WAL.
   std::uint64_t checkpoint_wal_size = std::uint64_t{32} << 20;
