@@ -69,12 +69,16 @@ std::string format_report(const BenchmarkOptions& options, const Statistics& sta
 }
 
 void write_timeline(std::ostream& output, const Statistics& statistics) {
-  output << "time_s,statement_count,commit_count,failure_count,max_latency_ms\n";
+  output << "time_s,statement_count,commit_count,failure_count,max_latency_ms,second_p99_ms\n";
   Duration offset{};
   for (const TimelineEntry& entry : statistics.timeline) {
-    output << fmt::format("{:.2f},{},{},{},{:.3f}\n", to_seconds(offset), entry.statement_count,
-                          entry.commit_count, entry.failure_count,
-                          to_milliseconds(entry.max_latency));
+    const std::size_t second = offset / std::chrono::seconds(1);
+    const Duration p99_latency = second < statistics.latencies_by_second.size()
+                                     ? statistics.latencies_by_second[second].compute_quantile(0.99)
+                                     : Duration{};
+    output << fmt::format("{:.2f},{},{},{},{:.3f},{:.3f}\n", to_seconds(offset),
+                          entry.statement_count, entry.commit_count, entry.failure_count,
+                          to_milliseconds(entry.max_latency), to_milliseconds(p99_latency));
     offset += kTimelineInterval;
   }
 }

@@ -62,6 +62,12 @@ TimelineEntry& Statistics::get_timeline_entry(Duration offset) {
   return get_or_append(timeline, offset / kTimelineInterval);
 }
 
+void Statistics::add_timeline_latency(Duration offset, Duration latency) {
+  Duration& max_latency = get_timeline_entry(offset).max_latency;
+  max_latency = std::max(max_latency, latency);
+  get_or_append(latencies_by_second, offset / std::chrono::seconds(1)).add_sample(latency);
+}
+
 void Statistics::add_statistics(const Statistics& other) {
   for (std::size_t index = 0; index < kStatementKindCount; ++index) {
     latencies[index].add_histogram(other.latencies[index]);
@@ -73,6 +79,9 @@ void Statistics::add_statistics(const Statistics& other) {
   unstarted_transaction_count += other.unstarted_transaction_count;
   for (std::size_t index = 0; index < kFailureKindCount; ++index) {
     add_failures(static_cast<FailureKind>(index), other.failures[index]);
+  }
+  for (std::size_t index = 0; index < other.latencies_by_second.size(); ++index) {
+    get_or_append(latencies_by_second, index).add_histogram(other.latencies_by_second[index]);
   }
   for (std::size_t index = 0; index < other.timeline.size(); ++index) {
     TimelineEntry& entry = get_or_append(timeline, index);

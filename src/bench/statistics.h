@@ -66,12 +66,15 @@ struct Statistics {
   std::uint64_t unstarted_transaction_count = 0;
   std::vector<Failures> failures = std::vector<Failures>(kFailureKindCount);
   std::vector<TimelineEntry> timeline;
+  // Of the statements that were answered in each second, without kFetchFirst.
+  std::vector<LatencyHistogram> latencies_by_second;
 
   [[nodiscard]] const Failures& get_failures(FailureKind kind) const {
     return failures[static_cast<std::size_t>(kind)];
   }
   void add_failures(FailureKind kind, const Failures& added_failures);
   TimelineEntry& get_timeline_entry(Duration offset);
+  void add_timeline_latency(Duration offset, Duration latency);
   void add_statistics(const Statistics& other);
 };
 

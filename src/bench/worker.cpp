@@ -208,7 +208,9 @@ class Worker {
         kind == kInsertTicket && options_.booking_end == BookingEnd::kRollback;
     transaction.statement =
         is_rollback_next ? kRollback : static_cast<StatementKind>(static_cast<int>(kind) + 1);
-    if (get_definition(kind).is_followed_by_think_time && options_.think_time > Duration::zero()) {
+    // After the end, think times would only prolong the lock queues.
+    if (get_definition(kind).is_followed_by_think_time && options_.think_time > Duration::zero() &&
+        now < end_time_) {
       session.state = SessionState::kThinking;
       session.due_time = now + options_.think_time;
       thinking_sessions_.push_back(&session);
@@ -276,7 +278,7 @@ class Worker {
     const StatementKind kind = session.transaction.statement;
     const Duration latency = now - session.due_time;
     TimelineEntry& entry = statistics_.get_timeline_entry(now - start_time_);
-    if (kind != kFetchFirst) entry.max_latency = std::max(entry.max_latency, latency);
+    if (kind != kFetchFirst) statistics_.add_timeline_latency(now - start_time_, latency);
     if (is_measured(session.due_time)) {
       statistics_.latencies[static_cast<std::size_t>(kind)].add_sample(latency);
       if (kind != kFetchFirst && latency > statistics_.longest_stall.latency) {

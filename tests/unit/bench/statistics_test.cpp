@@ -49,6 +49,8 @@ TEST(ReportTest, MergesWorkersAndKeepsLockWaitsApart) {
   second.add_failures(FailureKind::kRefusal, {4, "no standby"});
   second.get_timeline_entry(milliseconds(0)) = {1, 0, 4, milliseconds(1)};
   second.get_timeline_entry(milliseconds(25)) = {2, 2, 0, milliseconds(7)};
+  first.add_timeline_latency(Duration{}, std::chrono::milliseconds(1));
+  second.add_timeline_latency(2 * kTimelineInterval, std::chrono::milliseconds(5));
   first.add_statistics(second);
 
   EXPECT_THAT(
@@ -63,8 +65,8 @@ TEST(ReportTest, MergesWorkersAndKeepsLockWaitsApart) {
   std::ostringstream timeline;
   write_timeline(timeline, first);
   EXPECT_EQ(timeline.str(),
-            "time_s,statement_count,commit_count,failure_count,max_latency_ms\n"
-            "0.00,4,1,4,2.000\n0.01,0,0,0,0.000\n0.02,2,2,0,7.000\n");
+            "time_s,statement_count,commit_count,failure_count,max_latency_ms,second_p99_ms\n"
+            "0.00,4,1,4,2.000,5.000\n0.01,0,0,0,0.000,5.000\n0.02,2,2,0,7.000,5.000\n");
 }
 
 }  // namespace
