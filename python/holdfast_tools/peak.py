@@ -2,24 +2,35 @@
 
 import argparse
 import re
-import shutil
-import signal
 import statistics
 import subprocess
 import sys
-import tempfile
-import threading
 import time
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
+from networked_cluster import GATEWAYS, run_networked_cluster
+
+from holdfast_tools.benchmark_cluster import run_benchmark, start_cluster
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, Cluster
+from holdfast_tools.peak_faults import (
+    FAULT_KINDS,
+    FaultInjector,
+    FaultRecord,
+    Timeline,
+    describe_fault,
+    measure_disk_bandwidth,
+    measure_link_bandwidth,
+)
 
 WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "bench/workload"
 PEAK_STATEMENTS_PER_SECOND = 60_000
 # 4,000 bookings/s hold 100, 200 and 250 rows for one think time each: 3 million rows in total.
 PEAK_THINK_MS = 1364
 LOADED_BOOKINGS_PER_SERVICE = 400
-PAUSE_DURATION_S = 4
+MIN_SECONDS_PER_FAULT = 8
 PROGRESS_PATTERN = re.compile(r"(\d+) s: .* (\d+) open transactions, (\d+) locked rows")
 
 
@@ -33,7 +44,10 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--rate-fraction", type=float, default=1.0, help="fraction of 60,000 statements/s")
     add("--duration-s", type=int, default=60, help="length of the measurement")
-    add("--fault", choices=["none", "kill", "pause"], default="none", help="of the primary, midway")
+    add("--warmup-s", type=int, help="by default two lifetimes of a booking")
+    add("--fault", choices=FAULT_KINDS, nargs="+", default=[], help="evenly spaced, in this order")
+    add("--spares", type=int, choices=[0, 1], default=1, help="nodes besides the two members")
+    add("--short", action="store_true", help="a tenth of the load, data and duration")
     add("--think-ms", type=int, help=f"by default {PEAK_THINK_MS} divided by the rate fraction")
     add("--booking-end", choices=["commit", "rollback"], default="commit", help="last statement")
     add("--protocol", choices=["prepared", "simple"], default="prepared", help="query protocol")
@@ -43,12 +57,24 @@ def parse_arguments() -> argparse.Namespace:
     add("--buffer-pool", default="4GB", help="of each node")
     add("--port", type=int, default=17532, help="first of the cluster's 12 ports")
     arguments = parser.parse_args()
+    if arguments.short:
+        arguments.think_ms = arguments.think_ms or PEAK_THINK_MS
+        arguments.rate_fraction /= 10
+        arguments.sessions //= 10
+        arguments.services //= 10
+        arguments.duration_s = max(arguments.duration_s // 10, 1)
+    arguments.duration_s = max(arguments.duration_s, MIN_SECONDS_PER_FAULT * len(arguments.fault))
+    if "join" in arguments.fault and arguments.spares == 0:
+        parser.error("--fault join empties the spare, and so needs --spares 1")
     if not 1 <= arguments.rate_fraction * PEAK_STATEMENTS_PER_SECOND <= 100_000_000:
         parser.error(f"--rate-fraction {arguments.rate_fraction} is out of range")
     if arguments.duration_s < 1:
         parser.error("--duration-s must be at least 1")
     if arguments.think_ms is None:
         arguments.think_ms = round(PEAK_THINK_MS / arguments.rate_fraction)
+    if arguments.warmup_s is None:
+        # Two booking lifetimes let the open transactions and the lock queues build up.
+        arguments.warmup_s = 1 + 6 * arguments.think_ms // 1000
     return arguments
 
 
@@ -74,19 +100,23 @@ class PeakRun:
         self.arguments = arguments
         self.cluster = cluster
         self.initial_pair = cluster.fetch_pair()
-        self.primary = cluster.find_node("primary")
         self.node_pids = {
             f"{node.name.split('-')[-1]} ({node.role})": node.pid
             for node in self.initial_pair.nodes
         }
-        gateways = cluster.fetch_status()["gateways"]
+        gateways = [] if "cut" in arguments.fault else cluster.fetch_status()["gateways"]
         self.gateway_pids = {gateway["name"]: gateway["pid"] for gateway in gateways}
         self.memory_samples: dict[str, list[int | None]] = {}
         self.open_transaction_counts: list[int] = []
         self.locked_row_counts: list[int] = []
-        self.fault_description = ""
-        # Two booking lifetimes let the open transactions and the lock queues build up.
-        self.warmup_s = 1 + 6 * arguments.think_ms // 1000
+        self.warmup_s = arguments.warmup_s
+        self.timeline_start_time = float("inf")
+        self.injector = FaultInjector(cluster, arguments.spares, self.get_timeline_time_s)
+        self.fault_executor = ThreadPoolExecutor(1)
+        self.faults: list[Future[FaultRecord]] = []
+
+    def get_timeline_time_s(self) -> float:
+        return time.monotonic() - self.timeline_start_time
 
     def sample_memory(self) -> None:
         for name, pid in (self.node_pids | self.gateway_pids).items():
@@ -122,22 +152,18 @@ class PeakRun:
                 process.kill()
 
     def handle_progress(self, elapsed_s: int, transaction_count: int, row_count: int) -> None:
+        self.timeline_start_time = min(self.timeline_start_time, time.monotonic() - elapsed_s)
         if not self.warmup_s <= elapsed_s <= self.warmup_s + self.arguments.duration_s:
             return
         self.open_transaction_counts.append(transaction_count)
         self.locked_row_counts.append(row_count)
         self.sample_memory()
-        is_midway = elapsed_s >= self.warmup_s + self.arguments.duration_s // 2
-        if is_midway and self.arguments.fault != "none" and not self.fault_description:
-            self.inject_fault(elapsed_s)
-
-    def inject_fault(self, elapsed_s: int) -> None:
-        self.fault_description = f"{self.arguments.fault} at {elapsed_s} s"
-        if self.arguments.fault == "kill":
-            self.primary.send_signal(signal.SIGKILL)
-        else:
-            self.primary.send_signal(signal.SIGSTOP)
-            threading.Timer(PAUSE_DURATION_S, self.primary.send_signal, [signal.SIGCONT]).start()
+        kinds = self.arguments.fault
+        # Each fault starts after a quarter of its share of the duration.
+        share_count = (elapsed_s - self.warmup_s) * len(kinds) / self.arguments.duration_s
+        if len(self.faults) < len(kinds) and share_count >= len(self.faults) + 0.25:
+            kind = kinds[len(self.faults)]
+            self.faults.append(self.fault_executor.submit(self.injector.run_fault, kind))
 
     def describe_memory(self, names: list[str]) -> str:
         def describe_process(name: str) -> str:
@@ -151,7 +177,7 @@ class PeakRun:
         return [
             f"mean of {statistics.fmean(self.open_transaction_counts or [0]):.0f} open"
             f" transactions and {statistics.fmean(self.locked_row_counts or [0]):.0f}"
-            f" locked rows; {self.fault_description or 'no fault'};"
+            f" locked rows;"
             f" epoch {self.initial_pair.epoch} to {self.cluster.fetch_pair().epoch}",
             f"resident MiB, loaded/warm/end: {self.describe_memory(list(self.node_pids))}",
             f"  {self.describe_memory(list(self.gateway_pids))}",
@@ -177,6 +203,10 @@ def run_peak(arguments: argparse.Namespace, cluster: Cluster) -> bool:
     print(f"loaded in {time.monotonic() - load_start_time:.0f} s", file=sys.stderr)
     cluster.wait_until_in_sync()
 
+    bandwidth_limit = 0.0
+    if "join" in arguments.fault:
+        bandwidth_limit = min(measure_disk_bandwidth(cluster.directory), measure_link_bandwidth())
+
     run = PeakRun(arguments, cluster)
     exit_status, report = run.run_load()
     commit_match = re.search(r"(\d+) commits", "\n".join(report))
@@ -186,31 +216,49 @@ def run_peak(arguments: argparse.Namespace, cluster: Cluster) -> bool:
         is_example = line.startswith("one of the ")
         print(line, file=sys.stderr if is_example else sys.stdout, flush=True)
 
+    timeline = Timeline.read_file(cluster.directory / "timeline.csv")
+    records = [fault.result() for fault in run.faults]
+    for record in records:
+        print(describe_fault(record, timeline, bandwidth_limit), flush=True)
+    if records and records[-1].ready_s > run.warmup_s + arguments.duration_s:
+        raise RuntimeError("the load ended before the last fault; raise --duration-s")
+
     print("running check.sql", file=sys.stderr)
     loaded_booking_count = LOADED_BOOKINGS_PER_SERVICE * arguments.services
     is_data_correct, description = check_data(cluster, loaded_booking_count + int(commit_match[1]))
     print(description)
-    return exit_status == 0 and is_data_correct
+    return (
+        exit_status == 0
+        and is_data_correct
+        and any(" 0 aborts, 0 refusals" in line for line in report)
+        and all(record.is_waiter_order_kept for record in records)
+    )
+
+
+@contextmanager
+def start_peak_cluster(arguments: argparse.Namespace, directory: Path) -> Iterator[Cluster]:
+    if "cut" in arguments.fault:
+        with run_networked_cluster(directory, arguments.spares, is_started=False) as cluster:
+            cluster.buffer_pool = arguments.buffer_pool
+            cluster.add_gateway_processes(arguments.gateways - 1)
+            cluster.start_processes()
+            with cluster.network.enter_host(GATEWAYS[0]):
+                yield cluster
+    else:
+        flags = [f"--gateways={arguments.gateways}", f"--buffer-pool={arguments.buffer_pool}"]
+        flags.append(f"--spares={arguments.spares}")
+        with start_cluster(directory, arguments.port, *flags) as cluster:
+            yield cluster
 
 
 def main() -> int:
     arguments = parse_arguments()
-    # SIGTERM, as from timeout(1), also stops the cluster.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    cluster = Cluster(Path(tempfile.mkdtemp(prefix="holdfast-peak-")), arguments.port)
-    try:
-        cluster.start_processes(
-            f"--gateways={arguments.gateways}", f"--buffer-pool={arguments.buffer_pool}"
-        )
-        return 0 if run_peak(arguments, cluster) else 1
-    except RuntimeError as error:
-        print(f"bench/peak: {error}", file=sys.stderr)
-        return 1
-    finally:
-        if (cluster.directory / "cluster.json").exists():
-            cluster.stop_processes()
-        shutil.rmtree(cluster.directory / "data", ignore_errors=True)
-        print(f"logs and timeline.csv: {cluster.directory}")
+
+    def run_in_directory(directory: Path) -> bool:
+        with start_peak_cluster(arguments, directory) as cluster:
+            return run_peak(arguments, cluster)
+
+    return run_benchmark("peak", run_in_directory)
 
 
 if __name__ == "__main__":

@@ -71,7 +71,10 @@ std::unique_ptr<CheckpointImporter> fetch_data_copy(NodeContext& context, const 
                                         get_tick_interval(context.options));
     }
     const std::string& chunk = chunks.front();
-    if (chunk.empty()) return importer;
+    if (chunk.empty()) {
+      context.logger.info("received {} MiB from node {}", copied_size >> 20, source.node_name);
+      return importer;
+    }
     try {
       importer->write_chunk(chunk);
     } catch (const DecodeError& error) {

@@ -31,6 +31,10 @@ STATUS_TIMEOUT_S = 0.5
 OBSERVATION_S = 2
 
 
+def get_host(process_name):
+    return process_name.partition(".")[0]
+
+
 class NetworkedCluster(Cluster):
     """A process has the name of its host. All connections between hosts use TLS."""
 
@@ -39,6 +43,8 @@ class NetworkedCluster(Cluster):
         self.node_names = [f"node{number}" for number in range(1, 3 + spares)]
         self.hosts = ETCD_MEMBERS + self.node_names + GATEWAYS
         self.network = Network(self.hosts)
+        self.process_names = list(self.hosts)
+        self.buffer_pool = "32MB"
         self.processes = {}
         self.has_pair = False
         # Read whenever a process starts, so that a test can insert a proxy.
@@ -49,6 +55,10 @@ class NetworkedCluster(Cluster):
         self.write_secret("cluster_secret")
         password = self.write_secret("password")
         self.uris = [f"postgresql://holdfast:{password}@127.0.0.1:{GATEWAY_PORT}/{PAIR_NAME}"]
+
+    def add_gateway_processes(self, count):
+        """They share the host and the port of the first gateway, for more open files."""
+        self.process_names += [f"{GATEWAYS[0]}.{number}" for number in range(2, 2 + count)]
 
     def create_certificates(self):
         options = [f"--output-directory={self.directory}/secrets/tls", "--administrators=local"]
@@ -112,8 +122,9 @@ class NetworkedCluster(Cluster):
     def build_command(self, name):
         if name in ETCD_MEMBERS:
             return self.build_etcd_command(name)
-        options = self.list_common_options(f"{'gateway' if name in GATEWAYS else 'node'}-{name}")
-        if name in GATEWAYS:
+        host = get_host(name)
+        options = self.list_common_options(f"{'gateway' if host in GATEWAYS else 'node'}-{host}")
+        if host in GATEWAYS:
             options += [
                 f"--directory-cache-file=data/{name}.json",
                 f"--ready-file=data/{name}.ready",
@@ -131,7 +142,7 @@ class NetworkedCluster(Cluster):
             f"--peer-address={self.get_address(name, PEER_PORT)}",
             f"--status-address={self.get_address(name, STATUS_PORT)}",
             "--password-file=secrets/password",
-            "--buffer-pool=32MB",
+            f"--buffer-pool={self.buffer_pool}",
         ]
 
     def is_running(self, name):
@@ -142,14 +153,14 @@ class NetworkedCluster(Cluster):
         ready_path.unlink(missing_ok=True)
         log_name = "etcd" if name in ETCD_MEMBERS else name
         with (self.directory / f"logs/{log_name}.log").open("a") as log:
-            with self.network.enter_host(name):
+            with self.network.enter_host(get_host(name)):
                 self.processes[name] = subprocess.Popen(
                     self.build_command(name) + list(options),
                     cwd=self.directory,
                     stdout=log,
                     stderr=log,
                 )
-        if name in GATEWAYS:
+        if get_host(name) in GATEWAYS:
             wait_until(ready_path.exists)
 
     def kill_processes(self, *names):
@@ -169,7 +180,7 @@ class NetworkedCluster(Cluster):
                 self.processes[name].send_signal(signal.SIGCONT)
 
     def start_processes(self):
-        for name in self.hosts:
+        for name in self.process_names:
             if not self.is_running(name):
                 self.start_process(name)
         if not self.has_pair:

@@ -1,0 +1,3 @@
+add_executable(session_driver session_driver.cpp)
+target_link_libraries(session_driver PRIVATE holdfast_client holdfast_io)
+holdfast_use_jemalloc(session_driver)
