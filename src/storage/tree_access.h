@@ -81,7 +81,8 @@ class TreeCursor {
     std::uint32_t index = entry_.position.index + 1;
     const std::uint32_t end_index = std::min(index + kMaxRunStepCount, run_end_index_);
     for (; index < end_index; ++index) {
-      if (!suffix.empty() && (index = find_suffix(suffix, index, end_index)) == end_index) break;
+      if (!suffix.empty()) index = find_suffix(suffix, index, end_index);
+      if (index == end_index) break;
       prefetch_ahead(index, kPrefetchDistance);
       const storage::NodeEntry entry = leaf.get_entry(index);
       if (entry.is_overflow) [[unlikely]] {

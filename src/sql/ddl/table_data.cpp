@@ -147,6 +147,7 @@ void build_index(CatalogEditor& editor, const TableDefinition& table, ObjectId i
   });
 
   std::vector<RowDecoder::Target> targets;
+  targets.reserve(index.referenced_columns.size());
   for (const ColumnNumber number : index.referenced_columns) {
     targets.push_back({number, static_cast<std::uint32_t>(get_column_index(number))});
   }
