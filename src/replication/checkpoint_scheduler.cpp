@@ -9,8 +9,11 @@ namespace holdfast {
 
 std::string encode_checkpoint_metadata(const CheckpointMetadata& metadata) {
   std::string bytes = encode_value(kFormatVersions.written);
-  append_encoded(bytes, metadata);
-  return bytes;
+  // The state follows the other fields without a length.
+  CheckpointMetadata header = metadata;
+  header.state = {};
+  append_encoded(bytes, header);
+  return bytes.append(metadata.state);
 }
 
 CheckpointMetadata decode_checkpoint_metadata(std::string_view bytes) {
@@ -20,7 +23,9 @@ CheckpointMetadata decode_checkpoint_metadata(std::string_view bytes) {
     throw FormatVersionError(fmt::format("checkpoint metadata has format version {}, expected {}",
                                          version, kFormatVersions.written));
   }
-  return decode_value<CheckpointMetadata>(decoder.get_remaining_bytes());
+  auto metadata = decoder.read_value<CheckpointMetadata>();
+  metadata.state = decoder.get_remaining_bytes();
+  return metadata;
 }
 
 CheckpointScheduler::CheckpointScheduler(NodeContext& context, PageStore& store, DataId data_id,
@@ -51,7 +56,7 @@ void CheckpointScheduler::start_checkpoint_if_due(ReplicatedState& state, Positi
   store_.begin_checkpoint();
   task_ = context_.scheduler.start_task(
       [this, metadata = std::move(metadata), serialize = std::move(serialize_state)]() mutable {
-        run_checkpoint(std::move(metadata), std::exchange(serialize, nullptr));
+        run_checkpoint(metadata, std::exchange(serialize, nullptr));
       });
 }
 
@@ -60,12 +65,12 @@ void CheckpointScheduler::set_stable_lsn(Lsn lsn) {
   if (stable_lsn_ >= captured_lsn_) became_stable_.notify_all();
 }
 
-void CheckpointScheduler::run_checkpoint(CheckpointMetadata metadata,
+void CheckpointScheduler::run_checkpoint(const CheckpointMetadata& metadata,
                                          std::function<std::string()> serialize_state) {
   {
     const std::string state = std::exchange(serialize_state, nullptr)();
-    metadata.state = state;
-    store_.write_checkpoint(encode_checkpoint_metadata(metadata));
+    // The state holds all undo, so a copy of it would be one long step.
+    store_.write_checkpoint(encode_checkpoint_metadata(metadata), state);
   }
   became_stable_.wait_until([&] { return stable_lsn_ >= captured_lsn_; });
   store_.commit_checkpoint();

@@ -44,7 +44,8 @@ class CheckpointScheduler {
   [[nodiscard]] Lsn get_committed_lsn() const { return committed_lsn_; }
 
  private:
-  void run_checkpoint(CheckpointMetadata metadata, std::function<std::string()> serialize_state);
+  void run_checkpoint(const CheckpointMetadata& metadata,
+                      std::function<std::string()> serialize_state);
 
   NodeContext& context_;
   PageStore& store_;

@@ -41,7 +41,7 @@ void Checkpointer::begin_checkpoint() {
   map_.begin_generation();
 }
 
-void Checkpointer::write_checkpoint(std::string_view metadata) {
+void Checkpointer::write_checkpoint(std::string_view metadata, std::string_view metadata_tail) {
   HOLDFAST_CHECK(begun_manifest_);
   Manifest& manifest = *begun_manifest_;
   std::ranges::sort(manifest.trees, {}, &TreeDescriptor::tree_id);
@@ -52,8 +52,8 @@ void Checkpointer::write_checkpoint(std::string_view metadata) {
     file_.wait_for_background_capacity();
     scheduler_.yield_if_due();
   }
-  const PageLocation location =
-      write_manifest(scheduler_, file_, map_.get_generation() - 1, manifest, metadata);
+  const PageLocation location = write_manifest(scheduler_, file_, map_.get_generation() - 1,
+                                               manifest, metadata, metadata_tail);
   file_.sync_pages();
   written_manifest_location_ = location;
   begun_manifest_.reset();

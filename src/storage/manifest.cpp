@@ -17,11 +17,12 @@ static_assert(sizeof(ChainPage) == kPageSize);
 }  // namespace
 
 PageLocation write_manifest(Scheduler& scheduler, PageFile& file, Generation generation,
-                            const Manifest& manifest, std::string_view metadata) {
+                            const Manifest& manifest, std::string_view metadata,
+                            std::string_view metadata_tail) {
   const std::string encoded_manifest = encode_value(manifest);
   PageLocation location;
   // A page holds the checksum of its successor, so the chain is written from its end.
-  for (std::string_view bytes : {metadata, std::string_view(encoded_manifest)}) {
+  for (std::string_view bytes : {metadata_tail, metadata, std::string_view(encoded_manifest)}) {
     while (!bytes.empty()) {
       ChainPage page{.next_location = location};
       page.data_size = static_cast<std::uint32_t>(std::min(bytes.size(), page.data.size()));

@@ -25,7 +25,8 @@ struct StoredManifest {
 
 // Stages the chain of checkpoint `generation` and returns its first page. Suspends and yields.
 PageLocation write_manifest(Scheduler& scheduler, PageFile& file, Generation generation,
-                            const Manifest& manifest, std::string_view metadata);
+                            const Manifest& manifest, std::string_view metadata,
+                            std::string_view metadata_tail);
 // Returns an empty manifest if `location` is block 0. Throws CorruptionError, or DecodeError if
 // the checksums match and the content is invalid. Suspends.
 StoredManifest read_manifest(PageFile& file, PageLocation location);

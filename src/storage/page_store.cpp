@@ -57,8 +57,8 @@ std::string PageStore::take_opened_metadata() {
 
 void PageStore::begin_checkpoint() { components_->checkpointer.begin_checkpoint(); }
 
-void PageStore::write_checkpoint(std::string_view metadata) {
-  components_->checkpointer.write_checkpoint(metadata);
+void PageStore::write_checkpoint(std::string_view metadata, std::string_view metadata_tail) {
+  components_->checkpointer.write_checkpoint(metadata, metadata_tail);
 }
 
 void PageStore::commit_checkpoint() { components_->checkpointer.commit_checkpoint(); }

@@ -92,7 +92,8 @@ class PageStore {
   // functions is in progress.
   void begin_checkpoint();
   // Writes and syncs the changed pages and `metadata`, beside traffic. Suspends and yields.
-  void write_checkpoint(std::string_view metadata);
+  // The stored metadata is `metadata` followed by `metadata_tail`.
+  void write_checkpoint(std::string_view metadata, std::string_view metadata_tail = {});
   // Atomically makes the written checkpoint the one that a restart opens. Suspends.
   void commit_checkpoint();
 
