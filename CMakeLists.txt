@@ -31,6 +31,7 @@ if(HOLDFAST_LIBFUZZER)
   add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 
+include(cmake/profile.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
