@@ -29,6 +29,11 @@ constexpr std::array<unsigned, kLockModeCount> kCoveringModeMasks = [] {
   return masks;
 }();
 
+// Precondition: the space is kTableLockSpace.
+TreeId get_table_id(const LockRequest& request) {
+  return decode_value<TreeId>(request.target.begin);
+}
+
 std::size_t get_memory_size(const LockGroup& group) {
   return group.requests.get_memory_size() + group.requests.get_record_count() * kIndexBytesPerLock;
 }
@@ -74,16 +79,11 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
           !savepoint_numbers_by_generation_.try_emplace(last_generation_, request.savepoint_number)
                .second);
       group.owner = {session_id, last_generation_};
-    } else if (find_covering_locks(session_id, request, 1U << to_integer(request.mode),
-                                   [&](LockOwner owner) { return owner == group.owner; })) {
+    } else if (is_in_group(locks, group, request)) {
       return;
     }
     const std::size_t old_memory_size = get_memory_size(group);
-    insert_group_lock(group, request);
-    if (request.space == kTableLockSpace) {
-      locks.table_locks.push_back(
-          {decode_value<TreeId>(request.target.begin), request.mode, request.savepoint_number});
-    }
+    insert_group_lock(locks, group, request);
     const std::size_t added_size = get_memory_size(group) - old_memory_size;
     locks.transaction_memory_size += added_size;
     total_memory_size_ += added_size;
@@ -91,7 +91,20 @@ void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const Loc
   ++lock_count_;
 }
 
-void LockState::insert_group_lock(LockGroup& group, const LockRequest& request) {
+bool LockState::is_in_group(const SessionLocks& locks, const LockGroup& group,
+                            const LockRequest& request) const {
+  if (request.space == kTableLockSpace) {
+    return std::ranges::any_of(locks.table_locks, [&](const HeldTableLock& lock) {
+      return lock.table_id == get_table_id(request) && lock.mode == request.mode &&
+             lock.savepoint_number == request.savepoint_number;
+    });
+  }
+  return find_covering_locks(group.owner.session_id, request, 1U << to_integer(request.mode),
+                             [&](LockOwner owner) { return owner == group.owner; });
+}
+
+void LockState::insert_group_lock(SessionLocks& locks, LockGroup& group,
+                                  const LockRequest& request) {
   const auto ordinal = static_cast<std::uint32_t>(group.requests.get_record_count());
   if (ordinal >= kMinLargeGroupLockCount && !group.private_index &&
       large_groups_.size() < kMaxLargeGroupCount) {
@@ -101,6 +114,13 @@ void LockState::insert_group_lock(LockGroup& group, const LockRequest& request) 
   if (!group.private_index) ++group.shared_lock_count;
   const std::string_view bytes = group.requests.append_record(
       request, request.target.begin.size() + request.target.end.size() + kMaxRequestOverhead);
+  if (request.space == kTableLockSpace) {
+    const TreeId table_id = get_table_id(request);
+    locks.table_locks.push_back(
+        {table_id, request.mode, request.savepoint_number,
+         table_index_.insert_holder(table_id, request.mode, group.owner.session_id)});
+    return;
+  }
   LockIndex& index = group.private_index ? *group.private_index : index_;
   index.insert_lock(group.owner, decode_value<LockRequest>(bytes), ordinal);
 }
@@ -146,8 +166,12 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
       released_.notify_all();
     }
   }
-  const auto released_tables = std::ranges::remove_if(
-      locks.table_locks, [&](const auto& lock) { return lock.savepoint_number >= first_number; });
+  const auto released_tables =
+      std::ranges::remove_if(locks.table_locks, [&](const HeldTableLock& lock) {
+        if (lock.savepoint_number < first_number) return false;
+        table_index_.erase_holder(lock.table_id, lock.mode, lock.holder_index);
+        return true;
+      });
   locks.table_locks.erase(released_tables.begin(), released_tables.end());
   lock_count_ -= released_count;
   if (released_count > 0 && groups.empty()) --transaction_count_;
@@ -166,7 +190,8 @@ void LockState::apply_session_release(SessionId session_id, SessionLocks& locks,
 void LockState::erase_from_index(const LockGroup& group, absl::FunctionRef<void()> after_each) {
   RecordLog<LockRequest>::Cursor cursor;
   for (std::uint32_t ordinal = 0; ordinal < group.shared_lock_count; ++ordinal) {
-    index_.erase_lock(group.owner, *group.requests.read_record(cursor), ordinal);
+    const LockRequest request = *group.requests.read_record(cursor);
+    if (request.space != kTableLockSpace) index_.erase_lock(group.owner, request, ordinal);
     after_each();
   }
 }
@@ -203,6 +228,7 @@ void LockState::clear_locks() {
   if (sessions_.get_size() == 0 && released_locks_.empty()) return;
   cleanup_task_ = scheduler_.start_task([this] { free_released_locks(); });
   index_ = {};
+  table_index_ = {};
   large_groups_.clear();
   sessions_ = {};
   savepoint_numbers_by_generation_.clear();
@@ -239,7 +265,7 @@ bool LockState::is_held(SessionId session_id, const LockRequest& request) const 
     return locks->session_requests.contains(encode_value(request));
   }
   if (request.space == kTableLockSpace) {
-    const auto table_id = decode_value<TreeId>(request.target.begin);
+    const TreeId table_id = get_table_id(request);
     return std::ranges::any_of(locks->table_locks, [&](const HeldTableLock& lock) {
       return lock.table_id == table_id && is_at_least(lock.mode, request.mode) &&
              lock.savepoint_number <= request.savepoint_number;
@@ -264,6 +290,11 @@ bool LockState::find_covering_locks(SessionId session_id, const LockRequest& req
 
 bool LockState::find_conflicting_holders(SessionId session_id, const LockRequest& request,
                                          absl::FunctionRef<bool(SessionId)> visit) const {
+  if (request.space == kTableLockSpace) {
+    return table_index_.find_conflicting_holders(
+        get_table_id(request), request.mode,
+        [&](SessionId holder_id) { return holder_id != session_id && visit(holder_id); });
+  }
   for (const LockGroup* group : large_groups_) {
     if (group->owner.session_id != session_id &&
         group->private_index->find_conflicting_holders(request, [](LockOwner) { return true; }) &&

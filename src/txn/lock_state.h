@@ -16,6 +16,7 @@
 #include "txn/lock_index.h"
 #include "txn/lock_records.h"
 #include "txn/session_map.h"
+#include "txn/table_lock_index.h"
 
 namespace holdfast {
 
@@ -45,11 +46,11 @@ struct HeldTableLock {
   TreeId table_id;
   LockMode mode;
   SavepointNumber savepoint_number;
+  std::uint32_t holder_index;  // In the TableLockIndex.
 };
 
 struct SessionLocks {
-  // A copy of those in `transaction_locks`. Every statement asks for them again, and the index has
-  // an entry for each transaction that uses the table.
+  // A copy of those in `transaction_locks`, which every statement asks for again.
   absl::InlinedVector<HeldTableLock, 4> table_locks;
   std::map<SavepointNumber, LockGroup> transaction_locks;
   std::size_t transaction_memory_size = 0;
@@ -118,7 +119,9 @@ class LockState {
   // Like LockIndex::find_covering_locks(), for all indexes.
   bool find_covering_locks(SessionId session_id, const LockRequest& request, unsigned mode_mask,
                            LockIndex::HolderVisitor visit) const;
-  void insert_group_lock(LockGroup& group, const LockRequest& request);
+  [[nodiscard]] bool is_in_group(const SessionLocks& locks, const LockGroup& group,
+                                 const LockRequest& request) const;
+  void insert_group_lock(SessionLocks& locks, LockGroup& group, const LockRequest& request);
   void apply_grant(SessionId session_id, SessionLocks& locks, const LockRequest& request);
   void apply_enqueue(SessionId session_id, SessionLocks& locks, const EnqueueRecord& record);
   void apply_dequeue(SessionLocks& locks);
@@ -128,7 +131,8 @@ class LockState {
   void free_released_locks();
 
   Scheduler& scheduler_;
-  LockIndex index_;
+  LockIndex index_;  // Has the waiters for table locks, but not their holders.
+  TableLockIndex table_index_;
   std::vector<const LockGroup*> large_groups_;  // Held, and with a private index.
   SessionMap<SessionLocks> sessions_;
   // The generations of the groups that are held.
