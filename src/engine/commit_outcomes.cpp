@@ -24,8 +24,7 @@ std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transaction
   Interrupts interrupts(transactions.scheduler);
   DataAccess access(transactions, SessionId{}, interrupts);
   const std::string key = encode_value(hash_session_token(token));
-  const std::optional<Entry> entry =
-      access.read_entry(kCommitOutcomeTree, key, ReadMode::kLatest);
+  const std::optional<Entry> entry = access.read_entry(kCommitOutcomeTree, key, ReadMode::kLatest);
   if (!entry) return std::nullopt;
   return decode_value<CommitOutcome>(entry->value);
 }

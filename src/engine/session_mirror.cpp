@@ -62,6 +62,13 @@ void SessionMirror::announce_end(SessionId session_id) {
   writer_->append_record(RecordClass::kSession, SessionRecord(EndRecord{session_id}));
 }
 
+void SessionMirror::append_marked_changes(Session& session) {
+  if (changed_session_ids_.empty() || changed_session_ids_.back() != session.id) return;
+  changed_session_ids_.pop_back();
+  session.is_marked_changed = false;
+  append_changes(session, get_time());
+}
+
 void SessionMirror::finish_frame() {
   const TimePoint time = get_time();
   for (const SessionId session_id : changed_session_ids_) {

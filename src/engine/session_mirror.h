@@ -25,6 +25,8 @@ class SessionMirror {
   void announce_session(Session& session);
   void mark_changed(Session& session);
   void announce_end(SessionId session_id);
+  // Appends the changes of `session` now, while it is in the CPU cache, if it was marked last.
+  void append_marked_changes(Session& session);
   // Appends the changes of the marked sessions.
   void finish_frame();
   void start_image_round();

@@ -5,7 +5,6 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/overloaded.h"
-#include "common/prefetch.h"
 #include "engine/commit_outcomes.h"
 #include "engine/login.h"
 #include "engine/request_runner.h"
@@ -14,7 +13,6 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxCancelCallCount = 64;
-constexpr std::size_t kPrefetchedMessageSize = 256;
 
 SqlError make_unknown_session_error() {
   return {.sqlstate = sqlstate::kConnectionFailure,
@@ -39,18 +37,6 @@ TaskLabel make_request_label(const Session& session) {
   boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(label.data() + hash_size),
                                to_integer(session.reply.get_sequence_number()));
   return label;
-}
-
-// The second level of SessionServer::prefetch_session(): what the session's own memory points to.
-void prefetch_request_state(Session& session) {
-  const std::string& output = session.reply.get_output();
-  prefetch_memory(output.data(), std::min(output.capacity(), kPrefetchedMessageSize));
-  session.portals.prefetch_first_slot();
-  session.portal_positions.prefetch_first_slot();
-  if (!session.queued_request) return;
-  if (const auto name = postgres::peek_bound_statement_name(session.queued_request->payload)) {
-    session.statements.prefetch_slot(*name);
-  }
 }
 
 // Returns false if the session has had this call before.
@@ -176,7 +162,6 @@ void SessionServer::handle_request(ClientId client_id, Request request) {
     orphan_request_queued_.notify_all();
     return;
   }
-  prefetch_session(*session);
   const SequenceNumber last_number = session->queued_request
                                          ? session->queued_request->sequence_number
                                          : session->reply.get_sequence_number();
@@ -262,20 +247,13 @@ bool SessionServer::signal_session(const Session& sender, bool is_administrator,
   return true;
 }
 
-// Other sessions' requests have evicted this state from the CPU cache since it was last used.
-void SessionServer::prefetch_session(const Session& session) const {
-  prefetch_memory(&session, sizeof(Session));
-  sessions_.prefetch_slot(session.id);
-  environment_.transactions.locks.get_state().prefetch_session(session.id);
-  environment_.transactions.versions.get_table().prefetch_transaction(session.id);
-}
-
 void SessionServer::start_session_task(Session& session) {
+  prefetcher_.enqueue_session(session);
   session.task = scheduler_.start_task([this, &session] { run_requests(session); });
 }
 
 void SessionServer::run_requests(Session& session) {
-  prefetch_request_state(session);
+  prefetcher_.start_session(session);
   while (session.is_request_in_progress() || session.queued_request) {
     RequestRunner runner(environment_, commits_, session);
     if (session.is_request_in_progress()) {
@@ -306,6 +284,7 @@ void SessionServer::run_requests(Session& session) {
                             : host_.get_record_writer().get_lsn());
   }
   start_idle_timer(session);
+  mirror_.append_marked_changes(session);
   finished_task_ = std::move(session.task);
 }
 

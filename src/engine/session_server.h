@@ -9,6 +9,7 @@
 #include "engine/commit_coordinator.h"
 #include "engine/engine.h"
 #include "engine/session_mirror.h"
+#include "engine/session_prefetcher.h"
 #include "engine/session_table.h"
 #include "sql/catalog/definitions.h"
 
@@ -59,7 +60,6 @@ class SessionServer {
   void handle_cancel(ClientId client_id, const CancelRequest& request);
   void cancel_request(Session& session, std::optional<SequenceNumber> expected_number);
 
-  void prefetch_session(const Session& session) const;
   void start_session_task(Session& session);
   void run_requests(Session& session);
   void send_reply(const Session& session, Lsn required_lsn);
@@ -96,6 +96,7 @@ class SessionServer {
   Signal login_call_queued_;
   std::vector<SessionId> closing_session_ids_;  // Their tasks have returned.
   Timer closing_timer_;
+  SessionPrefetcher prefetcher_{environment_.transactions};
   // The latest session task that returned. The next one frees it while it is in the CPU cache.
   Task finished_task_;
   Task login_task_;

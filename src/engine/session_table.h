@@ -33,8 +33,6 @@ class SessionTable {
   [[nodiscard]] std::vector<Session*> list_sessions() const;
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.get_size(); }
 
-  void prefetch_slot(SessionId session_id) const { sessions_.prefetch_value(session_id); }
-
   // Returns an id with an unused slot, positive as a 32-bit process id. An id returns only after a
   // million other sessions.
   [[nodiscard]] SessionId allocate_id() const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/intrusive/list_hook.hpp>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -74,6 +75,9 @@ struct Session : SessionState {
   // The arrival of the latest cancel by key. It also hits an older request that arrives after it.
   std::optional<TimePoint> cancel_time;
   std::unique_ptr<Timer> idle_timer;
+  // Linked while `task` has not started.
+  boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
+      start_hook;
   Task task;
 };
 
