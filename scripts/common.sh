@@ -6,6 +6,9 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 # Debian's interpreter, which finds the python3-* packages whatever PATH holds.
 readonly PYTHON=/usr/bin/python3
+# The stages of scripts/build.
+readonly OPTIMIZED_DIRECTORY=build/optimized
+readonly OPTIMIZED_PROGRAM=$OPTIMIZED_DIRECTORY/use/holdfast
 
 run_python() {
   "$PYTHON" "$@"
@@ -65,6 +68,34 @@ configure_build() {
 build_target() {
   configure_build
   cmake --build build --parallel "$(get_job_count)" --target "$1" >&2
+}
+
+# Prints a hash of the inputs of the profile-guided build.
+compute_source_fingerprint() {
+  {
+    c++ --version
+    find CMakeLists.txt cmake src scripts/build bench/workload python/holdfast_tools/training.* \
+      -type f -print0 | LC_ALL=C sort --zero-terminated | xargs --null sha256sum
+  } | sha256sum
+}
+
+is_optimized_program_current() {
+  [[ -f $OPTIMIZED_PROGRAM ]] &&
+    cmp --quiet "$OPTIMIZED_DIRECTORY/fingerprint" <(compute_source_fingerprint)
+}
+
+copy_optimized_program() {
+  # A running cluster may be executing build/holdfast, so the file is replaced, not overwritten.
+  cmp --quiet "$OPTIMIZED_PROGRAM" build/holdfast ||
+    cp --remove-destination "$OPTIMIZED_PROGRAM" build/holdfast
+  echo "build/holdfast is the profile-guided build." >&2
+}
+
+# Leaves the profile-guided program in build/holdfast if scripts/build made one from these sources,
+# and otherwise builds the plain program.
+update_program() {
+  configure_build
+  if is_optimized_program_current; then copy_optimized_program; else build_target holdfast; fi
 }
 
 # Usage: build_with_sanitizer address|thread TARGET
