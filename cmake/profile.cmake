@@ -12,9 +12,12 @@ elseif(HOLDFAST_PROFILE_STAGE STREQUAL "use")
       -fprofile-partial-training -Wno-missing-profile
       # A fiber or thread may be inside a function at exit, so the counters need not add up.
       -fprofile-correction
+      # All executed code counts as hot. By default the loops over rows dominate the counts, and
+      # code that runs once a statement may be optimized for size.
+      --param=hot-bb-count-ws-permille=1000
       -flto=auto
       # The plain build enforces the warnings. Those that depend on inlining vary with the profile.
-      -Wno-error)
+      -Wno-error -Wno-stringop-overflow)
 elseif(HOLDFAST_PROFILE_STAGE)
   message(FATAL_ERROR "HOLDFAST_PROFILE_STAGE is ${HOLDFAST_PROFILE_STAGE}; expected generate or use")
 endif()
