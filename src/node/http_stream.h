@@ -21,19 +21,7 @@ class HttpStream {
 
   // Has no effect without a `context`. Throws boost::system::system_error, or std::runtime_error if
   // the peer's certificate is rejected.
-  boost::asio::awaitable<void> start_tls(const std::optional<TlsContext>& context) {
-    if (!context) co_return;
-    tls_stream_.emplace(tcp_stream_, SSL_new(context->get_native_handle()));
-    const auto side = context->is_server() ? boost::asio::ssl::stream_base::server
-                                           : boost::asio::ssl::stream_base::client;
-    try {
-      co_await tls_stream_->async_handshake(side, boost::asio::use_awaitable);
-    } catch (const boost::system::system_error&) {
-      const auto failure = describe_verification_failure(*tls_stream_->native_handle());
-      if (failure) throw std::runtime_error(*failure);
-      throw;
-    }
-  }
+  boost::asio::awaitable<void> start_tls(const std::optional<TlsContext>& context);
 
   // NOLINTBEGIN(readability-identifier-naming,misc-no-recursion): Asio's stream requirements.
   using executor_type = boost::beast::tcp_stream::executor_type;
