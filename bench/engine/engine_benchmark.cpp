@@ -61,6 +61,7 @@ class EngineBenchmark final : private PrimaryHost {
     engine_ = make_engine_factory(scheduler, random_, engine_options)(pages, {});
     engine_->start_epoch(*this, EpochKind::kRecovery, {});
     engine_->set_commits_enabled(true);
+    engine_->set_client_connected(kClientId, true);
   }
 
   void run_measurements() {
