@@ -155,7 +155,9 @@ void RequestRunner::deliver_rows(const std::string& portal_name, const sql::Stat
   const bool uses_cursor_format = fetch != nullptr && session_.progress->statement_index;
   ReplyWriter writer(
       session_, binder_.get_portal(uses_cursor_format ? fetch->name : portal_name).result_formats);
+  // An earlier statement of the implicit transaction would have fixed its mode.
   const bool is_sole_query = session_.transaction->block_state == BlockState::kImplicit &&
+                             !session_.transaction->concurrency_mode &&
                              statement.get_kind() == sql::StatementKind::kReadOnlyQuery &&
                              is_before_sync();
   const std::optional<std::uint64_t> reported_row_count =
