@@ -275,8 +275,7 @@ void SessionServer::run_requests(Session& session) {
     runner.run_request();
     scheduler_.set_task_label(std::nullopt);
     if (session.attachment->is_closing) {
-      closing_session_ids_.push_back(session.id);
-      closing_timer_.start_soon();
+      queue_closing(session);
       return;
     }
     send_reply(session, runner.is_reply_implied_by_commit()
@@ -361,6 +360,11 @@ void SessionServer::close_session(Session& session) {
   }
   mirror_.announce_end(session_id);
   sessions_.erase_session(session_id);
+}
+
+void SessionServer::queue_closing(const Session& session) {
+  closing_session_ids_.push_back(session.id);
+  closing_timer_.start_soon();
 }
 
 void SessionServer::end_closing_sessions() {

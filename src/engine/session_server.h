@@ -71,6 +71,7 @@ class SessionServer {
   void close_session(Session& session);
   // Makes the session's task return once no commit record is pending, and then closes the session.
   void start_closing(Session& session);
+  void queue_closing(const Session& session);
   void end_closing_sessions();
   void answer_orphan_requests();
   void close_abandoned_sessions();

@@ -40,7 +40,13 @@ void SessionServer::restore_primary_state(Session& session) {
   if (!connected_client_ids_.contains(session.attachment->client_id)) {
     set_client_connected(session.attachment->client_id, false);
   }
-  if (!session.task.is_active() && !session.is_request_in_progress()) start_idle_timer(session);
+  if (session.task.is_active() || session.is_request_in_progress()) return;
+  if (session.attachment->is_closing) {
+    // The earlier primary completed the session's last request, and failed before it closed it.
+    queue_closing(session);
+  } else {
+    start_idle_timer(session);
+  }
 }
 
 void SessionServer::resume_request(Session& session) {

@@ -246,6 +246,26 @@ TEST_F(TakeoverTest, EndsAClosedSessionOnceItsCommitIsDecided) {
   EXPECT_EQ(read_owner(), make_owner_result(""));
 }
 
+TEST(ClosingSessionTest, EndsWhicheverFrameATakeoverFollows) {
+  for (std::uint64_t seed = 1; seed <= 32; ++seed) {
+    SCOPED_TRACE(seed);
+    EnginePair pair(seed);
+    TestSession session(pair);
+    session.run_query("SELECT pg_advisory_lock(1)");
+    pair.takeover_probability = 0.5;
+    pair.uses_switchovers = seed % 2 == 0;
+    // Without a Sync, the step that starts the closing also completes the request.
+    std::string payload;
+    postgres::append_parse(payload, {.text = "SELECT pg_terminate_backend(pg_backend_pid())"});
+    postgres::append_bind(payload, {});
+    postgres::append_execute(payload, {});
+    session.run_messages(std::move(payload));
+    pair.run_with_takeovers([] { return false; }, 1s);
+    EXPECT_EQ(pair.get_primary().get_statistics().session_count, 0U);
+    EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
+  }
+}
+
 TEST_F(TakeoverTest, TellsARetriedCommitItsOutcomeAfterRecovery) {
   EXPECT_EQ(first.run_query(make_update("a")), "C:UPDATE 1|Z:I");
   second.run_query("BEGIN;" + make_update("b"));
