@@ -38,7 +38,9 @@ separately. The same run then took 18 s to register and 5 s to create the pairs 
 
 The first limit applied from the second request on. A takeover behind an etcd that was 300 ms slow then
 stalled for 3.6 s in `test_etcd_faults.py`: an answer goes to the task that sent the request, so a task
-whose request was suppressed by another's got none.
+whose request was suppressed by another's got none. Raising the limit to three only made that rarer: with
+eight tasks and a paused etcd, five waited for their whole timeout. A suppressed task now shares the
+next answer.
 
 ## Idle CPU
 

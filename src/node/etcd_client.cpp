@@ -131,8 +131,13 @@ HttpResult EtcdClient::wait_for_result(HttpRequest request) {
   const auto own_result = std::make_shared<std::optional<HttpResult>>();
   const auto deliver_result = [&loop = loop_, inbox = inbox_, waiter = std::weak_ptr(own_result),
                                body, request_key, timeout](const HttpResult& result) {
-    auto& pending_requests = inbox->pending_by_endpoint_and_body;
-    if (--pending_requests.at(request_key).count == 0) pending_requests.erase(request_key);
+    PendingRequests& pending = inbox->pending_by_endpoint_and_body.at(request_key);
+    if (--pending.count == 0 || result.error.empty()) {
+      for (const auto& throttled_result : std::exchange(pending.throttled_results, {})) {
+        if (const auto destination = throttled_result.lock()) *destination = result;
+      }
+    }
+    if (pending.count == 0) inbox->pending_by_endpoint_and_body.erase(request_key);
     if (const auto destination = waiter.lock()) {
       *destination = result;
     } else if (result.error.empty()) {
@@ -143,12 +148,16 @@ HttpResult EtcdClient::wait_for_result(HttpRequest request) {
   PendingRequests& pending = inbox_->pending_by_endpoint_and_body[request_key];
   if (pending.count < kMaxUnthrottledCount ||
       loop_.get_time() - pending.last_send_time >= kMinRepetitionInterval) {
-    pending = {pending.count + 1, loop_.get_time()};
+    ++pending.count;
+    pending.last_send_time = loop_.get_time();
     request.timeout += kMaxAnswerLateness;
     http_client_.send_request(std::move(request), [&loop = loop_,
                                                    deliver_result](HttpResult result) {
       loop.post_callback([deliver_result, result = std::move(result)] { deliver_result(result); });
     });
+  } else {
+    std::erase_if(pending.throttled_results, [](const auto& result) { return result.expired(); });
+    pending.throttled_results.push_back(own_result);
   }
 
   while (!*own_result && !late_answers.contains(body) &&

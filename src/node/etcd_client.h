@@ -47,6 +47,8 @@ class EtcdClient {
   struct PendingRequests {
     int count = 0;
     TimePoint last_send_time;
+    // The results of the tasks that sent no request of their own. The next answer fills them.
+    std::vector<std::weak_ptr<std::optional<HttpResult>>> throttled_results;
   };
   // Shared with the HTTP callbacks, which still run if a task is cancelled or times out.
   struct Inbox {

@@ -1,8 +1,10 @@
 #include "node/etcd_configuration_store.h"
 
+#include <algorithm>
 #include <csignal>
 
 #include "cli/process.h"
+#include "io/tcp_acceptor.h"
 #include "support/reserved_port.h"
 #include "support/system_loop_test.h"
 
@@ -113,12 +115,47 @@ TEST_F(EtcdConfigurationStoreTest, UsesLateAnswersWhenEveryRequestTimesOut) {
   });
 }
 
+TEST_F(EtcdConfigurationStoreTest, AnswersEveryTaskWhoseRequestIsThrottled) {
+  constexpr std::size_t kTaskCount = 8;
+  run_task([&] { expect_value(store.read_value(kTimeout), {}); });
+  etcd->send_signal(SIGSTOP);
+  std::size_t started_count = 0;
+  std::vector<Task> tasks;
+  while (tasks.size() < kTaskCount) {
+    tasks.push_back(scheduler.start_task([&] {
+      ++started_count;
+      expect_value(store.read_value(kTimeout), {});
+    }));
+  }
+  run_until([&] { return started_count == kTaskCount; });
+  etcd->send_signal(SIGCONT);
+  run_until([&] { return std::ranges::none_of(tasks, &Task::is_active); });
+}
+
 TEST_F(EtcdConfigurationStoreTest, ReplacesAConnectionThatARestartClosed) {
   StoredValue stored;
   run_task([&] { stored = store.compare_and_swap({}, "kept", kTimeout).value(); });
   kill_etcd();
   start_etcd();
   run_task([&] { expect_value(store.read_value(kTimeout), stored); });
+}
+
+using EtcdThrottleTest = SystemLoopTest;
+
+TEST_F(EtcdThrottleTest, RepeatsAnUnansweredRequestThreeTimesAndThenSlowly) {
+  const ReservedPort port;
+  std::vector<std::unique_ptr<TcpSocket>> unanswered_connections;
+  const TcpAcceptor acceptor(loop, port.get_address(), PortSharing::kExclusive, [&](auto socket) {
+    socket->set_handlers({.on_data = [](std::string_view) {}, .on_closed = [](CloseReason) {}});
+    unanswered_connections.push_back(std::move(socket));
+  });
+  EtcdConfigurationStore store(loop, scheduler, {.endpoints = {port.get_address()}}, "key");
+  const TimePoint start_time = loop.get_time();
+  const Task task = scheduler.start_task([&] {
+    while (true) EXPECT_FALSE(store.read_value(std::chrono::milliseconds(5)).has_value());
+  });
+  run_until([&] { return unanswered_connections.size() >= 5; });
+  EXPECT_GE(loop.get_time() - start_time, 2 * std::chrono::milliseconds(750));
 }
 
 }  // namespace
