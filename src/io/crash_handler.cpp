@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <cstdlib>
 #include <string>
 #include <vector>
@@ -27,12 +28,22 @@ void write_to_log(std::string_view line) {
   [[maybe_unused]] const ssize_t size = write(STDERR_FILENO, line.data(), line.size());
 }
 
+// The process may have inherited an ignored or blocked SIGALRM.
+void start_fatal_alarm() {
+  std::signal(SIGALRM, SIG_DFL);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGALRM);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  alarm(kNoticeTimeoutSeconds);
+}
+
 void handle_fatal_signal(int signal_number, siginfo_t* information, void* /*context*/) {
   if (const TaskLabel* label = get_running_task_label()) {
     auto notice = notice_template;
     std::ranges::copy(*label, notice.begin() + notice_size - label->size());
     // Encrypting allocates, which can deadlock if the fault was in the allocator.
-    alarm(kNoticeTimeoutSeconds);
+    start_fatal_alarm();
     broadcast_notice({notice.data(), notice_size});
     alarm(0);
     write_to_log("fatal signal while running a request; the next primary will fail that request\n");

@@ -1,10 +1,15 @@
 #include <gmock/gmock.h>
+#include <openssl/crypto.h>
+#include <unistd.h>
 
+#include <atomic>
+#include <csignal>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "cli/certificates.h"
 #include "cli/text_file.h"
+#include "io/crash_handler.h"
 #include "io/notice_socket.h"
 #include "io/tcp_network.h"
 #include "io/tls_stream.h"
@@ -20,6 +25,19 @@ using enum CertificateRole;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
+
+// Simulates an allocator lock that the crashed code holds.
+std::atomic<bool> is_allocator_locked = false;
+
+// OpenSSL accepts the functions only before its first allocation.
+const bool kIsAllocatorReplaced =
+    CRYPTO_set_mem_functions(
+        [](std::size_t size, const char*, int) {
+          while (is_allocator_locked) pause();
+          return std::malloc(size);
+        },
+        [](void* block, std::size_t size, const char*, int) { return std::realloc(block, size); },
+        [](void* block, const char*, int) { std::free(block); }) == 1;
 
 // One end of a connection, and what it has received.
 struct Endpoint {
@@ -147,6 +165,45 @@ TEST_F(TlsTest, DeliversMessagesOfAnySizeBetweenNoticesOfAnotherThread) {
   });
   EXPECT_TRUE(client.messages == expected_messages);
   EXPECT_EQ(server.close_reason, std::nullopt);
+}
+
+class TlsCrashTest : public TlsTest {
+ protected:
+  static constexpr TaskLabel kLabel = {'c', 'r', 'a', 's', 'h'};
+
+  TlsCrashTest() {
+    open_connection("node-a");
+    server.connection->enable_notices();
+  }
+
+  void crash_in_task() {
+    install_crash_handler();
+    run_task([&] {
+      scheduler.set_task_label(kLabel);
+      std::abort();
+    });
+  }
+};
+
+TEST_F(TlsCrashTest, SendsTheNoticeBeforeTheProcessEnds) {
+  EXPECT_EXIT(crash_in_task(), testing::KilledBySignal(SIGABRT), "fatal signal");
+  run_until([&] { return client.messages.size() == 2; });
+  EXPECT_TRUE(encode_notice(CrashNotice{kLabel}).ends_with(client.messages.back()));
+}
+
+TEST_F(TlsCrashTest, EndsTheProcessIfEncryptionDeadlocks) {
+  ASSERT_TRUE(kIsAllocatorReplaced);
+  const auto crash_in_allocator = [&] {
+    // A process inherits both of these from the program that starts it.
+    std::signal(SIGALRM, SIG_IGN);
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGALRM);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    is_allocator_locked = true;
+    crash_in_task();
+  };
+  EXPECT_EXIT(crash_in_allocator(), testing::KilledBySignal(SIGALRM), "");
 }
 
 TEST_F(TlsTest, DecryptsByteByByteAcrossKeysAndDetectsAModifiedByte) {
