@@ -1,6 +1,8 @@
 #include "txn/lock_state.h"
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "common/background_job.h"
 #include "common/overloaded.h"
@@ -227,13 +229,14 @@ void LockState::wait_for_cleanup(absl::FunctionRef<void(Duration)> pause) const 
 void LockState::clear_locks() {
   if (sessions_.get_size() == 0 && released_locks_.empty()) return;
   cleanup_task_ = scheduler_.start_task([this] { free_released_locks(); });
-  index_ = {};
   table_index_ = {};
   large_groups_.clear();
-  sessions_ = {};
   savepoint_numbers_by_generation_.clear();
   freed_group_count_ += released_locks_.size();
-  released_locks_.clear();
+  // Freeing millions of locks would be one long step.
+  destroy_in_background(scheduler_.get_loop(),
+                        std::tuple(std::exchange(index_, {}), std::exchange(sessions_, {}),
+                                   std::exchange(released_locks_, {})));
   transaction_count_ = 0;
   lock_count_ = 0;
   total_memory_size_ = 0;

@@ -75,7 +75,7 @@ class LockState {
   explicit LockState(Scheduler& scheduler);
 
   void apply_record(const LockRecord& record);
-  // Releases every lock and drops every waiter.
+  // Releases every lock and drops every waiter. Their memory is freed in the background.
   void clear_locks();
   // Resets the fields that are not mirrored, for a primary that becomes a follower.
   void drop_primary_state();

@@ -265,5 +265,20 @@ TEST_F(LockTableTest, KeepsItsInvariantsUnderRandomRequests) {
   EXPECT_GT(deadlock_count, 100U);
 }
 
+TEST_F(LockTableTest, ClearedLocksBlockNobodyWhileTheyAreFreed) {
+  for (int number = 0; number < 10'000; ++number) {
+    acquire_lock(1, kExclusive, make_key("held" + std::to_string(number)));
+    acquire_lock(2, kExclusive, make_key("released" + std::to_string(number)));
+  }
+  release_locks(2);
+  EXPECT_EQ(acquire_lock(3, kShared, make_key("held9999")), kQueued);
+  table->get_state().clear_locks();
+  EXPECT_THAT(get_waiters(), IsEmpty());
+  EXPECT_EQ(acquire_lock(4, kExclusive, make_range("a", "z")), kGranted);
+  loop.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(table->get_state().get_lock_count(), 1U);
+  EXPECT_EQ(acquire_lock(1, kShared, make_key("held0")), kQueued);
+}
+
 }  // namespace
 }  // namespace holdfast
