@@ -132,7 +132,8 @@ def test_superseded_members_keep_their_history_aside(create_cluster):
     for path in Path(primary.data_directory).glob("superseded-*"):
         shutil.copy(path, directory / path.name.split(".", 1)[1])
     promote_after_etcd_loss(scratch)
-    assert list_sales(scratch)[:2] == [1, 2]
+    # The old primary may have logged the unacknowledged commit before it stepped down.
+    assert list_sales(scratch) in ([1, 2], [1, 2, 3])
 
 
 def test_members_with_old_disks_wait_for_the_operator(create_cluster, tmp_path):

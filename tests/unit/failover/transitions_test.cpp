@@ -157,6 +157,12 @@ TEST_F(TransitionsTest, RestartedPairUsesASpareOnlyToExtendTheSharedStream) {
   observation.self = make_status(make_restarted("a"));
   observation.live_peers = {make_status(make_restarted("b"))};
   EXPECT_TRUE(select_step<Remain>());
+  // An absent spare delays the recovery by four failure timeouts.
+  observation.uptime = milliseconds(999);
+  EXPECT_TRUE(select_step<Remain>());
+  observation.uptime = milliseconds(1000);
+  EXPECT_TRUE(select_step<Recover>());
+  observation.uptime = {};
   observation.live_peers.push_back(make_status(make_member("c"), make_log(120, Epoch{1})));
   EXPECT_TRUE(select_step<Recover>());
   observation.live_peers[1].log = make_log(120);
