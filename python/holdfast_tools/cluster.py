@@ -20,6 +20,8 @@ from holdfast_tools.ports import reserve_ports
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 HOLDFAST_PROGRAM = Path(os.environ.get("HOLDFAST_PROGRAM", REPOSITORY_ROOT / "build/holdfast"))
+# How many times slower than an optimized build the program may be. scripts/sanitize sets it.
+SLOWDOWN_FACTOR = int(os.environ.get("HOLDFAST_SLOWDOWN_FACTOR", 1))
 
 Connection = psycopg.Connection[tuple[Any, ...]]
 Result = TypeVar("Result")
@@ -33,19 +35,6 @@ def wait_until(get_result: Callable[[], Result | None], timeout_s: float = 30) -
             raise TimeoutError(f"{get_result.__qualname__} is still false after {timeout_s} s")
         time.sleep(0.01)
     return result
-
-
-def wait_for_increase(get_count: Callable[[], int], increase: int, step: int = 50) -> None:
-    """Wait until `get_count` has risen by `increase`. The timeout applies to each `step` of it."""
-    count = get_count()
-    expected_count = count + increase
-
-    def get_count_after_step() -> int | None:
-        new_count = get_count()
-        return new_count if new_count >= min(count + step, expected_count) else None
-
-    while count < expected_count:
-        count = wait_until(get_count_after_step)
 
 
 def run_holdfast(*arguments: object, timeout_s: float = 120) -> subprocess.CompletedProcess[str]:

@@ -6,7 +6,7 @@ import time
 
 import psycopg
 import pytest
-from holdfast_tools.cluster import wait_for_increase
+from holdfast_tools.cluster import SLOWDOWN_FACTOR, wait_until
 from postgres_tools import query_column, start_call
 
 LIST_SALES = "SELECT sale_id FROM sales ORDER BY sale_id"
@@ -72,7 +72,7 @@ def test_commits_in_progress_are_atomic_under_sigkill_of_every_node(cluster):
                 acknowledged_ids.append(sale_id)
 
     writers = [start_call(insert_until_failure, 1 + index) for index in range(writer_count)]
-    wait_for_increase(lambda: len(acknowledged_ids), 1001)
+    wait_until(lambda: len(acknowledged_ids) > 1000, timeout_s=30 * SLOWDOWN_FACTOR)
     for node in cluster.fetch_pair().nodes:
         node.send_signal(signal.SIGKILL)
     cluster.start_processes()

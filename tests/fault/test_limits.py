@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import psycopg
 import pytest
-from holdfast_tools.cluster import wait_until
+from holdfast_tools.cluster import SLOWDOWN_FACTOR, wait_until
 from postgres_tools import query_value, start_call
 
 MEBIBYTE = 1 << 20
@@ -20,12 +20,11 @@ def stable_cluster(create_cluster):
 
     def start_cluster(**node_options):
         cluster = create_cluster()
+        if SLOWDOWN_FACTOR > 1:
+            # TSan stops every thread while it resets its shadow memory, which is a real stall.
+            node_options["failure_timeout"] = f"{250 * SLOWDOWN_FACTOR}ms"
         if node_options:
-            cluster.stop_processes()
-            lines = "".join(f'{key} = "{value}"\n' for key, value in node_options.items())
-            for path in cluster.directory.glob("config/*node*.toml"):
-                path.write_text(lines + path.read_text())
-            cluster.start_processes()
+            cluster.restart_with_node_options(**node_options)
         epochs[cluster] = cluster.fetch_pair().epoch
         return cluster
 

@@ -7,7 +7,7 @@ import threading
 from concurrent.futures import Future
 from contextlib import contextmanager
 
-from holdfast_tools.cluster import REPOSITORY_ROOT, wait_for_increase
+from holdfast_tools.cluster import REPOSITORY_ROOT, SLOWDOWN_FACTOR, wait_until
 
 WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "bench/workload"
 INVARIANT_COUNT = (WORKLOAD_DIRECTORY / "check.sql").read_text().count("AS invariant")
@@ -62,7 +62,8 @@ class BookingWorkload:
         return int(run_psql(self.cluster.uri, "--command=SELECT count(*) FROM bookings"))
 
     def wait_for_new_bookings(self, booking_count=50):
-        wait_for_increase(self.count_bookings, booking_count)
+        expected_count = self.count_bookings() + booking_count
+        wait_until(lambda: self.count_bookings() >= expected_count, timeout_s=30 * SLOWDOWN_FACTOR)
 
     @contextmanager
     def run_pgbench(self, client_count, think_ms):
