@@ -1,11 +1,9 @@
 """Breaks each safety rule in a copy of the sources, and prints which check catches it.
 
-Usage: /usr/bin/python3 tests/simulation/check_mutations.py WORK_DIRECTORY [RULE_PATTERN]
-
 Exits with 1 if a broken rule passes the simulation and the unit tests.
 """
 
-import os
+import argparse
 import re
 import subprocess
 import sys
@@ -13,7 +11,6 @@ from collections import Counter
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-JOB_COUNT = os.environ.get("JOBS", str(len(os.sched_getaffinity(0))))
 SEED_COUNTS = (60, 1500)  # The second batch runs only if the first finds nothing.
 UNIT_TESTS = (
     "unit/engine/engine_test",
@@ -194,6 +191,22 @@ MUTATIONS = {
         )
     ],
     "an isolated node waits longer": [(TRANSITIONS, "(hears_others ? 1 : 2)", "1")],
+    "a handover offer is valid only in its epoch": [
+        (TRANSITIONS, "&& primary->handover->epoch == configuration.epoch", "")
+    ],
+    "an abandoned handover keeps the published commits": [
+        (
+            CONTROLLER,
+            "published_lsn = resources_.get_data()->get_state()->get_published_lsn();",
+            "published_lsn = Lsn{};",
+        )
+    ],
+    "a primary that hands over drops its unfinished steps": [
+        ("engine/session_mirror.cpp", "if (!session->is_request_in_progress())", "")
+    ],
+    "a stalled data file replaces its member": [
+        ("replication/local_data.cpp", "context_.disk.get_io_start_time().value_or(now)", "now")
+    ],
     "locks are mirrored": [
         (
             "engine/session_mirror.cpp",
@@ -221,32 +234,43 @@ MUTATIONS = {
 }
 
 
-def apply_edit(path, text, replacement):
-    pattern = r"\s+".join(re.escape(word) for word in text.split())
-    content, count = re.subn(pattern, lambda _: replacement, path.read_text())
-    if count != 1:
-        sys.exit(f"{path} contains {count} matches of {text!r}, expected 1")
-    path.write_text(content)
+def mutate_sources(source_directory, edits):
+    """Return the content of each file in `edits` with its edits applied, by path."""
+    contents = {}
+    for name, text, replacement in edits:
+        path = source_directory / "src" / name
+        pattern = r"\s+".join(re.escape(word) for word in text.split())
+        content = contents.get(path) or path.read_text()
+        contents[path], count = re.subn(pattern, lambda _: replacement, content)
+        if count != 1:
+            raise ValueError(f"{path} contains {count} matches of {text!r}, expected 1")
+    return contents
 
 
-def build_targets(build_directory, targets):
-    command = ["cmake", "--build", build_directory, "--parallel", JOB_COUNT, "--target", *targets]
-    result = subprocess.run(command, stdout=subprocess.PIPE, text=True)
-    if result.returncode != 0:
-        sys.exit(result.stdout)
+def write_files(contents):
+    for path, content in contents.items():
+        path.write_text(content)
 
 
 def run_program(*command):
     return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
 
-def find_simulation_failure(build_directory):
-    build_targets(build_directory, ["holdfast_simulate"])
+def build_target(build_directory, target, job_count):
+    result = run_program(
+        "cmake", "--build", build_directory, f"--parallel={job_count}", "--target", target
+    )
+    if result.returncode != 0:
+        sys.exit(result.stdout)
+
+
+def find_simulation_failure(build_directory, job_count):
+    build_target(build_directory, "holdfast_simulate", job_count)
     program = build_directory / "tests/simulation/holdfast_simulate"
     runs = [("overlapping", SEED_COUNTS[0]), ("no-standby", 20), ("overlapping", SEED_COUNTS[1])]
     for scenario, seed_count in runs:
         result = run_program(
-            program, f"--scenario={scenario}", f"--count={seed_count}", f"--jobs={JOB_COUNT}"
+            program, f"--scenario={scenario}", f"--count={seed_count}", f"--jobs={job_count}"
         )
         if result.returncode != 0:
             messages = re.findall(
@@ -258,9 +282,9 @@ def find_simulation_failure(build_directory):
     return None
 
 
-def find_unit_test_failure(build_directory):
+def find_unit_test_failure(build_directory, job_count):
     for test in UNIT_TESTS:
-        build_targets(build_directory, [Path(test).name])
+        build_target(build_directory, Path(test).name, job_count)
         result = run_program(build_directory / "tests" / test, "--gtest_fail_fast")
         if result.returncode != 0:
             name = re.search(r"\[  FAILED  \] (\S+)", result.stdout)
@@ -268,13 +292,31 @@ def find_unit_test_failure(build_directory):
     return None
 
 
-def find_failure(build_directory):
-    return find_simulation_failure(build_directory) or find_unit_test_failure(build_directory)
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("work_directory", type=Path, help="receives the copy and its build")
+    parser.add_argument(
+        "rule_pattern", nargs="?", default="", help="a regular expression that selects rules"
+    )
+    parser.add_argument(
+        "--jobs", type=int, default=4, help="parallel compilations and seeds (default: 4)"
+    )
+    parser.add_argument(
+        "--unit-tests-only", action="store_true", help="skip the simulation's random seeds"
+    )
+    arguments = parser.parse_args()
+    if arguments.jobs < 1:
+        parser.error(f"--jobs is {arguments.jobs}, expected at least 1")
+    arguments.rules = [rule for rule in MUTATIONS if re.search(arguments.rule_pattern, rule)]
+    if not arguments.rules:
+        parser.error(f"rule_pattern {arguments.rule_pattern!r} matches no rule")
+    return arguments
 
 
 def main():
-    work_directory = Path(sys.argv[1]).resolve()
-    source_directory, build_directory = work_directory / "source", work_directory / "build"
+    arguments = parse_arguments()
+    source_directory = arguments.work_directory.resolve() / "source"
+    build_directory = source_directory / "build"
     source_directory.mkdir(parents=True, exist_ok=True)
     entries = ["CMakeLists.txt", "bench", "cmake", "src", "tests"]
     subprocess.run(["cp", "--recursive", *entries, source_directory], cwd=REPOSITORY, check=True)
@@ -283,19 +325,22 @@ def main():
         + ["-DCMAKE_CXX_FLAGS=-w"],
         check=True,
     )
-    if failure := find_failure(build_directory):
+
+    def find_failure():
+        if not arguments.unit_tests_only:
+            if failure := find_simulation_failure(build_directory, arguments.jobs):
+                return failure
+        return find_unit_test_failure(build_directory, arguments.jobs)
+
+    if failure := find_failure():
         sys.exit(f"the unchanged sources fail: {failure}")
     missed_count = 0
-    for rule, edits in MUTATIONS.items():
-        if len(sys.argv) > 2 and not re.search(sys.argv[2], rule):
-            continue
-        paths = [source_directory / "src" / name for name, _, _ in edits]
-        originals = {path: path.read_text() for path in paths}
-        for path, (_, text, replacement) in zip(paths, edits):
-            apply_edit(path, text, replacement)
-        failure = find_failure(build_directory)
-        for path, content in originals.items():
-            path.write_text(content)
+    for rule in arguments.rules:
+        mutated_contents = mutate_sources(source_directory, MUTATIONS[rule])
+        original_contents = {path: path.read_text() for path in mutated_contents}
+        write_files(mutated_contents)
+        failure = find_failure()
+        write_files(original_contents)
         missed_count += failure is None
         print(f"| {rule} | {failure or 'NOT CAUGHT'} |", flush=True)
     return 1 if missed_count else 0
