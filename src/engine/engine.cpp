@@ -34,7 +34,8 @@ class Engine final : public ReplicatedState {
                                 sql::SessionSignal signal) {
                            return server_->signal_session(sender, is_administrator, session_id,
                                                           signal);
-                         }},
+                         },
+                     .find_next_session = [this](SessionId id) { return sessions_.find_next(id); }},
         commits_(transactions_, options_.standby_wait_timeout),
         mirror_(transactions_, sessions_, statement_pool_) {
     transactions_.transaction_memory_limit = options_.limits.transaction_memory_limit;

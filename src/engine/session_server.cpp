@@ -150,6 +150,7 @@ Session& SessionServer::open_session(ClientId client_id, const OpenRequest& requ
   }
   auto session = std::make_unique<Session>(environment_.transactions, sessions_.allocate_id());
   initialize_session(*session, client_id, request, role, environment_.random);
+  session->identity.edit().start_time = loop_.get_wall_time();
   session->request_start_time = loop_.get_time();
   mirror_.announce_session(*session);
   return sessions_.insert_session(std::move(session));

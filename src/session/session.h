@@ -29,6 +29,8 @@ struct SessionEnvironment {
   // See SessionServices::signal_session(). An administrator may signal the sessions of any role.
   std::function<bool(const Session& sender, bool is_administrator, SessionId, sql::SessionSignal)>
       signal_session;
+  // See SessionTable::find_next().
+  std::function<const Session*(SessionId)> find_next_session;
   RequestStatistics statistics;
 };
 

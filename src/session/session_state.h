@@ -30,6 +30,7 @@ struct SessionIdentity {
   std::string user_name;
   // Identifies the OpenRequest, which may be repeated.
   std::pair<ClientId, CallId> open_call;
+  WallTime start_time;
 };
 
 struct Attachment {

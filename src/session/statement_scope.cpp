@@ -1,6 +1,7 @@
 #include "session/statement_scope.h"
 
 #include "session/reply_writer.h"
+#include "session/session_activity.h"
 #include "session/setting_definitions.h"
 #include "session/transaction_block.h"
 #include "sql/catalog/authorizer.h"
@@ -176,6 +177,14 @@ void StatementScope::release_all_advisory_locks() {
 
 bool StatementScope::signal_session(SessionId session_id, sql::SessionSignal signal) {
   return environment_.signal_session(session_, sql::is_administrator(context_), session_id, signal);
+}
+
+void StatementScope::visit_sessions(const std::function<void(const sql::SessionActivity&)>& visit) {
+  for (SessionId id{}; const Session* session = environment_.find_next_session(id);) {
+    id = session->id;
+    visit(describe_activity(*session, context_.loop));
+    access_.check_interrupts();
+  }
 }
 
 void StatementScope::send_notice(std::string_view severity, const SqlError& notice) {

@@ -46,6 +46,7 @@ class StatementScope final : private sql::SessionServices {
   bool release_advisory_lock(std::string_view key, LockMode mode) override;
   void release_all_advisory_locks() override;
   bool signal_session(SessionId session_id, sql::SessionSignal signal) override;
+  void visit_sessions(const std::function<void(const sql::SessionActivity&)>& visit) override;
   void send_notice(std::string_view severity, const SqlError& notice) override;
 
   std::uint64_t& edit_advisory_lock_count(const AdvisoryLock& lock);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -35,6 +36,8 @@ class StaleSnapshotException : public SqlException {
 
 enum class SessionSignal : std::uint8_t { kCancel, kTerminate };
 
+struct SessionActivity;
+
 // Session state that SQL functions read and change. Changes take effect in the session, and are
 // mirrored, only if the statement completes.
 class SessionServices {
@@ -61,6 +64,8 @@ class SessionServices {
   // Takes effect at once. Returns false if there is no such session, and throws 42501 if it belongs
   // to another role and this one is not an administrator.
   virtual bool signal_session(SessionId session_id, SessionSignal signal) = 0;
+  // Calls `visit`, which may suspend, for every session of the pair.
+  virtual void visit_sessions(const std::function<void(const SessionActivity&)>& /*visit*/) {}
 
   // `severity` is "NOTICE" or "WARNING".
   virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;

@@ -128,6 +128,7 @@ class DataAccess {
   [[nodiscard]] std::vector<SessionId> find_blockers(SessionId session_id) const {
     return manager_.locks.find_blockers(session_id);
   }
+  [[nodiscard]] const LockState& get_lock_state() const { return manager_.locks.get_state(); }
 
   // Yields if the time slice is used, and throws on a cancel or a timeout. Reads and writes call
   // it; a loop that does neither calls it in each iteration.

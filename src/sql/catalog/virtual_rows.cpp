@@ -17,7 +17,6 @@ constexpr int kBtreeAccessMethodOid = 403;
 constexpr int kDefaultCollationOid = 100;
 constexpr int kClassCatalogOid = 1259;
 constexpr int kDefaultCatalogOid = 2604;
-constexpr int kDatabaseOid = 5;
 constexpr int kUtf8Encoding = 6;
 constexpr int kIndexOptionDescending = 1;
 constexpr int kIndexOptionNullsFirst = 2;

@@ -29,17 +29,21 @@ struct VirtualField {
 // The state of one scan of a virtual table.
 class VirtualScan {
  public:
-  VirtualScan(const TableDefinition& table, ExecutionContext& execution_context,
+  VirtualScan(const TableDefinition& table, std::span<const ColumnNumber> used_columns,
+              ExecutionContext& execution_context,
               const std::function<void(std::span<const Value>)>& consume_row);
 
   // A column that `fields` does not name is NULL, or if it is NOT NULL: false, zero or empty.
   void emit_row(std::initializer_list<VirtualField> fields);
+  // Lets a generator skip a value that is expensive to compute.
+  [[nodiscard]] bool is_column_used(std::string_view name) const;
 
   ExecutionContext& context;
   CatalogReader catalog;
 
  private:
   const TableDefinition& table_;
+  std::span<const ColumnNumber> used_columns_;
   const std::function<void(std::span<const Value>)>& consume_row_;
   std::vector<Value> default_row_;
 };

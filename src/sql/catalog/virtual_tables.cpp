@@ -6,6 +6,7 @@
 #include <array>
 
 #include "common/check.h"
+#include "sql/catalog/activity_rows.h"
 #include "sql/catalog/virtual_rows.h"
 #include "sql/types/type_info.h"
 
@@ -67,6 +68,13 @@ constexpr auto kSources = std::to_array<VirtualTableSource>({
      "schemaname:name tablename:name indexname:name tablespace:name? indexdef:text"},
     {2611, "pg_inherits", nullptr,
      "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
+    {12007, "pg_lock_waits", generate_pg_lock_waits,
+     "pid:int4 blocking_pids:_int4 locktype:text relation:regclass? key:text? mode:text "
+     "waitstart:timestamptz"},
+    {12006, "pg_locks", generate_pg_locks,
+     "locktype:text database:oid? relation:oid? page:int4? tuple:int2? virtualxid:text? "
+     "transactionid:int8? classid:oid? objid:oid? objsubid:int2? virtualtransaction:text? pid:int4 "
+     "mode:text granted:bool fastpath:bool waitstart:timestamptz? key:text?"},
     {2615, "pg_namespace", generate_pg_namespace,
      "oid:oid nspname:name nspowner:oid nspacl:_aclitem?"},
     {3350, "pg_partitioned_table", nullptr,
@@ -90,6 +98,12 @@ constexpr auto kSources = std::to_array<VirtualTableSource>({
      "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
      "seqcache:int8 seqcycle:bool"},
     {12004, "pg_settings", generate_pg_settings, "name:text setting:text"},
+    {12005, "pg_stat_activity", generate_pg_stat_activity,
+     "datid:oid datname:name pid:int4 leader_pid:int4? usesysid:oid usename:name "
+     "application_name:text client_addr:text? client_hostname:text? client_port:int4? "
+     "backend_start:timestamptz? xact_start:timestamptz? query_start:timestamptz? "
+     "state_change:timestamptz? wait_event_type:text? wait_event:text? state:text? query:text "
+     "backend_type:text"},
     {3381, "pg_statistic_ext", nullptr,
      "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 "
      "stxkeys:int2vector stxkind:_char"},
@@ -166,19 +180,29 @@ TablePtr find_virtual_table(ObjectId id) {
   return id < kFirstUserTree ? find_table_by(&TableDefinition::id, id) : nullptr;
 }
 
-void generate_virtual_rows(const TableDefinition& table, ExecutionContext& context,
+void generate_virtual_rows(const TableDefinition& table, std::span<const ColumnNumber> used_columns,
+                           ExecutionContext& context,
                            const std::function<void(std::span<const Value>)>& consume_row) {
   const auto* source = std::ranges::find(kSources, to_integer(table.id), &VirtualTableSource::oid);
   HOLDFAST_CHECK(source != kSources.end());
   if (source->generate_rows == nullptr) return;
-  VirtualScan scan(table, context, consume_row);
+  VirtualScan scan(table, used_columns, context, consume_row);
   source->generate_rows(scan);
 }
 
-VirtualScan::VirtualScan(const TableDefinition& table, ExecutionContext& execution_context,
+VirtualScan::VirtualScan(const TableDefinition& table, std::span<const ColumnNumber> used_columns,
+                         ExecutionContext& execution_context,
                          const std::function<void(std::span<const Value>)>& consume_row)
-    : context(execution_context), catalog(context), table_(table), consume_row_(consume_row) {
+    : context(execution_context),
+      catalog(context),
+      table_(table),
+      used_columns_(used_columns),
+      consume_row_(consume_row) {
   std::ranges::transform(table.columns, std::back_inserter(default_row_), make_default_value);
+}
+
+bool VirtualScan::is_column_used(std::string_view name) const {
+  return std::ranges::find(used_columns_, table_.get_column(name).number) != used_columns_.end();
 }
 
 void VirtualScan::emit_row(std::initializer_list<VirtualField> fields) {

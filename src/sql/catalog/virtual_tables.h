@@ -2,7 +2,7 @@
 
 // The relations of pg_catalog. CatalogReader finds them like any table, with the kind
 // kVirtualTable. They have no indexes and take no locks, and their rows are generated from the
-// catalog.
+// catalog, the sessions or the locks.
 
 #include <functional>
 #include <span>
@@ -12,6 +12,7 @@
 
 namespace holdfast::sql {
 
+inline constexpr std::int64_t kDatabaseOid = 5;
 inline constexpr std::int64_t kCatalogSchemaOid = 11;
 inline constexpr std::int64_t kPublicSchemaOid = 2200;
 // array_in, the only function that has an OID. Drivers recognize array types by it.
@@ -24,8 +25,10 @@ TablePtr find_virtual_table(std::string_view name);
 TablePtr find_virtual_table(ObjectId id);
 
 // Calls `consume_row` with each row of `table`, in the statement's view of the catalog. A row has
-// one value for each column, and is valid during the call. May suspend.
-void generate_virtual_rows(const TableDefinition& table, ExecutionContext& context,
+// one value for each column, and is valid during the call. Only the values of `used_columns` are
+// meaningful. May suspend.
+void generate_virtual_rows(const TableDefinition& table, std::span<const ColumnNumber> used_columns,
+                           ExecutionContext& context,
                            const std::function<void(std::span<const Value>)>& consume_row);
 
 }  // namespace holdfast::sql

@@ -16,7 +16,11 @@ class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
     row_index_ = 0;
     if (std::exchange(is_generated_, true)) return;
     std::string encoded_row;
-    generate_virtual_rows(*node_.target.table, runtime_.get_context(), [&](auto row) {
+    std::vector<ColumnNumber> used_columns;
+    for (const ColumnSlot& column : node_.target.columns) {
+      used_columns.push_back(column.column_number);
+    }
+    generate_virtual_rows(*node_.target.table, used_columns, runtime_.get_context(), [&](auto row) {
       encoded_row.clear();
       for (const ColumnSlot& column : node_.target.columns) {
         append_stored_value(encoded_row, row[get_column_index(column.column_number)]);

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <stdexcept>
 
 #include "common/check.h"
 #include "common/fiber.h"
@@ -178,6 +179,8 @@ class KeyReader {
 
  private:
   std::uint8_t read_byte() {
+    if (input_.empty()) [[unlikely]]
+      throw std::out_of_range("a key ends within a column");
     const auto byte = static_cast<std::uint8_t>(input_.front() ^ mask_);
     input_.remove_prefix(1);
     return byte;
@@ -201,7 +204,8 @@ class KeyReader {
 
   Value read_string() {
     const std::string_view encoded = input_.substr(0, input_.find(static_cast<char>(mask_)));
-    if (mask_ == 0 && encoded.find(kEscape) == std::string_view::npos) {
+    if (mask_ == 0 && encoded.size() < input_.size() &&
+        encoded.find(kEscape) == std::string_view::npos) {
       input_.remove_prefix(encoded.size() + 1);
       return Value::from_string(encoded);
     }
@@ -297,6 +301,20 @@ void key_detail::append_general_value(std::string& output, TypeId type, const Va
 
 Value key_detail::read_general_value(std::string_view& input, TypeId type, KeyOrder order) {
   return KeyReader(input, order.is_descending ? kInvertedMask : 0).read_value(type);
+}
+
+std::optional<Value> try_read_key_value(std::string_view& input, TypeId type, KeyOrder order) {
+  std::string_view remaining_input = input;
+  try {
+    Value value = key_detail::read_general_value(remaining_input, type, order);
+    // A bound next to true or false is an integer, but not a Boolean value.
+    if (type == TypeId::kBool && !value.is_null() && (value.get_integer() & ~1) != 0)
+      return std::nullopt;
+    input = remaining_input;
+    return value;
+  } catch (const std::out_of_range&) {
+    return std::nullopt;
+  }
 }
 
 bool is_key_decoding_exact(TypeId type) {

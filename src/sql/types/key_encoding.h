@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -79,6 +80,10 @@ inline Value read_key_value(std::string_view& input, TypeId type, KeyOrder order
   Value value;
   read_key_value(input, type, order, value);
 }
+
+// For the bound of a key range, which may end within a column. Returns nothing, and leaves `input`
+// unchanged, unless it starts with a whole value.
+std::optional<Value> try_read_key_value(std::string_view& input, TypeId type, KeyOrder order);
 
 // Returns whether read_key_value restores the original value rather than merely an equal one. It
 // loses the scale of a numeric, the padding of char(n), the sign of a float's zero and the units of

@@ -1,0 +1,258 @@
+#include "sql/catalog/activity_rows.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <array>
+
+#include "sql/catalog/authorizer.h"
+#include "sql/catalog/key_text.h"
+#include "sql/executor/row_format.h"
+#include "sql/session_activity.h"
+#include "sql/types/datetime.h"
+#include "sql/types/utf8.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr std::array<std::string_view, kLockModeCount> kModeNames = {
+    "AccessShareLock", "RowShareLock",          "RowExclusiveLock", "ShareUpdateExclusiveLock",
+    "ShareLock",       "ShareRowExclusiveLock", "ExclusiveLock",    "AccessExclusiveLock"};
+
+Value make_timestamp(WallTime time) {
+  return Value::from_integer(convert_wall_time_to_timestamp(time));
+}
+
+Value make_wait_start(const Waiter& waiter, EventLoop& loop) {
+  return make_timestamp(loop.get_wall_time() - (loop.get_time() - waiter.enqueue_time));
+}
+
+std::string_view get_lock_type(const LockRequest& request) {
+  if (request.space == kTableLockSpace) return "relation";
+  if (request.space == kAdvisoryLockSpace) return "advisory";
+  if (request.space == kTransactionLockSpace) return "transactionid";
+  if (request.space < kFirstUserTree) return "object";
+  return request.target.kind == LockTarget::Kind::kKey ? "tuple" : "range";
+}
+
+// A lock's target as column values. Those that do not apply are NULL.
+struct LockColumns {
+  Value relation;
+  Value transaction_id;
+  Value class_id;
+  Value object_id;
+  Value object_sub_id;
+  Value key;
+};
+
+// Splits the one int8 or the two int4 arguments of the lock function as PostgreSQL does.
+LockColumns describe_advisory_key(std::string_view key) {
+  const std::int64_t first = read_key_value(key, TypeId::kInt8).get_integer();
+  const bool has_two_parts = !key.empty();
+  const std::int64_t last =
+      has_two_parts ? read_key_value(key, TypeId::kInt8).get_integer() : first;
+  return {.class_id =
+              Value::from_integer(static_cast<std::uint32_t>(has_two_parts ? first : first >> 32)),
+          .object_id = Value::from_integer(static_cast<std::uint32_t>(last)),
+          .object_sub_id = Value::from_integer(has_two_parts ? 2 : 1),
+          .key = Value::from_string(has_two_parts ? fmt::format("{}, {}", first, last)
+                                                  : std::to_string(first))};
+}
+
+// Reads the catalog in advance, so that describing a lock never suspends.
+class LockDescriber {
+ public:
+  explicit LockDescriber(VirtualScan& scan) : settings_(scan.context.format_settings) {
+    for (const TablePtr& table : scan.catalog.list_tables()) {
+      if (table->kind != RelationKind::kTable) continue;
+      // A key holds the values of a row.
+      const bool shows_keys = scan.is_column_used("key") &&
+                              has_any_privilege(scan.context, table->id, kSelectPrivilege);
+      Tree& row_tree = trees_[table->tree_id] = {.relation_id = table->id};
+      if (shows_keys) row_tree.key_columns = {{"row id", TypeId::kInt8, {}}};
+      for (const IndexDefinition& index : table->indexes) {
+        Tree& tree =
+            trees_[index.tree_id] = {.relation_id = index.is_primary ? table->id : index.id};
+        if (shows_keys) tree.key_columns = list_key_columns(*table, index);
+      }
+    }
+  }
+
+  [[nodiscard]] LockColumns describe_lock(const LockRequest& request) const {
+    const std::string_view key = request.target.begin;
+    if (request.space == kAdvisoryLockSpace) return describe_advisory_key(key);
+    if (request.space == kTableLockSpace) {
+      return {.relation = Value::from_integer(to_integer(decode_value<ObjectId>(key)))};
+    }
+    if (request.space == kTransactionLockSpace) {
+      std::int64_t transaction_id = 0;
+      for (const char byte : key) {
+        transaction_id = transaction_id << 8 | static_cast<std::uint8_t>(byte);
+      }
+      return {.transaction_id = Value::from_integer(transaction_id)};
+    }
+    const auto entry = trees_.find(request.space);
+    if (entry == trees_.end()) return {};
+    const Tree& tree = entry->second;
+    LockColumns columns{.relation = Value::from_integer(to_integer(tree.relation_id))};
+    if (!tree.key_columns.empty()) {
+      columns.key =
+          Value::from_string(format_lock_target(request.target, tree.key_columns, settings_));
+    }
+    return columns;
+  }
+
+ private:
+  struct Tree {
+    ObjectId relation_id;
+    std::vector<NamedKeyColumn> key_columns;  // Empty if keys are not shown.
+  };
+
+  static std::vector<NamedKeyColumn> list_key_columns(const TableDefinition& table,
+                                                      const IndexDefinition& index) {
+    std::vector<NamedKeyColumn> columns;
+    columns.reserve(index.keys.size());
+    for (const IndexKey& key : index.keys) {
+      columns.push_back(
+          {key.column_number == 0 ? key.expression : table.get_column(key.column_number).name,
+           key.type_id, get_key_order(key)});
+    }
+    return columns;
+  }
+
+  const FormatSettings& settings_;
+  absl::flat_hash_map<TreeId, Tree> trees_;
+};
+
+// A statement that sets a password has that keyword before it, however the password is quoted.
+std::string redact_statement(std::string_view text) {
+  constexpr std::size_t kMaxSize = 1024;
+  constexpr std::string_view kKeyword = "password";
+  const std::string prefix(truncate_utf8(text, kMaxSize));
+  const std::size_t offset = absl::AsciiStrToLower(prefix).find(kKeyword);
+  return offset == std::string::npos ? prefix
+                                     : prefix.substr(0, offset + kKeyword.size()) + " <hidden>";
+}
+
+struct WaitEvent {
+  Value type;
+  Value name;
+};
+
+WaitEvent get_wait_event(const SessionActivity& activity, const LockState& locks) {
+  const auto make_event = [](std::string_view type, std::string_view name) {
+    return WaitEvent{Value::from_string(type), Value::from_string(name)};
+  };
+  if (const Waiter* waiter = locks.find_waiter(activity.session_id)) {
+    return make_event("Lock", get_lock_type(waiter->request));
+  }
+  switch (activity.wait) {
+    case ActivityWait::kClientRead:
+      return make_event("Client", "ClientRead");
+    case ActivityWait::kClientWrite:
+      return make_event("Client", "ClientWrite");
+    case ActivityWait::kCommit:
+      return make_event("IPC", "SyncRep");
+    case ActivityWait::kNone:
+      break;
+  }
+  return {};
+}
+
+}  // namespace
+
+void generate_pg_lock_waits(VirtualScan& scan) {
+  const LockDescriber describer(scan);
+  DataAccess& access = scan.context.access;
+  const bool shows_blockers = scan.is_column_used("blocking_pids");
+  scan.context.session.visit_sessions([&](const SessionActivity& activity) {
+    const SessionLocks* locks = access.get_lock_state().find_session(activity.session_id);
+    if (locks == nullptr || !locks->waiter) return;
+    const Waiter& waiter = *locks->waiter;
+    // The holder of a turn waits for the transaction that has written the turn's key.
+    const LockRequest request = waiter.request.space == kTransactionLockSpace && locks->turn_request
+                                    ? decode_value<LockRequest>(*locks->turn_request)
+                                    : waiter.request;
+    const LockColumns columns = describer.describe_lock(request);
+    std::vector<Value> blocker_ids;
+    if (shows_blockers) {
+      for (const SessionId id : access.find_blockers(activity.session_id)) {
+        blocker_ids.push_back(Value::from_integer(to_integer(id)));
+      }
+    }
+    scan.emit_row({{"pid", activity.session_id},
+                   {"blocking_pids", Value::from_array(std::move(blocker_ids))},
+                   {"locktype", get_lock_type(request)},
+                   {"relation", columns.relation},
+                   {"key", columns.key},
+                   {"mode", kModeNames[to_integer(request.mode)]},
+                   {"waitstart", make_wait_start(waiter, scan.context.loop)}});
+  });
+}
+
+void generate_pg_locks(VirtualScan& scan) {
+  const LockDescriber describer(scan);
+  const LockState& locks = scan.context.access.get_lock_state();
+  const auto emit_lock = [&](SessionId session_id, const LockRequest& request,
+                             const Waiter* waiter) {
+    const LockColumns columns = describer.describe_lock(request);
+    scan.emit_row(
+        {{"locktype", get_lock_type(request)},
+         {"database",
+          columns.transaction_id.is_null() ? Value::from_integer(kDatabaseOid) : Value()},
+         {"relation", columns.relation},
+         {"transactionid", columns.transaction_id},
+         {"classid", columns.class_id},
+         {"objid", columns.object_id},
+         {"objsubid", columns.object_sub_id},
+         {"pid", session_id},
+         {"mode", kModeNames[to_integer(request.mode)]},
+         {"granted", waiter == nullptr},
+         {"waitstart", waiter == nullptr ? Value() : make_wait_start(*waiter, scan.context.loop)},
+         {"key", columns.key}});
+  };
+  scan.context.session.visit_sessions([&](const SessionActivity& activity) {
+    locks.produce_image(activity.session_id, [&](const LockRecord& record) {
+      if (const auto* grant = std::get_if<GrantRecord>(&record.change)) {
+        emit_lock(record.session_id, grant->request, nullptr);
+      } else {
+        const Waiter* waiter = locks.find_waiter(record.session_id);
+        emit_lock(record.session_id, waiter->request, waiter);
+      }
+    });
+  });
+}
+
+void generate_pg_stat_activity(VirtualScan& scan) {
+  constexpr std::array kStateNames = {"active", "idle", "idle in transaction",
+                                      "idle in transaction (aborted)"};
+  const ExecutionContext& context = scan.context;
+  const bool shows_all_roles = is_administrator(context);
+  context.session.visit_sessions([&](const SessionActivity& activity) {
+    const bool is_visible = shows_all_roles || activity.role_id == context.role_id;
+    const auto show_if_visible = [&](const Value& value) { return is_visible ? value : Value(); };
+    const Value state_change = show_if_visible(make_timestamp(activity.state_change_time));
+    const WaitEvent wait = get_wait_event(activity, context.access.get_lock_state());
+    scan.emit_row(
+        {{"datid", kDatabaseOid},
+         {"datname", context.database_name},
+         {"pid", activity.session_id},
+         {"usesysid", activity.role_id},
+         {"usename", activity.user_name},
+         {"application_name", activity.application_name},
+         {"backend_start", show_if_visible(make_timestamp(activity.start_time))},
+         {"xact_start", activity.transaction_start_time
+                            ? show_if_visible(make_timestamp(*activity.transaction_start_time))
+                            : Value()},
+         {"query_start", state_change},
+         {"state_change", state_change},
+         {"wait_event_type", show_if_visible(wait.type)},
+         {"wait_event", show_if_visible(wait.name)},
+         {"state", show_if_visible(Value::from_string(kStateNames[to_integer(activity.state)]))},
+         {"query",
+          is_visible ? redact_statement(activity.statement_text) : "<insufficient privilege>"},
+         {"backend_type", "client backend"}});
+  });
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/event_loop.h"
+#include "common/ids.h"
+#include "sql/privilege.h"
+
+namespace holdfast::sql {
+
+enum class ActivityState : std::uint8_t { kActive, kIdle, kInTransaction, kInFailedTransaction };
+
+// What a session waits for, apart from locks.
+enum class ActivityWait : std::uint8_t { kNone, kClientRead, kClientWrite, kCommit };
+
+// What pg_stat_activity shows of one session. The views are valid until the task suspends.
+struct SessionActivity {
+  SessionId session_id;
+  RoleId role_id;
+  std::string_view user_name;
+  std::string application_name;
+  ActivityState state;
+  ActivityWait wait;
+  WallTime start_time;
+  std::optional<WallTime> transaction_start_time;
+  // The arrival of the request in progress, or else the end of the last one.
+  WallTime state_change_time;
+  std::string_view statement_text;  // Empty between statements. It may contain a password.
+};
+
+}  // namespace holdfast::sql
