@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <cstdlib>
 
 #include "cli/cluster_layout.h"
 #include "cli/option_values.h"
@@ -27,8 +28,12 @@ CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
   const auto state = std::make_shared<AdminCommand>();
   std::ranges::move(define_options(state->options), std::back_inserter(definitions));
   const auto get_config_path = [state]() -> std::optional<std::filesystem::path> {
-    if (!state->cluster_directory) return state->config_path;
-    return ClusterLayout::open_existing(*state->cluster_directory).get_admin_config_path();
+    if (state->cluster_directory) {
+      return ClusterLayout::open_existing(*state->cluster_directory).get_admin_config_path();
+    }
+    const char* default_path = std::getenv("HOLDFAST_CONFIG");
+    if (state->config_path || default_path == nullptr) return state->config_path;
+    return default_path;
   };
   const auto run_with_options = [state, run_command = std::move(run_command)] {
     // Standard output is for results.
@@ -40,7 +45,9 @@ CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
   CLI::App& command = add_command(parent, name, description, std::move(definitions),
                                   run_with_options, get_config_path);
   CLI::Option* config_option =
-      command.add_option("--config", state->config_path, "TOML file of options. Flags override it")
+      command
+          .add_option("--config", state->config_path,
+                      "TOML file of options (default: $HOLDFAST_CONFIG). Flags override it")
           ->type_name("PATH");
   command
       .add_option("--data-dir", state->cluster_directory,

@@ -69,10 +69,14 @@ template <typename Command>
 void add_server_command(CLI::App& parent, const std::string& name, const std::string& description) {
   const auto command = std::make_shared<Command>();
   const auto config_path = std::make_shared<std::optional<std::string>>();
-  add_command(
-      parent, name, description, define_options(*command), [command] { run_command(*command); },
-      [config_path] { return *config_path; })
-      .add_option("--config", *config_path)
+  const auto is_check = std::make_shared<bool>(false);
+  const auto run_unless_check = [command, is_check] {
+    if (!*is_check) run_command(*command);
+  };
+  CLI::App& server = add_command(parent, name, description, define_options(*command),
+                                 run_unless_check, [config_path] { return *config_path; });
+  server.add_flag("--check", *is_check, "Only check the options and the files that they name");
+  server.add_option("--config", *config_path)
       ->description("TOML file of options; --data-dir is the key data_dir. Flags override it")
       ->type_name("PATH");
 }

@@ -1,10 +1,12 @@
 #include "cli/option_set.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "cli/text_file.h"
@@ -52,6 +54,39 @@ OptionValue read_value(const OptionDefinition& definition, const toml::node& nod
   return value;
 }
 
+// Returns the Levenshtein distance.
+std::size_t count_edits(std::string_view source, std::string_view target) {
+  std::vector<std::size_t> distances(target.size() + 1);
+  std::iota(distances.begin(), distances.end(), 0);
+  for (const char character : source) {
+    std::size_t diagonal = distances[0]++;
+    for (std::size_t index = 1; index < distances.size(); ++index) {
+      const std::size_t substitution = diagonal + (character == target[index - 1] ? 0 : 1);
+      diagonal = distances[index];
+      distances[index] = std::min({substitution, diagonal + 1, distances[index - 1] + 1});
+    }
+  }
+  return distances.back();
+}
+
+// Names the nearest key, or else all of them.
+std::string suggest_keys(const std::vector<OptionDefinition>& definitions,
+                         std::string_view unknown_key) {
+  constexpr std::size_t kMaxComparedSize = 100;
+  const std::string text =
+      absl::AsciiStrToLower(std::string(unknown_key.substr(0, kMaxComparedSize)));
+  const auto keys = definitions | std::views::transform(&OptionDefinition::key);
+  // A longer or shorter form of a key, such as data_directory, counts as one edit.
+  const auto count_edits_to = [&](const std::string& key) {
+    return text.starts_with(key) || key.starts_with(text) ? 1 : count_edits(text, key);
+  };
+  const std::string& nearest_key = *std::ranges::min_element(keys, {}, count_edits_to);
+  if (2 * count_edits_to(nearest_key) < std::max(text.size(), nearest_key.size())) {
+    return fmt::format("did you mean \"{}\"?", nearest_key);
+  }
+  return fmt::format("expected one of: {}", fmt::join(keys, ", "));
+}
+
 ValuesByKey read_config_file(const std::vector<OptionDefinition>& definitions,
                              const std::filesystem::path& path) {
   ValuesByKey values;
@@ -59,9 +94,10 @@ ValuesByKey read_config_file(const std::vector<OptionDefinition>& definitions,
   for (const auto& [key, node] : table) {
     const auto definition = std::ranges::find(definitions, key.str(), &OptionDefinition::key);
     if (definition == definitions.end()) {
-      throw std::runtime_error(fmt::format(
-          "{}:{}: unknown key \"{}\"; expected one of: {}", path.string(), key.source().begin.line,
-          key.str(), fmt::join(definitions | std::views::transform(&OptionDefinition::key), ", ")));
+      const std::string advice = node.is_table() ? "the file has no sections, so remove that line"
+                                                 : suggest_keys(definitions, key.str());
+      throw std::runtime_error(fmt::format("{}:{}: unknown key \"{}\"; {}", path.string(),
+                                           key.source().begin.line, key.str(), advice));
     }
     std::vector<OptionValue>& key_values = values[definition->key];
     if (definition->kind == OptionKind::kList && node.is_array()) {

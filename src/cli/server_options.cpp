@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "cli/option_values.h"
 #include "cli/tls_options.h"
+#include "io/socket_address.h"
 
 namespace holdfast::cli {
 namespace {
@@ -43,6 +46,28 @@ OptionDefinition define_address(const std::string& key, const std::string& descr
   return define_scalar(
       key, "HOST:PORT", description, target,
       [&tls_directory](const std::string& text) { return parse_address(text, tls_directory); });
+}
+
+// A node publishes its addresses in the fleet directory, so other machines must be able to use
+// them. Debian's /etc/hosts often maps a machine's own name to 127.0.1.1.
+OptionDefinition define_node_address(const std::string& key, const std::string& description,
+                                     std::string& target, const NodeOptions& node) {
+  const auto parse_published_address = [&node](const std::string& text) {
+    const auto is_loopback = [](const std::string& address) {
+      return SocketAddress(address).is_loopback();
+    };
+    std::string address = parse_address(text, node.tls_directory);
+    if (SocketAddress(address).is_wildcard() ||
+        (is_loopback(address) && !std::ranges::all_of(node.etcd.endpoints, is_loopback))) {
+      throw std::invalid_argument(
+          fmt::format("other machines cannot connect to {}{}; use this machine's address on their "
+                      "network",
+                      address, address == text ? "" : fmt::format(", to which {} resolves", text)));
+    }
+    return address;
+  };
+  return mark_required(
+      define_scalar(key, "HOST:PORT", description, target, parse_published_address));
 }
 
 OptionDefinition define_duration(const std::string& key, const std::string& description,
@@ -142,13 +167,13 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
           define_path("data_dir", "Data directory; created if missing", node.data_directory)),
       define_tls_directory(CertificateRole::kNode, node.tls_directory, {&node.etcd.tls_directory}),
       define_etcd_tls_directory(node.etcd.tls_directory),
-      mark_required(define_address("client_address", "Listen address for gateways",
-                                   replica.client_address, node.tls_directory)),
-      mark_required(define_address("peer_address", "Listen address for the other nodes",
-                                   replica.peer_address, node.tls_directory)),
-      mark_required(define_address("status_address",
-                                   "Listen address for status, metrics and health",
-                                   node.status_address, node.tls_directory)),
+      define_etcd_endpoints(node.etcd),
+      define_node_address("client_address", "Listen address for gateways", replica.client_address,
+                          node),
+      define_node_address("peer_address", "Listen address for the other nodes",
+                          replica.peer_address, node),
+      define_node_address("status_address", "Listen address for status, metrics and health",
+                          node.status_address, node),
       define_scalar("machine", "TEXT", "This node's machine (default: the host name)", node.machine,
                     std::identity()),
       define_scalar("zone", "TEXT", "The machine's failure zone (default: none)", node.zone,
@@ -158,7 +183,6 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                     parse_boolean),
       define_duration("replacement_delay", "Absence after which the pool replaces a node",
                       node.replacement_delay),
-      define_etcd_endpoints(node.etcd),
       define_cluster_secret(replica.cluster_secret),
       define_name("user", append_default("Database user", node.user), node.user),
       define_secret("password_file", "the user's password", node.password, 1),

@@ -9,20 +9,23 @@
 
 #include "cli/admin_command.h"
 #include "cli/fleet_status.h"
+#include "cli/option_values.h"
 
 namespace holdfast::cli {
 namespace {
 
 constexpr Duration kEtcdTimeout = std::chrono::seconds(2);
 constexpr Duration kWatchInterval = std::chrono::seconds(1);
+constexpr Duration kWaitInterval = std::chrono::milliseconds(200);
 constexpr const char* kClearScreen = "\x1b[H\x1b[2J";
 
 struct StatusFlags {
   bool is_json = false;
   bool is_watching = false;
+  std::optional<Duration> wait_timeout;
 };
 
-std::string fetch_output(FleetClient& fleet, const FleetDirectory& directory, StatusFlags flags) {
+nlohmann::ordered_json fetch_summary(FleetClient& fleet, const FleetDirectory& directory) {
   std::vector<DirectoryNode> nodes;
   nodes.reserve(directory.nodes.size());
   for (const auto& [name, node] : directory.nodes) nodes.push_back(node);
@@ -31,18 +34,52 @@ std::string fetch_output(FleetClient& fleet, const FleetDirectory& directory, St
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     statuses[nodes[index].name] = std::move(documents[index]);
   }
-  const nlohmann::ordered_json summary = summarize_fleet(directory, statuses);
+  return summarize_fleet(directory, statuses);
+}
+
+std::string format_summary(const nlohmann::ordered_json& summary, const StatusFlags& flags) {
   return flags.is_json ? summary.dump(flags.is_watching ? -1 : 2) + '\n'
                        : format_fleet_table(summary);
 }
 
-void print_status(const AdminOptions& options, StatusFlags flags) {
+std::vector<std::string> list_unready_pairs(const nlohmann::ordered_json& summary) {
+  const auto is_ready = [](const nlohmann::ordered_json& node) { return node.at("ready") == true; };
+  std::vector<std::string> names;
+  for (const nlohmann::ordered_json& pair : summary.at("pairs")) {
+    const nlohmann::ordered_json& nodes = pair.at("nodes");
+    if (pair.at("in_sync") != true || !std::all_of(nodes.begin(), nodes.end(), is_ready)) {
+      names.push_back(pair.at("name"));
+    }
+  }
+  return names;
+}
+
+void wait_until_ready(const AdminOptions& options, const StatusFlags& flags) {
+  const auto deadline = std::chrono::steady_clock::now() + *flags.wait_timeout;
+  FleetClient fleet = create_fleet_client(options);
+  while (true) {
+    const nlohmann::ordered_json summary = fetch_summary(fleet, fleet.fetch_directory());
+    const std::vector<std::string> unready_pairs = list_unready_pairs(summary);
+    if (unready_pairs.empty() || std::chrono::steady_clock::now() > deadline) {
+      fmt::print("{}", format_summary(summary, flags));
+      std::fflush(stdout);
+      if (unready_pairs.empty()) return;
+      throw std::runtime_error(fmt::format("these pairs have a node that is not ready after {}: {}",
+                                           format_duration(*flags.wait_timeout),
+                                           fmt::join(unready_pairs, ", ")));
+    }
+    std::this_thread::sleep_for(kWaitInterval);
+  }
+}
+
+void print_status(const AdminOptions& options, const StatusFlags& flags) {
   FleetClient fleet = create_fleet_client(options, kEtcdTimeout);
   FleetDirectory directory = fleet.fetch_directory();
   const bool should_clear = flags.is_watching && !flags.is_json && isatty(STDOUT_FILENO) != 0;
   while (true) {
     const auto start_time = std::chrono::steady_clock::now();
-    fmt::print("{}{}", should_clear ? kClearScreen : "", fetch_output(fleet, directory, flags));
+    fmt::print("{}{}", should_clear ? kClearScreen : "",
+               format_summary(fetch_summary(fleet, directory), flags));
     std::fflush(stdout);
     if (!flags.is_watching) return;
     std::this_thread::sleep_until(start_time + kWatchInterval);
@@ -58,11 +95,21 @@ void print_status(const AdminOptions& options, StatusFlags flags) {
 
 void add_status_command(CLI::App& parent) {
   const auto flags = std::make_shared<StatusFlags>();
+  const OptionDefinition wait_option{
+      .key = "wait",
+      .value_name = "DURATION",
+      .description = "First wait until every node of every pair is ready; fail after this time",
+      .apply_value = [flags](const std::string& text) {
+        flags->wait_timeout = parse_duration(text);
+      }};
   CLI::App& command =
-      add_admin_command(parent, "status", "Show the state of every pair and node", {},
-                        [flags](const AdminOptions& options) { print_status(options, *flags); });
+      add_admin_command(parent, "status", "Show the state of every pair and node", {wait_option},
+                        [flags](const AdminOptions& options) {
+                          (flags->wait_timeout ? wait_until_ready : print_status)(options, *flags);
+                        });
   command.add_flag("--json", flags->is_json, "Print JSON");
-  command.add_flag("--watch", flags->is_watching, "Repeat every second until interrupted");
+  command.add_flag("--watch", flags->is_watching, "Repeat every second until interrupted")
+      ->excludes("--wait");
 }
 
 }  // namespace holdfast::cli

@@ -46,6 +46,11 @@ bool SocketAddress::is_loopback() const {
   return ntohl(native_.ipv4.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
+bool SocketAddress::is_wildcard() const {
+  if (get_family() == AF_INET6) return IN6_IS_ADDR_UNSPECIFIED(&native_.ipv6.sin6_addr);
+  return native_.ipv4.sin_addr.s_addr == htonl(INADDR_ANY);
+}
+
 socklen_t SocketAddress::get_native_size() const {
   return get_family() == AF_INET6 ? sizeof(sockaddr_in6) : sizeof(sockaddr_in);
 }

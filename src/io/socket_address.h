@@ -17,6 +17,7 @@ class SocketAddress {
   [[nodiscard]] const std::string& get_host() const { return host_; }
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
   [[nodiscard]] bool is_loopback() const;
+  [[nodiscard]] bool is_wildcard() const;
 
   [[nodiscard]] int get_family() const { return native_.generic.sa_family; }
   [[nodiscard]] const sockaddr* get_native_address() const { return &native_.generic; }

@@ -82,8 +82,12 @@ TEST_F(OptionsTest, NamesTheLineAndTheFixOfAnError) {
     std::string expected_message;
   };
   const TestCase test_cases[] = {
-      {"data_dir", "data-dir",
-       "node.toml:3: unknown key \"data-dir\"; expected one of: name, data_dir"},
+      {"data_dir", "data-dir", "node.toml:3: unknown key \"data-dir\"; did you mean \"data_dir\"?"},
+      {"data_dir", "DATA_DIRECTORY", "did you mean \"data_dir\"?"},
+      {"data_dir", "colour",
+       "node.toml:3: unknown key \"colour\"; expected one of: name, data_dir"},
+      {"data_dir", "[node]\ndata_dir",
+       "node.toml:3: unknown key \"node\"; the file has no sections"},
       {"\"1.5s\"", "250", "node.toml:10: failure_timeout: \"250\" is not a duration"},
       {"\"1.5s\"", "1.5", "node.toml:10: failure_timeout: wrong type of value"},
       {"\"1.5s\"", "1.5s", "node.toml:10: invalid TOML"},
