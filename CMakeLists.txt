@@ -40,6 +40,7 @@ foreach(directory common io protocol stream storage txn sql session engine repli
                   client fleet node gateway bench cli)
   add_subdirectory(src/${directory})
 endforeach()
+add_subdirectory(packaging)
 
 if(HOLDFAST_BUILD_TESTS)
   enable_testing()
