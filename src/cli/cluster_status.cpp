@@ -109,13 +109,15 @@ PairStatus summarize_pair(std::vector<NodeStatus> nodes) {
 }
 
 ClusterStatus fetch_cluster_status(const ClusterLayout& layout, HttpClient& client) {
-  std::map<std::string, std::future<HttpResult>> results_by_node;
+  std::vector<HttpRequest> requests;
+  std::map<std::string, std::size_t> indexes_by_node;
   for (const ProcessLayout* process : layout.list_processes()) {
     if (process->kind != ProcessKind::kNode || !find_running_pid(*process)) continue;
-    results_by_node[process->name] = client.send_request(
+    indexes_by_node[process->name] = requests.size();
+    requests.push_back(
         {.address = process->get_status_address(), .path = kStatusPath, .timeout = kStatusTimeout});
   }
-  for (const auto& [name, result] : results_by_node) result.wait();
+  const std::vector<HttpResult> results = client.run_requests(std::move(requests));
 
   const FleetDirectory directory = read_directory_cache(layout.get_gateways().front().cache_path)
                                        .value_or(layout.build_initial_directory());
@@ -124,8 +126,8 @@ ClusterStatus fetch_cluster_status(const ClusterLayout& layout, HttpClient& clie
     if (process->kind != ProcessKind::kNode) continue;
     // Looked up again, because the node may have died since it answered.
     NodeStatus node{.pid = find_running_pid(*process), .layout = process};
-    if (node.pid && results_by_node.contains(process->name)) {
-      node.report = parse_report(results_by_node[process->name].get(), *node.pid);
+    if (node.pid && indexes_by_node.contains(process->name)) {
+      node.report = parse_report(results[indexes_by_node[process->name]], *node.pid);
     }
     nodes_by_pair[find_pair_name(node, directory)].push_back(node);
   }

@@ -94,16 +94,16 @@ std::vector<nlohmann::json> FleetClient::fetch_statuses(const std::vector<Direct
   if (!status_client_) {
     status_client_.emplace(load_tls_context(node_tls_directory_, TlsPurpose::kConnectToNode));
   }
-  std::vector<std::future<HttpResult>> results;
-  results.reserve(nodes.size());
+  std::vector<HttpRequest> requests;
+  requests.reserve(nodes.size());
   for (const DirectoryNode& node : nodes) {
-    results.push_back(status_client_->send_request(
-        {.address = node.status_address, .path = kStatusPath, .timeout = kStatusTimeout}));
+    requests.push_back(
+        {.address = node.status_address, .path = kStatusPath, .timeout = kStatusTimeout});
   }
+  const std::vector<HttpResult> results = status_client_->run_requests(std::move(requests));
   std::vector<nlohmann::json> statuses(nodes.size());
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    auto status =
-        nlohmann::json::parse(results[index].get().body, nullptr, /*allow_exceptions=*/false);
+    auto status = nlohmann::json::parse(results[index].body, nullptr, /*allow_exceptions=*/false);
     if (status.is_object() && status["name"] == nodes[index].name) {
       statuses[index] = std::move(status);
     }

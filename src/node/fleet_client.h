@@ -54,8 +54,8 @@ class FleetClient {
   bool write_record(const std::string& pair_name, std::int64_t expected_revision,
                     const Configuration& record);
 
-  // Asks `nodes` concurrently, for at most half a second. Returns their status documents in the
-  // same order, with null for each node that does not answer under its name.
+  // Asks `nodes` concurrently, each for at most half a second. Returns their status documents in
+  // the same order, with null for each node that does not answer under its name.
   std::vector<nlohmann::json> fetch_statuses(const std::vector<DirectoryNode>& nodes);
   // Returns the names of those that answer.
   std::set<std::string> list_live_nodes(const std::vector<DirectoryNode>& nodes);

@@ -122,4 +122,21 @@ std::future<HttpResult> HttpClient::send_request(HttpRequest request) {
   return future;
 }
 
+std::vector<HttpResult> HttpClient::run_requests(std::vector<HttpRequest> requests) {
+  constexpr std::size_t kWindowSize = 16;
+  // Longer than the CPU time of a handshake. It bounds the delay that a silent server adds.
+  constexpr std::chrono::milliseconds kMaxStartInterval{10};
+  std::vector<std::future<HttpResult>> futures;
+  for (HttpRequest& request : requests) {
+    if (futures.size() >= kWindowSize) {
+      futures[futures.size() - kWindowSize].wait_for(kMaxStartInterval);
+    }
+    futures.push_back(send_request(std::move(request)));
+  }
+  std::vector<HttpResult> results;
+  results.reserve(futures.size());
+  for (std::future<HttpResult>& future : futures) results.push_back(future.get());
+  return results;
+}
+
 }  // namespace holdfast

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/event_loop.h"
 #include "io/tls_context.h"
@@ -36,6 +37,9 @@ class HttpClient {
   // idempotent: it is repeated if a kept-alive connection turns out to be closed.
   void send_request(HttpRequest request, std::function<void(HttpResult)> on_result);
   std::future<HttpResult> send_request(HttpRequest request);
+  // Returns the results in the order of `requests`. They overlap, but start gradually, so that a
+  // request's timeout is not spent on the TLS handshakes of all the others.
+  std::vector<HttpResult> run_requests(std::vector<HttpRequest> requests);
 
  private:
   class Implementation;
