@@ -49,8 +49,8 @@ std::uint64_t choose_worker_count(const BenchmarkOptions& options) {
 // Also fills the key cache of `target`, which the workers inherit.
 std::int64_t fetch_service_count(Target& target, Duration timeout) {
   const auto throw_failure = [&](const std::string& cause) {
-    throw std::runtime_error(
-        fmt::format("cannot count the services at {}: {}", target.uri.address, cause));
+    throw std::runtime_error(fmt::format("cannot count the services at {}/{}: {}",
+                                         target.uri.address, target.uri.database, cause));
   };
   SystemEventLoop loop;
   Timer timeout_timer(loop, [&] { throw_failure("no answer before --timeout expired"); });
@@ -127,7 +127,21 @@ void wait_for_sessions(const BenchmarkOptions& options, Workers& workers) {
              std::chrono::duration<double>(get_time() - start_time).count());
 }
 
-void show_progress_until_finished(Workers& workers, TimePoint start_time) {
+TimePoint choose_start_time(const BenchmarkOptions& options) {
+  if (!options.start_unix_time) return get_time() + kStartDelay;
+  const auto delay = std::chrono::duration_cast<Duration>(
+      std::chrono::sys_seconds(seconds(*options.start_unix_time)) -
+      std::chrono::system_clock::now());
+  if (delay < kStartDelay) {
+    throw std::runtime_error(fmt::format(
+        "the sessions were ready {:.1f} s too late for --start-time {}",
+        std::chrono::duration<double>(kStartDelay - delay).count(), *options.start_unix_time));
+  }
+  return get_time() + delay;
+}
+
+void sample_progress_until_finished(const BenchmarkOptions& options, Workers& workers,
+                                    TimePoint start_time, RunResult& result) {
   TimePoint previous_time = start_time;
   std::int64_t previous_count = 0;
   seconds report_offset(1);
@@ -137,59 +151,80 @@ void show_progress_until_finished(Workers& workers, TimePoint start_time) {
     const std::int64_t statement_count = sum_progress(workers, &WorkerProgress::statement_count);
     const std::chrono::duration<double> interval = now - std::exchange(previous_time, now);
     report_offset = std::chrono::floor<seconds>(now - start_time);
+    const std::int64_t open_transaction_count =
+        sum_progress(workers, &WorkerProgress::open_transaction_count);
+    const std::int64_t locked_row_count = sum_progress(workers, &WorkerProgress::locked_row_count);
+    if (report_offset >= options.warmup && report_offset < options.warmup + options.duration) {
+      result.open_transaction_counts.push_back(open_transaction_count);
+      result.locked_row_counts.push_back(locked_row_count);
+    }
     fmt::print(
         stderr,
         "{} s: {:.0f} statements/s, {} open transactions, {} locked rows, {} failures so far\n",
         report_offset.count(),
         static_cast<double>(statement_count - previous_count) / interval.count(),
-        sum_progress(workers, &WorkerProgress::open_transaction_count),
-        sum_progress(workers, &WorkerProgress::locked_row_count),
+        open_transaction_count, locked_row_count,
         sum_progress(workers, &WorkerProgress::failure_count));
     previous_count = statement_count;
     ++report_offset;
   }
 }
 
-Statistics run_workers(const BenchmarkOptions& options) {
+RunResult run_workers(const BenchmarkOptions& options) {
+  const auto plan =
+      plan_load(options.databases, options.session_count, choose_worker_count(options));
   ConnectionUri uri = options.uri;
   if (const char* password = std::getenv("PGPASSWORD"); password != nullptr && !uri.password)
     uri.password = password;
-  Target target(uri);
-  const std::uint64_t worker_count = choose_worker_count(options);
-  const std::int64_t service_count = fetch_service_count(target, options.timeout);
+  std::deque<Target> targets;
+  for (const WeightedDatabase& database : options.databases) {
+    uri.database = database.name;
+    Target& target = targets.emplace_back(uri);
+    target.service_count = fetch_service_count(target, options.timeout);
+  }
   Workers workers;
-  for (std::uint64_t index = 0; index < worker_count; ++index) {
-    workers.emplace_back([&](WorkerProgress& progress) {
-      return run_worker(options, {index, worker_count, service_count}, target, progress);
-    });
+  for (const std::vector<SessionGroup>& groups : plan) {
+    workers.emplace_back(
+        [&](WorkerProgress& progress) { return run_worker(options, groups, targets, progress); });
   }
   wait_for_sessions(options, workers);
-  const TimePoint start_time = get_time() + kStartDelay;
+  const TimePoint start_time = choose_start_time(options);
   for (const WorkerProcess& worker : workers) worker.get_progress().start_time = start_time;
-  show_progress_until_finished(workers, start_time);
-  Statistics statistics;
-  for (WorkerProcess& worker : workers) statistics.add_statistics(*worker.poll_statistics());
-  return statistics;
+  RunResult result{.statistics = std::vector<Statistics>(targets.size())};
+  sample_progress_until_finished(options, workers, start_time, result);
+  for (WorkerProcess& worker : workers) {
+    for (std::size_t index = 0; index < targets.size(); ++index)
+      result.statistics[index].add_statistics((*worker.poll_statistics())[index]);
+  }
+  return result;
+}
+
+// Does nothing if `path` is empty.
+void write_output_file(const std::filesystem::path& path,
+                       const std::function<void(std::ostream&)>& write_content) {
+  if (path.empty()) return;
+  std::ofstream output(path);
+  write_content(output);
+  if (!output.flush()) throw_system_error("cannot write " + path.string());
 }
 
 }  // namespace
 
-void run_benchmark(const BenchmarkOptions& options) {
-  std::ofstream timeline;
-  const auto check_timeline = [&] {
-    if (!timeline.flush()) throw_system_error("cannot write " + options.timeline_path.string());
-  };
-  if (!options.timeline_path.empty()) {
-    timeline.open(options.timeline_path);
-    check_timeline();
-  }
-  const Statistics statistics = run_workers(options);
+void run_benchmark(BenchmarkOptions options) {
+  if (options.databases.empty()) options.databases.push_back({options.uri.database});
+  // An invalid path fails before the run.
+  for (const auto& path : {options.timeline_path, options.result_path})
+    write_output_file(path, [](std::ostream&) {});
+  const RunResult result = run_workers(options);
+  Statistics statistics;
+  for (const Statistics& database_statistics : result.statistics)
+    statistics.add_statistics(database_statistics);
   fmt::print("{}", format_report(options, statistics));
   std::fflush(stdout);
-  if (timeline.is_open()) {
-    write_timeline(timeline, statistics);
-    check_timeline();
-  }
+  write_output_file(options.timeline_path,
+                    [&](std::ostream& output) { write_timeline(output, statistics); });
+  write_output_file(options.result_path,
+                    [&](std::ostream& output) { write_result(output, options, result); });
   const std::uint64_t error_count = statistics.get_failures(FailureKind::kError).count;
   const std::uint64_t wrong_answer_count = statistics.get_failures(FailureKind::kWrongAnswer).count;
   if (error_count + wrong_answer_count > 0) {

@@ -2,10 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
+#include <nlohmann/json.hpp>
 
 namespace holdfast::bench {
 namespace {
+
+constexpr std::array<std::string_view, kFailureKindCount> kFailureNames{"aborts", "refusals",
+                                                                        "errors", "wrong answers"};
 
 double to_milliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
@@ -26,19 +31,74 @@ std::string format_latency_table(const Statistics& statistics) {
   std::string table = fmt::format("{:<24}{:>11}{:>10}{:>10}{:>10}{:>10}{:>10}\n", "latency, ms",
                                   "count", "p50", "p90", "p99", "p99.9", "max");
   constexpr auto kLockWaitIndex = static_cast<std::size_t>(StatementKind::kFetchFirst);
-  LatencyHistogram total;
   for (std::size_t index = 0; index < kStatementKindCount; ++index) {
     if (index == kLockWaitIndex) continue;
     table += format_latency_line(get_definition(static_cast<StatementKind>(index)).name,
                                  statistics.latencies[index]);
-    total.add_histogram(statistics.latencies[index]);
   }
-  return table + format_latency_line("all of the above", total) +
+  return table + format_latency_line("all of the above", statistics.sum_latencies()) +
          format_latency_line("first fetch (lock waits)", statistics.latencies[kLockWaitIndex]) +
          format_latency_line("send delay", statistics.send_delays);
 }
 
+// Returns [upper bound in microseconds, sample count] for each bucket that has samples.
+nlohmann::json convert_histogram(const LatencyHistogram& histogram) {
+  auto buckets = nlohmann::json::array();
+  for (std::size_t index = 0; index < histogram.bucket_counts.size(); ++index) {
+    if (const std::uint64_t count = histogram.bucket_counts[index]; count > 0)
+      buckets.push_back({LatencyHistogram::get_bucket_maximum(index).count(), count});
+  }
+  return buckets;
+}
+
+std::vector<double> list_max_latencies_ms_by_second(const Statistics& statistics) {
+  constexpr std::size_t kEntriesPerSecond = std::chrono::seconds(1) / kTimelineInterval;
+  std::vector<double> latencies;
+  for (std::size_t index = 0; index < statistics.timeline.size(); ++index) {
+    if (index % kEntriesPerSecond == 0) latencies.push_back(0);
+    latencies.back() =
+        std::max(latencies.back(), to_milliseconds(statistics.timeline[index].max_latency));
+  }
+  return latencies;
+}
+
+nlohmann::json convert_statistics(const Statistics& statistics) {
+  nlohmann::json failures;
+  for (std::size_t index = 0; index < kFailureKindCount; ++index) {
+    failures[std::string(kFailureNames[index])] = {{"count", statistics.failures[index].count},
+                                                   {"example", statistics.failures[index].example}};
+  }
+  auto bookings = nlohmann::json::array();
+  for (const Booking& booking : statistics.acknowledged_bookings)
+    bookings.push_back({booking.booking_id, booking.customer_id});
+  const Stall& stall = statistics.longest_stall;
+  return {{"statement_count", statistics.statement_count},
+          {"commit_count", statistics.commit_count},
+          {"unstarted_transaction_count", statistics.unstarted_transaction_count},
+          {"failures", failures},
+          {"latencies", convert_histogram(statistics.sum_latencies())},
+          {"send_delays", convert_histogram(statistics.send_delays)},
+          {"longest_stall",
+           {{"latency_ms", to_milliseconds(stall.latency)},
+            {"due_s", to_seconds(stall.due_offset)},
+            {"statement", get_definition(stall.statement).name}}},
+          {"max_latencies_ms", list_max_latencies_ms_by_second(statistics)},
+          {"acknowledged_bookings", bookings}};
+}
+
 }  // namespace
+
+void write_result(std::ostream& output, const BenchmarkOptions& options, const RunResult& result) {
+  nlohmann::json databases;
+  for (std::size_t index = 0; index < options.databases.size(); ++index)
+    databases[options.databases[index].name] = convert_statistics(result.statistics[index]);
+  const nlohmann::json document{{"duration_s", to_seconds(options.duration)},
+                                {"open_transaction_counts", result.open_transaction_counts},
+                                {"locked_row_counts", result.locked_row_counts},
+                                {"databases", databases}};
+  // The example of a failure may quote bytes from the server that are not UTF-8.
+  output << document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) << '\n';
+}
 
 std::string format_report(const BenchmarkOptions& options, const Statistics& statistics) {
   const double seconds = to_seconds(options.duration);
@@ -55,8 +115,6 @@ std::string format_report(const BenchmarkOptions& options, const Statistics& sta
                           to_seconds(stall.due_offset));
   }
 
-  constexpr std::array<std::string_view, kFailureKindCount> kFailureNames{
-      "aborts", "refusals", "errors", "wrong answers"};
   report += fmt::format("whole run: {} commits", statistics.commit_count);
   std::string examples;
   for (std::size_t index = 0; index < kFailureKindCount; ++index) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
@@ -13,13 +14,14 @@
 
 namespace holdfast::bench {
 
-// What all connections of a process share.
+// What all connections of a process to one database share.
 struct Target {
   explicit Target(const ConnectionUri& target_uri)
       : uri(target_uri), key_cache(target_uri.password.value_or("")) {}
 
   ConnectionUri uri;
   scram::ClientKeyCache key_cache;
+  std::int64_t service_count = 0;
 };
 
 // A PostgreSQL protocol connection that logs in with SCRAM-SHA-256 or without authentication.

@@ -14,11 +14,6 @@ std::size_t get_bucket_index(std::uint64_t value) {
   return (static_cast<std::size_t>(shift) << kPrecisionBits) + (value >> shift);
 }
 
-Duration get_bucket_maximum(std::size_t index) {
-  const std::size_t shift = std::max<std::size_t>(index >> kPrecisionBits, 1) - 1;
-  return Duration(((index - (shift << kPrecisionBits) + 1) << shift) - 1);
-}
-
 template <typename Element>
 Element& get_or_append(std::vector<Element>& elements, std::size_t index) {
   if (index >= elements.size()) elements.resize(index + 1);
@@ -31,6 +26,11 @@ void LatencyHistogram::add_sample(Duration latency) {
   ++get_or_append(bucket_counts, get_bucket_index(latency.count()));
   ++sample_count;
   maximum = std::max(maximum, latency);
+}
+
+Duration LatencyHistogram::get_bucket_maximum(std::size_t index) {
+  const std::size_t shift = std::max<std::size_t>(index >> kPrecisionBits, 1) - 1;
+  return Duration(((index - (shift << kPrecisionBits) + 1) << shift) - 1);
 }
 
 void LatencyHistogram::add_histogram(const LatencyHistogram& other) {
@@ -50,6 +50,15 @@ Duration LatencyHistogram::compute_quantile(double fraction) const {
     if (cumulative_count >= rank) return std::min(get_bucket_maximum(index), maximum);
   }
   return maximum;
+}
+
+LatencyHistogram Statistics::sum_latencies() const {
+  LatencyHistogram total;
+  for (std::size_t index = 0; index < kStatementKindCount; ++index) {
+    if (static_cast<StatementKind>(index) != StatementKind::kFetchFirst)
+      total.add_histogram(latencies[index]);
+  }
+  return total;
 }
 
 void Statistics::add_failures(FailureKind kind, const Failures& added_failures) {
@@ -77,6 +86,8 @@ void Statistics::add_statistics(const Statistics& other) {
   statement_count += other.statement_count;
   commit_count += other.commit_count;
   unstarted_transaction_count += other.unstarted_transaction_count;
+  acknowledged_bookings.insert(acknowledged_bookings.end(), other.acknowledged_bookings.begin(),
+                               other.acknowledged_bookings.end());
   for (std::size_t index = 0; index < kFailureKindCount; ++index) {
     add_failures(static_cast<FailureKind>(index), other.failures[index]);
   }

@@ -19,6 +19,7 @@ struct LatencyHistogram {
 
   // Precondition: `latency` is not negative.
   void add_sample(Duration latency);
+  static Duration get_bucket_maximum(std::size_t index);
   void add_histogram(const LatencyHistogram& other);
   // Returns an upper bound on the lowest `fraction` of the samples, or 0 if there are none.
   [[nodiscard]] Duration compute_quantile(double fraction) const;
@@ -53,6 +54,11 @@ struct Stall {
   StatementKind statement = StatementKind::kBegin;
 };
 
+struct Booking {
+  std::int64_t booking_id = 0;
+  std::int64_t customer_id = 0;
+};
+
 struct Statistics {
   // Of the statements that were due in the measurement period, including those that failed.
   std::vector<LatencyHistogram> latencies = std::vector<LatencyHistogram>(kStatementKindCount);
@@ -68,10 +74,13 @@ struct Statistics {
   std::vector<TimelineEntry> timeline;
   // Of the statements that were answered in each second, without kFetchFirst.
   std::vector<LatencyHistogram> latencies_by_second;
+  std::vector<Booking> acknowledged_bookings;  // Recorded only for --result.
 
   [[nodiscard]] const Failures& get_failures(FailureKind kind) const {
     return failures[static_cast<std::size_t>(kind)];
   }
+  // Returns the latencies of all statements except kFetchFirst.
+  [[nodiscard]] LatencyHistogram sum_latencies() const;
   void add_failures(FailureKind kind, const Failures& added_failures);
   TimelineEntry& get_timeline_entry(Duration offset);
   void add_timeline_latency(Duration offset, Duration latency);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <functional>
 #include <stdexcept>
 
 #include "bench/answer_checker.h"
@@ -56,35 +57,36 @@ std::uint64_t derive_seed(std::uint64_t seed, std::uint64_t stream_index) {
   return std::mt19937_64(sequence)();
 }
 
-class Worker {
+// Drives one SessionGroup. Calls `on_finished` once, when its last transaction has ended.
+class GroupDriver {
  public:
-  Worker(const BenchmarkOptions& options, const WorkerAssignment& assignment, Target& target,
-         WorkerProgress& progress)
-      : options_(options),
-        assignment_(assignment),
+  GroupDriver(SystemEventLoop& loop, const BenchmarkOptions& options, const SessionGroup& group,
+              Target& target, WorkerProgress& progress, Statistics& statistics,
+              std::function<void()> on_finished)
+      : loop_(loop),
+        options_(options),
+        group_(group),
         target_(target),
         progress_(progress),
-        session_count_(
-            (options.session_count + assignment.worker_count - 1 - assignment.worker_index) /
-            assignment.worker_count),
-        generator_(assignment.service_count,
-                   derive_seed(options.seed, 2 * assignment.worker_index)),
+        statistics_(statistics),
+        on_finished_(std::move(on_finished)),
+        generator_(target.service_count, derive_seed(options.seed, 2 * group.group_index)),
         encoder_(options.protocol, options.isolation),
-        checker_(assignment.service_count) {}
-
-  Statistics run_load() {
-    while (sessions_.size() < std::min(session_count_, kMaxConcurrentLogins)) open_session();
+        checker_(target.service_count) {
+    while (sessions_.size() < std::min(group_.session_count, kMaxConcurrentLogins)) open_session();
     wait_for_start();
-    loop_.run_until_stopped();
-    if (schedule_)
-      statistics_.unstarted_transaction_count = schedule_->count_arrivals_before(end_time_);
-    return std::move(statistics_);
   }
 
  private:
+  void finish_load() {
+    if (!on_finished_) return;
+    if (schedule_)
+      statistics_.unstarted_transaction_count += schedule_->count_arrivals_before(end_time_);
+    std::exchange(on_finished_, nullptr)();
+  }
+
   void open_session() {
-    const std::uint64_t session_index =
-        sessions_.size() * assignment_.worker_count + assignment_.worker_index;
+    const std::uint64_t session_index = group_.first_session_index + sessions_.size();
     const SocketAddress address(target_.uri.address);
     std::string source_host;
     if (options_.session_count > kSessionsPerSourceHost && address.is_loopback() &&
@@ -111,11 +113,11 @@ class Worker {
     end_time_ = measurement_time_ + options_.duration;
     if (options_.statements_per_second) {
       const double share =
-          static_cast<double>(session_count_) / static_cast<double>(options_.session_count);
+          static_cast<double>(group_.session_count) / static_cast<double>(options_.session_count);
       schedule_.emplace(
           start_time_,
           share * static_cast<double>(*options_.statements_per_second) / kStatementsPerTransaction,
-          derive_seed(options_.seed, 2 * assignment_.worker_index + 1));
+          derive_seed(options_.seed, 2 * group_.group_index + 1));
     }
     timeout_timer_.start_at(end_time_ + 3 * options_.think_time + options_.timeout);
     send_timer_.start_by(start_time_);
@@ -153,7 +155,7 @@ class Worker {
     session.state = SessionState::kIdle;
     idle_sessions_.push_back(&session);
     ++progress_.ready_session_count;
-    if (sessions_.size() < session_count_) open_session();
+    if (sessions_.size() < group_.session_count) open_session();
   }
 
   void handle_loss(Session& session, const std::string& cause) {
@@ -225,7 +227,7 @@ class Worker {
     progress_.locked_row_count -= std::exchange(session.locked_row_count, 0);
   }
 
-  // Sends what is due at `now`, and sets the timer or stops the loop.
+  // Sends what is due at `now`, and sets the timer or finishes the load.
   void send_due_statements(TimePoint now) {
     if (now < start_time_) return;
     while (!thinking_sessions_.empty() && thinking_sessions_.front()->due_time <= now) {
@@ -251,8 +253,8 @@ class Worker {
     }
 
     if (busy_session_count_ > 0) return;
-    if (now >= end_time_ || lost_session_count_ == session_count_) {
-      loop_.request_stop();
+    if (now >= end_time_ || lost_session_count_ == group_.session_count) {
+      finish_load();
     } else {
       send_timer_.start_by(end_time_);
     }
@@ -295,6 +297,8 @@ class Worker {
     if (kind == kCommit) {
       ++entry.commit_count;
       ++statistics_.commit_count;
+      if (const Variables& booking = session.transaction.variables; !options_.result_path.empty())
+        statistics_.acknowledged_bookings.push_back({booking.booking_id, booking.customer_id});
     }
   }
 
@@ -308,7 +312,7 @@ class Worker {
       session.state = SessionState::kLost;
       session.connection.reset();
     }
-    loop_.request_stop();
+    finish_load();
   }
 
   [[nodiscard]] bool is_measured(TimePoint time) const {
@@ -321,22 +325,22 @@ class Worker {
     return session;
   }
 
+  SystemEventLoop& loop_;
   const BenchmarkOptions& options_;
-  WorkerAssignment assignment_;
+  SessionGroup group_;
   Target& target_;
   WorkerProgress& progress_;
-  std::size_t session_count_;
+  Statistics& statistics_;
+  std::function<void()> on_finished_;  // Empty after the call.
   TransactionGenerator generator_;
   RequestEncoder encoder_;
   AnswerChecker checker_;
-  Statistics statistics_;
 
   TimePoint start_time_;  // Zero until the parent has set it.
   TimePoint measurement_time_;
   TimePoint end_time_;
   std::optional<ArrivalSchedule> schedule_;  // Absent at saturation.
 
-  SystemEventLoop loop_{options_.polling_mode};
   Timer start_poll_timer_{loop_, [this] { wait_for_start(); }};
   Timer timeout_timer_{loop_, [this] { abandon_transactions(); }};
   PreciseTimer send_timer_{loop_, [this] { send_due_statements(loop_.get_time()); }};
@@ -352,9 +356,21 @@ class Worker {
 
 }  // namespace
 
-Statistics run_worker(const BenchmarkOptions& options, const WorkerAssignment& assignment,
-                      Target& target, WorkerProgress& progress) {
-  return Worker(options, assignment, target, progress).run_load();
+std::vector<Statistics> run_worker(const BenchmarkOptions& options,
+                                   std::span<const SessionGroup> groups,
+                                   std::deque<Target>& targets, WorkerProgress& progress) {
+  std::vector<Statistics> statistics(targets.size());
+  SystemEventLoop loop(options.polling_mode);
+  std::size_t running_count = groups.size();
+  std::deque<GroupDriver> drivers;
+  for (const SessionGroup& group : groups) {
+    drivers.emplace_back(loop, options, group, targets[group.database_index], progress,
+                         statistics[group.database_index], [&] {
+                           if (--running_count == 0) loop.request_stop();
+                         });
+  }
+  loop.run_until_stopped();
+  return statistics;
 }
 
 }  // namespace holdfast::bench

@@ -2,8 +2,12 @@
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
+#include <span>
+#include <vector>
 
 #include "bench/benchmark_options.h"
+#include "bench/load_plan.h"
 #include "bench/server_connection.h"
 #include "bench/statistics.h"
 
@@ -21,15 +25,11 @@ struct alignas(64) WorkerProgress {
   std::atomic<std::int64_t> locked_row_count;  // Rows that open transactions have fetched.
 };
 
-struct WorkerAssignment {
-  std::uint64_t worker_index;
-  std::uint64_t worker_count;
-  std::int64_t service_count;
-};
-
-// Opens this worker's share of the sessions, waits for `progress.start_time`, and runs its share of
-// the load. Throws std::runtime_error if a session fails before the start.
-Statistics run_worker(const BenchmarkOptions& options, const WorkerAssignment& assignment,
-                      Target& target, WorkerProgress& progress);
+// Opens the sessions of `groups`, waits for `progress.start_time`, and runs their load on one event
+// loop. Returns the statistics of each of `targets`. Throws std::runtime_error if a session fails
+// before the start.
+std::vector<Statistics> run_worker(const BenchmarkOptions& options,
+                                   std::span<const SessionGroup> groups,
+                                   std::deque<Target>& targets, WorkerProgress& progress);
 
 }  // namespace holdfast::bench

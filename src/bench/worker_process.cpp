@@ -17,7 +17,7 @@ namespace holdfast::bench {
 namespace {
 
 // The string is an error message.
-using WorkerResult = std::variant<Statistics, std::string>;
+using WorkerResult = std::variant<std::vector<Statistics>, std::string>;
 
 std::shared_ptr<WorkerProgress> allocate_shared_progress() {
   void* memory = mmap(nullptr, sizeof(WorkerProgress), PROT_READ | PROT_WRITE,
@@ -27,8 +27,9 @@ std::shared_ptr<WorkerProgress> allocate_shared_progress() {
           [](WorkerProgress* progress) { munmap(progress, sizeof(WorkerProgress)); }};
 }
 
-[[noreturn]] void run_child_process(const std::function<Statistics()>& compute_statistics,
-                                    const FileDescriptor& result_pipe) {
+[[noreturn]] void run_child_process(
+    const std::function<std::vector<Statistics>()>& compute_statistics,
+    const FileDescriptor& result_pipe) {
   WorkerResult result;
   try {
     result = compute_statistics();
@@ -58,7 +59,8 @@ std::string read_until_end(const FileDescriptor& descriptor) {
 
 }  // namespace
 
-WorkerProcess::WorkerProcess(const std::function<Statistics(WorkerProgress&)>& run_child)
+WorkerProcess::WorkerProcess(
+    const std::function<std::vector<Statistics>(WorkerProgress&)>& run_child)
     : progress_(allocate_shared_progress()) {
   std::array<int, 2> pipe_ends{};
   if (pipe(pipe_ends.data()) != 0) throw_system_error("cannot create a pipe");
@@ -77,7 +79,7 @@ WorkerProcess::~WorkerProcess() {
   waitpid(pid_, nullptr, 0);
 }
 
-const Statistics* WorkerProcess::poll_statistics() {
+const std::vector<Statistics>* WorkerProcess::poll_statistics() {
   if (statistics_) return &*statistics_;
   pollfd request{.fd = result_pipe_.get_value(), .events = POLLIN};
   if (poll(&request, 1, 0) <= 0) return nullptr;
@@ -86,7 +88,7 @@ const Statistics* WorkerProcess::poll_statistics() {
     throw std::runtime_error(fmt::format("worker process {} exited without a result", pid_));
   auto result = decode_value<WorkerResult>(bytes);
   if (const auto* message = std::get_if<std::string>(&result)) throw std::runtime_error(*message);
-  return &statistics_.emplace(std::get<Statistics>(std::move(result)));
+  return &statistics_.emplace(std::get<std::vector<Statistics>>(std::move(result)));
 }
 
 }  // namespace holdfast::bench

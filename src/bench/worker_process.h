@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "bench/worker.h"
 #include "io/file_descriptor.h"
@@ -15,20 +16,20 @@ namespace holdfast::bench {
 // destruction and when its parent dies. The parent must have only one thread.
 class WorkerProcess {
  public:
-  explicit WorkerProcess(const std::function<Statistics(WorkerProgress&)>& run_child);
+  explicit WorkerProcess(const std::function<std::vector<Statistics>(WorkerProgress&)>& run_child);
   WorkerProcess(const WorkerProcess&) = delete;
   WorkerProcess& operator=(const WorkerProcess&) = delete;
   ~WorkerProcess();
 
   [[nodiscard]] WorkerProgress& get_progress() const { return *progress_; }
   // Returns null while the worker is running. Throws std::runtime_error if it has failed.
-  const Statistics* poll_statistics();
+  const std::vector<Statistics>* poll_statistics();
 
  private:
   std::shared_ptr<WorkerProgress> progress_;
   FileDescriptor result_pipe_;
   pid_t pid_ = 0;
-  std::optional<Statistics> statistics_;
+  std::optional<std::vector<Statistics>> statistics_;
 };
 
 }  // namespace holdfast::bench

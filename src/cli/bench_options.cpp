@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <limits>
 
 #include "cli/option_values.h"
@@ -13,6 +14,19 @@ namespace {
 constexpr std::uint64_t kMaxSessionCount = 1'000'000;
 constexpr std::uint64_t kMaxWorkerCount = 256;
 constexpr std::uint64_t kMaxRate = 100'000'000;
+constexpr std::uint64_t kMaxWeight = 1'000'000;
+constexpr std::uint64_t kMaxUnixTime = 9'000'000'000;
+
+// Parses NAME or NAME=WEIGHT.
+void add_database(std::vector<bench::WeightedDatabase>& databases, const std::string& text) {
+  const std::size_t separator_index = text.find('=');
+  bench::WeightedDatabase database{.name = text.substr(0, separator_index)};
+  if (separator_index != std::string::npos)
+    database.weight = parse_integer(text.substr(separator_index + 1), 1, kMaxWeight);
+  if (std::ranges::count(databases, database.name, &bench::WeightedDatabase::name) > 0)
+    throw std::invalid_argument(fmt::format("database \"{}\" is repeated", database.name));
+  databases.push_back(std::move(database));
+}
 
 template <typename Integer>
 OptionDefinition define_integer(const std::string& key, const std::string& description,
@@ -66,6 +80,12 @@ std::vector<OptionDefinition> define_options(bench::BenchmarkOptions& options) {
            [&options](const std::string& text) {
              options.uri = bench::parse_connection_uri(text);
            }},
+      {.key = "databases",
+       .value_name = "NAME[=WEIGHT]",
+       .description = "Divide the sessions and the rate among these databases (default: the URI's)",
+       .kind = OptionKind::kList,
+       .apply_value =
+           [&options](const std::string& text) { add_database(options.databases, text); }},
       define_integer("sessions", fmt::format("Connections (default: {})", options.session_count),
                      options.session_count, 1, kMaxSessionCount),
       define_integer("workers",
@@ -73,6 +93,8 @@ std::vector<OptionDefinition> define_options(bench::BenchmarkOptions& options) {
                      options.worker_count, 1, kMaxWorkerCount),
       define_integer("rate", "Offered statements per second (default: saturation)",
                      options.statements_per_second, 1, kMaxRate),
+      define_integer("start_time", "Unix time in seconds (default: when the sessions are ready)",
+                     options.start_unix_time, 0, kMaxUnixTime),
       define_duration("warmup", "Load before the measurement", options.warmup),
       define_duration("duration", "Length of the measurement", options.duration),
       define_duration("think_time", "Each of the three pauses of a booking", options.think_time),
@@ -92,6 +114,10 @@ std::vector<OptionDefinition> define_options(bench::BenchmarkOptions& options) {
        .value_name = "PATH",
        .description = "Write a CSV file with one line for each 10 ms",
        .apply_value = [&options](const std::string& text) { options.timeline_path = text; }},
+      {.key = "result",
+       .value_name = "PATH",
+       .description = "Write a JSON file with the histograms and bookings of each database",
+       .apply_value = [&options](const std::string& text) { options.result_path = text; }},
   };
 }
 

@@ -34,7 +34,7 @@ class AnswerCheckerTest : public testing::Test {
       const std::vector<std::string> columns = absl::StrSplit(row, ',');
       std::string message;
       postgres::DataRowBuilder::Buffer buffer;
-postgres::DataRowBuilder builder(message, buffer, columns.size());
+      postgres::DataRowBuilder builder(message, buffer, columns.size());
       for (const std::string& column : columns)
         builder.append_field([&](std::string& field) { field += column; });
       builder.finish();
