@@ -14,7 +14,7 @@ from pathlib import Path
 from networked_cluster import GATEWAYS, run_networked_cluster
 
 from holdfast_tools.benchmark_cluster import run_benchmark, start_cluster
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, Cluster
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster
 from holdfast_tools.peak_faults import (
     FAULT_KINDS,
     FaultInjector,
@@ -24,12 +24,13 @@ from holdfast_tools.peak_faults import (
     measure_disk_bandwidth,
     measure_link_bandwidth,
 )
+from holdfast_tools.workload import (
+    LOADED_BOOKINGS_PER_SERVICE,
+    PEAK_STATEMENTS_PER_SECOND,
+    PEAK_THINK_MS,
+    WORKLOAD_DIRECTORY,
+)
 
-WORKLOAD_DIRECTORY = REPOSITORY_ROOT / "bench/workload"
-PEAK_STATEMENTS_PER_SECOND = 60_000
-# 4,000 bookings/s hold 100, 200 and 250 rows for one think time each: 3 million rows in total.
-PEAK_THINK_MS = 1364
-LOADED_BOOKINGS_PER_SERVICE = 400
 MIN_SECONDS_PER_FAULT = 8
 PROGRESS_PATTERN = re.compile(r"(\d+) s: .* (\d+) open transactions, (\d+) locked rows")
 

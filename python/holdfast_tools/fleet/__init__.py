@@ -1,0 +1,1 @@
+"""The commands of bench/fleet, which measures a fleet on separate machines."""
