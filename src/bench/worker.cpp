@@ -210,9 +210,9 @@ class GroupDriver {
         kind == kInsertTicket && options_.booking_end == BookingEnd::kRollback;
     transaction.statement =
         is_rollback_next ? kRollback : static_cast<StatementKind>(static_cast<int>(kind) + 1);
-    // After the end, think times would only prolong the lock queues.
+    // Once no arrival can start any more, think times would only prolong the lock queues.
     if (get_definition(kind).is_followed_by_think_time && options_.think_time > Duration::zero() &&
-        now < end_time_) {
+        now < end_time_ + kLateStartLimit) {
       session.state = SessionState::kThinking;
       session.due_time = now + options_.think_time;
       thinking_sessions_.push_back(&session);
