@@ -54,7 +54,7 @@ def create_parser() -> argparse.ArgumentParser:
     add_flag("fault", "--time", type=float, required=True, help="Unix time")
     add_flag("fault", "--pause-s", type=float, help="pause for this long instead of killing")
     add_flag(remote, "--pairs", type=int, default=64, help="the pairs are pair1 to pairN")
-    add_flag("load", "--services", type=int, default=3600, help="of each pair")
+    add_flag("load", "--services", type=int, default=7200, help="of each pair")
     add_flag("run", "--result", type=Path, required=True, help="JSON file for the report")
     add_flag("run", "--machines", type=int, default=1, help="machines that share the load")
     add_flag("run", "--sessions", type=int, default=40_000, help="of the whole fleet")
