@@ -94,6 +94,22 @@ commit f3b4fe1 removes it. Latency is in the table above: no gain. At saturation
 It frees about a tenth of the engine thread for one more core on each node. It also breaks the rule that
 a timeout never precedes input that arrived during a pause. So it was removed. Parsing stays on the engine thread, and no variant moved it.
 
+## A thread for `send` alone
+
+At 40,000 sessions the kernel was 17 to 27% of the engine thread, and `send` more than two thirds of
+that, because loopback delivery and the receiver's wake-up run inside the call. `SendThread` takes only
+these calls, so input and timers stay on one thread and the rule above holds. The loop delegates a call
+only while it has other work due and the thread is polling, and takes the call back if it needs the
+socket first. A descheduled thread therefore costs little, and an idle node has no polling thread.
+
+| 2,000 services in tmpfs, one binary, alternating | engine thread only | with `SendThread` |
+|---|---|---|
+| Saturation with 256 sessions, thousand statements/s | 70.8, 65.6, 66.2 | 82.6, 72.9, 78.7 |
+| p50 at 35,000/s with 1,000 sessions, µs | 313, 293, 391 | 214, 215, 203 |
+| p99, the same | 1447, 947, 1479 | 819, 1063, 595 |
+
+It costs one more busy core on a loaded primary, and is off together with polling.
+
 ## Gateway threads
 
 pgbench with `SELECT 1` and 128 clients, one gateway; latency is that of the booking mix at 10,000/s.

@@ -76,6 +76,8 @@ class SystemEventLoop final : public EventLoop {
   // Runs `callback` on the loop's thread.
   void post_callback(std::function<void()> callback);
   [[nodiscard]] PollingMode get_polling_mode() const { return polling_policy_.get_mode(); }
+  // Returns whether a timer is due, so that the loop will not wait for events.
+  [[nodiscard]] bool has_due_work() const { return !due_timers_.empty(); }
   // Increases before each poll.
   [[nodiscard]] std::uint64_t get_iteration_count() const {
     return iteration_count_.load(std::memory_order_relaxed);

@@ -142,11 +142,15 @@ std::unique_ptr<Listener> TcpNetwork::listen_on(
   const std::optional<TlsContext> context =
       load_tls_context(tls_directory_, address == client_address_ ? TlsPurpose::kAcceptClients
                                                                   : TlsPurpose::kAcceptPeers);
+  if (!send_thread_ && loop_.get_polling_mode() == PollingMode::kAdaptive) {
+    send_thread_ = std::make_unique<SendThread>();
+  }
   return std::make_unique<TcpAcceptor>(
       loop_, address, PortSharing::kExclusive,
-      [&loop = loop_, context,
+      [&loop = loop_, context, send_thread = send_thread_.get(),
        on_accept = std::move(on_accept)](std::unique_ptr<TcpSocket> socket) {
         if (context) socket->start_tls(*context);
+        if (send_thread != nullptr) socket->set_send_thread(*send_thread);
         on_accept(std::make_unique<TcpConnection>(loop, std::move(socket)));
       });
 }

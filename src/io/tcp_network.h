@@ -2,6 +2,7 @@
 
 #include "common/network.h"
 #include "common/process_notice.h"
+#include "io/send_thread.h"
 #include "io/system_event_loop.h"
 #include "io/tls_context.h"
 
@@ -25,6 +26,8 @@ class TcpNetwork final : public Network {
   std::filesystem::path tls_directory_;
   std::string client_address_;
   std::optional<TlsContext> connecting_context_;
+  // For accepted connections, which carry a primary's frames and replies. Only if the loop polls.
+  std::unique_ptr<SendThread> send_thread_;
 };
 
 // Returns the argument of broadcast_notice() for `notice`.

@@ -68,6 +68,7 @@ TcpSocket::TcpSocket(SystemEventLoop& loop, const std::string& address,
 }
 
 TcpSocket::~TcpSocket() {
+  finish_delegated_write();
   notices_.reset();
   if (tls_ && is_open()) tls_->close_stream();
   for (std::size_t count = later_outputs_.size() + 1; count > 0; --count) {
@@ -81,6 +82,7 @@ void TcpSocket::set_handlers(SocketHandlers handlers) {
 
 void TcpSocket::send_bytes(std::string_view bytes) {
   if (!is_open() || bytes.empty()) return;
+  finish_delegated_write();
   if (get_unsent_size() == 0 && !is_connecting_) request_flush();
   if (!tls_) {
     append_output(bytes);
@@ -100,6 +102,7 @@ void TcpSocket::start_tls(const TlsContext& context, std::string_view input) {
 }
 
 std::string_view TcpSocket::decrypt_input(std::string_view ciphertext) {
+  finish_delegated_write();
   if (notices_) notices_->exclude_notices();
   const std::string_view plaintext = tls_->decrypt_input(ciphertext);
   if (tls_->get_state() == TlsStream::State::kFailed) {
@@ -144,6 +147,7 @@ void TcpSocket::resume_reading() {
 
 void TcpSocket::enable_notices() {
   if (!is_open()) return;
+  finish_delegated_write();
   notices_ = std::make_unique<NoticeSocket>(get_descriptor(), tls_.get());
   if (get_unsent_size() == 0) notices_->allow_notices();
 }
@@ -162,6 +166,12 @@ void TcpSocket::handle_events(std::uint32_t events) {
 }
 
 void TcpSocket::flush_output() {
+  if (delegated_write_ != nullptr && !delegated_write_->is_finished() &&
+      get_loop().has_due_work()) {
+    request_flush();
+    return;
+  }
+  finish_delegated_write();
   if (pending_closure_) {
     if (is_open() && get_output_size() > 0) write_output();  // A TLS alert.
     report_closure(*pending_closure_);
@@ -172,6 +182,13 @@ void TcpSocket::flush_output() {
     tls_->flush_plaintext();
   }
   if (get_output_size() == 0) return;
+  if (send_thread_ != nullptr && get_loop().has_due_work() && !is_send_buffer_full_) {
+    delegated_write_ = send_thread_->start_call(start_send_call());
+    if (delegated_write_ != nullptr) {
+      request_flush();
+      return;
+    }
+  }
   write_output();
   update_polled_events();
   if (get_unsent_size() == 0 && handlers_->on_drained) std::shared_ptr(handlers_)->on_drained();
@@ -227,19 +244,22 @@ void TcpSocket::read_input() {
   }
 }
 
-void TcpSocket::write_output() {
+SendCall TcpSocket::start_send_call() {
   if (notices_) notices_->exclude_notices();
-  const ssize_t size = send(get_descriptor(), output_.data() + sent_size_,
-                            output_.size() - sent_size_, MSG_NOSIGNAL);
-  if (size >= 0) {
-    sent_size_ += size;
-  } else if (errno != EAGAIN && errno != EINTR) {
-    // The read path reports the closure, after the input that preceded it.
-    shutdown(get_descriptor(), SHUT_RDWR);
-  }
+  return {get_descriptor(), std::string_view(output_).substr(sent_size_),
+          later_outputs_.empty() ? notices_.get() : nullptr};
+}
+
+void TcpSocket::finish_delegated_write() {
+  if (delegated_write_ == nullptr) return;
+  record_write(std::exchange(delegated_write_, nullptr)->finish_call());
+  update_polled_events();
+}
+
+void TcpSocket::record_write(std::size_t size) {
+  sent_size_ += size;
   is_send_buffer_full_ = get_output_size() > 0;
   if (!is_send_buffer_full_) {
-    if (notices_) notices_->allow_notices();
     release_output();
   } else if (sent_size_ == output_.size()) {
     sent_size_ = 0;
@@ -269,6 +289,7 @@ void TcpSocket::update_polled_events() {
 }
 
 void TcpSocket::report_closure(CloseReason reason) {
+  finish_delegated_write();
   notices_.reset();
   tls_.reset();
   pending_closure_.reset();

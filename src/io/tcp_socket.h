@@ -10,6 +10,7 @@
 
 #include "common/network.h"
 #include "io/notice_socket.h"
+#include "io/send_thread.h"
 #include "io/socket_address.h"
 #include "io/system_event_loop.h"
 #include "io/tls_stream.h"
@@ -63,6 +64,9 @@ class TcpSocket final : private PolledDescriptor {
 
   // See NoticeSocket. Precondition: each loop iteration queues a whole number of messages.
   void enable_notices();
+  // Lets `thread`, which must outlive the socket, write while the loop has other work.
+  // Precondition: there is no on_drained handler.
+  void set_send_thread(SendThread& thread) { send_thread_ = &thread; }
 
  private:
   void handle_events(std::uint32_t events) override;
@@ -77,7 +81,11 @@ class TcpSocket final : private PolledDescriptor {
   [[nodiscard]] std::size_t get_output_size() const {
     return output_.size() - sent_size_ + later_output_size_;
   }
-  void write_output();
+  [[nodiscard]] SendCall start_send_call();
+  void write_output() { record_write(start_send_call().run_call()); }
+  void record_write(std::size_t size);
+  // Precedes every use of the output, the notices or the TLS stream.
+  void finish_delegated_write();
   void release_output();
   void update_polled_events();
   void report_closure(CloseReason reason);
@@ -92,6 +100,8 @@ class TcpSocket final : private PolledDescriptor {
   std::optional<CloseReason> pending_closure_;  // Reported by the next flush.
   std::unique_ptr<TlsStream> tls_;
   std::unique_ptr<NoticeSocket> notices_;
+  SendThread* send_thread_ = nullptr;
+  SendThread::Slot* delegated_write_ = nullptr;
   bool is_connecting_ = false;
   bool is_reading_paused_ = false;
   bool is_send_buffer_full_ = false;

@@ -71,6 +71,34 @@ class TcpTest : public SystemLoopTest {
   std::unique_ptr<TcpSocket> server_socket;
 };
 
+// The large writes fill the send buffer, so that some calls of the thread are partial.
+TEST_F(TcpTest, KeepsTheByteOrderWithASendThread) {
+  listen_for_socket();
+  SendThread send_thread;
+  auto socket = open_socket();
+  socket->set_send_thread(send_thread);
+  run_until([&] { return server_socket != nullptr; });
+  server_socket->resume_reading();
+
+  std::string expected_bytes;
+  run_task([&] {
+    for (int index = 0; index < 20'000; ++index) {
+      const std::string bytes =
+          std::to_string(index) + std::string(index % 4000 == 3999 ? 8 << 20 : 1, ' ');
+      expected_bytes += bytes;
+      socket->send_bytes(bytes);
+      scheduler.yield_now();
+    }
+  });
+  run_until([&] { return socket->get_unsent_size() == 0; });
+  socket.reset();
+  run_until([&] { return server.close_reason.has_value(); });
+
+  std::string received_bytes;
+  for (const std::string& bytes : server.messages) received_bytes += bytes;
+  EXPECT_TRUE(received_bytes == expected_bytes);
+}
+
 TEST_F(TcpTest, DeliversMessagesOfAnySizeInOrder) {
   constexpr std::size_t kLargestSize = std::size_t{20} << 20;
   listen_for_connection(kLargestSize);

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <string_view>
+#include <thread>
+
+#include "io/notice_socket.h"
+
+namespace holdfast {
+
+// One call of send(). Notices are allowed again as soon as all of `bytes` are written.
+struct SendCall {
+  int descriptor = -1;
+  std::string_view bytes;
+  NoticeSocket* notices = nullptr;
+
+  // Returns the number of bytes written. After an error the socket is shut down, so that the read
+  // path reports the closure after the input that preceded it.
+  [[nodiscard]] std::size_t run_call() const;
+};
+
+// Makes the send() calls of one busy event loop, for which each would cost as much as half a
+// statement. The thread polls for calls while they are frequent and sleeps otherwise, so the loop
+// never waits for it to wake. See journal/busy-polling.md.
+class SendThread {
+ public:
+  class Slot;
+
+  SendThread();
+  ~SendThread();
+
+  // Returns nullptr if the caller has to make the call itself. Otherwise everything that `call`
+  // refers to must stay untouched until Slot::finish_call().
+  [[nodiscard]] Slot* start_call(const SendCall& call);
+
+  class alignas(64) Slot {
+   public:
+    [[nodiscard]] bool is_finished() const { return state_ == State::kFinished; }
+    // Returns the result and frees the slot. Makes the call itself if the thread has not begun it.
+    std::size_t finish_call();
+
+   private:
+    friend class SendThread;
+    enum class State : std::uint8_t { kFree, kQueued, kRunning, kFinished };
+
+    bool try_run_call();
+
+    std::atomic<State> state_ = State::kFree;
+    SendCall call_;
+    std::size_t written_size_ = 0;
+  };
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  enum class State : std::uint8_t { kSleeping, kPolling, kStopping };
+
+  void wake_if_calls_are_frequent();
+  void run_thread();
+  void poll_for_calls();
+
+  std::array<Slot, 16> slots_;
+  std::atomic<State> state_ = State::kSleeping;
+  // The calls that were declined since the start of the sample.
+  int declined_call_count_ = 0;
+  Clock::time_point sample_start_time_;
+  std::jthread thread_;
+};
+
+}  // namespace holdfast
