@@ -80,7 +80,7 @@ void RequestRunner::run_request() {
     } else if (phase <= Phase::kRunPortal && session_.reply.get_output().size() >= kChunkSize &&
                !is_reply_implied_by_commit_) {
       finish_reply(ReplyStatus::kPartial);
-    } else {
+    } else if (!regenerable_rows_) {  // A frame that is sealed now would hold the rows.
       environment_.transactions.scheduler.yield_if_due();
     }
   }
@@ -126,6 +126,9 @@ void RequestRunner::finish_reply(ReplyStatus status) {
   session_.interrupts.clear_error();
   if (status == ReplyStatus::kPartial) return;
 
+  if (auto& rows = regenerable_rows_) {
+    session_.reply.omit_rows(rows->offset, rows->size, std::move(rows->recipe));
+  }
   session_.request.reset();
   const TimePoint now = loop_.get_time();
   environment_.statistics.request_latency.record_duration(now - session_.request_start_time);
@@ -143,6 +146,7 @@ void RequestRunner::finish_reply(ReplyStatus status) {
 void RequestRunner::handle_error(SqlError error) {
   ++environment_.statistics.error_count;
   convert_error_position(error);
+  regenerable_rows_.reset();
   session_.reply.discard_unaccepted_output();
   postgres::append_error(session_.reply.get_output(), error);
   session_.interrupts.clear_error();
@@ -230,6 +234,11 @@ bool RequestRunner::is_before_sync() const {
     return *index == session_.progress->statement_count;
   }
   return get_unread_input().starts_with(std::string_view("S\0\0\0\4", postgres::kHeaderSize));
+}
+
+bool RequestRunner::is_before_final_sync() const {
+  return is_before_sync() && get_unread_input().size() ==
+                                 (session_.progress->statement_index ? 0 : postgres::kHeaderSize);
 }
 
 }  // namespace holdfast

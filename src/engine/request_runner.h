@@ -10,6 +10,9 @@
 
 namespace holdfast {
 
+class ReplyWriter;
+struct RepeatableRead;
+
 // Runs one request of a session as a sequence of steps; Phase names the next one. Everything that
 // outlasts a step is in SessionState, so a new runner, on this node or another, can continue.
 class RequestRunner {
@@ -31,6 +34,13 @@ class RequestRunner {
   [[nodiscard]] bool is_reply_implied_by_commit() const { return is_reply_implied_by_commit_; }
 
  private:
+  // Rows in the reply that a new primary can regenerate, if the request ends with their step.
+  struct RegenerableRows {
+    std::size_t offset;
+    std::size_t size;
+    std::string recipe;
+  };
+
   void run_step();
   void finish_step();
   void finish_reply(ReplyStatus status);
@@ -52,6 +62,7 @@ class RequestRunner {
   void start_query(std::string_view text);
   void start_execution(std::string_view portal_name, std::uint32_t max_row_count);
   void deliver_rows(const std::string& portal_name, const sql::Statement& statement);
+  void note_regenerable_rows(RepeatableRead read, const ReplyWriter& writer);
   void start_copy_in(const StatementPointer& source);
   void complete_statement(std::string_view tag, std::optional<std::uint64_t> row_count);
   void end_implicit_transaction();
@@ -60,6 +71,8 @@ class RequestRunner {
   [[nodiscard]] std::string_view get_unread_input() const;
   // Returns whether the next step would be Sync or the end of the simple Query.
   [[nodiscard]] bool is_before_sync() const;
+  // Returns whether the request ends after that step.
+  [[nodiscard]] bool is_before_final_sync() const;
   [[nodiscard]] bool is_commit_last_in_request() const;
 
   SessionEnvironment& environment_;
@@ -74,6 +87,7 @@ class RequestRunner {
   std::size_t message_size_ = 0;
   std::optional<postgres::FrontendType> message_type_;
   std::string_view message_text_;
+  std::optional<RegenerableRows> regenerable_rows_;
   bool is_reply_implied_by_commit_ = false;
   bool is_work_refused_ = false;
 };

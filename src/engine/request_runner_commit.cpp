@@ -17,8 +17,7 @@ bool RequestRunner::is_commit_last_in_request() const {
   const RequestProgress& progress = *session_.progress;
   if (progress.commit.is_chained) return false;
   if (progress.commit.is_implicit) return get_unread_input().empty();
-  return is_before_sync() &&
-         get_unread_input().size() == (progress.statement_index ? 0 : postgres::kHeaderSize);
+  return is_before_final_sync();
 }
 
 void RequestRunner::prepare_commit() {

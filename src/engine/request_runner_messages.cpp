@@ -160,9 +160,12 @@ void RequestRunner::deliver_rows(const std::string& portal_name, const sql::Stat
                              !session_.transaction->concurrency_mode &&
                              statement.get_kind() == sql::StatementKind::kReadOnlyQuery &&
                              is_before_sync();
+  PortalRunner runner(environment_, session_);
   const std::optional<std::uint64_t> reported_row_count =
-      PortalRunner(environment_, session_)
-          .run_portal(portal_name, writer, is_sole_query ? Purpose::kSoleQuery : Purpose::kQuery);
+      runner.run_portal(portal_name, writer, is_sole_query ? Purpose::kSoleQuery : Purpose::kQuery);
+  if (std::optional<RepeatableRead> read = runner.take_repeatable_read()) {
+    note_regenerable_rows(std::move(*read), writer);
+  }
 
   std::string& output = session_.reply.get_output();
   const PortalPosition& position = *session_.portal_positions.find(portal_name);
@@ -180,6 +183,22 @@ void RequestRunner::deliver_rows(const std::string& portal_name, const sql::Stat
     if (position.has_row_count) row_count = reported_row_count.value_or(writer.get_row_count());
     complete_statement(position.command_tag, row_count);
   }
+}
+
+void RequestRunner::note_regenerable_rows(RepeatableRead read, const ReplyWriter& writer) {
+  constexpr std::size_t kMinRowsSize = 128;  // About twice the size of a recipe.
+  const std::uint64_t row_count =
+      writer.get_row_count() - session_.progress->execution.delivered_row_count;
+  const std::size_t end_offset = session_.reply.get_output().size();
+  const std::size_t size = end_offset - writer.get_rows_offset();
+  // A step that fills the reply is not the last one of its request.
+  if (row_count == 0 || size < kMinRowsSize || end_offset >= kChunkSize ||
+      session_.reply.has_unaccepted_notices() ||
+      session_.transaction->block_state != BlockState::kExplicit || !is_before_final_sync()) {
+    return;
+  }
+  regenerable_rows_ = {writer.get_rows_offset(), size,
+                       encode_value(RowRecipe{std::move(read), row_count, writer.get_formats()})};
 }
 
 void RequestRunner::complete_statement(std::string_view tag,

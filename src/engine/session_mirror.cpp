@@ -27,8 +27,8 @@ struct RoundStartRecord {};
 struct RoundEndRecord {};
 
 // The records of RecordClass::kSession.
-using SessionRecord =
-    std::variant<ChangeRecord, ImageRecord, EndRecord, RoundStartRecord, RoundEndRecord>;
+using SessionRecord = std::variant<ChangeRecord, ImageRecord, EndRecord, RoundStartRecord,
+                                   RoundEndRecord, RowDescriptionTable::Entry>;
 
 SessionContent make_content(const Session& session, TimePoint time, std::string_view state) {
   return {session.id,
@@ -36,9 +36,9 @@ SessionContent make_content(const Session& session, TimePoint time, std::string_
 }
 
 void apply_content(Session& session, TimePoint time, const SessionContent& content,
-                   StatementPool& statement_pool) {
+                   StatementPool& statement_pool, const RowDescriptionTable& descriptions) {
   prefetch_memory(&session, sizeof(Session));
-  session.apply_changes(content.state, statement_pool);
+  session.apply_changes(content.state, statement_pool, descriptions);
   session.memory_charge.set_size(session.get_memory_size());
   session.request_start_time = time - content.elapsed_time;
 }
@@ -47,8 +47,7 @@ void apply_content(Session& session, TimePoint time, const SessionContent& conte
 
 void SessionMirror::announce_session(Session& session) {
   // The image holds everything, so the changes only need to be marked as sent.
-  buffer_.clear();
-  session.append_changes(buffer_);
+  encode_changes(session);
   append_image(session);
 }
 
@@ -82,11 +81,18 @@ void SessionMirror::finish_frame() {
 
 void SessionMirror::append_changes(Session& session, TimePoint time) {
   if (!session.is_changed()) return;
-  buffer_.clear();
-  session.append_changes(buffer_);
+  encode_changes(session);
   session.memory_charge.set_size(session.get_memory_size());
   writer_->append_record(RecordClass::kSession,
                          SessionRecord(ChangeRecord{make_content(session, time, buffer_)}));
+}
+
+void SessionMirror::encode_changes(Session& session) {
+  buffer_.clear();
+  session.append_changes(buffer_, descriptions_);
+  if (const auto entry = descriptions_.take_new_entry()) {
+    writer_->append_record(RecordClass::kSession, SessionRecord(*entry));
+  }
 }
 
 void SessionMirror::append_image(const Session& session) {
@@ -98,6 +104,7 @@ void SessionMirror::append_image(const Session& session) {
 
 void SessionMirror::start_image_round() {
   writer_->append_record(RecordClass::kSession, SessionRecord(RoundStartRecord{}));
+  descriptions_.forget_sent_entries();
   image_task_ = transactions_.scheduler.start_task([this] { run_image_round(); });
 }
 
@@ -134,11 +141,12 @@ void SessionMirror::become_follower() {
     buffer_.clear();
     session->append_image(buffer_);
     SessionState mirrored_state;
-    mirrored_state.apply_changes(buffer_, statement_pool_);
+    mirrored_state.apply_changes(buffer_, statement_pool_, descriptions_);
     session->drop_primary_state();
     static_cast<SessionState&>(*session) = std::move(mirrored_state);
   }
   completeness_ = Completeness::kComplete;
+  descriptions_.forget_sent_entries();
   writer_ = nullptr;
 }
 
@@ -154,42 +162,43 @@ void SessionMirror::apply_record(const Record& record) {
 }
 
 void SessionMirror::apply_session_record(std::string_view body) {
-  std::visit(Overloaded{
-                 [&](const ChangeRecord& change) {
-                   if (Session* session = sessions_.find_by_id(change.content.session_id)) {
-                     apply_content(*session, get_time(), change.content, statement_pool_);
-                   }
-                 },
-                 [&](const ImageRecord& image) {
-                   const SessionId session_id = image.content.session_id;
-                   if (completeness_ == Completeness::kNothing ||
-                       sessions_.find_by_id(session_id) != nullptr) {
-                     return;
-                   }
-                   if (sessions_.is_slot_used(session_id)) {
-                     throw DecodeError("session image names the slot of another session");
-                   }
-                   auto session = std::make_unique<Session>(transactions_, session_id);
-                   apply_content(*session, get_time(), image.content, statement_pool_);
-                   if (session->identity->token == SessionToken{}) {
-                     throw DecodeError("session image has no identity");
-                   }
-                   sessions_.insert_session(std::move(session));
-                 },
-                 [&](const EndRecord& end) {
-                   if (sessions_.find_by_id(end.session_id) != nullptr) {
-                     sessions_.erase_session(end.session_id);
-                   }
-                 },
-                 [&](const RoundStartRecord&) {
-                   completeness_ = std::max(completeness_, Completeness::kRoundStarted);
-                 },
-                 [&](const RoundEndRecord&) {
-                   if (completeness_ != Completeness::kNothing)
-                     completeness_ = Completeness::kComplete;
-                 },
-             },
-             decode_value<SessionRecord>(body));
+  std::visit(
+      Overloaded{
+          [&](const ChangeRecord& change) {
+            if (Session* session = sessions_.find_by_id(change.content.session_id)) {
+              apply_content(*session, get_time(), change.content, statement_pool_, descriptions_);
+            }
+          },
+          [&](const ImageRecord& image) {
+            const SessionId session_id = image.content.session_id;
+            if (completeness_ == Completeness::kNothing ||
+                sessions_.find_by_id(session_id) != nullptr) {
+              return;
+            }
+            if (sessions_.is_slot_used(session_id)) {
+              throw DecodeError("session image names the slot of another session");
+            }
+            auto session = std::make_unique<Session>(transactions_, session_id);
+            apply_content(*session, get_time(), image.content, statement_pool_, descriptions_);
+            if (session->identity->token == SessionToken{}) {
+              throw DecodeError("session image has no identity");
+            }
+            sessions_.insert_session(std::move(session));
+          },
+          [&](const EndRecord& end) {
+            if (sessions_.find_by_id(end.session_id) != nullptr) {
+              sessions_.erase_session(end.session_id);
+            }
+          },
+          [&](const RowDescriptionTable::Entry& entry) { descriptions_.apply_entry(entry); },
+          [&](const RoundStartRecord&) {
+            completeness_ = std::max(completeness_, Completeness::kRoundStarted);
+          },
+          [&](const RoundEndRecord&) {
+            if (completeness_ != Completeness::kNothing) completeness_ = Completeness::kComplete;
+          },
+      },
+      decode_value<SessionRecord>(body));
 }
 
 void SessionMirror::discard_state() {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "engine/session_table.h"
+#include "session/row_description_table.h"
 #include "stream/record_writer.h"
 
 namespace holdfast {
@@ -46,6 +47,7 @@ class SessionMirror {
   enum class Completeness : std::uint8_t { kNothing, kRoundStarted, kComplete };
 
   void append_changes(Session& session, TimePoint time);
+  void encode_changes(Session& session);
   void append_image(const Session& session);
   void run_image_round();
   void apply_session_record(std::string_view body);
@@ -56,6 +58,7 @@ class SessionMirror {
   StatementPool& statement_pool_;
   RecordWriter* writer_ = nullptr;
   std::vector<SessionId> changed_session_ids_;
+  RowDescriptionTable descriptions_;
   std::string buffer_;
   Completeness completeness_ = Completeness::kNothing;
   Task image_task_;

@@ -8,6 +8,7 @@
 #include "engine/commit_outcomes.h"
 #include "engine/login.h"
 #include "engine/request_runner.h"
+#include "session/row_regeneration.h"
 
 namespace holdfast {
 namespace {
@@ -190,9 +191,17 @@ void SessionServer::handle_request(ClientId client_id, Request request) {
     if (session->idle_timer) session->idle_timer->cancel();
     if (!session->task.is_active()) start_session_task(*session);
   } else if (!is_busy) {
-    send_reply(*session, host_.get_record_writer().get_lsn());
+    answer_repeated_request(*session);
   } else if (find_waiter(*session) == nullptr) {
     resume_request(*session);
+  }
+}
+
+void SessionServer::answer_repeated_request(Session& session) {
+  if (!session.reply.lacks_rows()) {
+    send_reply(session, host_.get_record_writer().get_lsn());
+  } else if (!std::exchange(session.is_regenerating_reply, true)) {
+    start_session_task(session);
   }
 }
 
@@ -255,6 +264,10 @@ void SessionServer::start_session_task(Session& session) {
 
 void SessionServer::run_requests(Session& session) {
   prefetcher_.start_session(session);
+  if (session.is_regenerating_reply && !regenerate_reply(session)) {
+    queue_closing(session);
+    return;
+  }
   while (session.is_request_in_progress() || session.queued_request) {
     RequestRunner runner(environment_, commits_, session);
     if (session.is_request_in_progress()) {
@@ -286,6 +299,18 @@ void SessionServer::run_requests(Session& session) {
   start_idle_timer(session);
   mirror_.append_marked_changes(session);
   finished_task_ = std::move(session.task);
+}
+
+// Returns false if the session must end, because the client cannot get its reply.
+bool SessionServer::regenerate_reply(Session& session) {
+  if (regenerate_rows(environment_, session)) {
+    send_reply(session, host_.get_record_writer().get_lsn());
+  } else if (!session.queued_request) {  // The next request shows that the client has the reply.
+    ++environment_.statistics.error_count;
+    return false;
+  }
+  session.is_regenerating_reply = false;
+  return true;
 }
 
 void SessionServer::send_reply(const Session& session, Lsn required_lsn) {
@@ -352,7 +377,7 @@ void SessionServer::close_session(Session& session) {
   environment_.transactions.roll_back_transaction(session_id);
   environment_.transactions.locks.release_all_locks(session_id);
   // An unanswered request gets the same reply as its retry would.
-  if (session.queued_request || session.is_request_in_progress()) {
+  if (session.queued_request || session.is_request_in_progress() || session.is_regenerating_reply) {
     orphan_requests_.push_back({session.attachment->client_id, session.identity->token,
                                 session.queued_request ? session.queued_request->sequence_number
                                                        : session.reply.get_sequence_number(),

@@ -62,6 +62,8 @@ class SessionServer {
 
   void start_session_task(Session& session);
   void run_requests(Session& session);
+  void answer_repeated_request(Session& session);
+  [[nodiscard]] bool regenerate_reply(Session& session);
   void send_reply(const Session& session, Lsn required_lsn);
   void reject_request(ClientId client_id, const Session& session, SequenceNumber sequence_number);
   // Sends `message` once followers have everything that has happened so far.

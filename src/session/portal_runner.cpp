@@ -93,6 +93,12 @@ std::optional<std::uint64_t> PortalRunner::run_statement(const std::string& name
 
   const bool is_whole_result = position == nullptr && !result.resume_position;
   PortalPosition& new_position = session_.portal_positions.edit(name);
+  // A statement's own snapshot ends with its last row, and the unnamed portal at the next Sync.
+  if (position != nullptr && result.repeatable_tree_id && !name.empty() &&
+      position->view->mode != sql::ConcurrencyMode::kStatementSnapshot) {
+    repeatable_read_ = {name, *position->view, *result.repeatable_tree_id,
+                        std::move(new_position.resume_position)};
+  }
   new_position = {.stored_rows = sink.finish_storing(portal.is_held && !result.resume_position),
                   .command_tag = std::string(result.command_tag),
                   .has_row_count = result.row_count.has_value(),

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "session/row_consumer.h"
+#include "session/row_regeneration.h"
 #include "session/session.h"
 #include "session/statement_binding.h"
 #include "session/statement_scope.h"
@@ -23,6 +24,11 @@ class PortalRunner {
   std::optional<std::uint64_t> run_portal(const std::string& name, RowConsumer& consumer,
                                           StatementScope::Purpose purpose);
 
+  // Returns what run_portal() has read, if it continued a query that can repeat the step.
+  [[nodiscard]] std::optional<RepeatableRead> take_repeatable_read() {
+    return std::move(repeatable_read_);
+  }
+
   void declare_cursor(const sql::DeclareCursorCommand& command, const Portal& declaration);
   // Stores the remaining rows of one WITH HOLD cursor that still reads tables. Returns false if
   // there is none.
@@ -39,6 +45,7 @@ class PortalRunner {
   SessionEnvironment& environment_;
   Session& session_;
   StatementBinder binder_;
+  std::optional<RepeatableRead> repeatable_read_;
 };
 
 }  // namespace holdfast

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -8,8 +9,10 @@
 
 namespace holdfast {
 
+class RowDescriptionTable;
+
 // The reply to a session's latest request, finished or not. It has the interface of the containers
-// in mirrored.h, and sends each byte once.
+// in mirrored.h, and sends each byte at most once.
 class ReplyBuffer {
  public:
   void start_reply(SequenceNumber sequence_number) {
@@ -18,6 +21,8 @@ class ReplyBuffer {
     if (bytes_.capacity() > kMaxRetainedCapacity) std::string().swap(bytes_);
     bytes_.clear();
     unaccepted_notices_.clear();
+    omitted_rows_.reset();
+    lacks_rows_ = false;
     header_ = {sequence_number, std::nullopt};
     accepted_size_ = 0;
     sent_size_ = 0;
@@ -35,6 +40,7 @@ class ReplyBuffer {
     bytes_ += message;
     unaccepted_notices_ += message;
   }
+  [[nodiscard]] bool has_unaccepted_notices() const { return !unaccepted_notices_.empty(); }
   // Keeps the notices, because they may explain the error that follows.
   void discard_unaccepted_output() {
     bytes_.resize(accepted_size_);
@@ -46,6 +52,16 @@ class ReplyBuffer {
     is_changed_ = true;
   }
 
+  // Mirrors `recipe` instead of the `size` bytes at `offset` of the finished reply, unless
+  // followers already have them. See row_regeneration.h.
+  void omit_rows(std::size_t offset, std::size_t size, std::string recipe);
+  // Returns whether the reply was mirrored to this node without its rows.
+  [[nodiscard]] bool lacks_rows() const { return lacks_rows_; }
+  // The precondition of these two is lacks_rows().
+  [[nodiscard]] std::string_view get_row_recipe() const { return omitted_rows_->recipe; }
+  // Returns false, and changes nothing, if `rows` differs from the omitted bytes.
+  [[nodiscard]] bool restore_rows(std::string_view rows);
+
   [[nodiscard]] SequenceNumber get_sequence_number() const { return header_.sequence_number; }
   // Absent while the request is in progress.
   [[nodiscard]] std::optional<ReplyStatus> get_status() const { return header_.status; }
@@ -54,19 +70,12 @@ class ReplyBuffer {
   }
 
   [[nodiscard]] bool is_changed() const { return is_changed_; }
-  void append_changes(std::string& output) {
-    append_from(output, std::exchange(sent_size_, accepted_size_));
+  void append_changes(std::string& output, RowDescriptionTable& descriptions) {
+    append_from(output, std::exchange(sent_size_, accepted_size_), &descriptions);
     is_changed_ = false;
   }
-  void append_image(std::string& output) const { append_from(output, 0); }
-  void apply_changes(Decoder& decoder) {
-    const auto header = decoder.read_value<Header>();
-    if (header.sequence_number != header_.sequence_number) start_reply(header.sequence_number);
-    header_ = header;
-    bytes_.append(decoder.read_value<std::string_view>());
-    accepted_size_ = sent_size_ = bytes_.size();
-    is_changed_ = false;
-  }
+  void append_image(std::string& output) const { append_from(output, 0, nullptr); }
+  void apply_changes(Decoder& decoder, const RowDescriptionTable& descriptions);
 
  private:
   struct Header {
@@ -74,16 +83,23 @@ class ReplyBuffer {
     std::optional<ReplyStatus> status = ReplyStatus::kComplete;
   };
 
-  void append_from(std::string& output, std::size_t offset) const {
-    append_encoded(output, header_);
-    append_encoded(output, get_accepted_bytes().substr(offset));
-  }
+  struct OmittedRows {
+    std::uint64_t offset;
+    std::uint64_t size;
+    std::uint64_t hash;
+    std::string recipe;
+  };
+
+  void append_from(std::string& output, std::size_t offset,
+                   RowDescriptionTable* descriptions) const;
 
   Header header_;
   std::string bytes_;
   std::string unaccepted_notices_;
   std::size_t accepted_size_ = 0;
   std::size_t sent_size_ = 0;
+  std::unique_ptr<OmittedRows> omitted_rows_;
+  bool lacks_rows_ = false;
   bool is_changed_ = false;
 };
 

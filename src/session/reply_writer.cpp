@@ -79,6 +79,7 @@ void ReplyWriter::start_result(const DescriptionPointer& description,
     if (std::exchange(needs_row_description_, false)) {
       append_result_description(output_, *description, formats_);
     }
+    rows_offset_ = output_.size();
     encodings_.clear();
     for (const sql::ResultColumn& column : *description->columns) {
       encodings_.push_back(

@@ -21,6 +21,10 @@ void append_result_description(std::string& output, const sql::StatementDescript
 class ReplyWriter final : public RowConsumer {
  public:
   ReplyWriter(Session& session, std::vector<postgres::Format> formats);
+  // Appends up to `max_row_count` DataRow messages to `output` instead.
+  ReplyWriter(std::string& output, std::vector<postgres::Format> formats,
+              std::uint64_t max_row_count)
+      : output_(output), formats_(std::move(formats)), max_row_count_(max_row_count) {}
 
   void start_result(const DescriptionPointer& description, sql::ExecutionContext& context) override;
   bool add_row(std::span<const sql::Value> row) override;
@@ -32,9 +36,13 @@ class ReplyWriter final : public RowConsumer {
   [[nodiscard]] bool is_copy() const { return description_ && description_->copy_format; }
   // Includes the rows of earlier replies.
   [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
+  // Returns the offset of this step's first DataRow in the output.
+  [[nodiscard]] std::size_t get_rows_offset() const { return rows_offset_; }
+  [[nodiscard]] const std::vector<postgres::Format>& get_formats() const { return formats_; }
 
  private:
-  // How a column's values become bytes. All but the last two write into the DataRowBuilder's buffer.
+  // How a column's values become bytes. All but the last two write into the DataRowBuilder's
+  // buffer.
   enum class Encoding : std::uint8_t {
     kDecimal,
     kString,
@@ -58,9 +66,10 @@ class ReplyWriter final : public RowConsumer {
   DescriptionPointer description_;
   sql::ExecutionContext* context_ = nullptr;
   std::uint64_t max_row_count_;
-  std::uint64_t row_count_;
-  bool needs_copy_header_;
-  bool needs_row_description_;
+  std::uint64_t row_count_ = 0;
+  std::size_t rows_offset_ = 0;
+  bool needs_copy_header_ = false;
+  bool needs_row_description_ = false;
   bool has_added_row_ = false;
   absl::InlinedVector<Encoding, 32> encodings_;  // One for each column.
 };

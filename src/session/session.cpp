@@ -56,6 +56,7 @@ void Session::drop_primary_state() {
   has_unsettled_advisory_locks = false;
   queued_request.reset();
   is_queued_request_cancelled = false;
+  is_regenerating_reply = false;
   is_terminated = false;
   cancel_time.reset();
 }

@@ -73,6 +73,7 @@ struct Session : SessionState {
   // Primary only.
   std::optional<Request> queued_request;
   bool is_queued_request_cancelled = false;
+  bool is_regenerating_reply = false;  // The task will answer a repeated request.
   bool is_terminated = false;  // By pg_terminate_backend(). It only selects the final error.
   // The arrival of the latest cancel by key. It also hits an older request that arrives after it.
   std::optional<TimePoint> cancel_time;

@@ -30,10 +30,13 @@ std::size_t SessionState::get_memory_size() const {
 
 bool SessionState::is_changed() const { return make_change_mask(*this) != 0; }
 
-void SessionState::append_changes(std::string& output) {
+void SessionState::append_changes(std::string& output, RowDescriptionTable& descriptions) {
   append_varint(output, make_change_mask(*this));
+  const Overloaded append_part{
+      [&](ReplyBuffer& part) { part.append_changes(output, descriptions); },
+      [&](auto& part) { part.append_changes(output); }};
   visit_parts(*this, [&](auto& part) {
-    if (part.is_changed()) part.append_changes(output);
+    if (part.is_changed()) append_part(part);
   });
 }
 
@@ -42,7 +45,8 @@ void SessionState::append_image(std::string& output) const {
   visit_parts(*this, [&](const auto& part) { part.append_image(output); });
 }
 
-void SessionState::apply_changes(std::string_view changes, StatementPool& statement_pool) {
+void SessionState::apply_changes(std::string_view changes, StatementPool& statement_pool,
+                                 const RowDescriptionTable& descriptions) {
   Decoder decoder(changes);
   const Overloaded apply_part{
       [&](decltype(statements)& part) {
@@ -50,6 +54,7 @@ void SessionState::apply_changes(std::string_view changes, StatementPool& statem
           source = statement_pool.intern_source(decoder.read_value<StatementSource>());
         });
       },
+      [&](ReplyBuffer& part) { part.apply_changes(decoder, descriptions); },
       // Sessions are indexed by their identity.
       [&](decltype(identity)& part) {
         if (part->token != SessionToken{}) throw DecodeError("record changes a session's identity");

@@ -190,9 +190,10 @@ struct SessionState {
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
   [[nodiscard]] std::size_t get_memory_size() const;
   [[nodiscard]] bool is_changed() const;
-  void append_changes(std::string& output);
+  void append_changes(std::string& output, RowDescriptionTable& descriptions);
   void append_image(std::string& output) const;
-  void apply_changes(std::string_view changes, StatementPool& statement_pool);
+  void apply_changes(std::string_view changes, StatementPool& statement_pool,
+                     const RowDescriptionTable& descriptions);
 
   Mirrored<SessionIdentity> identity;
   Mirrored<Attachment> attachment;

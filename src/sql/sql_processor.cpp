@@ -58,6 +58,11 @@ std::shared_ptr<const StatementDescription> describe_utility(
                            .copy_format = copy_format});
 }
 
+std::optional<ResumePosition> decode_position(std::string_view bytes) {
+  if (bytes.empty()) return std::nullopt;
+  return decode_value<ResumePosition>(bytes);
+}
+
 // Checks the privileges of `plan` and takes its table locks. Returns false if it must be replaced
 // because the catalog changed.
 bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is_resumed,
@@ -107,6 +112,15 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
 struct SqlProcessor::BoundPlan {
   PreparedPlanPtr plan;
   std::unique_ptr<PlanExecutor> executor;
+
+  void set_parameters(std::span<const Value> parameters) const {
+    const std::size_t count = plan->get_plan().parameter_types.size();
+    if (parameters.size() < count) {
+      throw_sql_error(sqlstate::kUndefinedParameter,
+                      fmt::format("there is no parameter ${}", count));
+    }
+    std::ranges::copy(parameters.first(count), executor->get_parameters().begin());
+  }
 };
 
 StatementKind Statement::get_kind() const {
@@ -227,8 +241,7 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
     return {.command_tag = "SET CONSTRAINTS"};
   }
 
-  std::optional<ResumePosition> position;
-  if (!resume_position.empty()) position = decode_value<ResumePosition>(resume_position);
+  std::optional<ResumePosition> position = decode_position(resume_position);
   const auto* explain = std::get_if<ast::Explain>(&syntax.node);
   const bool is_executed = explain == nullptr || explain->is_analyze;
   BoundPlan bound;
@@ -238,12 +251,7 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
   } while (is_executed && !lock_tables(*bound.plan, syntax, position.has_value(), context));
 
   const StatementPlan& plan = bound.plan->get_plan();
-  if (parameters.size() < plan.parameter_types.size()) {
-    throw_sql_error(sqlstate::kUndefinedParameter,
-                    fmt::format("there is no parameter ${}", plan.parameter_types.size()));
-  }
-  std::ranges::copy(parameters.first(plan.parameter_types.size()),
-                    bound.executor->get_parameters().begin());
+  bound.set_parameters(parameters);
 
   ExecutionResult result;
   if (explain != nullptr) {
@@ -259,10 +267,24 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
     sink.start_result(bound.plan->get_description());
     result = {get_command_names(plan.command).tag,
               bound.executor->execute_plan(context, sink, &position)};
+    if (plan.is_repeatable) result.repeatable_tree_id = get_scanned_tree(*plan.resumable_scan);
   }
   if (position) result.resume_position = encode_value(*position);
   bound.plan->release_executor(std::move(bound.executor));
   return result;
+}
+
+void SqlProcessor::repeat_query(const Statement& query, std::span<const TypeId> parameter_types,
+                                std::span<const Value> parameters, TreeId tree_id,
+                                std::string_view resume_position, ExecutionContext& context,
+                                RowSink& sink) {
+  const std::shared_ptr<const StatementData> data = query.data_;
+  std::optional<ResumePosition> position = decode_position(resume_position);
+  BoundPlan bound = bind_plan(*data, parameter_types, tree_id, context);
+  bound.set_parameters(parameters);
+  sink.start_result(bound.plan->get_description());
+  bound.executor->execute_plan(context, sink, &position);
+  bound.plan->release_executor(std::move(bound.executor));
 }
 
 ExecutionResult SqlProcessor::run_explain(BoundPlan& bound, bool is_analyze,

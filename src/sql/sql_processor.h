@@ -89,6 +89,8 @@ struct ExecutionResult {
   // Present if the query paused. It holds the chosen index, the last key and the LIMIT state, and
   // is valid on any node of the pair.
   std::optional<std::string> resume_position;
+  // The tree that the query scanned, if repeat_query() can produce these rows again.
+  std::optional<TreeId> repeatable_tree_id;
 };
 
 struct CacheStatistics {
@@ -139,6 +141,13 @@ class SqlProcessor {
                                     std::span<const Value> parameters,
                                     std::string_view resume_position, ExecutionContext& context,
                                     RowSink& sink);
+
+  // Produces the rows of an execute_statement() call again, on any node. Checks no privilege and
+  // takes no table lock, because that call did. Precondition: the call had the same arguments and
+  // view and returned `tree_id`, and its transaction has done nothing since.
+  void repeat_query(const Statement& query, std::span<const TypeId> parameter_types,
+                    std::span<const Value> parameters, TreeId tree_id,
+                    std::string_view resume_position, ExecutionContext& context, RowSink& sink);
 
   // Loads the complete rows of one piece of COPY FROM STDIN input, which may end anywhere. `state`
   // is empty for the first piece, and carries the partial row and the counters to the next one, on

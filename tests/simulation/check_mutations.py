@@ -225,6 +225,14 @@ MUTATIONS = {
     "cursor positions are mirrored": [
         ("session/session_state.h", "visit(state.portal_positions),", "")
     ],
+    "omitted rows are regenerated": [(SERVER, "if (!session.reply.lacks_rows())", "if (true)")],
+    "a joining follower gets every row description": [
+        (
+            "engine/session_mirror.cpp",
+            "descriptions_.forget_sent_entries(); image_task_ =",
+            "image_task_ =",
+        )
+    ],
     "timeouts continue across a takeover": [
         ("engine/session_mirror.cpp", "time - content.elapsed_time", "time + std::chrono::hours(1)")
     ],

@@ -1,6 +1,6 @@
 #include "simulation/workload.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -12,6 +12,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr const char* kSelectAccounts = "SELECT id, balance, version FROM accounts ORDER BY id";
+constexpr std::size_t kCursorColumnCount = 8;
 constexpr Duration kPollInterval = milliseconds(10);
 // The standby wait timeout of 5 s, on a clock that may be fast.
 constexpr Duration kMinRefusalLatency = milliseconds(4850);
@@ -90,7 +91,12 @@ class Workload::Agent {
     lock_account(source_id);
     change_balance(source_id, -amount);
     const bool has_cursor = random.generate_bool(0.4);
-    if (has_cursor) run_statement("DECLARE page CURSOR FOR SELECT id FROM seats ORDER BY id");
+    if (has_cursor) {
+      // Three or more of these rows are regenerated after a takeover, and fewer are mirrored.
+      run_statement(
+          fmt::format("DECLARE page CURSOR FOR SELECT {} FROM seats ORDER BY seats.id",
+                      fmt::join(std::vector<std::string>(kCursorColumnCount, "id"), ", ")));
+    }
     next_seat_id_ = 0;
     if (has_cursor) fetch_seats();
     if (random.generate_bool(0.2)) {
@@ -140,7 +146,7 @@ class Workload::Agent {
 
   void fetch_seats() {
     std::vector<std::vector<std::int64_t>> expected_rows(process_.random.generate_between(1, 5));
-    for (auto& row : expected_rows) row = {next_seat_id_++};
+    for (auto& row : expected_rows) row.assign(kCursorColumnCount, next_seat_id_++);
     if (run_statement(fmt::format("FETCH {} FROM page", expected_rows.size())).rows !=
         expected_rows) {
       abort_with_violation("the cursor lost its position");

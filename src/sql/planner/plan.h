@@ -418,6 +418,9 @@ struct StatementPlan {
   // Set if `root` is a ScanNode under at most one LimitNode, and the statement has no CTE and no
   // subquery. Execution can then stop after any row and continue from that row's key.
   const ScanNode* resumable_scan = nullptr;
+  // The plan is resumable, and its output depends only on its parameters and the rows that it sees.
+  // It locks the same keys in each run, however many rows the run takes.
+  bool is_repeatable = false;
 
   std::vector<std::string> slot_names;  // For EXPLAIN. Empty unless PlanOptions::is_for_explain.
 };

@@ -77,6 +77,35 @@ const ScanNode* find_resumable_scan(const StatementPlan& plan) {
   return std::get_if<ScanNode>(&node->operation);
 }
 
+// Unlike Expression::volatility, this counts a parameter as immutable. `expression` may be null.
+bool is_immutable(const ExpressionPtr& expression) {
+  if (expression == nullptr || expression->volatility == Volatility::kImmutable) return true;
+  const Function* function = expression->function;
+  return (function == nullptr || function->volatility == Volatility::kImmutable) &&
+         std::ranges::all_of(expression->arguments, is_immutable);
+}
+
+bool is_plan_repeatable(const StatementPlan& plan) {
+  const ScanNode* scan = plan.resumable_scan;
+  if (scan == nullptr || scan != std::get_if<ScanNode>(&plan.root.plan->operation) ||
+      (scan->lock && scan->lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked)) {
+    return false;
+  }
+  const auto is_bound_immutable = [](const KeyBound& bound) {
+    return is_immutable(bound.value) && std::ranges::all_of(bound.later_values, is_immutable);
+  };
+  // The text of an OID alias is a name from the catalog.
+  const auto reads_catalog = [](const ExpressionPtr& output) {
+    const TypeId type = output->type_id;
+    return is_oid_alias_type(is_array_type(type) ? get_element_type(type) : type);
+  };
+  return is_immutable(scan->filter) && std::ranges::all_of(plan.root.outputs, is_immutable) &&
+         std::ranges::all_of(scan->equalities, is_immutable, &KeyEquality::value) &&
+         std::ranges::all_of(scan->lower_bounds, is_bound_immutable) &&
+         std::ranges::all_of(scan->upper_bounds, is_bound_immutable) &&
+         std::ranges::none_of(plan.root.outputs, reads_catalog);
+}
+
 StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& options) {
   BoundStatement& statement = binder.statement;
   BoundQuery& query = *statement.query;
@@ -98,6 +127,7 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
   plan->required_privileges = statement.required_privileges;
   plan->table_sizes = std::move(state.table_sizes);
   plan->resumable_scan = find_resumable_scan(*plan);
+  plan->is_repeatable = is_plan_repeatable(*plan);
   if (options.is_for_explain) {
     for (const SlotDescription& slot : statement.slots) plan->slot_names.push_back(slot.name);
   }
