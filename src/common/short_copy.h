@@ -29,7 +29,8 @@ namespace holdfast {
 }
 
 // Like left.compare(right). Most keys and values differ or end early, and need no call to memcmp.
-[[gnu::always_inline]] inline int compare_short_bytes(std::string_view left, std::string_view right) {
+[[gnu::always_inline]] inline int compare_short_bytes(std::string_view left,
+                                                      std::string_view right) {
   constexpr std::size_t kMaxLoopSize = 12;
   const std::size_t size = std::min(left.size(), right.size());
   if (size > kMaxLoopSize) return left.compare(right);

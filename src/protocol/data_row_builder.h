@@ -46,7 +46,8 @@ class DataRowBuilder {
     reserve_short_field();
     end_ = store_integer<std::int32_t>(end_, -1);
   }
-  // Calls `write_content(address)`, which may use kShortFieldSize bytes and returns the field's end.
+  // Calls `write_content(address)`, which may use kShortFieldSize bytes and returns the field's
+  // end.
   template <typename Writer>
   [[gnu::always_inline]] void append_short_field(const Writer& write_content) {
     reserve_short_field();

@@ -88,7 +88,8 @@ class GroupedAggregate {
     if (!is_plain_ || call_.filter || arguments_.size() > 1) return std::nullopt;
     if (arguments_.empty()) return Arguments();
     const Value* leaf = evaluator_.find_leaf_value(*call_.call->arguments.front());
-    return leaf != nullptr && function_.is_strict ? std::optional(Arguments(leaf, 1)) : std::nullopt;
+    return leaf != nullptr && function_.is_strict ? std::optional(Arguments(leaf, 1))
+                                                  : std::nullopt;
   }
 
   [[gnu::always_inline]] void accumulate_arguments(std::size_t group_index, Arguments arguments) {

@@ -47,7 +47,8 @@ inline void append_key_value(std::string& output, TypeId type, const Value& valu
 
 // Removes one column from the front of `input`, which append_key_value wrote with the same `type`
 // and `order`, and assigns it to `value`.
-[[gnu::always_inline]] inline void read_key_value(std::string_view& input, TypeId type, KeyOrder order, Value& value) {
+[[gnu::always_inline]] inline void read_key_value(std::string_view& input, TypeId type,
+                                                  KeyOrder order, Value& value) {
   // Only integers start with a byte from kZeroTag upwards, other than kKeyNullLast.
   const unsigned offset = static_cast<std::uint8_t>(input.front()) - unsigned{key_detail::kZeroTag};
   if (order.is_descending || offset > key_detail::kMaxImmediate + 8U) {
@@ -76,7 +77,8 @@ inline Value read_key_value(std::string_view& input, TypeId type, KeyOrder order
   return value;
 }
 
-[[gnu::always_inline]] inline void skip_key_value(std::string_view& input, TypeId type, KeyOrder order = {}) {
+[[gnu::always_inline]] inline void skip_key_value(std::string_view& input, TypeId type,
+                                                  KeyOrder order = {}) {
   Value value;
   read_key_value(input, type, order, value);
 }

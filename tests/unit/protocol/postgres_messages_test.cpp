@@ -36,7 +36,7 @@ TEST(PostgresMessagesTest, EncodesAResultAsTheProtocolSpecifies) {
   const FieldDescription field{.name = "n", .type_oid = 23, .type_size = 4};
   append_row_description(output, {&field, 1});
   DataRowBuilder::Buffer buffer;
-  DataRowBuilder  row(output, buffer, 2);
+  DataRowBuilder row(output, buffer, 2);
   row.append_field([](std::string& bytes) { bytes += "xy"; });
   row.append_null();
   row.finish();
@@ -74,7 +74,7 @@ TEST(PostgresMessagesTest, DataRowKeepsFieldsOfEverySizeInOrder) {
   std::string output;
   std::vector<std::optional<std::string>> expected_fields;
   DataRowBuilder::Buffer buffer;
-  DataRowBuilder  row(output, buffer, 3 * kGroupCount);
+  DataRowBuilder row(output, buffer, 3 * kGroupCount);
   for (std::size_t size = 0; size < kGroupCount; ++size) {
     const std::int64_t number = INT64_MIN >> (size % 64);
     const std::string bytes(size, 'x');
