@@ -17,6 +17,8 @@ option(HOLDFAST_LIBFUZZER "Add coverage instrumentation and link tests/fuzz with
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
 # GCC 12 reports false positives for these inside std::string, std::optional and std::variant.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
+# Clang 19 reports a deprecated call inside libstdc++ 12's std::stable_sort.
+add_compile_options("$<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>")
 if(HOLDFAST_SANITIZER)
   add_compile_options(-fsanitize=${HOLDFAST_SANITIZER} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
