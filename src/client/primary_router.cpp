@@ -205,36 +205,8 @@ Duration PrimaryRouter::get_slow_heartbeat_interval() const {
 void PrimaryRouter::handle_envelope(NodeLink& link, const NodeEnvelope& envelope) {
   if (const auto* stamped = std::get_if<StampedMessage>(&envelope)) {
     if (stamped->epoch >= highest_epoch_) handlers_.on_message(stamped->message);
-  } else if (const auto* early_reply = std::get_if<EarlyReply>(&envelope)) {
-    handle_early_reply(*early_reply);
-  } else if (const auto* notice = std::get_if<MirrorNotice>(&envelope)) {
-    handle_mirror_notice(notice->position);
   } else {
     handle_status(link, std::get<NodeStatus>(envelope));
-  }
-}
-
-void PrimaryRouter::handle_early_reply(const EarlyReply& early_reply) {
-  const auto& [position, reply] = early_reply;
-  if (position.epoch < highest_epoch_ || position.epoch < mirrored_position_.epoch) return;
-  if (position <= mirrored_position_) {
-    handlers_.on_message(reply);
-    return;
-  }
-  held_replies_.emplace_back(position, Reply{reply.token, reply.sequence_number, reply.status,
-                                             std::string(reply.payload)});
-}
-
-// A notice of a later epoch says nothing about a frame of an earlier one, which may have been lost.
-void PrimaryRouter::handle_mirror_notice(Position position) {
-  mirrored_position_ = std::max(mirrored_position_, position);
-  while (!held_replies_.empty() && held_replies_.front().first <= mirrored_position_) {
-    const auto [required_position, reply] = std::move(held_replies_.front());
-    held_replies_.pop_front();
-    if (required_position.epoch >= std::max(highest_epoch_, mirrored_position_.epoch)) {
-      handlers_.on_message(
-          ReplyView{reply.token, reply.sequence_number, reply.status, reply.payload});
-    }
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -49,8 +48,6 @@ class PrimaryRouter {
   // Returns the longest HeartbeatInterval among the latest connections to the nodes.
   [[nodiscard]] Duration get_slow_heartbeat_interval() const;
   void handle_envelope(NodeLink& link, const NodeEnvelope& envelope);
-  void handle_early_reply(const EarlyReply& early_reply);
-  void handle_mirror_notice(Position position);
   void handle_status(NodeLink& link, NodeStatus status);
 
   EventLoop& loop_;
@@ -63,8 +60,6 @@ class PrimaryRouter {
   Epoch highest_epoch_{};
   NodeLink* primary_ = nullptr;
   std::optional<TimePoint> outage_start_;
-  Position mirrored_position_;
-  std::deque<std::pair<Position, Reply>> held_replies_;
   std::string encode_buffer_;
   std::vector<std::unique_ptr<NodeLink>> links_;
 };

@@ -55,7 +55,7 @@ void ReplicaResources::truncate_log(Lsn lsn) {
 void ReplicaResources::start_following(const Member& source) {
   receiver_.reset();
   data_->load_state(create_state_);
-  receiver_ = std::make_unique<StreamReceiver>(context_, *data_, clients_, source);
+  receiver_ = std::make_unique<StreamReceiver>(context_, *data_, source);
 }
 
 Position ReplicaResources::prepare_promotion() {

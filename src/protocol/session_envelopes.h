@@ -78,20 +78,8 @@ struct StampedMessage {
   EngineMessageView message;
 };
 
-// A reply that the client must hold until a MirrorNotice covers `required_position`.
-struct EarlyReply {
-  Position required_position;
-  ReplyView reply;
-};
-
-// The standby has received the stream up to `position`, or the primary has no standby.
-struct MirrorNotice {
-  Position position;
-};
-
 using ClientEnvelope = std::variant<ClientMessage, ClientHello, ClientHeartbeat>;
-using NodeEnvelope =
-    std::variant<StampedMessage, NodeStatus, HeartbeatInterval, EarlyReply, MirrorNotice>;
+using NodeEnvelope = std::variant<StampedMessage, NodeStatus, HeartbeatInterval>;
 
 // Append the encoding of the ClientEnvelope or NodeEnvelope that would hold `message`.
 void append_client_envelope(std::string& output, const ClientMessageView& message);

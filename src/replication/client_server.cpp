@@ -46,24 +46,6 @@ void ClientServer::send_message(ClientId client_id, const EngineMessage& message
   clear_encode_buffer(encode_buffer_);
 }
 
-void ClientServer::send_early_reply(ClientId client_id, Lsn required_lsn, const Reply& reply) {
-  const auto entry = peers_by_client_id_.find(client_id);
-  if (entry == peers_by_client_id_.end()) return;
-  append_encoded(
-      encode_buffer_,
-      NodeEnvelope{EarlyReply{{status_.epoch, required_lsn},
-                              {reply.token, reply.sequence_number, reply.status, reply.payload}}});
-  entry->second->connection->send_message(encode_buffer_);
-  clear_encode_buffer(encode_buffer_);
-}
-
-void ClientServer::broadcast_mirror_notice(Position position) {
-  const std::string envelope = encode_value(NodeEnvelope{MirrorNotice{position}});
-  for (const auto& [client_id, peer] : peers_by_client_id_) {
-    peer->connection->send_message(envelope);
-  }
-}
-
 std::vector<ClientId> ClientServer::get_connected_clients() const {
   std::vector<ClientId> client_ids;
   client_ids.reserve(peers_by_client_id_.size());

@@ -58,8 +58,6 @@ class ClientServer {
   // Stamps `message` with the current epoch. Drops it if the client is not connected or the state
   // is kNotPrimary.
   void send_message(ClientId client_id, const EngineMessage& message);
-  void send_early_reply(ClientId client_id, Lsn required_lsn, const Reply& reply);
-  void broadcast_mirror_notice(Position position);
 
   // Returns the connected clients in ascending order.
   [[nodiscard]] std::vector<ClientId> get_connected_clients() const;

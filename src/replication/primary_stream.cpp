@@ -33,11 +33,7 @@ PrimaryStream::PrimaryStream(NodeContext& context, LocalData& data, StreamSource
         if (!is_stopped_) seal_timer_.start_soon();
       }),
       capacity_available_(context.scheduler),
-      seal_timer_(context.loop,
-                  [this] {
-                    seal_frame();
-                    start_queued_message();
-                  }),
+      seal_timer_(context.loop, [this] { seal_frame(); }),
       throttle_timer_(context.loop, [this] { resume_throttled_tasks(); }) {
   HOLDFAST_CHECK(data.get_applied_lsn() == log_.get_end_lsn());
   writer_.start_frame(get_successor(log_.get_end_lsn()));
@@ -122,22 +118,7 @@ void PrimaryStream::remove_mirror() {
 }
 
 void PrimaryStream::handle_message(ClientId client_id, ClientMessage message) {
-  if (reply_mode_ == ReplyMode::kFramePerRequest || reply_mode_ == ReplyMode::kStopAndWait) {
-    queued_messages_.emplace_back(client_id, std::move(message));
-    start_queued_message();
-    return;
-  }
   state_.handle_message(client_id, std::move(message));
-}
-
-void PrimaryStream::start_queued_message() {
-  if (queued_messages_.empty() || is_stopped_ || started_message_lsn_ == writer_.get_lsn()) return;
-  if (reply_mode_ == ReplyMode::kStopAndWait && !is_mirrored(started_message_lsn_)) return;
-  auto [client_id, message] = std::move(queued_messages_.front());
-  queued_messages_.pop_front();
-  started_message_lsn_ = writer_.get_lsn();
-  state_.handle_message(client_id, std::move(message));
-  writer_.mark_pending();
 }
 
 void PrimaryStream::handle_tick() {
@@ -146,11 +127,6 @@ void PrimaryStream::handle_tick() {
   if (context_.loop.get_time() - sync_frame_time_ >
       (has_unsynced_entries ? kSyncInterval : kIdleSyncInterval)) {
     seal_sync_frame();
-  }
-  start_queued_message();
-  // For a client that does not hear the standby.
-  if (reply_mode_ == ReplyMode::kClientRelease && mirror_ && is_mirror_current()) {
-    clients_.broadcast_mirror_notice({epoch_start_.epoch, mirror_->progress.received_lsn});
   }
   const bool is_stalled =
       mirror_ && source_.get_mirror_silence() > 4 * context_.options.failure_timeout;
@@ -184,14 +160,6 @@ void PrimaryStream::send_message(ClientId client_id, EngineMessage message, Lsn 
     return;
   }
   if (required_lsn == writer_.get_lsn()) writer_.mark_pending();
-  // With a standby in the configuration, only a new epoch can end the wait in another way, and the
-  // client then sends its request again.
-  const auto* reply = std::get_if<Reply>(&message);
-  if (reply_mode_ == ReplyMode::kClientRelease && are_commits_enabled_ && reply != nullptr &&
-      !is_mirrored(required_lsn)) {
-    clients_.send_early_reply(client_id, required_lsn, *reply);
-    return;
-  }
   held_messages_.push_back({required_lsn, client_id, std::move(message)});
 }
 
@@ -249,7 +217,6 @@ void PrimaryStream::handle_acknowledgement(FollowerFeed& feed) {
   if (!feed.is_mirror()) return;
   release_messages();
   publish_commits();
-  start_queued_message();
   update_stable_lsn();
   resume_throttled_tasks();
 }

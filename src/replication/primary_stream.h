@@ -5,7 +5,6 @@
 
 #include "engine/replicated_state.h"
 #include "replication/client_server.h"
-#include "replication/reply_mode.h"
 #include "replication/stream_source.h"
 
 namespace holdfast {
@@ -65,7 +64,6 @@ class PrimaryStream final : public PrimaryHost {
     Lsn flushed_lsn;
   };
 
-  void start_queued_message();
   void seal_frame();
   void seal_sync_frame();
   void handle_durability();
@@ -88,9 +86,6 @@ class PrimaryStream final : public PrimaryHost {
   const std::optional<Mirror>& mirror_;
   ClientServer& clients_;
 
-  const ReplyMode reply_mode_ = read_reply_mode();
-  std::deque<std::pair<ClientId, ClientMessage>> queued_messages_;
-  Lsn started_message_lsn_{};  // The frame of the last message taken from `queued_messages_`.
   bool is_stopped_ = false;
   bool are_commits_enabled_ = false;
   Position epoch_start_;

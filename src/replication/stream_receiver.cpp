@@ -10,11 +10,9 @@ constexpr Duration kCongestionPollInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
-StreamReceiver::StreamReceiver(NodeContext& context, LocalData& data, ClientServer& clients,
-                               Member source)
+StreamReceiver::StreamReceiver(NodeContext& context, LocalData& data, Member source)
     : context_(context),
       data_(data),
-      clients_(clients),
       source_(std::move(source)),
       congestion_timer_(context.loop, [this] { send_acknowledgement(); }),
       subscription_(context, source_.node_name,
@@ -62,9 +60,6 @@ void StreamReceiver::receive_batch(const FrameBatch& batch) {
   for (const std::string_view bytes : batch.frames) {
     if (data_.receive_frame(bytes).requires_sync && is_mirror_) data_.get_log().request_sync();
     acknowledgement_.received_byte_count += bytes.size();
-  }
-  if (reply_mode_ == ReplyMode::kClientRelease && is_mirror_ && !batch.frames.empty()) {
-    clients_.broadcast_mirror_notice(data_.get_log().get_end_position());
   }
   acknowledgement_.echoed_send_time = batch.send_time;
   data_.advance_stable_lsn(batch.stable_lsn);

@@ -1,9 +1,7 @@
 #pragma once
 
-#include "replication/client_server.h"
 #include "replication/local_data.h"
 #include "replication/peer_channel.h"
-#include "replication/reply_mode.h"
 
 namespace holdfast {
 
@@ -13,7 +11,7 @@ namespace holdfast {
 class StreamReceiver {
  public:
   // Precondition: the state is loaded, and the log is a prefix of the source's.
-  StreamReceiver(NodeContext& context, LocalData& data, ClientServer& clients, Member source);
+  StreamReceiver(NodeContext& context, LocalData& data, Member source);
   StreamReceiver(const StreamReceiver&) = delete;
   StreamReceiver& operator=(const StreamReceiver&) = delete;
   ~StreamReceiver();
@@ -35,8 +33,6 @@ class StreamReceiver {
 
   NodeContext& context_;
   LocalData& data_;
-  ClientServer& clients_;
-  const ReplyMode reply_mode_ = read_reply_mode();
   Member source_;
   bool is_rejected_ = false;
   bool is_mirror_ = false;

@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <boost/endian/conversion.hpp>
-#include <cstdlib>
 
 #include "protocol/postgres_messages.h"
 #include "session/row_description_table.h"
@@ -12,10 +11,6 @@ namespace holdfast {
 namespace {
 
 using postgres::BackendType;
-
-// For measurement only; see journal/reply-regeneration.md.
-const bool kMirrorsRows = std::getenv("HOLDFAST_MIRROR_ROWS") != nullptr;
-const bool kMirrorsDescriptions = std::getenv("HOLDFAST_MIRROR_DESCRIPTIONS") != nullptr;
 
 std::uint64_t hash_rows(std::string_view rows) { return XXH3_64bits(rows.data(), rows.size()); }
 
@@ -37,7 +32,7 @@ std::string_view find_row_description(std::string_view messages) {
 }  // namespace
 
 void ReplyBuffer::omit_rows(std::size_t offset, std::size_t size, std::string recipe) {
-  if (offset < sent_size_ || kMirrorsRows) return;
+  if (offset < sent_size_) return;
   omitted_rows_ = std::make_unique<OmittedRows>(OmittedRows{
       offset, size, hash_rows(get_accepted_bytes().substr(offset, size)), std::move(recipe)});
 }
@@ -58,8 +53,7 @@ void ReplyBuffer::append_from(std::string& output, std::size_t offset,
   const bool has_omitted_rows = omitted_rows_ && omitted_rows_->offset >= offset;
   std::string_view head =
       bytes.substr(0, has_omitted_rows ? omitted_rows_->offset : bytes.size()).substr(offset);
-  const std::string_view description =
-      descriptions != nullptr && !kMirrorsDescriptions ? find_row_description(head) : "";
+  const std::string_view description = descriptions != nullptr ? find_row_description(head) : "";
   const std::optional<std::uint32_t> index =
       description.empty() ? std::nullopt : descriptions->intern_message(description);
 
