@@ -87,8 +87,10 @@ bool is_immutable(const ExpressionPtr& expression) {
 
 bool is_plan_repeatable(const StatementPlan& plan) {
   const ScanNode* scan = plan.resumable_scan;
-  if (scan == nullptr || scan != std::get_if<ScanNode>(&plan.root.plan->operation) ||
-      (scan->lock && scan->lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked)) {
+  if (scan == nullptr || scan != std::get_if<ScanNode>(&plan.root.plan->operation)) return false;
+  // FOR KEY SHARE lets others update a row, and locking that row again would then wait or fail.
+  if (scan->lock && (scan->lock->mode == LockMode::kForKeyShare ||
+                     scan->lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked)) {
     return false;
   }
   const auto is_bound_immutable = [](const KeyBound& bound) {

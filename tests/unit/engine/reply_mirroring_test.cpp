@@ -110,6 +110,45 @@ TEST_F(ReplyMirroringTest, MirrorsRowsThatALaterStatementOfTheRequestCanChange) 
   expect_repeated_result(result);
 }
 
+TEST_F(ReplyMirroringTest, MirrorsRowsThatTheirLocksDoNotProtect) {
+  open_cursor(kRepeatableRead, "SELECT id, owner FROM seats FOR KEY SHARE");
+  const std::string result = reader.run_query("FETCH 15 FROM page");
+  EXPECT_EQ(writer.run_query("UPDATE seats SET owner = ''"), "C:UPDATE 50|Z:I");
+  expect_repeated_result(result);
+}
+
+TEST_F(ReplyMirroringTest, RegeneratesTheRowsOfASecondaryIndexWhileOthersWrite) {
+  writer.run_query("CREATE INDEX ON seats (rank)");
+  open_cursor(kSerializable,
+              "SELECT owner FROM seats WHERE rank BETWEEN -30 AND -1 AND owner <> 'passenger25' "
+              "ORDER BY rank");
+  const std::string result = reader.run_query("FETCH 15 FROM page");
+  EXPECT_FALSE(is_in_stream("passenger1"));
+  EXPECT_EQ(writer.run_query("UPDATE seats SET owner = '' WHERE id = 40"), "C:UPDATE 1|Z:I");
+  // The filter rejected this row.
+  EXPECT_EQ(writer.run_query("UPDATE seats SET owner = '' WHERE id = 25"), "(waiting)");
+  expect_repeated_result(result);
+}
+
+TEST_F(ReplyMirroringTest, AnswersTheNextRequestDuringARegeneration) {
+  open_cursor(kSerializable, kScan);
+  reader.run_query("FETCH 48 FROM page");
+  pair.take_over();
+  reader.send_repetition();
+  reader.send_query("FETCH 1 FROM page");
+  pair.run_with_takeovers([] { return false; }, std::chrono::seconds(1));
+  EXPECT_EQ(reader.wait_for_result(), "T:id,owner|D:49,passenger49|C:FETCH 1|Z:T");
+}
+
+TEST_F(ReplyMirroringTest, AnswersARepeatedRequestWhoseSessionEndsDuringTheRegeneration) {
+  open_cursor(kSerializable, kScan);
+  reader.run_query("FETCH 15 FROM page");
+  pair.take_over();
+  reader.send_repetition();
+  reader.send_close();
+  EXPECT_EQ(reader.wait_for_result(), "E:08006");
+}
+
 TEST_F(ReplyMirroringTest, RegeneratesTheRowsOfASnapshotAfterOtherCommits) {
   open_cursor("READ ONLY", kScan);
   const std::string result = reader.run_query("FETCH ALL FROM page");

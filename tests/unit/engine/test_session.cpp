@@ -114,10 +114,14 @@ std::optional<std::string> TestSession::wait_for_payload(Duration timeout) {
 }
 
 std::string TestSession::repeat_request(int offset) {
+  send_repetition(offset);
+  return wait_for_result();
+}
+
+void TestSession::send_repetition(int offset) {
   Request request = request_;
   request.sequence_number = SequenceNumber{to_integer(request.sequence_number) + offset};
   pair_.send_request(request);
-  return wait_for_result();
 }
 
 void TestSession::send_cancel() {

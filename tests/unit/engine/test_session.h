@@ -27,6 +27,8 @@ class TestSession {
   std::optional<std::string> wait_for_payload(Duration timeout);
   // Sends the latest request again, under the number `offset` higher.
   std::string repeat_request(int offset = 0);
+  // Like repeat_request(), but does not wait for the result.
+  void send_repetition(int offset = 0);
   void send_cancel();
   // Sends the latest cancel again, with the same call id.
   void repeat_cancel();
