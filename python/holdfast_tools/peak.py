@@ -2,6 +2,7 @@
 
 import argparse
 import re
+import signal
 import statistics
 import subprocess
 import sys
@@ -14,7 +15,7 @@ from pathlib import Path
 from networked_cluster import GATEWAYS, run_networked_cluster
 
 from holdfast_tools.benchmark_cluster import run_benchmark, start_cluster
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, Cluster, wait_until
 from holdfast_tools.peak_faults import (
     FAULT_KINDS,
     FaultInjector,
@@ -48,6 +49,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--warmup-s", type=int, help="by default two lifetimes of a booking")
     add("--fault", choices=FAULT_KINDS, nargs="+", default=[], help="evenly spaced, in this order")
     add("--spares", type=int, choices=[0, 1], default=1, help="nodes besides the two members")
+    add("--primary-alone", action="store_true", help="kill the followers after loading")
     add("--short", action="store_true", help="a tenth of the load, data and duration")
     add("--think-ms", type=int, help=f"by default {PEAK_THINK_MS} divided by the rate fraction")
     add("--booking-end", choices=["commit", "rollback"], default="commit", help="last statement")
@@ -67,6 +69,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments.duration_s = max(arguments.duration_s, MIN_SECONDS_PER_FAULT * len(arguments.fault))
     if "join" in arguments.fault and arguments.spares == 0:
         parser.error("--fault join empties the spare, and so needs --spares 1")
+    if arguments.primary_alone and (arguments.booking_end == "commit" or arguments.fault):
+        parser.error("--primary-alone needs --booking-end rollback, and excludes --fault")
     if not 1 <= arguments.rate_fraction * PEAK_STATEMENTS_PER_SECOND <= 100_000_000:
         parser.error(f"--rate-fraction {arguments.rate_fraction} is out of range")
     if arguments.duration_s < 1:
@@ -96,6 +100,19 @@ def read_resident_mib(pid: int | None) -> int | None:
     return int(match[1]) // 1024 if match else None
 
 
+def kill_followers(cluster: Cluster) -> None:
+    """Return when the primary serves in an epoch without a standby."""
+    primary = cluster.find_node("primary")
+    for node in cluster.fetch_pair().nodes:
+        if node.name != primary.name:
+            node.send_signal(signal.SIGKILL)
+    wait_until(lambda: not primary.fetch_status()["standby"])
+
+
+def fetch_stream_byte_count(cluster: Cluster) -> int:
+    return int(cluster.find_node("primary").fetch_status()["stream"]["byte_count"])
+
+
 class PeakRun:
     def __init__(self, arguments: argparse.Namespace, cluster: Cluster) -> None:
         self.arguments = arguments
@@ -118,6 +135,9 @@ class PeakRun:
 
     def get_timeline_time_s(self) -> float:
         return time.monotonic() - self.timeline_start_time
+
+    def has_initial_primary(self) -> bool:
+        return self.cluster.find_node("primary") in self.initial_pair.nodes
 
     def sample_memory(self) -> None:
         for name, pid in (self.node_pids | self.gateway_pids).items():
@@ -209,6 +229,9 @@ def run_peak(arguments: argparse.Namespace, cluster: Cluster) -> bool:
         bandwidth_limit = min(measure_disk_bandwidth(cluster.directory), measure_link_bandwidth())
 
     run = PeakRun(arguments, cluster)
+    if arguments.primary_alone:
+        kill_followers(cluster)
+    initial_stream_byte_count = fetch_stream_byte_count(cluster)
     exit_status, report = run.run_load()
     commit_match = re.search(r"(\d+) commits", "\n".join(report))
     if not commit_match:
@@ -218,6 +241,11 @@ def run_peak(arguments: argparse.Namespace, cluster: Cluster) -> bool:
         print(line, file=sys.stderr if is_example else sys.stdout, flush=True)
 
     timeline = Timeline.read_file(cluster.directory / "timeline.csv")
+    # Each node counts from its own start, so the difference is valid only without a takeover.
+    if not arguments.fault and run.has_initial_primary():
+        byte_count = fetch_stream_byte_count(cluster) - initial_stream_byte_count
+        statement_count = sum(row["statement_count"] for row in timeline.rows)
+        print(f"mirror stream: {byte_count / max(statement_count, 1):.0f} bytes a statement")
     records = [fault.result() for fault in run.faults]
     for record in records:
         print(describe_fault(record, timeline, bandwidth_limit), flush=True)
