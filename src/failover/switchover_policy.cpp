@@ -43,6 +43,10 @@ void SwitchoverPolicy::observe_pair(const Configuration& configuration, const Pe
   if (requested_epoch_ && (*requested_epoch_ != configuration.epoch || !self.is_primary)) {
     record_failure("the members of the pair changed meanwhile");
   }
+  // Once replaced, this node must be available at once for the next failure.
+  if (configuration.standby && !configuration.has_member(self.member.node_name)) {
+    resignation_end_time_ = {};
+  }
   const PeerStatus* standby = self.is_primary && configuration.standby
                                   ? find_live_member(live_peers, *configuration.standby)
                                   : nullptr;

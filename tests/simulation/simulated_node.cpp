@@ -103,6 +103,10 @@ void SimulatedNode::set_disk_faults(const DiskFaults& faults) {
 
 bool SimulatedNode::start_switchover() { return process_ && process_->replica.start_switchover(); }
 
+void SimulatedNode::start_resignation() {
+  if (process_) process_->replica.start_resignation();
+}
+
 void SimulatedNode::start_shutdown() {
   if (process_) process_->replica.start_shutdown([this] { exit_timer_.start_soon(); });
 }

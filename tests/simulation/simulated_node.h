@@ -28,6 +28,7 @@ class SimulatedNode {
   void stall_data_file(FileOperation operation);
   void set_disk_faults(const DiskFaults& faults);
   bool start_switchover();
+  void start_resignation();
   // As on SIGTERM: the process exits by itself.
   void start_shutdown();
 

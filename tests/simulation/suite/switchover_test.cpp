@@ -96,6 +96,15 @@ TEST_F(SwitchoverTest, StoppingMembersPassTheirRolesToTheSpare) {
   expect_commit_within(seconds(1));
 }
 
+TEST_F(SwitchoverTest, NodeThatHasJustResignedIsAdmittedAtOnce) {
+  standby->start_resignation();
+  cluster.world.clock.run_for(milliseconds(200));
+  ASSERT_EQ(cluster.pair.find_node(Role::kStandby), spare);
+  primary->kill_process();
+  cluster.world.clock.run_for(milliseconds(1));
+  expect_commit_within(milliseconds(150));
+}
+
 TEST_F(SwitchoverTest, NodesThatAllStopDoNotWaitForEachOther) {
   for (const auto& node : cluster.pair.nodes) node->start_shutdown();
   cluster.world.clock.run_for(milliseconds(100));
