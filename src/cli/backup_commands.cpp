@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <iostream>
 
 #include "cli/admin_command.h"
 #include "cli/option_values.h"
@@ -42,11 +43,15 @@ using BackupConsumer = std::function<BackupSummary(BackupReader&, const std::fun
 
 BackupSummary read_backup_file(const fs::path& path, const std::string& activity,
                                const BackupConsumer& consume_backup) try {
-  std::ifstream input(path, std::ios::binary);
-  if (!input) throw_system_error("cannot open " + path.string());
-  const std::uint64_t total_size = fs::is_regular_file(path) ? fs::file_size(path) : 0;
+  std::ifstream file;
+  if (path != "-") {
+    file.open(path, std::ios::binary);
+    if (!file) throw_system_error("cannot open " + path.string());
+  }
+  const std::uint64_t total_size =
+      file.is_open() && fs::is_regular_file(path) ? fs::file_size(path) : 0;
   ProgressPrinter progress(activity);
-  BackupReader reader(input);
+  BackupReader reader(file.is_open() ? file : std::cin);
   BackupSummary summary =
       consume_backup(reader, [&] { progress.report_progress(reader.get_offset(), total_size); });
   progress.report_completion(reader.get_offset());
@@ -227,7 +232,8 @@ void add_backup_commands(CLI::App& parent) {
       [backup](const AdminOptions& options) { run_backup(options, *backup); });
 
   const auto input_path = std::make_shared<fs::path>();
-  const OptionDefinition input_option = define_path("input", "The backup file", *input_path);
+  const OptionDefinition input_option =
+      define_path("input", "The backup file, or - for standard input", *input_path);
   add_command(parent, "verify-backup", "Verify the checksums of a backup file", {input_option},
               [input_path] {
                 const BackupSummary summary =

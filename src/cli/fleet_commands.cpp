@@ -16,6 +16,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::chrono::seconds kCreationTimeout{60};
+constexpr std::chrono::seconds kRegistrationTimeout{5};
 
 struct FleetCommand {
   std::vector<std::string> names;
@@ -61,12 +62,19 @@ void print_pairs(FleetClient& fleet, const std::vector<std::string>& pair_names,
 }
 
 // Each pause exceeds the gateways' poll interval, so that they know the pairs afterwards.
+// A pair that was grouped again after the loss of etcd's data waits for `holdfast promote`.
 void wait_until_in_sync(FleetClient& fleet, std::vector<std::string> pair_names) {
-  const auto is_in_sync = [&](const std::string& name) {
-    return std::ranges::any_of(fleet.fetch_statuses(fleet.get_directory().list_pair_nodes(name)),
-                               [](const nlohmann::json& status) {
-                                 return status.is_object() && status.at("in_sync") == true;
-                               });
+  const auto is_settled = [&](const std::string& name) {
+    for (const auto& status : fleet.fetch_statuses(fleet.get_directory().list_pair_nodes(name))) {
+      if (!status.is_object()) continue;
+      if (status.at("in_sync") == true) return true;
+      if (status.at("needs_operator") == true) {
+        fmt::print(stderr, "holdfast: pair {} does not serve yet. Node {} reports: {}\n", name,
+                   status.at("name").get<std::string>(), status.at("activity").get<std::string>());
+        return true;
+      }
+    }
+    return false;
   };
   const auto deadline = std::chrono::steady_clock::now() + kCreationTimeout;
   while (!pair_names.empty()) {
@@ -76,7 +84,18 @@ void wait_until_in_sync(FleetClient& fleet, std::vector<std::string> pair_names)
                       kCreationTimeout.count(), fmt::join(pair_names, ", ")));
     }
     std::this_thread::sleep_for(2 * kDirectoryPollInterval);
-    std::erase_if(pair_names, is_in_sync);
+    std::erase_if(pair_names, is_settled);
+  }
+}
+
+// A node registers shortly after its service has started.
+void wait_for_registration(FleetClient& fleet, const std::vector<std::string>& node_names) {
+  const auto deadline = std::chrono::steady_clock::now() + kRegistrationTimeout;
+  for (const std::string& name : node_names) {
+    while (!fleet.fetch_directory().nodes.contains(name) &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(kDirectoryPollInterval);
+    }
   }
 }
 
@@ -86,6 +105,7 @@ void create_pairs(const FleetCommand& command, FleetClient& fleet) {
   if (!command.node_names.empty() && (command.names.size() > 1 || command.spare_count)) {
     throw std::runtime_error("--nodes lists every node of one pair; give one name and no --spares");
   }
+  wait_for_registration(fleet, command.node_names);
   const NodeNames live_nodes =
       fleet.list_live_nodes(fleet.fetch_directory().list_unassigned_nodes());
   fleet.update_directory([&](FleetDirectory& directory) {

@@ -1,5 +1,6 @@
 #include "cli/server_options.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -135,6 +136,14 @@ OptionDefinition define_log_level(spdlog::level::level_enum& target) {
       target, parse_log_level);
 }
 
+// Labels are compared exactly, so a stray space would make one zone count as two.
+std::string parse_label(const std::string& text) {
+  if (absl::StripAsciiWhitespace(text).size() != text.size()) {
+    throw std::invalid_argument(fmt::format("\"{}\" starts or ends with a space; remove it", text));
+  }
+  return text;
+}
+
 bool parse_boolean(const std::string& text) {
   if (text != "true" && text != "false") {
     throw std::invalid_argument(fmt::format("\"{}\" is neither true nor false", text));
@@ -175,9 +184,9 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
       define_node_address("status_address", "Listen address for status, metrics and health",
                           node.status_address, node),
       define_scalar("machine", "TEXT", "This node's machine (default: the host name)", node.machine,
-                    std::identity()),
+                    parse_label),
       define_scalar("zone", "TEXT", "The machine's failure zone (default: none)", node.zone,
-                    std::identity()),
+                    parse_label),
       define_scalar("spare_host", "true|false",
                     "Whether the machine is meant for spares (default: false)", node.is_spare_host,
                     parse_boolean),

@@ -305,6 +305,7 @@ void Replica::Implementation::set_peers(std::vector<PeerAddress> peers) {
 ReplicaStatus Replica::Implementation::get_status() const {
   if (!controller_) return {.activity = "stopped"};
   ReplicaStatus status{.activity = controller_->get_activity(),
+                       .needs_operator = controller_->needs_operator(),
                        .epoch = tracker_.get_epoch(),
                        .role_change_count = role_log_.get_change_count()};
   std::optional<Member> standby;

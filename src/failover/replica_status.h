@@ -41,8 +41,9 @@ struct PeerActivity {
 
 struct ReplicaStatus {
   Role role = Role::kSpare;
-  std::string activity;  // What the node is doing or waiting for, as a short phrase.
-  Epoch epoch{};         // Of the newest configuration that the node knows; 0 if none.
+  std::string activity;         // What the node is doing or waiting for, as a short phrase.
+  bool needs_operator = false;  // The wait in `activity` may not end by itself.
+  Epoch epoch{};                // Of the newest configuration that the node knows; 0 if none.
   // Primary: commits are enabled and the standby answers. Standby: the primary answers.
   bool is_in_sync = false;
   // The node holds the sessions, locks and cursors, so it could be admitted without delay.

@@ -362,6 +362,7 @@ void RoleController::discard_state() {
 void RoleController::set_activity(std::string activity, spdlog::level::level_enum level) {
   if (activity == activity_) return;
   activity_ = std::move(activity);
+  needs_operator_ = level == spdlog::level::err;
   context_.logger.log(level, "{}", activity_);
 }
 

@@ -22,6 +22,7 @@ class RoleController {
                  std::function<PeerStatus()> make_status);
 
   [[nodiscard]] const std::string& get_activity() const { return activity_; }
+  [[nodiscard]] bool needs_operator() const { return needs_operator_; }
   // Returns whether this node is a member whose partner answers and, on a primary, can commit.
   [[nodiscard]] bool is_in_sync() const;
 
@@ -66,6 +67,7 @@ class RoleController {
   std::function<PeerStatus()> make_status_;
   TimePoint creation_time_;
   std::string activity_ = "opening the data directory";
+  bool needs_operator_ = false;
 
   // The record that the transition in progress was selected for, and when.
   Configuration configuration_;

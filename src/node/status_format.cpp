@@ -42,6 +42,7 @@ json format_status(const ReplicaOptions& options, const ReplicaStatus& status) {
       {"name", options.node_name},
       {"role", get_role_name(status.role)},
       {"activity", status.activity},
+      {"needs_operator", status.needs_operator},
       {"epoch", status.epoch},
       {"in_sync", status.is_in_sync},
       {"ready", status.is_ready},

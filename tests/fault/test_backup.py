@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -10,7 +11,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from disk_faults import damage_cold_page, invert_bytes
-from holdfast_tools.cluster import run_holdfast, wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
 from large_table import LargeTable
 from node_tools import promote_node
 
@@ -166,3 +167,11 @@ def test_failed_backup_leaves_the_previous_file(create_cluster, tmp_path):
     result = take_backup(cluster, path)
     assert result.returncode == 1 and f"the backup from node {spare.name} failed" in result.stderr
     assert list(tmp_path.iterdir()) == [path] and path.read_text() == "previous"
+
+
+def test_reads_a_backup_from_standard_input(cluster, tmp_path):
+    path = tmp_path / "pair1.backup"
+    assert take_backup(cluster, path).returncode == 0
+    command = [HOLDFAST_PROGRAM, "restore", "--input=-", "--node-dir", tmp_path / "node"]
+    result = subprocess.run(command, input=path.read_bytes(), capture_output=True, check=True)
+    assert b"restored pair pair1" in result.stderr

@@ -2,7 +2,6 @@
 
 import shutil
 import signal
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -211,8 +210,8 @@ def test_restored_pair_in_a_fleet_survives_the_loss_of_etcd(create_cluster, tmp_
     shutil.rmtree(cluster.directory / "data/etcd")
     cluster.start_processes()
     cluster.uris = uris
-    with ThreadPoolExecutor() as pool:
-        creation = pool.submit(run_holdfast, *create_arguments)
-        assert "etcd has no record" in wait_for_promotion(cluster).stdout
-    assert creation.result().returncode == 0
+    result = run_holdfast(*create_arguments)
+    assert result.returncode == 0, result.stderr
+    assert "see `holdfast promote`" in result.stderr
+    assert "etcd has no record" in wait_for_promotion(cluster).stdout
     assert list_sales(cluster) == [1, 2]

@@ -75,6 +75,7 @@ def test_example_configuration_is_valid(prefix, configuration_directory, command
     "old_text, new_text, expected_message",
     [
         ("buffer_pool", "bufer_pool", ':11: unknown key "bufer_pool"; did you mean "buffer_pool"?'),
+        ("THIS_ZONE", "a ", ':9: zone: "a " starts or ends with a space'),
         ("127.0.0.1:7412", "0.0.0.0:7412", ":7: peer_address: other machines cannot connect"),
         ("127.0.0.1:2379", "192.0.2.1:2379", ":6: client_address: other machines cannot connect"),
     ],
