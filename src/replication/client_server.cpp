@@ -35,7 +35,11 @@ ClientServer::ClientServer(EventLoop& loop, Network& network, Random& random,
 ClientServer::~ClientServer() = default;
 
 void ClientServer::set_status(NodeStatus status) {
-  if (std::exchange(status_, status) != status) broadcast_status();
+  if (std::exchange(status_, status) == status) return;
+  send_status(fast_peers_);
+  if (peers_by_client_id_.size() == fast_peers_.size()) return;
+  unannounced_group_count_ = kSlowGroupCount;
+  announcement_timer_.start_soon();
 }
 
 void ClientServer::send_message(ClientId client_id, const EngineMessage& message) {
@@ -128,11 +132,15 @@ void ClientServer::remove_peer(Peer& peer) {
   handlers_.on_connection_change(hello->client_id, false);
 }
 
-void ClientServer::broadcast_status() {
+// One group per loop iteration, so that the admission of a standby proceeds meanwhile.
+void ClientServer::announce_to_next_slow_group() {
+  send_status(slow_peer_groups_.at(--unannounced_group_count_));
+  if (unannounced_group_count_ > 0) announcement_timer_.start_soon();
+}
+
+void ClientServer::send_status(const PeerList& peers) {
   const std::string envelope = encode_value(NodeEnvelope{status_});
-  for (const auto& [client_id, peer] : peers_by_client_id_) {
-    peer->connection->send_message(envelope);
-  }
+  for (const Peer& peer : peers) peer.connection->send_message(envelope);
 }
 
 void ClientServer::handle_heartbeat_timer() {

@@ -51,7 +51,7 @@ class ClientServer {
   ClientServer& operator=(const ClientServer&) = delete;
   ~ClientServer();
 
-  // Tells every client at once if `status` differs from the current one; otherwise costs nothing.
+  // Tells every client if `status` differs from the current one; otherwise costs nothing.
   void set_status(NodeStatus status);
   [[nodiscard]] NodeStatus get_status() const { return status_; }
 
@@ -82,7 +82,8 @@ class ClientServer {
   void handle_envelope(Peer& peer, std::string_view bytes);
   void identify_peer(Peer& peer, const ClientHello& hello);
   void remove_peer(Peer& peer);
-  void broadcast_status();
+  void announce_to_next_slow_group();
+  void send_status(const PeerList& peers);
   void handle_heartbeat_timer();
   void exchange_heartbeats(PeerList& peers, Duration interval, Duration silence_timeout,
                            bool is_status_due);
@@ -106,6 +107,8 @@ class ClientServer {
   std::array<PeerList, kSlowGroupCount> slow_peer_groups_;
   std::string encode_buffer_;
   std::optional<TimePoint> last_warning_time_;
+  std::size_t unannounced_group_count_ = 0;
+  Timer announcement_timer_{loop_, [this] { announce_to_next_slow_group(); }};
   Timer heartbeat_timer_;
   std::unique_ptr<Listener> listener_;
 };
