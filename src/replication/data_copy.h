@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "replication/local_data.h"
 #include "replication/peer_channel.h"
@@ -20,13 +21,19 @@ class CopySender {
   [[nodiscard]] bool is_active() const;
 
  private:
-  void send_chunks(PageStore& store);
+  void send_chunks();
+  void send_next_chunk();
 
   NodeContext& context_;
   std::unique_ptr<PeerChannel> channel_;
-  int unconfirmed_chunk_count_ = 0;
-  Signal chunk_confirmed_;
-  Task task_;
+  LocalData& data_;
+  CheckpointExporter exporter_;
+  std::uint64_t started_chunk_count_ = 0;
+  std::uint64_t sent_chunk_count_ = 0;
+  std::uint64_t confirmed_chunk_count_ = 0;
+  bool is_complete_ = false;
+  Signal progress_made_;
+  std::vector<Task> tasks_;  // Each reads one chunk at a time.
 };
 
 // Fetches the checkpoint of `source` into a file beside the current data file. Returns null if the

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/background_job.h"
 #include "common/encoding.h"
 #include "storage/checksum.h"
 #include "storage/store_components.h"
@@ -15,7 +16,8 @@ namespace {
 using storage::kPageSize;
 using storage::PageLocation;
 
-constexpr std::size_t kChunkBlockCount = 128;
+// Sending a chunk is one step of the event loop, and delays requests by about 100 microseconds.
+constexpr std::size_t kChunkBlockCount = 32;
 
 // A chunk is a checksum of this header, the header, and the pages that it lists. Pages keep their
 // block numbers, so the copy needs no translation of locations.
@@ -27,10 +29,25 @@ struct ChunkHeader {
   std::vector<PageLocation> locations;
 };
 
-// Writes the pages in one operation, with zeros in the unused blocks between them.
-void write_pages(File& file, const std::vector<PageLocation>& locations, std::string_view pages) {
+// `blocks` starts with the first page of `header`. Throws CorruptionError.
+std::string encode_chunk(const ChunkHeader& header, const char* blocks) {
+  const std::string encoded_header = encode_value(header);
+  std::string chunk = encode_value(
+      std::pair(storage::compute_checksum(encoded_header, 0), std::string_view(encoded_header)));
+  chunk.reserve(chunk.size() + header.locations.size() * kPageSize);
+  for (const PageLocation& location : header.locations) {
+    const char* page = blocks + (location.block - header.locations.front().block) * kPageSize;
+    verify_page(location, page);
+    chunk.append(page, kPageSize);
+  }
+  return chunk;
+}
+
+// Returns a buffer that starts with the first page, and has zeros in the blocks between pages.
+storage::AlignedBuffer arrange_pages(const std::vector<PageLocation>& locations,
+                                     std::string_view pages) {
   const std::size_t first_block = locations.front().block;
-  const storage::AlignedBuffer buffer(kChunkBlockCount * kPageSize);
+  storage::AlignedBuffer buffer(kChunkBlockCount * kPageSize);
   std::size_t end_block = first_block;
   for (const PageLocation& location : locations) {
     if (location.block == 0 || location.block < end_block ||
@@ -44,8 +61,7 @@ void write_pages(File& file, const std::vector<PageLocation>& locations, std::st
     pages.remove_prefix(kPageSize);
     end_block = std::size_t{location.block} + 1;
   }
-  file.write_at(first_block * kPageSize,
-                buffer.get_bytes(0, (end_block - first_block) * kPageSize));
+  return buffer;
 }
 
 }  // namespace
@@ -91,24 +107,18 @@ std::string CheckpointExporter::read_chunk() {
     if (locations_[block].block != 0) header.locations.push_back(locations_[block]);
   }
 
-  const std::string encoded_header = encode_value(header);
-  std::string chunk = encode_value(
-      std::pair(storage::compute_checksum(encoded_header, 0), std::string_view(encoded_header)));
-  chunk.reserve(chunk.size() + header.locations.size() * kPageSize);
-  const storage::AlignedBuffer buffer((end_block - next_block_) * kPageSize);
-  if (!header.locations.empty()) {
-    store_.file.get_file().read_at(next_block_ * kPageSize, buffer.get_bytes());
-  }
-  for (const PageLocation& location : header.locations) {
-    const char* page = buffer.get_data() + (location.block - next_block_) * kPageSize;
-    verify_page(location, page);
-    chunk.append(page, kPageSize);
-    store_.scheduler.yield_if_due();
-  }
-  next_block_ = end_block;
+  const std::size_t first_block = std::exchange(next_block_, end_block);
   ++chunk_count_;
   is_finished_ = header.is_last;
-  return chunk;
+
+  const auto buffer =
+      std::make_shared<storage::AlignedBuffer>((end_block - first_block) * kPageSize);
+  if (!header.locations.empty()) {
+    store_.file.get_file().read_at(first_block * kPageSize, buffer->get_bytes());
+  }
+  return compute_in_background(store_.scheduler, [header = std::move(header), buffer](const auto&) {
+    return encode_chunk(header, buffer->get_data());
+  });
 }
 
 CheckpointImporter::CheckpointImporter(Disk& disk)
@@ -136,10 +146,16 @@ void CheckpointImporter::write_chunk(std::string_view chunk) {
     throw DecodeError("checkpoint chunk has a size that does not match its page count");
   }
 
-  if (!header.locations.empty()) write_pages(*file_, header.locations, pages);
+  const auto& locations = header.locations;
+  const auto buffer =
+      locations.empty() ? storage::AlignedBuffer() : arrange_pages(locations, pages);
   superblock_ = header.superblock;
   ++chunk_count_;
   is_complete_ = header.is_last;
+  if (locations.empty()) return;
+  const std::size_t block_count = locations.back().block - locations.front().block + 1;
+  file_->write_at(locations.front().block * kPageSize,
+                  buffer.get_bytes(0, block_count * kPageSize));
 }
 
 void CheckpointImporter::install_file() {

@@ -20,7 +20,8 @@ class CheckpointExporter {
   CheckpointExporter& operator=(const CheckpointExporter&) = delete;
   ~CheckpointExporter();
 
-  // Returns about 1 MiB of verified data, or an empty string at the end. Suspends.
+  // Returns about 256 KiB of verified data, or an empty string at the end. Suspends. Once the first
+  // call has returned, calls may overlap; they get the chunks in the order in which they start.
   std::string read_chunk();
   // Returns the size of all pages. Precondition: a chunk has been read.
   [[nodiscard]] std::uint64_t get_total_size() const { return total_size_; }
@@ -46,7 +47,7 @@ class CheckpointImporter {
   // Suspends.
   explicit CheckpointImporter(Disk& disk);
 
-  // Suspends. Throws DecodeError if `chunk` is invalid.
+  // Suspends. Throws DecodeError if `chunk` is invalid. Calls may overlap if they start in order.
   void write_chunk(std::string_view chunk);
   // Syncs the new file and atomically replaces the data file. No PageStore may be open. Suspends.
   // Throws DecodeError if the last chunk has not been written.
