@@ -134,7 +134,9 @@ class Engine final : public ReplicatedState {
     transactions_.versions.finish_frame();
   }
 
-  void start_image_round() override { mirror_.start_image_round(); }
+  void start_image_round(std::function<void()> pause_round) override {
+    mirror_.start_image_round(std::move(pause_round));
+  }
 
   void mirror_all_changes() override { mirror_.mark_all_changes(); }
 

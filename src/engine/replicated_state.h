@@ -99,8 +99,9 @@ class ReplicatedState {
   virtual void publish_commits(Lsn lsn) = 0;
   // Appends the records that are deferred to the end of a frame. Called just before sealing.
   virtual void finish_frame() = 0;
-  // Starts, or restarts, writing an image of every session into the stream, in slices.
-  virtual void start_image_round() = 0;
+  // Starts, or restarts, writing an image of every session into the stream, in a task
+  // that calls `pause_round` after each record and does not otherwise suspend.
+  virtual void start_image_round(std::function<void()> pause_round) = 0;
   // Puts every session change that followers lack into the frame being built.
   virtual void mirror_all_changes() = 0;
   // Cancels all execution, and leaves the state that a follower has after the last sealed frame.

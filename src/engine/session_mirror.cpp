@@ -102,25 +102,22 @@ void SessionMirror::append_image(const Session& session) {
                          SessionRecord(ImageRecord{make_content(session, get_time(), buffer_)}));
 }
 
-void SessionMirror::start_image_round() {
+void SessionMirror::start_image_round(std::function<void()> pause_round) {
   writer_->append_record(RecordClass::kSession, SessionRecord(RoundStartRecord{}));
   descriptions_.forget_sent_entries();
-  image_task_ = transactions_.scheduler.start_task([this] { run_image_round(); });
+  image_task_ = transactions_.scheduler.start_task(
+      [this, pause = std::move(pause_round)] { run_image_round(pause); });
 }
 
-void SessionMirror::run_image_round() {
-  const auto pause = [this] {
-    transactions_.scheduler.yield_if_due();
-    transactions_.wait_for_stream_capacity();
-  };
-  for (SessionId session_id{}; Session* session = sessions_.find_next(session_id); pause()) {
+void SessionMirror::run_image_round(const std::function<void()>& pause_round) {
+  for (SessionId session_id{}; Session* session = sessions_.find_next(session_id); pause_round()) {
     session_id = session->id;
     // Later changes are relative to the image, so earlier ones must precede it.
     append_changes(*session, get_time());
     append_image(*session);
     transactions_.locks.get_state().produce_image(session_id, [&](const LockRecord& record) {
       writer_->append_record(RecordClass::kLock, record);
-      pause();
+      pause_round();
     });
   }
   writer_->append_record(RecordClass::kSession, SessionRecord(RoundEndRecord{}));

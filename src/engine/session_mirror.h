@@ -30,7 +30,7 @@ class SessionMirror {
   void append_marked_changes(Session& session);
   // Appends the changes of the marked sessions.
   void finish_frame();
-  void start_image_round();
+  void start_image_round(std::function<void()> pause_round);
   // Marks the sessions that a step has changed without marking them yet.
   void mark_all_changes();
   // Cancels the sessions' tasks. Precondition: no session has changed since finish_frame().
@@ -49,7 +49,7 @@ class SessionMirror {
   void append_changes(Session& session, TimePoint time);
   void encode_changes(Session& session);
   void append_image(const Session& session);
-  void run_image_round();
+  void run_image_round(const std::function<void()>& pause_round);
   void apply_session_record(std::string_view body);
   [[nodiscard]] TimePoint get_time() const { return transactions_.scheduler.get_loop().get_time(); }
 

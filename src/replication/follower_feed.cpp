@@ -76,8 +76,7 @@ void FollowerFeed::handle_tick() {
 }
 
 bool FollowerFeed::take_image_request() {
-  if (!is_live() || progress_.has_volatile_state) return false;
-  return !std::exchange(has_requested_images_, true);
+  return needs_images() && !std::exchange(has_requested_images_, true);
 }
 
 bool FollowerFeed::is_live() const {

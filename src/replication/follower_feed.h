@@ -39,6 +39,7 @@ class FollowerFeed {
   [[nodiscard]] bool is_mirror() const { return mirror_ && mirror_->member == follower_; }
   // Returns whether the follower has received every durable-only frame, and needs no more of them.
   [[nodiscard]] bool is_live() const;
+  [[nodiscard]] bool needs_images() const { return is_live() && !progress_.has_volatile_state; }
   // Precondition: is_open().
   [[nodiscard]] TimePoint get_last_receive_time() const {
     return channel_->get_last_receive_time();

@@ -11,6 +11,9 @@ namespace {
 constexpr std::size_t kMaxFrameSize = std::size_t{1} << 20;
 constexpr std::uint64_t kMaxUnreceivedSize = std::uint64_t{8} << 20;
 constexpr std::uint64_t kMaxCandidateLagSize = std::uint64_t{4} << 20;
+constexpr std::uint64_t kMaxImageLagSize = std::uint64_t{2} << 20;
+// While commits wait for an image round, it gets most of the thread.
+constexpr Duration kUrgentImageSliceBudget = std::chrono::milliseconds(4);
 // The WAL does not announce that it has written its buffer.
 constexpr Duration kThrottlePollInterval = std::chrono::milliseconds(1);
 // A checkpoint starts at a WAL entry and commits once both members have synced it. So the stream
@@ -123,6 +126,7 @@ void PrimaryStream::handle_message(ClientId client_id, ClientMessage message) {
 
 void PrimaryStream::handle_tick() {
   if (is_stopped_) return;
+  followers_changed_.notify_all();
   const bool has_unsynced_entries = log_.get_wal().get_end_position().lsn > sync_frame_lsn_;
   if (context_.loop.get_time() - sync_frame_time_ >
       (has_unsynced_entries ? kSyncInterval : kIdleSyncInterval)) {
@@ -213,6 +217,7 @@ void PrimaryStream::handle_durability() {
 
 void PrimaryStream::handle_acknowledgement(FollowerFeed& feed) {
   if (feed.take_image_request()) start_image_round();
+  if (!feed.is_mirror()) followers_changed_.notify_all();
   if (!are_commits_enabled_) context_.role_event.notify_all();
   if (!feed.is_mirror()) return;
   release_messages();
@@ -222,9 +227,37 @@ void PrimaryStream::handle_acknowledgement(FollowerFeed& feed) {
 }
 
 void PrimaryStream::start_image_round() {
-  state_.start_image_round();
-  residency_task_ =
-      context_.scheduler.start_task([this] { data_.get_store().report_resident_leaves(); });
+  state_.start_image_round([this] { pause_image_round(); });
+  residency_task_ = context_.scheduler.start_task([this] {
+    // Commits may be waiting for the images, and loading pages would slow the follower down.
+    followers_changed_.wait_until([this] { return !find_image_lag_size(); });
+    data_.get_store().report_resident_leaves();
+  });
+}
+
+void PrimaryStream::pause_image_round() {
+  if (are_commits_enabled_) {
+    context_.scheduler.yield_if_due();
+  } else if (context_.loop.has_used_budget(image_slice_time_, kUrgentImageSliceBudget)) {
+    context_.scheduler.yield_now();
+    image_slice_time_ = context_.loop.get_time();
+  }
+  // A round that outran its follower would push it out of the frame buffer, and then start again.
+  followers_changed_.wait_until(
+      [this] { return find_image_lag_size().value_or(0) <= kMaxImageLagSize; });
+  wait_for_stream_capacity();
+}
+
+std::optional<std::uint64_t> PrimaryStream::find_image_lag_size() const {
+  const FrameBuffer& frames = log_.get_frames();
+  std::optional<std::uint64_t> least_size;
+  for (const auto& [node_name, feed] : source_.get_feeds()) {
+    if (!feed->needs_images()) continue;
+    const std::uint64_t size =
+        frames.get_size_after(std::max(feed->get_progress().received_lsn, frames.get_base_lsn()));
+    least_size = std::min(least_size.value_or(size), size);
+  }
+  return least_size;
 }
 
 // A commit is published once the standby has synced it and knows that this node has synced it too.

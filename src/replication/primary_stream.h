@@ -69,6 +69,9 @@ class PrimaryStream final : public PrimaryHost {
   void handle_durability();
   void handle_acknowledgement(FollowerFeed& feed);
   void start_image_round();
+  void pause_image_round();
+  // Returns the least lag, in bytes, among the followers that need images, if there are any.
+  [[nodiscard]] std::optional<std::uint64_t> find_image_lag_size() const;
   void publish_commits();
   void update_stable_lsn();
   void release_messages();
@@ -95,7 +98,9 @@ class PrimaryStream final : public PrimaryHost {
   Lsn received_marker_{};  // The last flush marker that the standby has received.
   Lsn sync_frame_lsn_{};   // The last frame that required a sync.
   TimePoint sync_frame_time_;
+  TimePoint image_slice_time_;  // When the image round last yielded while commits waited.
   Signal capacity_available_;
+  Signal followers_changed_{context_.scheduler};
   Timer seal_timer_;
   Timer throttle_timer_;
   Task residency_task_;
