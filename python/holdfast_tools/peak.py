@@ -32,7 +32,7 @@ from holdfast_tools.workload import (
     WORKLOAD_DIRECTORY,
 )
 
-MIN_SECONDS_PER_FAULT = 8
+MIN_SECONDS_PER_FAULT = {"kill": 10, "pause": 10, "cut": 18, "join": 18}
 PROGRESS_PATTERN = re.compile(r"(\d+) s: .* (\d+) open transactions, (\d+) locked rows")
 
 
@@ -66,7 +66,8 @@ def parse_arguments() -> argparse.Namespace:
         arguments.sessions //= 10
         arguments.services //= 10
         arguments.duration_s = max(arguments.duration_s // 10, 1)
-    arguments.duration_s = max(arguments.duration_s, MIN_SECONDS_PER_FAULT * len(arguments.fault))
+    share_s = max((MIN_SECONDS_PER_FAULT[kind] for kind in arguments.fault), default=0)
+    arguments.duration_s = max(arguments.duration_s, share_s * len(arguments.fault))
     if "join" in arguments.fault and arguments.spares == 0:
         parser.error("--fault join empties the spare, and so needs --spares 1")
     if arguments.primary_alone and (arguments.booking_end == "commit" or arguments.fault):

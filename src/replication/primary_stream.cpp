@@ -12,8 +12,11 @@ constexpr std::size_t kMaxFrameSize = std::size_t{1} << 20;
 constexpr std::uint64_t kMaxUnreceivedSize = std::uint64_t{8} << 20;
 constexpr std::uint64_t kMaxCandidateLagSize = std::uint64_t{4} << 20;
 constexpr std::uint64_t kMaxImageLagSize = std::uint64_t{2} << 20;
-// While commits wait for an image round, it gets most of the thread.
-constexpr Duration kUrgentImageSliceBudget = std::chrono::milliseconds(4);
+// While commits wait for an image round, it gets most of the thread. Otherwise it gets about a
+// tenth, because the third that a yielding task gets would overload a busy primary.
+constexpr Duration kUrgentSliceBudget = std::chrono::milliseconds(4);
+constexpr Duration kPacedSliceBudget = std::chrono::microseconds(100);
+constexpr Duration kPacedSleepTime = std::chrono::microseconds(700);
 // The WAL does not announce that it has written its buffer.
 constexpr Duration kThrottlePollInterval = std::chrono::milliseconds(1);
 // A checkpoint starts at a WAL entry and commits once both members have synced it. So the stream
@@ -231,21 +234,27 @@ void PrimaryStream::start_image_round() {
   residency_task_ = context_.scheduler.start_task([this] {
     // Commits may be waiting for the images, and loading pages would slow the follower down.
     followers_changed_.wait_until([this] { return !find_image_lag_size(); });
-    data_.get_store().report_resident_leaves();
+    data_.get_store().report_resident_leaves([this] { end_slice_if_due(false); });
   });
 }
 
 void PrimaryStream::pause_image_round() {
-  if (are_commits_enabled_) {
-    context_.scheduler.yield_if_due();
-  } else if (context_.loop.has_used_budget(image_slice_time_, kUrgentImageSliceBudget)) {
-    context_.scheduler.yield_now();
-    image_slice_time_ = context_.loop.get_time();
-  }
+  end_slice_if_due(!are_commits_enabled_);
   // A round that outran its follower would push it out of the frame buffer, and then start again.
   followers_changed_.wait_until(
       [this] { return find_image_lag_size().value_or(0) <= kMaxImageLagSize; });
   wait_for_stream_capacity();
+}
+
+void PrimaryStream::end_slice_if_due(bool is_urgent) {
+  const Duration budget = is_urgent ? kUrgentSliceBudget : kPacedSliceBudget;
+  if (!context_.loop.has_used_budget(slice_start_time_, budget)) return;
+  if (is_urgent) {
+    context_.scheduler.yield_now();
+  } else {
+    context_.scheduler.sleep_for(kPacedSleepTime);
+  }
+  slice_start_time_ = context_.loop.get_time();
 }
 
 std::optional<std::uint64_t> PrimaryStream::find_image_lag_size() const {

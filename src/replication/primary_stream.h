@@ -70,6 +70,7 @@ class PrimaryStream final : public PrimaryHost {
   void handle_acknowledgement(FollowerFeed& feed);
   void start_image_round();
   void pause_image_round();
+  void end_slice_if_due(bool is_urgent);
   // Returns the least lag, in bytes, among the followers that need images, if there are any.
   [[nodiscard]] std::optional<std::uint64_t> find_image_lag_size() const;
   void publish_commits();
@@ -98,7 +99,7 @@ class PrimaryStream final : public PrimaryHost {
   Lsn received_marker_{};  // The last flush marker that the standby has received.
   Lsn sync_frame_lsn_{};   // The last frame that required a sync.
   TimePoint sync_frame_time_;
-  TimePoint image_slice_time_;  // When the image round last yielded while commits waited.
+  TimePoint slice_start_time_;  // Of the image round or the residency report.
   Signal capacity_available_;
   Signal followers_changed_{context_.scheduler};
   Timer seal_timer_;

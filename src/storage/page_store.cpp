@@ -73,7 +73,9 @@ void PageStore::apply_residency_hint(const ResidencyHint& hint) {
   components_->residency_mirror.apply_hint(hint);
 }
 
-void PageStore::report_resident_leaves() { components_->residency_mirror.report_resident_leaves(); }
+void PageStore::report_resident_leaves(const std::function<void()>& pause_task) {
+  components_->residency_mirror.report_resident_leaves(pause_task);
+}
 
 PageStoreStatistics PageStore::get_statistics() const {
   return {.hit_count = components_->trees.get_hit_count(),

@@ -106,8 +106,9 @@ class PageStore {
   void set_residency_observer(std::function<void(const ResidencyHint&)> observer);
   // Loads, promotes or demotes the leaf in the background. Hints may be dropped under overload.
   void apply_residency_hint(const ResidencyHint& hint);
-  // Reports every resident leaf as kLoaded or kHot to the observer. Suspends only to yield.
-  void report_resident_leaves();
+  // Reports every resident leaf as kLoaded or kHot to the observer, and calls `pause_task` after
+  // each. Otherwise suspends only to yield.
+  void report_resident_leaves(const std::function<void()>& pause_task);
 
   [[nodiscard]] PageStoreStatistics get_statistics() const;
 

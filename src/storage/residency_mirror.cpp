@@ -25,12 +25,13 @@ void ResidencyMirror::report_node(ResidencyHint::Kind kind, FrameIndex frame) co
   observer_({kind, node.get_tree_id(), node.get_key(node.get_entry_count() / 2)});
 }
 
-void ResidencyMirror::report_resident_leaves() {
+void ResidencyMirror::report_resident_leaves(const std::function<void()>& pause_task) {
   for (FrameIndex index = 1; index <= pool_.get_frame_count(); ++index) {
     const FrameState& frame = pool_.get_frame(index);
     if (frame.page_id != kNoPage && !frame.is_loading && frame.kind == PageKind::kTreeNode) {
       report_node(pool_.is_hot(index) ? ResidencyHint::Kind::kHot : ResidencyHint::Kind::kLoaded,
                   index);
+      pause_task();
     }
     scheduler_.yield_if_due();
   }

@@ -20,7 +20,7 @@ class ResidencyMirror {
   }
   // Tells the observer of the node in `frame`, if it is a leaf.
   void report_node(ResidencyHint::Kind kind, FrameIndex frame) const;
-  void report_resident_leaves();
+  void report_resident_leaves(const std::function<void()>& pause_task);
   void apply_hint(const ResidencyHint& hint);
 
  private:

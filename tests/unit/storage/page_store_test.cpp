@@ -313,7 +313,7 @@ TEST_F(PageStoreTest, HintsMakeTheSameLeavesResidentInAnotherStore) {
       standby.store->apply_residency_hint(hint);
       standby.loop.run_for(std::chrono::milliseconds(1));
     });
-    store.report_resident_leaves();
+    store.report_resident_leaves([] {});
     read_rows(store, 30000);
   });
   standby.run_task([&] {
