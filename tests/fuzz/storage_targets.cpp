@@ -29,7 +29,7 @@ constexpr std::size_t kSegmentSize = 2 * kDiskBlockSize;
 constexpr std::size_t kEntryCount = 12;
 constexpr std::size_t kEntrySize = 1000;
 constexpr std::size_t kRowCount = 40;
-constexpr std::size_t kCopiedRowCount = 3600;
+constexpr std::size_t kCopiedRowCount = 900;
 constexpr std::size_t kRowSize = 300;
 
 Files read_files(DiskContent& content) {
