@@ -47,11 +47,15 @@ FollowerFeed::FollowerFeed(NodeContext& context, LocalData& data,
 
 void FollowerFeed::send_frames() {
   if (!is_open() || wal_task_.is_active()) return;
-  const FrameBuffer& buffer = data_.get_log().get_frames();
-  if (sent_lsn_ < buffer.get_base_lsn()) {
+  if (sent_lsn_ < data_.get_log().get_frames().get_base_lsn()) {
     wal_task_ = context_.scheduler.start_task([this] { send_wal_entries(); });
-    return;
+  } else {
+    send_buffered_frames();
   }
+}
+
+void FollowerFeed::send_buffered_frames() {
+  const FrameBuffer& buffer = data_.get_log().get_frames();
   const Lsn limit_lsn =
       mirror_ && !is_mirror() ? mirror_->progress.received_lsn : data_.get_log().get_end_lsn();
   while (sent_lsn_ < limit_lsn && has_window()) {
@@ -105,6 +109,8 @@ void FollowerFeed::send_wal_entries() {
                        to_integer(sent_lsn_));
   try {
     read_wal_entries();
+    // The base of the buffer moves on with the next frame.
+    if (is_open()) send_buffered_frames();
   } catch (const CorruptionError& error) {
     context_.logger.error("cannot send the WAL to node {}: {}", follower_.node_name, error.what());
     // A data copy does not bypass damage after the checkpoint.

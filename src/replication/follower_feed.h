@@ -47,6 +47,7 @@ class FollowerFeed {
 
  private:
   void handle_acknowledgement(std::string_view message);
+  void send_buffered_frames();
   void send_wal_entries();
   void read_wal_entries();
   void send_batch(std::vector<std::string_view> frames);
