@@ -181,9 +181,9 @@ class PeakRun:
         self.locked_row_counts.append(row_count)
         self.sample_memory()
         kinds = self.arguments.fault
-        # Each fault starts after a quarter of its share of the duration.
+        # Each fault starts after a fifth of its share of the duration.
         share_count = (elapsed_s - self.warmup_s) * len(kinds) / self.arguments.duration_s
-        if len(self.faults) < len(kinds) and share_count >= len(self.faults) + 0.25:
+        if len(self.faults) < len(kinds) and share_count >= len(self.faults) + 0.2:
             kind = kinds[len(self.faults)]
             self.faults.append(self.fault_executor.submit(self.injector.run_fault, kind))
 
@@ -202,7 +202,7 @@ class PeakRun:
             f" locked rows;"
             f" epoch {self.initial_pair.epoch} to {self.cluster.fetch_pair().epoch}",
             f"resident MiB, loaded/warm/end: {self.describe_memory(list(self.node_pids))}",
-            f"  {self.describe_memory(list(self.gateway_pids))}",
+            f"  {self.describe_memory(list(self.gateway_pids)) or 'gateways not sampled'}",
         ]
 
 

@@ -161,4 +161,22 @@ def test_peak_script_survives_a_killed_primary(tmp_path, monkeypatch):
     check_success(result)
     assert len(result.stdout.splitlines()) < 25
     assert re.search(r"\(primary\) \d+/\d+/down", result.stdout)
+    assert re.search("kill at .* waiters in order", result.stdout)
     assert f"0 of {INVARIANT_COUNT} invariants violated" in result.stdout
+
+
+@pytest.mark.parametrize(
+    "arguments, expected_text",
+    [
+        (["locks", "--holders=20"], "200 waiters: 20 holders committed"),
+        # More clients than get fast heartbeats.
+        (["connections", "--connections=600"], "every transaction then committed"),
+    ],
+)
+def test_mass_takeover_script_loses_nothing(tmp_path, monkeypatch, arguments, expected_text):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    with reserve_ports(12) as port:
+        command = [REPOSITORY_ROOT / "bench/mass-takeover", f"--port={port}", *arguments]
+        result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    assert expected_text in result.stdout

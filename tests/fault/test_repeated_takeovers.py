@@ -1,6 +1,8 @@
 """Consecutive takeovers lose no transaction and accumulate no memory or disk space."""
 
+import os
 import re
+import select
 import time
 from pathlib import Path
 
@@ -96,3 +98,13 @@ def test_transaction_stays_open_through_consecutive_takeovers(create_cluster, ca
     print("peak MiB in each quarter:", peaks)
     for name, (_, second_peak, _, last_peak) in peaks.items():
         assert last_peak - second_peak <= MAX_GROWTH_MIB[name], name
+
+
+def test_killed_node_leaves_no_process(cluster):
+    """A descriptor in the child that frees the memory would delay the node's restart."""
+    node = cluster.find_node("primary")
+    [child_pid] = Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text().split()
+    assert os.listdir(f"/proc/{child_pid}/fd") == ["0"]
+    with open(os.pidfd_open(int(child_pid))) as child:
+        cluster.kill_node("primary")
+        assert select.select([child], [], [], 30)[0] == [child]
