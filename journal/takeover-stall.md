@@ -1,0 +1,108 @@
+# The stall of a takeover at peak
+
+All runs are `bench/peak --rate-fraction 0.4`: 24,000 statements/s on 40,000 sessions, with 18,600
+open transactions and 2.9 million locked rows. The cluster and the generator shared 12 cores of a
+machine that builds and tests kept busy. The data was on tmpfs unless stated.
+
+## SIGKILL
+
+COMMIT stalled for 552 ms, and other statements for 275 ms. The logs and the timeline split this up:
+
+| phase | ms | cause |
+|---|---|---|
+| Until the standby sees its connection close | About 50 | Linux frees a process's memory before it closes the descriptors |
+| Takeover | 52 | `SessionServer`'s constructor read 40,000 cold sessions |
+| Until the first reply | 125 | Thousands of waiters were first in the ready queue, each to get a stack and repeat its statement |
+| Admission | 245 | Each step of the role controller queued behind the backlog of requests |
+
+Wrong guesses: the spare's lag in applying or syncing, and planning on the new primary. With nothing
+done about either, an admission takes 3 to 4 ms. Stacks are still mapped one at a time, but no
+longer before the first request.
+
+The next table has one run of three kills in each row. Each change was switched off alone.
+
+| build | longest stall, ms |
+|---|---|
+| All three changes | 24 and 37 (two kills); on the disk 40, 34, 41 |
+| Sessions and waiters resumed in the constructor | 210, 240, 198 |
+| No child process that holds the address space | 76, 105, 68 |
+| Role controller at normal priority | 30, 43, 62 |
+
+**Resuming beside requests.** Snapshot pins were the reason for the walk, because a purge must not
+overtake them. One snapshot at LSN 0 now blocks all purges until a background task has restored
+them. Waiters keep their tickets in the mirrored lock table, so the time of their restart cannot
+reorder them. The cost is that a waiter whose lock is released meanwhile is granted late, which the
+benchmark counts as a lock wait. `bench/mass-takeover locks` includes that time: with 3 million
+point locks and 10,000 waiters, 1,000 holders committed within 22, 23 and 25 ms, and all waiters
+within 350, 339 and 359 ms. After a pause it was 258 and 566 ms. Restarting a waiter only at its
+grant was not built: its timeouts and deadlock checks need the task.
+
+**The address space.** A child from `clone(CLONE_VM)` keeps a reference to the memory, so the node's
+exit skips freeing it. Sharing the descriptor table too would let the child close the peers' sockets
+first. It was not built, because the lock on the data directory would outlive the node, and a quick
+restart could fail. Valgrind does not support this kind of clone.
+
+A pause costs `failure_timeout` and a tick more: 302, 349 and 417 ms. The cluster for a cut also has
+TLS, a router and three etcd members, and was overloaded on these cores at 0.4 (p50 6 ms): 472 and
+564 ms. At 0.3 it was 404 and 415 ms.
+
+## Many client connections
+
+Heartbeats at 100 ms would be 800,000 system calls a second for 40,000 clients, and each client
+retried a dead node 12 times a second. This was calculated, and not run. A node now announces 5 s to
+all clients after its first 512.
+
+The machine's limit of 20,000 open files allowed 19,000 connections. They all had their answer after
+1,333, 1,477 and 1,411 ms, so **the target of 1 s is missed**, and 40,000 would take about twice as
+long.
+
+| phase | ms | limit |
+|---|---|---|
+| Detection | 285 | The peers' sockets had not closed before `failure_timeout`; the dying process also had 19,000 others to close |
+| Announcing the epoch | 310 | One `send` per client, at 16 us on loopback, where it includes the receiver's work and its wake-up |
+| Requests | 750 | 39 us each, for a `recv`, a simple-protocol statement and a `send`, all on the engine thread |
+
+Announcing in 50 groups brought the first reply from 567 ms to 308 and 325 ms, and did not help the
+last. Three system calls per client on one thread exceed 1 s for 40,000 clients by themselves.
+Meeting the target needs socket threads beside the engine. Through gateways, the same sessions need
+a few calls in total.
+
+## Rejoining without a spare
+
+A restarted primary took 1.9 to 2.6 s to get the sessions. The image round outran it, pushed it out
+of the 32 MiB frame buffer, and started again when it came back from the WAL; one log had 22 such
+returns. The round now waits while its follower is 2 MiB behind, and the residency hints follow it.
+
+| build | in sync after a restart, s | after a resume, s |
+|---|---|---|
+| Paced round with a yielding task's share | 1.97, 2.27 | 1.57 |
+| 4 ms slices while commits wait | 1.59, 2.54 | 1.48 |
+
+So **the target of 2 s is met only when the last checkpoint is recent**. In the profile of the 2.27
+s case, the round took 1.1 s, limited by the primary at about 12 us a session. The replay of up to
+30 s of WAL into an empty pool took 0.95 s, a quarter of it in waking threads for single page reads;
+after a recent checkpoint it took 0.1 s. A lower `checkpoint_interval` bounds the replay, for more
+page writes. Sending each statement text once per round, instead of once per session, was not built.
+
+## An empty node joins
+
+| build | copy of 550 MiB, MB/s | p99 in the worst second, ms | p99 before, ms |
+|---|---|---|---|
+| One 1 MiB read or write at a time; unpaced round | 667 | 22 | 0.7 |
+| Four of 256 KiB, verified on a job thread; round paced by the follower | 527, 572, 422 | 141, 76, 68 | 1.0, 28, 2.3 |
+| The round and the hints get 100 us in every 800 | 994, 449 | 6.3, 5.1 | 1.7, 1.2 |
+| Twelve chunks in flight (not kept) | 574, 405 | 137, 28 | 1.5, 3.6 |
+| Four in flight again; frames follow the WAL at once | 743, 462 | 11, 8.1 | 1.1, 2.6 |
+
+The limit, from the disk and loopback probes, was 1,230 to 1,650 MB/s, so **both targets are missed
+on loopback**. The bad seconds were in the image round, not in the copy: a yielding task gets a
+third of the thread, and the primary did not have a third to spare. The paced round takes 2 to 4 s
+instead of 1. The 137 ms with the paced round is not explained; a test suite was running on the
+other cores. Seconds without a join also reached 6 to 11 ms in these runs, so the noise is as large
+as the remaining effect.
+
+The pipeline gained no bandwidth that exceeds the noise; it was kept for its shorter steps. The
+largest entry in the primary's profile is waking the read and job threads, on cores that the polling
+gateways and generators kept full. Every byte also passes through `send` on the engine thread. A
+copy at loopback speed needs its own thread and socket. A link of up to about 500 MB/s should be 70%
+used, but none was tried.
