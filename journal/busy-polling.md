@@ -110,6 +110,31 @@ socket first. A descheduled thread therefore costs little, and an idle node has 
 
 It costs one more busy core on a loaded primary, and is off together with polling.
 
+## On separate machines
+
+[reply-release.md](reply-release.md#method) describes the machines. Their round trip drifted between about 2
+and 4 ms, which hides small differences, except in the runs that were made at the same time.
+
+| | blocking | polling |
+|---|---|---|
+| 1,000/s, run at the same time: p50, ms | 3.74, 5.15, 5.47, 4.48, 4.70 | 3.74, 5.18, 5.44, 4.45, 4.74 |
+| 10,000/s: p50 | 4.8, 7.6, 4.6 | 3.8, 5.0, 9.3 |
+| The same: p99 | 9.6, 17.5, 9.9 | 7.1, 11.2, 18.8 |
+| 1,024 sessions: thousand statements/s | 52.3, 49.8, 49.8 | 36.8, 50.5, 40.2 |
+
+Polling gains nothing measurable beside a round trip of 2 ms; at 1,000/s the policy hardly polls. Two of
+three saturated runs were slower with it. The tunnels that carried the traffic ran on the same four cores,
+which may be the cause; it was not profiled.
+
+| commit 6778238 | engine thread only | network thread |
+|---|---|---|
+| 10,000/s: p50, ms | 4.6, 8.1, 4.6 | 5.1, 6.4, 4.4 |
+| The same: p99 | 10.6, 18.0, 10.4 | 13.9, 16.4, 10.0 |
+| 1,024 sessions: thousand statements/s | 33.0, 33.1, 29.7 | 34.2, 47.8, 45.4 |
+
+The network thread again leaves latency unchanged, but raises the mean saturation rate by a third, more than
+on one machine. These connections used TLS, which that thread also takes over. `SendThread` was not measured here.
+
 ## Gateway threads
 
 pgbench with `SELECT 1` and 128 clients, one gateway; latency is that of the booking mix at 10,000/s.
