@@ -15,7 +15,7 @@ using ::testing::ElementsAre;
 class ClientServerTest : public ::testing::Test {
  protected:
   void connect_and_send(RecordedConnection& client, const std::vector<ClientEnvelope>& envelopes,
-                        const std::string& address = "node0:1") {
+                        const std::string& address = "host0:1") {
     client.adopt_connection(authenticate_connection(
         network->connect_to(address), HandshakeRole::kInitiator, {"secret", "main"}, loop, random));
     for (const auto& envelope : envelopes) client.connection->send_message(encode_value(envelope));
@@ -41,7 +41,7 @@ TEST_F(ClientServerTest, NewestConnectionOfAClientWinsInAnyArrivalOrder) {
 }
 
 TEST_F(ClientServerTest, FollowerDropsMessagesAndAnnouncesItsPromotionAtOnce) {
-  connect_and_send(clients[0], {ClientHello{ClientId{7}, 1}, SaltRequest{}}, "node1:1");
+  connect_and_send(clients[0], {ClientHello{ClientId{7}, 1}, SaltRequest{}}, "host1:1");
   pair.promote_node(1);
   loop.run_for(1ms);
   EXPECT_THAT(

@@ -42,8 +42,8 @@ class FakePair {
     promote_node(0);
   }
 
-  static std::string get_host(int index) { return "node" + std::to_string(index); }
-  static ClientOptions make_client_options() { return {"main", "secret", {"node0:1", "node1:1"}}; }
+  static std::string get_host(int index) { return "host" + std::to_string(index); }
+  static ClientOptions make_client_options() { return {"main", "secret", {"host0:1", "host1:1"}}; }
 
   void start_node(int index) {
     networks_.at(index) = fabric_.attach_process(get_host(index), loop_);

@@ -75,7 +75,7 @@ TEST_F(PairClientTest, FetchesPartialReplies) {
 }
 
 TEST_F(PairClientTest, ResendsToTheNewPrimaryWithTheAge) {
-  fabric.cut_one_way("node0", "client", CutMode::kLoss);
+  fabric.cut_one_way("host0", "client", CutMode::kLoss);
   session.send_request("first");
   loop.run_for(300ms);
   pair.promote_node(1);
@@ -114,7 +114,7 @@ TEST_F(PairClientTest, KeepsThePrimaryWhenAnOutdatedDirectoryOmitsIt) {
   EXPECT_THAT(events, ElementsAre("first"));
   EXPECT_THAT(pair.nodes[1]->get_connected_clients(), ElementsAre(other_client.get_client_id()));
 
-  client.set_node_addresses({"node1:1"});
+  client.set_node_addresses({"host1:1"});
   pair.crash_node(0);
   pair.promote_node(1);
   session.send_request("second");
@@ -123,7 +123,7 @@ TEST_F(PairClientTest, KeepsThePrimaryWhenAnOutdatedDirectoryOmitsIt) {
 }
 
 TEST_F(PairClientTest, ReplacesASilentConnection) {
-  fabric.cut_two_way("node0", "client", CutMode::kLoss);
+  fabric.cut_two_way("host0", "client", CutMode::kLoss);
   session.send_request("first");
   loop.run_for(200ms);
   fabric.heal_all();
@@ -212,7 +212,7 @@ TEST_F(PairClientTest, CancelByKeyHitsARequestThatReachesTheNewPrimaryLater) {
   bool is_answered = false;
   other_client.cancel_by_key(SessionId{session.get_key().process_id}, FakePair::kSecretKey,
                              [&](const auto* answer) { is_answered = answer != nullptr; });
-  fabric.cut_two_way("node1", "client");
+  fabric.cut_two_way("host1", "client");
   loop.run_for(100ms);
   pair.promote_node(1);
   loop.run_for(2s);
