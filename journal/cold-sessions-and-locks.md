@@ -17,9 +17,9 @@ more than any single change below, so the table gives each change's own symbols 
 | change | symbols | before, % | after, % |
 |---|---|---|---|
 | Range locks in a B+tree with 16-byte key heads, instead of a treap | `IntervalTree` and all of `memcmp` | 14.3 | 4.7 |
-| `SessionMap`: a slot number in the session id indexes the transactions | the map's search | 1.5 | under 0.2 |
-| The same for a session's locks | `find_session` | 1.4 | under 0.2 |
-| The newest snapshot LSN is counted outside the map | the map | 0.9 | under 0.2 |
+| `SessionMap`: a slot number in the session id indexes the transactions | the map's search | 1.5 | under 0.3 |
+| The same for a session's locks | `find_session` | 1.4 | under 0.3 |
+| The newest snapshot LSN is counted outside the map | the map | 0.9 | under 0.3 |
 | No table lock for a sole query; repeated requests answered from the session's slot | the point lock B-tree | 3.9 | 2.4 |
 | Holders of table locks in arrays * | the point lock B-tree and `insert_lock` | 2.5 | 1.1 |
 | A session's changes are encoded when its request ends, not when the frame does * | `make_mask`, `find_by_id` | 2.1 | 0.2 |
