@@ -8,7 +8,7 @@ if(HOLDFAST_PROFILE_STAGE STREQUAL "generate")
 elseif(HOLDFAST_PROFILE_STAGE STREQUAL "use")
   set(profile_flags
       -fprofile-use=${HOLDFAST_PROFILE_DIRECTORY}
-      # Code that the training did not execute is optimized for speed, as without a profile.
+      # Code that the training did not execute is optimized for speed instead of size.
       -fprofile-partial-training -Wno-missing-profile
       # A fiber or thread may be inside a function at exit, so the counters need not add up.
       -fprofile-correction

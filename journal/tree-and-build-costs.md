@@ -52,4 +52,4 @@ measured again. The update itself took 11.6 to 13.5 s, against 9.9 to 13.6 s wit
 
 ## Link-time optimization
 
-Rejected: it gained nothing measurable, and linking `holdfast` alone took 44 s on the busy machine.
+See [profile-guided-build.md](profile-guided-build.md).
