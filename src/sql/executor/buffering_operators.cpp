@@ -17,6 +17,7 @@ class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
     if (std::exchange(is_generated_, true)) return;
     std::string encoded_row;
     std::vector<ColumnNumber> used_columns;
+    used_columns.reserve(node_.target.columns.size());
     for (const ColumnSlot& column : node_.target.columns) {
       used_columns.push_back(column.column_number);
     }
