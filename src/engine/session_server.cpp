@@ -280,6 +280,7 @@ void SessionServer::run_requests(Session& session) {
         break;
       }
       runner.start_request(std::move(request));
+      session.cancel_time.reset();
       session.progress.edit().is_cancel_requested |=
           std::exchange(session.is_queued_request_cancelled, false);
     }

@@ -58,7 +58,6 @@ void Session::drop_primary_state() {
   is_queued_request_cancelled = false;
   is_regenerating_reply = false;
   is_terminated = false;
-  cancel_time.reset();
 }
 
 void Session::check_new_object(std::size_t count, std::string_view description) const {

@@ -67,6 +67,9 @@ struct Session : SessionState {
   std::vector<sql::Statement> script;  // The parsed `query_text`, or empty.
   // On this node's clock: the start of the request in progress, or else the end of the last one.
   TimePoint request_start_time;
+  // On this node's clock: the arrival of a cancel by key since the latest request started. It also
+  // hits the next request if that was sent earlier.
+  std::optional<TimePoint> cancel_time;
   bool is_marked_changed = false;
   bool has_unsettled_advisory_locks = false;
 
@@ -75,8 +78,6 @@ struct Session : SessionState {
   bool is_queued_request_cancelled = false;
   bool is_regenerating_reply = false;  // The task will answer a repeated request.
   bool is_terminated = false;  // By pg_terminate_backend(). It only selects the final error.
-  // The arrival of the latest cancel by key. It also hits an older request that arrives after it.
-  std::optional<TimePoint> cancel_time;
   std::unique_ptr<Timer> idle_timer;
   // Linked while `task` has not started.
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>

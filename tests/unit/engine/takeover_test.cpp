@@ -342,6 +342,20 @@ TEST_F(TakeoverTest, CancelHitsALateRequestOnlyIfItWasSentEarlier) {
   EXPECT_EQ(first.run_query(make_update("c")), "C:UPDATE 1|Z:I");
 }
 
+TEST_F(TakeoverTest, CancelHitsALateRequestAtTheNextPrimary) {
+  for (TestSession* session : {&first, &second}) session->send_cancel();
+  pair.loop.run_for(1s);
+  pair.take_over();
+  pair.loop.run_for(1s);
+  first.send_query(make_update("a"), 2500ms);
+  EXPECT_EQ(first.wait_for_result(), "E:57014|Z:I");
+  second.send_query(make_update("b"), 2s);
+  EXPECT_EQ(second.wait_for_result(), "C:UPDATE 1|Z:I");
+  pair.take_over();
+  first.send_query(make_update("c"), 1h);
+  EXPECT_EQ(first.wait_for_result(), "C:UPDATE 1|Z:I");
+}
+
 TEST_F(TakeoverTest, ClosesTheSessionsOfALostClientAfterTheGracePeriod) {
   first.run_query("BEGIN; SELECT pg_advisory_lock(1);" + make_update("a"));
   pair.get_primary().set_client_connected(EnginePair::kClientId, false);
