@@ -26,9 +26,9 @@ of an overloaded primary with 40,000 sessions, before cursor rows were regenerat
 | part | floor | instructions now | share of time now |
 |---|---|---|---|
 | Scanning, decoding and formatting rows | 4,000 instructions | 21,000 | 13% |
-| Tree descents and leaves | 2,000 instructions, 3.5 dependent misses | about 5,500 | 17% |
-| Session, protocol steps, scheduling, plan lookup, mirroring | 5,000 instructions, 3 dependent misses | the rest: about 35,000 | 46%, with copies and allocation |
-| Locks and versions | 1,000 instructions, 1.5 dependent misses | included above | 12% |
+| Tree descents and leaves | 2,000 instructions, 3.5 dependent misses | 7,300 | 17% |
+| Session, protocol steps, scheduling, plan and executor set-up, mirroring | 5,000 instructions, 3 dependent misses | 29,000 | 46%, with copies and allocation |
+| Locks and versions | 1,000 instructions, 1.5 dependent misses | 4,500 | 12% |
 | System calls | 0.5 `recv` and `epoll_wait`, shared by a round | not counted | 13% |
 | Total | 12,000 instructions (2 µs), 8 misses (2.4 µs), kernel 1.5 µs: **6 µs** | 62,000 | |
 
