@@ -81,6 +81,17 @@ then 1,500, and falls back to the scripted and unit tests. The rows come from se
 | Timeouts continue across a takeover | none | `TakeoverTest.RefusesACommitAfterFiveSecondsWithoutAStandby` |
 | A commit's outcome outlives its session | 17 of 60 | A commit is visible that its client was told had failed |
 
+For the rules that came with handovers and the wider recovery, the scripted tests ran first, so these have no seed counts.
+
+| rule broken | test that caught it |
+|---|---|
+| Recovery catches up from a spare | `TransitionsTest.RestartedPairUsesASpareOnlyToExtendTheSharedStream` |
+| Recovery respects a start position that has advanced | `OldDisksTest.PairServesNothingThatIsOlderThanTheRecord` |
+| A handover offer is valid only in its epoch | `TransitionsTest.StandbyAcceptsOnlyAHandoverOfTheCurrentEpoch` |
+| An abandoned handover keeps the published commits | `SimulationTest.SwitchoversKeepTheStateAndSurviveFaults` |
+| A primary that hands over drops its unfinished steps | `IsolationTest.HasTheSameOutputWithAndWithoutTakeovers` |
+| A stalled data file replaces its member | `DataFileStallTest.PrimaryWithStalledReadsIsReplaced` |
+
 Some rules are caught only by a scripted test. Those about recent acknowledgements and superseded epochs are second layers
 behind the reply rule, so breaking one gives no wrong answer. Others need a schedule that random faults avoid, such as the
 loss of the only member's disk. Two rules have no mutation, because the model shows no violation without them: that a spare
