@@ -31,7 +31,8 @@ the booking mix, on 40 services, so the first two rows measure trained work.
 The last row disproved the assumption that `-fprofile-partial-training` compiles untrained code exactly
 as the plain build does. `perf` shows `string_view::substr`, `operator==` and a string constructor as calls
 from `to_char`, where the plain build inlines them. The training has since gained one statement with
-common scalar functions, including `to_char`. Other untrained functions can lose as much; inliner
+common scalar functions, including `to_char`. On a busy machine, that query then took 397–578 ms, against
+521–824 before and 550–646 for the plain build. Other untrained functions can still lose as much; inliner
 parameters were not tried.
 
 ## Each flag

@@ -18,6 +18,16 @@ SELECT DISTINCT upper(passenger), length(passenger) FROM tickets WHERE passenger
 
 SELECT booking_id, created_at, rank() OVER (PARTITION BY service_id ORDER BY total) FROM bookings;
 
+-- GCC inlines less into functions without counts, so common scalar functions run briefly.
+SELECT to_char(created_at, 'YYYY-MM-DD HH24:MI Mon'), date_trunc('day', created_at),
+       extract(year FROM created_at), created_at::date + 1, created_at - interval '1 day',
+       round(total / 7, 2), total::float8 * 1.5, total::text::numeric, abs(customer_id - 100),
+       concat(lower(passenger), substring(passenger, 2, 5)), replace(trim(passenger), 'a', 'b'),
+       split_part(passenger, ' ', 2), passenger ILIKE 'p%2', coalesce(nullif(seat, 2), 0),
+       jsonb_build_object('name', passenger, 'seat', seat)::text::jsonb ->> 'name',
+       seat = ANY (ARRAY[coach, 4])
+FROM bookings JOIN tickets USING (booking_id) WHERE booking_id <= 2000;
+
 COPY tickets TO STDOUT;
 COPY bookings TO STDOUT (FORMAT csv);
 
