@@ -58,7 +58,9 @@ SendThread::Slot* SendThread::start_call(const SendCall& call) {
   for (Slot& slot : slots_) {
     if (slot.state_ != Slot::State::kFree) continue;
     slot.call_ = call;
-    slot.state_.store(Slot::State::kQueued, std::memory_order_release);
+    slot.state_ = Slot::State::kQueued;
+    // The thread's last search follows its change of `state_`, so one of the two sees this call.
+    if (state_ != State::kPolling) slot.try_run_call();
     return &slot;
   }
   return nullptr;
@@ -80,15 +82,20 @@ void SendThread::run_thread() {
     poll_for_calls();
     State expected_state = State::kPolling;
     state_.compare_exchange_strong(expected_state, State::kSleeping);
+    run_queued_calls();
   }
+}
+
+bool SendThread::run_queued_calls() {
+  bool has_run_call = false;
+  for (Slot& slot : slots_) has_run_call |= slot.try_run_call();
+  return has_run_call;
 }
 
 void SendThread::poll_for_calls() {
   Clock::time_point last_call_time = Clock::now();
   while (Clock::now() - last_call_time < kMaxPollTime) {
-    bool has_run_call = false;
-    for (Slot& slot : slots_) has_run_call |= slot.try_run_call();
-    if (has_run_call) {
+    if (run_queued_calls()) {
       last_call_time = Clock::now();
     } else {
       sched_yield();

@@ -34,8 +34,8 @@ class SendThread {
   SendThread();
   ~SendThread();
 
-  // Returns nullptr if the caller has to make the call itself. Otherwise everything that `call`
-  // refers to must stay untouched until Slot::finish_call().
+  // Returns nullptr if the caller has to make the call itself. Otherwise the call is made without
+  // the caller's help, and everything that it refers to must stay untouched until finish_call().
   [[nodiscard]] Slot* start_call(const SendCall& call);
 
   class alignas(64) Slot {
@@ -62,6 +62,8 @@ class SendThread {
   void wake_if_calls_are_frequent();
   void run_thread();
   void poll_for_calls();
+  // Returns whether there was a call.
+  bool run_queued_calls();
 
   std::array<Slot, 16> slots_;
   std::atomic<State> state_ = State::kSleeping;
