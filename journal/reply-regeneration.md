@@ -28,12 +28,13 @@ the size and hash of the bytes. A node reads the rows again only if the request 
 | The step continues a named portal or cursor in a transaction block, and only Sync follows it | A later statement or the commit could change the rows |
 | The transaction has two-phase locks or its own snapshot | The snapshot of a READ COMMITTED cursor ends with its last row |
 | The plan is one scan without LIMIT | A limited scan locks its range in segments, whose ends depend on rows that it has not locked |
-| Every function is immutable, and no output is an OID alias | The text depends on the time or the catalog |
-| No SKIP LOCKED or FOR KEY SHARE | Others can change which rows are returned, or update a row so that it cannot be locked again |
+| Every function is immutable, no output is an OID alias, and no literal is a `regclass` | The text depends on the time or the catalog |
+| The query text is at most 16 KiB | Parsing it can fail on an exhausted memory budget |
+| No SKIP LOCKED | Others can change which rows are returned |
 | The reply is not partial, has no notice in the span, and the span has 128 bytes or more | A cancel applies between the parts of a reply; a recipe costs about half that size |
 
 The repetition checks no privilege and forces the original index, because a REVOKE or a CREATE INDEX may
-commit in between. An image holds the recipe even on a node that has the rows, so the digests of all nodes
+commit in between. It takes no lock and checks no memory limit, because the first execution did both. An image holds the recipe even on a node that has the rows, so the digests of all nodes
 agree, and the recipe survives any number of takeovers. If the repetition fails or its hash differs, the
 session ends with 08006; it never gets other bytes.
 
@@ -68,5 +69,9 @@ a new plan type or lock mode must respect.
   and literal as stable, so no plan qualified.
 - A step yields when its time slice is used, and the frame sealed then would hold the rows. The runner now
   goes on to Sync without yielding.
-- The first version accepted FOR KEY SHARE, on the belief that any row lock freezes its row.
+- The first version locked the rows again, on the belief that requesting a held lock cannot fail. It failed for a
+  FOR KEY SHARE row that another transaction had updated, and each request checks the memory limits: a FETCH whose
+  own locks crossed `transaction_memory_limit`, or an exhausted budget on the new primary, ended the session.
+- Table locks seemed to protect everything that the query names. A `regclass` literal locks nothing, so a DROP or a
+  RENAME of its relation ended the session.
 - The simulator's cursor had rows of 12 bytes, so its first 300 seeds regenerated nothing. Its rows are now wider.

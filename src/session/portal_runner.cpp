@@ -94,7 +94,9 @@ std::optional<std::uint64_t> PortalRunner::run_statement(const std::string& name
   const bool is_whole_result = position == nullptr && !result.resume_position;
   PortalPosition& new_position = session_.portal_positions.edit(name);
   // A statement's own snapshot ends with its last row, and the unnamed portal at the next Sync.
+  // A new primary may lack the memory to parse a long text.
   if (position != nullptr && result.repeatable_tree_id && !name.empty() &&
+      source.text.size() <= sql::kMaxCachedTextSize &&
       position->view->mode != sql::ConcurrencyMode::kStatementSnapshot) {
     repeatable_read_ = {name, *position->view, *result.repeatable_tree_id,
                         std::move(new_position.resume_position)};

@@ -279,11 +279,10 @@ void SqlProcessor::repeat_query(const Statement& query, std::span<const TypeId> 
                                 std::string_view resume_position, ExecutionContext& context,
                                 RowSink& sink) {
   const std::shared_ptr<const StatementData> data = query.data_;
-  std::optional<ResumePosition> position = decode_position(resume_position);
   BoundPlan bound = bind_plan(*data, parameter_types, tree_id, context);
   bound.set_parameters(parameters);
   sink.start_result(bound.plan->get_description());
-  bound.executor->execute_plan(context, sink, &position);
+  bound.executor->repeat_plan(context, sink, decode_position(resume_position));
   bound.plan->release_executor(std::move(bound.executor));
 }
 

@@ -93,6 +93,9 @@ struct ExecutionResult {
   std::optional<TreeId> repeatable_tree_id;
 };
 
+// Longer text is not cached, and parsing it fails if the memory budget is exhausted.
+inline constexpr std::size_t kMaxCachedTextSize = std::size_t{16} << 10;
+
 struct CacheStatistics {
   std::uint64_t parse_count = 0;  // Scripts that parse_script() could not take from the cache.
   std::uint64_t plan_count = 0;   // Plans made.
@@ -142,9 +145,9 @@ class SqlProcessor {
                                     std::string_view resume_position, ExecutionContext& context,
                                     RowSink& sink);
 
-  // Produces the rows of an execute_statement() call again, on any node. Checks no privilege and
-  // takes no table lock, because that call did. Precondition: the call had the same arguments and
-  // view and returned `tree_id`, and its transaction has done nothing since.
+  // Produces the rows of an execute_statement() call again, on any node. Checks no privilege or
+  // memory limit and takes no lock, because that call did. Precondition: the call had the same
+  // arguments and view and returned `tree_id`, and its transaction has done nothing since.
   void repeat_query(const Statement& query, std::span<const TypeId> parameter_types,
                     std::span<const Value> parameters, TreeId tree_id,
                     std::string_view resume_position, ExecutionContext& context, RowSink& sink);

@@ -27,6 +27,7 @@ struct BinderState {
   std::size_t volatile_call_count = 0;
   std::size_t relation_count = 0;
   std::map<ast::Location, std::string> resolved_literals;  // See StandaloneExpression.
+  bool has_regclass_constant = false;  // The statement does not lock the relation that it names.
 };
 
 // Nested views can multiply the size of a statement, so the total is limited.

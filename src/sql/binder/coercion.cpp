@@ -103,6 +103,7 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
   if (target == TypeId::kRegclass) {
     // The lookup puts the relation in the plan's read set, so nextval needs none for each row.
     state.context.catalog.find_relation(static_cast<ObjectId>(value.get_integer()));
+    state.has_regclass_constant = true;
     return make_constant(std::move(value), target);
   }
   if (!is_catalog_name && literal->location != ast::kNoLocation) {

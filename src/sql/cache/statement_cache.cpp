@@ -6,7 +6,6 @@ namespace holdfast::sql {
 namespace {
 
 // Longer text is mostly bulk data that does not recur.
-constexpr std::size_t kMaxCachedTextSize = std::size_t{16} << 10;
 
 // A syntax node of some 250 bytes stands for at least a few characters.
 std::size_t estimate_syntax_size(std::string_view text) { return 1024 + 64 * text.size(); }

@@ -70,7 +70,17 @@ Operator& PlanExecutor::build_operator(const PlanNode& node) {
 
 std::uint64_t PlanExecutor::execute_plan(ExecutionContext& context, RowSink& sink,
                                          std::optional<ResumePosition>* position) {
-  runtime_.set_context(context);
+  runtime_.set_context(context, /*is_repetition=*/false);
+  return run_execution(sink, position);
+}
+
+void PlanExecutor::repeat_plan(ExecutionContext& context, RowSink& sink,
+                               std::optional<ResumePosition> position) {
+  runtime_.set_context(context, /*is_repetition=*/true);
+  run_execution(sink, &position);
+}
+
+std::uint64_t PlanExecutor::run_execution(RowSink& sink, std::optional<ResumePosition>* position) {
   std::uint64_t row_count = 0;
   std::exception_ptr failure;
   try {

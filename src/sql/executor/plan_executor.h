@@ -60,6 +60,10 @@ class PlanExecutor final : private SubqueryEvaluator {
   // from, if any, and receives the position of a pause, if there is one.
   std::uint64_t execute_plan(ExecutionContext& context, RowSink& sink,
                              std::optional<ResumePosition>* position);
+  // Produces the rows of an earlier execution of a repeatable plan again. That execution holds the
+  // locks and has passed the memory limits, so this one takes no lock and checks no limit.
+  void repeat_plan(ExecutionContext& context, RowSink& sink,
+                   std::optional<ResumePosition> position);
 
   // The rest serves operators.
 
@@ -82,6 +86,7 @@ class PlanExecutor final : private SubqueryEvaluator {
 
  private:
   Value evaluate_subquery(const Expression& expression) override;
+  std::uint64_t run_execution(RowSink& sink, std::optional<ResumePosition>* position);
   std::uint64_t produce_rows(RowSink& sink, std::optional<ResumePosition>* position);
   bool write_output_row(RowSink& sink);
   void release_buffers();

@@ -139,7 +139,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
       const RowLock lock =
           node_.lock.value_or(node_.later_lock.value_or(RowLock{LockMode::kForShare}));
-      if (lock.wait_action == WaitAction::kSkipLocked) {
+      if (lock.wait_action == WaitAction::kSkipLocked || runtime_.is_repetition()) {
         read_mode_ = ReadMode::kLatest;
       } else {
         read_mode_ =
@@ -263,7 +263,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     if (!filter_.test_loaded_row()) return false;
     // Under two-phase locking the row is locked already, unless only its index entry was read.
     if (!node_.lock || (range_lock_ && !(is_secondary_ && node_.is_index_only))) return true;
-    return lock_loaded_row();
+    return runtime_.is_repetition() || lock_loaded_row();
   }
 
   bool lock_loaded_row() {

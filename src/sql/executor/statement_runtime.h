@@ -18,14 +18,19 @@ class StatementRuntime {
   StatementRuntime& operator=(const StatementRuntime&) = delete;
 
   // Precondition: release_all_memory() followed the previous statement.
-  void set_context(ExecutionContext& context) { context_ = &context; }
+  void set_context(ExecutionContext& context, bool is_repetition) {
+    context_ = &context;
+    is_repetition_ = is_repetition;
+  }
 
   [[nodiscard]] ExecutionContext& get_context() const { return *context_; }
   [[nodiscard]] DataAccess& get_access() const { return context_->access; }
   [[nodiscard]] ConcurrencyMode get_concurrency_mode() const { return context_->concurrency_mode; }
+  // See PlanExecutor::repeat_plan().
+  [[nodiscard]] bool is_repetition() const { return is_repetition_; }
   void check_interrupts() const { context_->access.check_interrupts(); }
 
-  // Throws 53200 past ExecutionContext::memory_limit or the node's budget.
+  // Throws 53200 past ExecutionContext::memory_limit or the node's budget, except in a repetition.
   void charge_memory(std::size_t size);
   void release_memory(std::size_t size) { charge_.set_size(charge_.get_size() - size); }
 
@@ -51,6 +56,7 @@ class StatementRuntime {
   MemoryCharge charge_;
   std::vector<Value> charged_values_;
   std::size_t new_value_size_ = 0;  // Since the last search for unused ones.
+  bool is_repetition_ = false;
 };
 
 }  // namespace holdfast::sql

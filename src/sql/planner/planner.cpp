@@ -88,9 +88,7 @@ bool is_immutable(const ExpressionPtr& expression) {
 bool is_plan_repeatable(const StatementPlan& plan) {
   const ScanNode* scan = plan.resumable_scan;
   if (scan == nullptr || scan != std::get_if<ScanNode>(&plan.root.plan->operation)) return false;
-  // FOR KEY SHARE lets others update a row, and locking that row again would then wait or fail.
-  if (scan->lock && (scan->lock->mode == LockMode::kForKeyShare ||
-                     scan->lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked)) {
+  if (scan->lock && scan->lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked) {
     return false;
   }
   const auto is_bound_immutable = [](const KeyBound& bound) {
@@ -129,7 +127,7 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
   plan->required_privileges = statement.required_privileges;
   plan->table_sizes = std::move(state.table_sizes);
   plan->resumable_scan = find_resumable_scan(*plan);
-  plan->is_repeatable = is_plan_repeatable(*plan);
+  plan->is_repeatable = !binder.has_regclass_constant && is_plan_repeatable(*plan);
   if (options.is_for_explain) {
     for (const SlotDescription& slot : statement.slots) plan->slot_names.push_back(slot.name);
   }

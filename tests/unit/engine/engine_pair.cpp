@@ -3,11 +3,6 @@
 #include "common/overloaded.h"
 
 namespace holdfast::testing {
-namespace {
-
-constexpr std::string_view kSalt = "salt";
-
-}  // namespace
 
 EnginePair::Node::Node(Scheduler& scheduler, const ReplicatedStateFactory& create_state)
     : disk(scheduler, content),
@@ -35,7 +30,7 @@ OpenReply EnginePair::open_session(const std::map<std::string, std::string>& par
   last_call_id_ = get_successor(last_call_id_);
   const scram::Proof proof = scram::ClientKeys(password, kSalt, 1).compute_proof("message");
   get_primary().handle_message(
-      kClientId, OpenRequest{last_call_id_, "agent", "message", proof.client_proof, parameters});
+      kClientId, OpenRequest{last_call_id_, user_name, "message", proof.client_proof, parameters});
   loop.run_until([&] { return open_reply_.has_value(); });
   return *std::exchange(open_reply_, std::nullopt);
 }
@@ -81,6 +76,7 @@ void EnginePair::seal_frame() {
   const Lsn lsn = writer_.get_lsn();
   const Position position{Epoch{takeover_count}, lsn};
   unapplied_frames_.push_back({{.position = position}, std::string(writer_.get_records())});
+  if (corrupt_mirrored_frame) corrupt_mirrored_frame(unapplied_frames_.back().records);
   frame_sealed_.notify_all();
   if (on_frame_sealed) on_frame_sealed(writer_.get_records());
   if (std::string records = extract_durable_records(writer_.get_records()); !records.empty()) {

@@ -18,6 +18,7 @@ namespace holdfast::testing {
 class EnginePair final : public TaskRunner, private PrimaryHost {
  public:
   static constexpr ClientId kClientId{1};
+  static constexpr std::string_view kSalt = "salt";  // Of every password, with one iteration.
 
   explicit EnginePair(std::uint64_t seed = 1, EngineOptions options = {});
   ~EnginePair() override;
@@ -39,6 +40,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   // Waits for the standby, and returns whether both nodes have the same digest.
   bool are_digests_equal();
 
+  std::string user_name = "agent";  // For open_session().
   double takeover_probability = 0;
   bool uses_switchovers = false;  // For the random takeovers.
   bool is_publication_enabled = true;
@@ -46,6 +48,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   std::size_t takeover_count = 0;
   std::vector<SessionEndNotice> end_notices;
   std::function<void(std::string_view records)> on_frame_sealed;
+  std::function<void(std::string& records)> corrupt_mirrored_frame;
 
  private:
   struct Node {

@@ -1,8 +1,11 @@
 // Which bytes of a reply the stream holds, and that a repeated request gets all of them again.
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 #include <gtest/gtest.h>
+
+#include <list>
 
 #include "unit/engine/test_session.h"
 
@@ -11,7 +14,7 @@ namespace {
 
 class ReplyMirroringTest : public ::testing::Test {
  protected:
-  ReplyMirroringTest() {
+  explicit ReplyMirroringTest(const EngineLimits& limits = {}) : pair(1, {.limits = limits}) {
     EXPECT_EQ(writer.run_query("CREATE TABLE seats (id int PRIMARY KEY, rank int, owner text);"
                                "INSERT INTO seats SELECT n, -n, 'passenger' || n "
                                "FROM generate_series(1, 50) n"),
@@ -90,6 +93,7 @@ INSTANTIATE_TEST_SUITE_P(
                    "ORDER BY id DESC FOR UPDATE",
                    false},
         CursorCase{"LockingSnapshot", kRepeatableRead, "SELECT owner FROM seats FOR SHARE", false},
+        CursorCase{"KeyShare", kSerializable, "SELECT owner FROM seats FOR KEY SHARE", false},
         CursorCase{"ReadCommitted", "ISOLATION LEVEL READ COMMITTED", kScan, true},
         CursorCase{"Volatile", kSerializable, "SELECT random(), owner FROM seats", true},
         CursorCase{"Stable", kSerializable, "SELECT statement_timestamp(), owner FROM seats", true},
@@ -110,7 +114,7 @@ TEST_F(ReplyMirroringTest, MirrorsRowsThatALaterStatementOfTheRequestCanChange) 
   expect_repeated_result(result);
 }
 
-TEST_F(ReplyMirroringTest, MirrorsRowsThatTheirLocksDoNotProtect) {
+TEST_F(ReplyMirroringTest, RepeatsRowsThatTheirLocksDoNotProtect) {
   open_cursor(kRepeatableRead, "SELECT id, owner FROM seats FOR KEY SHARE");
   const std::string result = reader.run_query("FETCH 15 FROM page");
   EXPECT_EQ(writer.run_query("UPDATE seats SET owner = ''"), "C:UPDATE 50|Z:I");
@@ -164,6 +168,127 @@ TEST_F(ReplyMirroringTest, RegeneratesTheFirstFetchFromItsOwnIndex) {
   EXPECT_FALSE(is_in_stream("passenger"));
   EXPECT_EQ(writer.run_query("CREATE INDEX ON seats (rank)"), "C:CREATE INDEX|Z:I");
   expect_repeated_result(result);
+}
+
+TEST_F(ReplyMirroringTest, RegeneratesRowsAfterTheirReaderLostItsPrivilege) {
+  writer.run_query(
+      fmt::format("CREATE USER clerk PASSWORD '{}'; GRANT SELECT ON seats TO clerk",
+                  scram::format_verifier(scram::make_verifier("secret", EnginePair::kSalt, 1))));
+  pair.user_name = "clerk";
+  TestSession clerk(pair);
+  clerk.run_query(fmt::format("BEGIN; DECLARE page CURSOR FOR {}", kScan));
+  stream.clear();
+  const std::string result = clerk.run_query("FETCH 15 FROM page");
+  EXPECT_TRUE(result.ends_with("C:FETCH 15|Z:T")) << result;
+  EXPECT_FALSE(is_in_stream("passenger"));
+  for (const char* change : {"REVOKE SELECT ON seats FROM clerk", "DROP ROLE clerk"}) {
+    EXPECT_TRUE(writer.run_query(change).starts_with("C:")) << change;
+    pair.take_over();
+    EXPECT_EQ(clerk.repeat_request(), result);
+  }
+  EXPECT_EQ(clerk.run_query("FETCH 15 FROM page"), "E:42501|Z:E");
+}
+
+// Each change either waits for the reader's locks or leaves its rows as they were.
+TEST_F(ReplyMirroringTest, RepeatsAFetchAfterConcurrentDefinitionChanges) {
+  for (const char* transaction_mode : {kSerializable, kRepeatableRead, "READ ONLY"}) {
+    for (const char* change :
+         {"DROP TABLE flights", "ALTER TABLE flights RENAME TO trips", "DROP VIEW owners",
+          "CREATE OR REPLACE VIEW owners AS SELECT id, upper(owner) AS owner FROM seats",
+          "ALTER VIEW owners RENAME TO names", "ALTER TABLE seats ADD COLUMN price int DEFAULT 1",
+          "CREATE UNIQUE INDEX ON seats (id DESC, owner)", "TRUNCATE seats"}) {
+      for (const char* query : {"SELECT * FROM owners ORDER BY id",
+                                "SELECT owner FROM seats WHERE id <> -'flights'::regclass::int"}) {
+        SCOPED_TRACE(fmt::format("{}; {}; {}", transaction_mode, query, change));
+        ASSERT_TRUE(writer
+                        .run_query("DROP TABLE IF EXISTS seats, flights, trips CASCADE;"
+                                   "CREATE TABLE flights (id int);"
+                                   "CREATE TABLE seats (id int PRIMARY KEY, owner text);"
+                                   "INSERT INTO seats SELECT n, 'passenger' || n "
+                                   "FROM generate_series(1, 20) n;"
+                                   "CREATE VIEW owners AS SELECT id, owner FROM seats")
+                        .ends_with("C:CREATE VIEW|Z:I"));
+        open_cursor(transaction_mode, query);
+        const std::string result = reader.run_query("FETCH 15 FROM page");
+        const std::string change_result = writer.run_query(change);
+        pair.take_over();
+        ASSERT_EQ(reader.repeat_request(), result);
+        EXPECT_EQ(reader.run_query("COMMIT"), "C:COMMIT|Z:I");
+        EXPECT_TRUE((change_result == "(waiting)" ? writer.wait_for_result() : change_result)
+                        .starts_with("C:"));
+      }
+    }
+  }
+}
+
+TEST_F(ReplyMirroringTest, EndsTheSessionIfTheNewPrimaryReadsOtherRows) {
+  pair.corrupt_mirrored_frame = [](std::string& records) {
+    absl::StrReplaceAll({{"original", "modified"}}, &records);
+  };
+  writer.run_query("UPDATE seats SET owner = 'original' WHERE id = 3");
+  open_cursor(kSerializable, kScan);
+  reader.run_query("FETCH 15 FROM page");
+  pair.take_over();
+  EXPECT_EQ(reader.repeat_request(), "E:08006");
+  EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
+}
+
+class TransactionLimitMirroringTest : public ReplyMirroringTest {
+ protected:
+  TransactionLimitMirroringTest() : ReplyMirroringTest({.transaction_memory_limit = 32 << 10}) {}
+};
+
+TEST_F(TransactionLimitMirroringTest, RegeneratesRowsWhoseLocksExceededTheLimit) {
+  for (int count = 1; count <= 20; ++count) {
+    writer.run_query(
+        fmt::format("INSERT INTO seats SELECT n + 50 * {}, 0, 'passenger' "
+                    "FROM generate_series(1, 50) n",
+                    count));
+  }
+  open_cursor(kRepeatableRead, "SELECT owner FROM seats FOR SHARE");
+  const std::string result = reader.run_query("FETCH 900 FROM page");
+  EXPECT_TRUE(result.ends_with("C:FETCH 900|Z:T")) << result;
+  EXPECT_FALSE(is_in_stream("passenger"));
+  expect_repeated_result(result);
+  EXPECT_EQ(reader.run_query("FETCH 1 FROM page"), "E:53200|Z:E");
+}
+
+class MemoryBudgetMirroringTest : public ReplyMirroringTest {
+ protected:
+  MemoryBudgetMirroringTest() : ReplyMirroringTest({.total_memory_limit = 8 << 20}) {}
+
+  void expect_repeated_fetch_without_memory(std::string_view query) {
+    open_cursor(kSerializable, query);
+    const std::string result = reader.run_query("FETCH 15 FROM page");
+    EXPECT_TRUE(result.ends_with("C:FETCH 15|Z:T")) << result;
+    pair.take_over();
+    // Each of these sessions is a small consumer, so together they use the whole budget.
+    std::list<TestSession> sessions;
+    const std::string prepare =
+        fmt::format("PREPARE lookup AS SELECT '{}'", std::string(10'000, 'x'));
+    for (int count = 0; count < 5000 && !is_budget_exhausted(); ++count) {
+      sessions.emplace_back(pair).run_query(fmt::format("{}, {}", prepare, count));
+    }
+    ASSERT_TRUE(is_budget_exhausted());
+    EXPECT_EQ(reader.repeat_request(), result);
+  }
+
+  bool is_budget_exhausted() {
+    return pair.get_primary().get_statistics().used_memory_size > 8 << 20;
+  }
+};
+
+TEST_F(MemoryBudgetMirroringTest, RegeneratesLockedRows) {
+  expect_repeated_fetch_without_memory(kScan);
+}
+
+TEST_F(MemoryBudgetMirroringTest, RegeneratesRowsThatNeedLargeValues) {
+  expect_repeated_fetch_without_memory("SELECT md5(repeat(owner, 1000)) FROM seats");
+}
+
+TEST_F(MemoryBudgetMirroringTest, RepeatsTheFetchOfALargeQuery) {
+  expect_repeated_fetch_without_memory(
+      fmt::format("SELECT owner FROM seats WHERE owner <> '{}'", std::string(20'000, 'x')));
 }
 
 TEST_F(ReplyMirroringTest, RegeneratesRowsWhileAnotherSessionWaitsForThem) {
