@@ -139,8 +139,8 @@ class SqlBenchmark {
              content.str(), {{":service_count", std::to_string(service_count_)}}))) {
       if (statement.get_kind() == StatementKind::kSessionCommand) continue;
       run_statement(statement, mode);
-      // The queries are those of check.sql, which count violations.
-      HOLDFAST_CHECK(statement.get_kind() != StatementKind::kReadOnlyQuery ||
+      // The queries of check.sql count violations.
+      HOLDFAST_CHECK(name != "check.sql" || statement.get_kind() != StatementKind::kReadOnlyQuery ||
                      sink_.last_value.get_integer() == 0);
     }
     const std::chrono::duration<double> duration = scheduler_.get_loop().get_time() - start_time;
