@@ -106,7 +106,9 @@ std::optional<StoredValue> EtcdClient::call_etcd(const std::string& path, const 
       const json response = json::parse(result.body);
       check_raft_term(response);
       StoredValue stored = parse_response(response);
-      if (std::exchange(is_failing_, false)) spdlog::info("etcd at {} answers again", endpoint);
+      if (std::exchange(is_failing_, false)) {
+        spdlog::info("etcd at {} answers again", endpoints_[endpoint_index_]);
+      }
       return stored;
     } catch (const std::exception& error) {
       if (!std::exchange(is_failing_, true)) {
@@ -130,7 +132,8 @@ HttpResult EtcdClient::wait_for_result(HttpRequest request) {
   // The callback's reference expires when this task stops waiting.
   const auto own_result = std::make_shared<std::optional<HttpResult>>();
   const auto deliver_result = [&loop = loop_, inbox = inbox_, waiter = std::weak_ptr(own_result),
-                               body, request_key, timeout](const HttpResult& result) {
+                               body, request_key, timeout,
+                               endpoint_index = endpoint_index_](const HttpResult& result) {
     PendingRequests& pending = inbox->pending_by_endpoint_and_body.at(request_key);
     if (--pending.count == 0 || result.error.empty()) {
       for (const auto& throttled_result : std::exchange(pending.throttled_results, {})) {
@@ -141,7 +144,8 @@ HttpResult EtcdClient::wait_for_result(HttpRequest request) {
     if (const auto destination = waiter.lock()) {
       *destination = result;
     } else if (result.error.empty()) {
-      inbox->late_answers_by_request_body[body] = {result, loop.get_time() + timeout};
+      inbox->late_answers_by_request_body[body] = {result, endpoint_index,
+                                                   loop.get_time() + timeout};
     }
     inbox->result_arrived.notify_all();
   };
@@ -165,7 +169,9 @@ HttpResult EtcdClient::wait_for_result(HttpRequest request) {
   }
   auto late_answer = late_answers.extract(body);
   if (*own_result && ((*own_result)->error.empty() || !late_answer)) return **own_result;
-  return late_answer ? std::move(late_answer.mapped().result) : HttpResult{.error = "timed out"};
+  if (!late_answer) return {.error = "timed out"};
+  endpoint_index_ = late_answer.mapped().endpoint_index;
+  return std::move(late_answer.mapped().result);
 }
 
 // A member that has missed an election may serve an old value.

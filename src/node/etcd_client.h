@@ -42,6 +42,7 @@ class EtcdClient {
 
   struct LateAnswer {
     HttpResult result;
+    std::size_t endpoint_index;
     TimePoint expiry_time;
   };
   struct PendingRequests {
@@ -59,6 +60,7 @@ class EtcdClient {
 
   std::optional<StoredValue> call_etcd(const std::string& path, const nlohmann::json& body,
                                        Duration timeout, const ResponseParser& parse_response);
+  // `request` is for the current endpoint. If another one answers late, it becomes the current one.
   HttpResult wait_for_result(HttpRequest request);
   void check_raft_term(const nlohmann::json& response);
 

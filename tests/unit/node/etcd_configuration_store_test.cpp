@@ -15,6 +15,20 @@ using namespace std::string_literals;
 
 constexpr std::chrono::seconds kTimeout{30};
 
+// Accepts connections and never answers.
+struct SilentServer {
+  explicit SilentServer(SystemEventLoop& loop)
+      : acceptor(loop, port.get_address(), PortSharing::kExclusive, [this](auto socket) {
+          socket->set_handlers(
+              {.on_data = [](std::string_view) {}, .on_closed = [](CloseReason) {}});
+          connections.push_back(std::move(socket));
+        }) {}
+
+  ReservedPort port;
+  std::vector<std::unique_ptr<TcpSocket>> connections;
+  TcpAcceptor acceptor;
+};
+
 // Runs a real etcd.
 class EtcdConfigurationStoreTest : public SystemLoopTest {
  protected:
@@ -115,6 +129,21 @@ TEST_F(EtcdConfigurationStoreTest, UsesLateAnswersWhenEveryRequestTimesOut) {
   });
 }
 
+TEST_F(EtcdConfigurationStoreTest, ReturnsToTheEndpointThatAnsweredLate) {
+  SilentServer silent_server(loop);
+  EtcdConfigurationStore two_endpoint_store(
+      loop, scheduler, {.endpoints = {client_port.get_address(), silent_server.port.get_address()}},
+      "late");
+  run_task([&] {
+    etcd->send_signal(SIGSTOP);
+    scheduler.sleep_for(std::chrono::milliseconds(200));
+    EXPECT_FALSE(two_endpoint_store.read_value(std::chrono::milliseconds(200)).has_value());
+    etcd->send_signal(SIGCONT);
+    expect_value(two_endpoint_store.read_value(kTimeout), {});
+    EXPECT_TRUE(two_endpoint_store.compare_and_swap({}, "written", kTimeout).has_value());
+  });
+}
+
 TEST_F(EtcdConfigurationStoreTest, AnswersEveryTaskWhoseRequestIsThrottled) {
   constexpr std::size_t kTaskCount = 8;
   run_task([&] { expect_value(store.read_value(kTimeout), {}); });
@@ -143,18 +172,13 @@ TEST_F(EtcdConfigurationStoreTest, ReplacesAConnectionThatARestartClosed) {
 using EtcdThrottleTest = SystemLoopTest;
 
 TEST_F(EtcdThrottleTest, RepeatsAnUnansweredRequestThreeTimesAndThenSlowly) {
-  const ReservedPort port;
-  std::vector<std::unique_ptr<TcpSocket>> unanswered_connections;
-  const TcpAcceptor acceptor(loop, port.get_address(), PortSharing::kExclusive, [&](auto socket) {
-    socket->set_handlers({.on_data = [](std::string_view) {}, .on_closed = [](CloseReason) {}});
-    unanswered_connections.push_back(std::move(socket));
-  });
-  EtcdConfigurationStore store(loop, scheduler, {.endpoints = {port.get_address()}}, "key");
+  SilentServer server(loop);
+  EtcdConfigurationStore store(loop, scheduler, {.endpoints = {server.port.get_address()}}, "key");
   const TimePoint start_time = loop.get_time();
   const Task task = scheduler.start_task([&] {
     while (true) EXPECT_FALSE(store.read_value(std::chrono::milliseconds(5)).has_value());
   });
-  run_until([&] { return unanswered_connections.size() >= 5; });
+  run_until([&] { return server.connections.size() >= 5; });
   EXPECT_GE(loop.get_time() - start_time, 2 * std::chrono::milliseconds(750));
 }
 
