@@ -101,6 +101,9 @@ that, because loopback delivery and the receiver's wake-up run inside the call. 
 these calls, so input and timers stay on one thread and the rule above holds. The loop delegates a call
 only while it has other work due and the thread is polling, and takes the call back if it needs the
 socket first. A descheduled thread therefore costs little, and an idle node has no polling thread.
+The first version could go to sleep without seeing a call that was queued while it was descheduled. The call
+then waited for the socket's next write or an idle loop. The thread now searches once more after it has
+announced its sleep, and the loop checks the announcement after it has queued a call.
 
 | 2,000 services in tmpfs, one binary, alternating | engine thread only | with `SendThread` |
 |---|---|---|
