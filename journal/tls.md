@@ -28,9 +28,10 @@ until the flush, so a status that was queued before a long step does not block t
 
 I assumed that `SSL_write` allocates nothing once its buffers exist. A test that counted OpenSSL's
 allocations found three. I next blamed the error queue of a new thread, also wrongly: they are in the
-write path itself. An arena for the handler would have to replace OpenSSL's allocator for the whole
-process. The handler sets a 1 s alarm instead, so a crash inside the allocator can lose the notice
-but cannot hang the node.
+write path itself. At first the handler only set a 1 s alarm, so that a crash inside the allocator
+could lose the notice but not hang the node. TSan rightly reported the calls of `malloc`. OpenSSL's
+allocation functions are now replaced, and take from a static buffer once a thread is in the handler. The
+alarm remains for OpenSSL's locks.
 
 ## Gateway credentials
 

@@ -26,6 +26,7 @@
 #include "cli/status_command.h"
 #include "cli/switchover_command.h"
 #include "cli/text_file.h"
+#include "io/openssl_allocator.h"
 #include "io/termination_signals.h"
 
 namespace holdfast::cli {
@@ -211,12 +212,15 @@ int run_command_line(int argument_count, char** arguments) {
   add_fleet_commands(program);
   add_bench_command(program);
   try {
+    install_openssl_allocator();
     raise_descriptor_limit();
     program.parse(argument_count, arguments);
     return EXIT_SUCCESS;
   } catch (const CLI::ParseError& error) {
     return program.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus;
   } catch (const std::exception& error) {
+    // Keeps the logger alive until its thread has ended.
+    const auto logger = spdlog::default_logger();
     spdlog::shutdown();
     fmt::print(stderr, "holdfast: {}\n", error.what());
     return EXIT_FAILURE;

@@ -11,6 +11,7 @@
 
 #include "common/scheduler.h"
 #include "io/notice_socket.h"
+#include "io/openssl_allocator.h"
 #include "io/tcp_network.h"
 
 namespace holdfast {
@@ -42,7 +43,8 @@ void handle_fatal_signal(int signal_number, siginfo_t* information, void* /*cont
   if (const TaskLabel* label = get_running_task_label()) {
     auto notice = notice_template;
     std::ranges::copy(*label, notice.begin() + notice_size - label->size());
-    // Encrypting allocates, which can deadlock if the fault was in the allocator.
+    use_static_memory_for_openssl();
+    // Encrypting can still deadlock on a lock of OpenSSL that the crashed code holds.
     start_fatal_alarm();
     broadcast_notice({notice.data(), notice_size});
     alarm(0);

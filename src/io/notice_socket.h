@@ -28,7 +28,7 @@ class NoticeSocket {
 };
 
 // Writes `bytes` to each registered socket that allows notices. Never blocks on a peer.
-// Async-signal-safe, except that OpenSSL allocates memory for a TLS socket.
+// A signal handler must first call use_static_memory_for_openssl().
 void broadcast_notice(std::string_view bytes);
 
 }  // namespace holdfast

@@ -51,7 +51,9 @@ EngineOptions make_engine_options(const NodeOptions& options) {
 
 // Skips destructors, which would wait for a stalled disk.
 [[noreturn]] void exit_with_error(const std::string& message) {
-  spdlog::critical("{}", message);
+  // Keeps the logger alive until its thread has ended.
+  const auto logger = spdlog::default_logger();
+  logger->critical("{}", message);
   spdlog::shutdown();
   std::_Exit(EXIT_FAILURE);
 }

@@ -11,6 +11,7 @@
 #include "cli/text_file.h"
 #include "io/crash_handler.h"
 #include "io/notice_socket.h"
+#include "io/openssl_allocator.h"
 #include "io/tcp_network.h"
 #include "io/tls_stream.h"
 #include "node/http_client.h"
@@ -26,18 +27,22 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-// Simulates an allocator lock that the crashed code holds.
+// Simulates a lock inside OpenSSL that the crashed code holds.
 std::atomic<bool> is_allocator_locked = false;
 
 // OpenSSL accepts the functions only before its first allocation.
-const bool kIsAllocatorReplaced =
-    CRYPTO_set_mem_functions(
-        [](std::size_t size, const char*, int) {
-          while (is_allocator_locked) pause();
-          return std::malloc(size);
-        },
-        [](void* block, std::size_t size, const char*, int) { return std::realloc(block, size); },
-        [](void* block, const char*, int) { std::free(block); }) == 1;
+const bool kIsAllocatorReplaced = [] {
+  install_openssl_allocator();
+  static CRYPTO_malloc_fn allocate_block = nullptr;
+  CRYPTO_realloc_fn reallocate_block = nullptr;
+  CRYPTO_free_fn free_block = nullptr;
+  CRYPTO_get_mem_functions(&allocate_block, &reallocate_block, &free_block);
+  const auto allocate_unless_locked = [](std::size_t size, const char* file, int line) {
+    while (is_allocator_locked) pause();
+    return allocate_block(size, file, line);
+  };
+  return CRYPTO_set_mem_functions(allocate_unless_locked, reallocate_block, free_block) == 1;
+}();
 
 // One end of a connection, and what it has received.
 struct Endpoint {
