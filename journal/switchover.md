@@ -43,6 +43,11 @@ takes the role back after 1 s with the compare-and-swap of an eviction, which ra
 
 The tie remains: those sessions wait for their link.
 
+At first the difference had to last only `failure_timeout`. Two fault tests then met a needless handover when a
+gateway's partition healed: its connection attempts time out after 1 s, so it can reach the standby a second before the
+primary. A primary that still hears a client now waits 1.5 s. One of those handovers also lost a cancel that had
+arrived before its request, because only the primary knew its time; that time is now mirrored.
+
 ## Signals
 
 With SIGTERM as the graceful signal, `cluster stop` would have waited for open transactions and for handovers that cannot succeed

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "failover/transitions.h"
 #include "protocol/session_envelopes.h"
 
@@ -12,6 +14,8 @@ constexpr const char* kRequestCause = "a switchover was requested";
 constexpr int kBackoffFactor = 40;     // Of failure_timeout.
 constexpr int kResignationFactor = 4;  // Of failure_timeout.
 constexpr int kPreferenceTickCount = 2;
+// After a partition heals, a client's connections return up to its silence_timeout (1 s) apart.
+constexpr Duration kMinPartialDeficitDuration = std::chrono::milliseconds(1500);
 
 // Among many clients, some are always starting or stopping.
 bool hears_more_clients(const PeerStatus& standby, const PeerStatus& primary) {
@@ -69,8 +73,11 @@ std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerSta
   }
   const TimePoint now = context_.loop.get_time();
   if (!client_deficit_time_) client_deficit_time_ = now;
+  const Duration min_duration =
+      std::max(context_.options.failure_timeout,
+               self.heard_client_count > 0 ? kMinPartialDeficitDuration : Duration{});
   if (now < backoff_end_time_ ||
-      context_.clock.get_time_since(*client_deficit_time_) <= context_.options.failure_timeout) {
+      context_.clock.get_time_since(*client_deficit_time_) <= min_duration) {
     return std::nullopt;
   }
   return fmt::format("the standby heard {} clients and the primary {}", standby->heard_client_count,
