@@ -5,11 +5,11 @@ import signal
 import time
 from pathlib import Path
 
-from holdfast_tools.cluster import wait_until
+from holdfast_tools.cluster import SLOWDOWN_FACTOR, wait_until
 from postgres_tools import CORE_COUNT, BookingWorkload
 
-# Full size needs 8 cores.
-SCALE = min(CORE_COUNT, 8) / 8
+# Full size needs 8 cores and an optimized build.
+SCALE = max(min(CORE_COUNT, 8) / 8 / SLOWDOWN_FACTOR, 0.1)
 CLIENT_COUNT = round(256 * SCALE)
 SERVICE_COUNT = round(200 * SCALE)
 THINK_MS = 50

@@ -107,4 +107,8 @@ def test_package_adds_its_configuration_to_the_installed_files(prefix, tmp_path)
     configuration_paths = {f"/etc/{path}" for path in list_files(root / "etc")}
     assert set((root / "DEBIAN/conffiles").read_text().split()) == configuration_paths
     dependencies = run_program("dpkg-deb", "--field", package, "Depends")
-    assert {"libjemalloc2", "libssl3", "tzdata"} <= set(re.findall(r"[\w.+-]+", dependencies))
+    package_names = set(re.findall(r"[\w.+-]+", dependencies))
+    assert {"libssl3", "tzdata"} <= package_names
+    # A sanitizer replaces the allocator.
+    links_jemalloc = "libjemalloc" in run_program("ldd", root / "usr/bin/holdfast")
+    assert ("libjemalloc2" in package_names) == links_jemalloc
