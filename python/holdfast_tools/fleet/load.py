@@ -102,6 +102,7 @@ def run_load(settings: FleetSettings, arguments: argparse.Namespace) -> bool:
         ]
     )
     if not arguments.result.exists() or arguments.result.stat().st_size == 0:
+        arguments.result.unlink(missing_ok=True)
         return False
     result = json.loads(arguments.result.read_text())
 
