@@ -1,0 +1,63 @@
+# Measuring 64 pairs on separate machines
+
+The figures are in docs/performance.md. They come from one rented set of 158 machines with 410 cores, held for 34 minutes,
+after a rehearsal on one machine and a trial with two pairs on nine. Each of the three stages found a different fault. The
+program was that of the commit "Give the loaded bookings explicit ids" before it was rebased, so it lacks later speed work.
+
+## The load generator
+
+| option | verdict |
+|---|---|
+| One `holdfast bench` process for each pair on each load machine | Not built. It needs no new code, but 64 processes would each wake for single events on 8 cores. |
+| Every worker drives a slice of every pair | Not built. With four workers, the smallest pair would have 9 sessions in each, of which 4 are in a booking on average. By Erlang's formula 1 to 2% of the arrivals would find none free and wait for a think time, which would set the p99. |
+| Whole pairs are assigned to workers, and split only above one worker's share | Chosen. The smallest group has 34 sessions. The p99 of the send delay was 1.1 to 1.4 ms at the peak. |
+
+Percentiles cannot be averaged, so each machine writes histograms. It also writes its acknowledged bookings, and looks them up
+itself, so no machine needs another's files. The lookup compares the customer too, because a lost booking's id could be used
+again. The count at the end covers the opposite fault, a booking that nobody had acknowledged.
+
+The skew is 1 / √N. With 1 / N the first pair would get 21%, and the rate sweep would measure only that pair.
+
+## What the measurement found
+
+**Every node was "unreachable" with TLS.** `holdfast status` and `pair create` started all 192 status requests at once, each
+with 0.5 s. A handshake costs the client's one thread about 4 ms, and the handshakes advance in turn, so none finished in time:
+0 of 192 answered, and `pair create` saw an empty pool. Earlier tests of large fleets had no TLS. Now a request starts when the
+16th before it has finished, or after 10 ms. All 192 answer in 0.66 s. A plain window would have let 16 silent nodes block the rest.
+
+**14,137 wrong answers in the trial.** All lookups of one pair returned booking ids that were 470 too high. The first suspect was
+the fault that the run had injected, but a run without a fault had them too. `pair create` had returned while the node on the
+spare host was still the primary. It resigned a second later, during `load.sql`, and the restarted INSERT skipped the sequence
+values of its first attempt. That is documented, and PostgreSQL allows gaps too; `load.sql` was wrong to rely on consecutive
+values. It now gives the ids explicitly.
+
+**A takeover wrote to the etcd member that was cut off.** A read timed out at a healthy member during the election, and was
+repeated at the next one, in the lost zone. The first member's late answer then satisfied the read, but the client stayed with
+the second, so the following write lost another 250 ms. The client now returns to the member that answered. The fix reached
+nodes as they restarted in the later fault runs, so its gain was not measured by itself: the three pauses of the leader took
+1.31 s before it, and 0.87 and 0.64 s after, but election times vary as much.
+
+**The zone cuts are slow because of etcd.** Both zones happened to hold the leader. In the 2.17 s run the two remaining members
+became candidates 16 ms apart and split the vote, and the second election came 0.7 s later. A cut without an election was not
+measured. The power loss of a zone without the leader took 0.70 s.
+
+**An unplanned double failure.** One machine vanished between two runs, and its standby took over after 252 ms. The next run
+killed all primaries, which left that pair one node, and 353 commits were refused in 12 s. The fleet had no pool, but a pool
+would not have helped: `replacement_delay` is 5 minutes.
+
+## Seen and left
+
+- 192 nodes that start together take about 20 s to register. All of them compare-and-swap one etcd key.
+- In the trial, the first `pair create` found 5 of 6 running nodes, and the second all. The cause is unknown; one lost packet
+  would exceed the 0.5 s.
+- The tail at the peak was not attributed to layers. Ping has a p99 of 20 ms to a busy primary's machine and 5 ms to the same
+  machine when idle, so much of it arises outside Holdfast. Whether the p99 target holds on dedicated hardware is open.
+
+## Wrong guesses
+
+- 3,600 services were expected to fill 2 GB, from the size of a cluster that had run for a while. They fill 1.0 GB.
+- The busiest pair was expected to carry its 41,000 statements/s at the top rate, as on the development machine. With two shared
+  cores and a user-space network it carries half of that, so the skewed fleet starts to saturate near 300,000.
+- Two fault runs were void, because distributing files took longer than the 20 s before the start time. `--start-time` refuses
+  to start late, which kept them from looking valid. In one history, of the first pause of the leader, recording began 1 s after
+  the fault.
