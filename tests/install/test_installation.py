@@ -110,5 +110,5 @@ def test_package_adds_its_configuration_to_the_installed_files(prefix, tmp_path)
     package_names = set(re.findall(r"[\w.+-]+", dependencies))
     assert {"libssl3", "tzdata"} <= package_names
     # A sanitizer replaces the allocator.
-    links_jemalloc = "libjemalloc" in run_program("ldd", root / "usr/bin/holdfast")
-    assert ("libjemalloc2" in package_names) == links_jemalloc
+    has_sanitizer = b"__sanitizer_" in (root / "usr/bin/holdfast").read_bytes()
+    assert ("libjemalloc2" in package_names) != has_sanitizer
