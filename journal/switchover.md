@@ -45,7 +45,8 @@ The tie remains: those sessions wait for their link.
 
 At first the difference had to last only `failure_timeout`. Two fault tests then met a needless handover when a
 gateway's partition healed: its connection attempts time out after 1 s, so it can reach the standby a second before the
-primary. A primary that still hears a client now waits 1.5 s. One of those handovers also lost a cancel that had
+primary. Waiting 1.5 s in every case failed the simulator's 1 s bound for a real cut, so the primary
+now waits that long only if its own count did not fall. One of those handovers also lost a cancel that had
 arrived before its request, because only the primary knew its time; that time is now mirrored.
 
 ## Signals

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "failover/transitions.h"
 #include "protocol/session_envelopes.h"
@@ -15,7 +16,7 @@ constexpr int kBackoffFactor = 40;     // Of failure_timeout.
 constexpr int kResignationFactor = 4;  // Of failure_timeout.
 constexpr int kPreferenceTickCount = 2;
 // After a partition heals, a client's connections return up to its silence_timeout (1 s) apart.
-constexpr Duration kMinPartialDeficitDuration = std::chrono::milliseconds(1500);
+constexpr Duration kMaxReconnectionSpread = std::chrono::milliseconds(1500);
 
 // Among many clients, some are always starting or stopping.
 bool hears_more_clients(const PeerStatus& standby, const PeerStatus& primary) {
@@ -67,15 +68,20 @@ void SwitchoverPolicy::observe_pair(const Configuration& configuration, const Pe
 // The counts differ briefly whenever a client starts or stops, so the difference must last.
 std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerStatus& self,
                                                                    const PeerStatus* standby) {
+  const bool has_lost_client =
+      self.heard_client_count < std::exchange(previous_client_count_, self.heard_client_count);
   if (standby == nullptr || !hears_more_clients(*standby, self)) {
     client_deficit_time_.reset();
     return std::nullopt;
   }
   const TimePoint now = context_.loop.get_time();
-  if (!client_deficit_time_) client_deficit_time_ = now;
+  if (!client_deficit_time_) {
+    client_deficit_time_ = now;
+    is_deficit_from_new_client_ = !has_lost_client && self.heard_client_count > 0;
+  }
   const Duration min_duration =
       std::max(context_.options.failure_timeout,
-               self.heard_client_count > 0 ? kMinPartialDeficitDuration : Duration{});
+               is_deficit_from_new_client_ ? kMaxReconnectionSpread : Duration{});
   if (now < backoff_end_time_ ||
       context_.clock.get_time_since(*client_deficit_time_) <= min_duration) {
     return std::nullopt;

@@ -59,6 +59,8 @@ class SwitchoverPolicy {
   std::optional<Epoch> requested_epoch_;
   bool is_stopping_ = false;
   std::optional<TimePoint> client_deficit_time_;  // Since when the standby hears more clients.
+  bool is_deficit_from_new_client_ = false;       // Rather than from one that this node lost.
+  std::uint32_t previous_client_count_ = 0;
   TimePoint backoff_end_time_;
   TimePoint resignation_end_time_;
   Member preferred_candidate_;

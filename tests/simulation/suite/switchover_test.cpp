@@ -132,6 +132,26 @@ TEST_F(SwitchoverTest, ClientThatLosesOnlyThePrimaryCausesOneHandover) {
               ElementsAre(HasSubstr("because the standby heard 2 clients and the primary 1")));
 }
 
+TEST_F(SwitchoverTest, ClientThatReturnsToTheStandbyFirstCausesNoHandover) {
+  const BlockingClient other_client(cluster, "other");
+  for (const SimulatedNode* node : {primary, standby}) cut_link("other", node->get_name());
+  cluster.world.clock.run_for(seconds(5));
+  cluster.world.network.heal_link("other", standby->get_name());
+  cluster.world.clock.run_for(milliseconds(300));
+  cluster.world.network.heal_all();
+  cluster.world.clock.run_for(seconds(30));
+  EXPECT_THAT(role_lines, IsEmpty());
+}
+
+TEST_F(SwitchoverTest, ClientThatReturnsOnlyToTheStandbyCausesOneHandover) {
+  const BlockingClient other_client(cluster, "other");
+  for (const SimulatedNode* node : {primary, standby}) cut_link("app", node->get_name());
+  cluster.world.clock.run_for(seconds(2));
+  cluster.world.network.heal_link("app", standby->get_name());
+  expect_commit_within(seconds(3));
+  EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), standby);
+}
+
 TEST_F(SwitchoverTest, ClientsThatEachLoseAnotherMemberCauseNoHandover) {
   const BlockingClient other_client(cluster, "other");
   cluster.world.clock.run_for(seconds(1));
