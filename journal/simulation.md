@@ -109,31 +109,35 @@ Wrong guesses on the way:
 
 ## 100,000 seeds
 
-Seeds from 300,000 on at commit 89bc749: 88,000 `overlapping`, 8,000 `single`, 2,000 `no-standby` and 2,000
-`primary-crash`. None failed, in 43.5 million commits and 32,078 refusals. Another 100,000 seeds passed at 086eeb9.
+Seeds from 500,000 on at commit 85a9737: 72,000 `overlapping`, 16,000 `switchover`, and 4,000 each of `single`,
+`no-standby` and `primary-crash`. None failed, in 49.7 million commits and 41,833 refusals. Other sets of 100,000
+seeds passed at 086eeb9 and 89bc749.
 
 | path | times taken |
 |---|---|
-| takeover | 187089 |
-| eviction | 109084 |
-| admission | 487179 |
-| cancelled admission | 6065 |
-| handover | 21014 |
-| deposed primary | 35385 |
-| recovery | 310823 |
-| wait in pair recovery | 149671 |
-| lost compare-and-swap | 8108 |
-| repeated compare-and-swap | 26679 |
-| log truncation | 49147 |
-| rebuild of a diverged state | 6277 |
-| catch-up from the WAL | 220821 |
-| copy to an empty node | 232010 |
-| copy to a corrupt node | 10654 |
+| takeover | 648419 |
+| eviction | 95825 |
+| admission | 928941 |
+| cancelled admission | 7229 |
+| handover | 502560 |
+| abandoned handover | 5727 |
+| handover for clients | 5514 |
+| stopping member | 35019 |
+| deposed primary | 27217 |
+| recovery | 303401 |
+| wait in pair recovery | 117867 |
+| lost compare-and-swap | 9729 |
+| repeated compare-and-swap | 32279 |
+| log truncation | 40299 |
+| rebuild of a diverged state | 7396 |
+| catch-up from the WAL | 169561 |
+| copy to an empty node | 217207 |
+| copy to a corrupt node | 10672 |
 | copy after WAL recycling | 32072 |
 | copy after a diverged checkpoint | 0 |
-| interrupted copy | 4876 |
-| WAL replaced after an interrupted install | 1419 |
-| checkpoint | 3152461 |
-| exit on a disk fault | 67349 |
+| interrupted copy | 4188 |
+| WAL replaced after an interrupted install | 1238 |
+| checkpoint | 3370997 |
+| exit on a disk fault | 57686 |
 
 A copy after a diverged checkpoint never happened: the rule of stable checkpoints prevents it unless two disks lose data.
