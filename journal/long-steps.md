@@ -123,3 +123,11 @@ A token is charged 400 bytes. The 8 MiB `IN` list (1.2 million tokens, charged 0
 - Results of aggregates, functions of large arrays, stable functions such as `concat`, and the
   output of a large array. `repeat()` of 60 MB takes one step of about 130 ms.
 - One regular expression match on a text under 256 KiB, which only the limit of 2^27 steps bounds.
+
+## Many long statements
+
+All yielded tasks once shared one queue. Under TSan, where most of 256 concurrent statements exceed a slice, a
+primary's last checkpoint was about 110 s old against an interval of 30 s, and its rejoin took too long for the next
+failure, so commits were refused. That cause is inferred from the logs, but the arithmetic holds for any build: N long
+statements left a checkpoint or an image round one slice in N + 1. Requests and other tasks now have a queue each,
+and take turns.

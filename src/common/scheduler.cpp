@@ -78,7 +78,7 @@ Task Scheduler::start_task(std::function<void()> body, TaskPriority priority) {
 
 void Scheduler::yield_now() {
   round_timer_.start_soon();
-  suspend_in(yielded_tasks_);
+  suspend_in(current_task_->label ? yielded_requests_ : yielded_tasks_);
 }
 
 void Scheduler::sleep_for(Duration duration) {
@@ -147,18 +147,25 @@ void Scheduler::yield_if_budget_is_used() {
   calls_until_clock_check_ = calls_per_clock_check_;
 }
 
+Scheduler::TaskList& Scheduler::select_yielded_list() {
+  const bool is_request_slice =
+      yielded_tasks_.empty() || (is_request_slice_next_ && !yielded_requests_.empty());
+  is_request_slice_next_ = !is_request_slice;
+  return is_request_slice ? yielded_requests_ : yielded_tasks_;
+}
+
 void Scheduler::run_round() {
-  if (!yielded_tasks_.empty() && (is_slice_next_ || ready_tasks_.empty())) {
+  if (has_yielded_task() && (is_slice_next_ || ready_tasks_.empty())) {
     // Yielded tasks get a third of a saturated thread, and delay a lightly loaded one little.
     const Duration share =
         std::exchange(is_slice_next_, false) ? ready_round_time_ / 2 : Duration{};
-    run_first_task(yielded_tasks_, std::clamp(share, kMinSliceBudget, kMaxRoundBudget / 2));
+    run_first_task(select_yielded_list(), std::clamp(share, kMinSliceBudget, kMaxRoundBudget / 2));
   } else {
     run_ready_tasks();
   }
   // The next round follows the timers that this one has started.
   round_timer_.cancel();
-  if (!ready_tasks_.empty() || !yielded_tasks_.empty()) round_timer_.start_soon();
+  if (!ready_tasks_.empty() || has_yielded_task()) round_timer_.start_soon();
 }
 
 void Scheduler::run_ready_tasks() {

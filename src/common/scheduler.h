@@ -105,6 +105,10 @@ class Scheduler {
   void suspend_in(TaskList& list);
   void make_ready(TaskState& task, TaskPriority priority = TaskPriority::kNormal);
   void yield_if_budget_is_used();
+  [[nodiscard]] bool has_yielded_task() const {
+    return !yielded_tasks_.empty() || !yielded_requests_.empty();
+  }
+  TaskList& select_yielded_list();
   void run_round();
   void run_ready_tasks();
   void run_first_task(TaskList& list, Duration slice_budget);
@@ -115,7 +119,11 @@ class Scheduler {
   TaskList ready_tasks_;
   // A round runs either the ready tasks or one slice of a yielded task, in turn. So the number of
   // long-running tasks does not affect latency, and the output of a round precedes the next slice.
+  // Requests, which have a label, take turns with the others, so that any number of long statements
+  // leaves checkpoints and the catch-up of a follower half of those slices.
+  TaskList yielded_requests_;
   TaskList yielded_tasks_;
+  bool is_request_slice_next_ = false;
   bool is_slice_next_ = false;
   Duration ready_round_time_{};  // Of the last round that ran the ready tasks.
   TaskState* current_task_ = nullptr;

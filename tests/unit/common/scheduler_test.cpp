@@ -13,6 +13,31 @@ using namespace std::chrono_literals;
 
 class SchedulerTest : public ::testing::Test, public testing::TaskRunner {};
 
+TEST_F(SchedulerTest, GivesMaintenanceHalfOfTheSlicesBesideManyLongRequests) {
+  constexpr int kRequestCount = 100;
+  constexpr int kMaintenanceSliceCount = 50;
+  int request_slice_count = 0;
+  std::vector<Task> requests;
+  requests.reserve(kRequestCount);
+  for (int index = 0; index < kRequestCount; ++index) {
+    requests.push_back(scheduler.start_task([&] {
+      scheduler.set_task_label(TaskLabel{});
+      while (true) {
+        scheduler.yield_now();
+        ++request_slice_count;
+      }
+    }));
+  }
+  int concurrent_slice_count = 0;
+  run_task([&] {
+    const int initial_count = request_slice_count;
+    for (int index = 0; index < kMaintenanceSliceCount; ++index) scheduler.yield_now();
+    concurrent_slice_count = request_slice_count - initial_count;
+    requests.clear();
+  });
+  EXPECT_NEAR(concurrent_slice_count, kMaintenanceSliceCount, 1);
+}
+
 TEST_F(SchedulerTest, WakesWaitersInTheirOrder) {
   Signal signal(scheduler);
   std::string order;
