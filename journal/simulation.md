@@ -113,6 +113,10 @@ Seeds from 500,000 on at commit 85a9737: 72,000 `overlapping`, 16,000 `switchove
 `no-standby` and `primary-crash`. None failed, in 49.7 million commits and 41,833 refusals. Other sets of 100,000
 seeds passed at 086eeb9 and 89bc749.
 
+In a fourth set, from 700,000 on at da3e033, seed 720302 failed with no progress. A corrupt member first read a stale record
+that named it the only member, and so opened its log. Pair recovery then took that log for the longer one and waited for an
+operator, although the partner's was intact and as long. A member without intact data now always counts as behind.
+
 | path | times taken |
 |---|---|
 | takeover | 648419 |

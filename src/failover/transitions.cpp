@@ -256,7 +256,10 @@ Transition select_pair_recovery(const Observation& observation, const Configurat
         fmt::format("waiting for node {} to continue alone or to restart", partner.node_name));
   }
   const LogDescription& log = observation.self.log;
-  const bool is_behind = log.end_position < peer->log.end_position;
+  // A stale record that named one member can make a corrupt node open its log. It is behind anyway.
+  const bool is_behind =
+      peer->log.condition == DataCondition::kIntact &&
+      (log.condition != DataCondition::kIntact || log.end_position < peer->log.end_position);
   const LogDescription& longer_log = is_behind ? peer->log : log;
   if (longer_log.condition != DataCondition::kIntact ||
       !longer_log.contains_position(configuration.start_position)) {

@@ -186,6 +186,18 @@ TEST_F(TransitionsTest, RestartedPairEqualizesItsLogsBeforeRecovery) {
   EXPECT_TRUE(select_step<Remain>());
 }
 
+TEST_F(TransitionsTest, RestartedPairRepairsAMemberWithOnlyAReadableLog) {
+  observation.configured_peer_count = 1;
+  for (const std::uint64_t end_lsn : {110, 120, 130}) {
+    observation.self = make_status(make_restarted("a"), make_log(end_lsn));
+    observation.self.log.condition = DataCondition::kLogOnly;
+    observation.live_peers = {make_status(make_restarted("b"), make_log(120))};
+    EXPECT_TRUE(select_step<CopyData>()) << end_lsn;
+    std::swap(observation.self, observation.live_peers[0]);
+    EXPECT_TRUE(select_step<Remain>()) << end_lsn;
+  }
+}
+
 TEST_F(TransitionsTest, RestartedPairPrefersTheLaterEpochToTheLongerLog) {
   LogDescription later_log = make_log(91);
   later_log.end_position.epoch = Epoch{3};
