@@ -1,6 +1,7 @@
 """The faults of bench/peak, and what the load's timeline shows of each."""
 
 import csv
+import math
 import re
 import shutil
 import signal
@@ -166,7 +167,8 @@ class FaultInjector:
 
 def describe_fault(record: FaultRecord, timeline: Timeline, bandwidth_limit: float) -> str:
     def find_stall_ms(start_s: float, end_s: float) -> float:
-        return max(timeline.list_values("max_latency_ms", start_s, end_s))
+        # The timeline has no rows for a fault that began after the end of the load.
+        return max(timeline.list_values("max_latency_ms", start_s, end_s), default=math.nan)
 
     text = (
         f"{record.kind} at {record.start_s:.2f} s:"
