@@ -67,6 +67,16 @@ class GatewayThread {
     loop_.post_callback([this, pairs] { worker_.update_pairs(pairs); });
   }
 
+  // The result never arrives if the thread has stopped.
+  std::future<void> stop_accepting() {
+    const auto promise = std::make_shared<std::promise<void>>();
+    loop_.post_callback([this, promise] {
+      acceptor_.reset();
+      promise->set_value();
+    });
+    return promise->get_future();
+  }
+
   void request_shutdown(Duration drain_timeout) {
     loop_.post_callback([this, drain_timeout] {
       acceptor_.reset();
@@ -89,6 +99,14 @@ class GatewayThread {
   std::optional<TcpAcceptor> acceptor_;
   std::jthread thread_;
 };
+
+// Every listener closes before any session does. Otherwise an application that reconnects at once
+// could reach the listener of a slower thread, and get a reset instead of another gateway.
+void shut_down_threads(std::deque<GatewayThread>& threads, Duration drain_timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(1);
+  for (GatewayThread& thread : threads) thread.stop_accepting().wait_until(deadline);
+  for (GatewayThread& thread : threads) thread.request_shutdown(drain_timeout);
+}
 
 nlohmann::json collect_status(std::deque<GatewayThread>& threads) {
   const auto deadline = std::chrono::steady_clock::now() + kThreadStatusTimeout;
@@ -126,7 +144,7 @@ void run_gateway(const GatewayOptions& options, const std::function<void()>& on_
   const TerminationSignals signals(signal_loop, [&](StopMode mode) {
     const Duration timeout = mode == StopMode::kGraceful ? options.drain_timeout : Duration::zero();
     spdlog::info("gateway is shutting down; open transactions have {} ms", timeout.count() / 1000);
-    for (GatewayThread& thread : threads) thread.request_shutdown(timeout);
+    shut_down_threads(threads, timeout);
     if (threads.empty()) signal_loop.request_stop();
   });
   const auto handle_pairs = [&](const PairAddresses& pairs) {
