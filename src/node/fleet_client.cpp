@@ -20,6 +20,8 @@ constexpr Duration kAttemptTimeout = milliseconds(500);
 constexpr Duration kRetryDelay = milliseconds(50);
 constexpr Duration kMaxConflictDelay = std::chrono::seconds(10);
 constexpr Duration kStatusTimeout = milliseconds(500);
+// One slow TLS handshake must not make a running node count as stopped.
+constexpr int kLivenessAttemptCount = 4;
 
 }  // namespace
 
@@ -113,8 +115,13 @@ std::vector<nlohmann::json> FleetClient::fetch_statuses(const std::vector<Direct
 
 std::set<std::string> FleetClient::list_live_nodes(const std::vector<DirectoryNode>& nodes) {
   std::set<std::string> names;
-  for (const nlohmann::json& status : fetch_statuses(nodes)) {
-    if (!status.is_null()) names.insert(status.at("name").get<std::string>());
+  std::vector<DirectoryNode> silent_nodes = nodes;
+  for (int attempt = 0; attempt < kLivenessAttemptCount && !silent_nodes.empty(); ++attempt) {
+    for (const nlohmann::json& status : fetch_statuses(silent_nodes)) {
+      if (!status.is_null()) names.insert(status.at("name").get<std::string>());
+    }
+    std::erase_if(silent_nodes,
+                  [&](const DirectoryNode& node) { return names.contains(node.name); });
   }
   return names;
 }
