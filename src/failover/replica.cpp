@@ -7,6 +7,7 @@
 #include "common/overloaded.h"
 #include "failover/admin_server.h"
 #include "failover/progress_recorder.h"
+#include "failover/recovery.h"
 #include "failover/role_controller.h"
 #include "storage/storage_error.h"
 

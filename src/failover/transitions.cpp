@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "failover/recovery.h"
+
 namespace holdfast {
 namespace {
 
@@ -12,21 +14,6 @@ using namespace transition;
 
 std::int64_t to_milliseconds(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
-}
-
-Remain wait_for(std::string activity) {
-  return {.activity = std::move(activity), .needs_polling = true};
-}
-
-Remain wait_for_operator(std::string activity) {
-  return {.activity = std::move(activity), .needs_polling = true, .needs_operator = true};
-}
-
-const PeerStatus* find_live_peer(const Observation& observation, const std::string& node_name) {
-  const auto peer = std::ranges::find_if(observation.live_peers, [&](const PeerStatus& status) {
-    return status.member.node_name == node_name;
-  });
-  return peer == observation.live_peers.end() ? nullptr : &*peer;
 }
 
 // Returns why `partner` counts as failed. A node that hears nobody else may itself be the isolated
@@ -93,217 +80,6 @@ Transition select_as_standby(const Observation& observation, const Configuration
   return Remain{.activity = "mirroring node " + configuration.primary.node_name};
 }
 
-bool is_corrupt(const LogDescription& log) {
-  return log.condition == DataCondition::kCorrupt || log.condition == DataCondition::kLogOnly;
-}
-
-Lsn find_common_lsn(const LogDescription& log, const LogDescription& source_log) {
-  return log.history.find_common_lsn(log.end_position.lsn, source_log.history);
-}
-
-// Returns why a node with `log` cannot continue from the WAL of `source_log`.
-std::optional<std::string> find_copy_cause(const LogDescription& log,
-                                           const LogDescription& source_log) {
-  if (is_corrupt(log)) return "the data is corrupt";
-  if (log.condition != DataCondition::kIntact) return "there is no data";
-  const Lsn common_lsn = find_common_lsn(log, source_log);
-  if (common_lsn < log.checkpoint_lsn) return "the checkpoint is not in that node's history";
-  if (common_lsn < source_log.base_lsn) return "that node no longer has the WAL";
-  return std::nullopt;
-}
-
-// Returns whether `log` may hold commits that the last forced promotion left out of `source_log`.
-bool is_superseded(const LogDescription& log, const LogDescription& source_log,
-                   Epoch forced_epoch) {
-  if (log.condition == DataCondition::kEmpty || log.end_position.epoch >= forced_epoch)
-    return false;
-  return is_corrupt(log) || find_common_lsn(log, source_log) < log.end_position.lsn;
-}
-
-// Precondition: the log of `source` does not end in an older epoch than this node's.
-Transition select_catch_up(const Observation& observation, const PeerStatus& source) {
-  const LogDescription& log = observation.self.log;
-  if (observation.source == source.member) {
-    return Remain{.activity = "following node " + source.member.node_name,
-                  .needs_polling = !source.is_primary};
-  }
-  if (is_superseded(log, source.log, observation.self.configuration->configuration.forced_epoch)) {
-    return CopyData{
-        source.member,
-        is_corrupt(log) ? "the data is corrupt" : "a forced promotion has replaced its history",
-        true};
-  }
-  if (auto cause = find_copy_cause(log, source.log)) {
-    return CopyData{source.member, std::move(*cause)};
-  }
-  return Follow{source.member, find_common_lsn(log, source.log)};
-}
-
-// Returns whether a node with `log` would gain commits from the log of corrupt data.
-bool can_salvage_log(const LogDescription& log, const LogDescription& source_log) {
-  return source_log.condition == DataCondition::kLogOnly && source_log.data_id == log.data_id &&
-         log.end_position <= source_log.end_position && !find_copy_cause(log, source_log);
-}
-
-Transition select_as_spare(const Observation& observation, const Configuration& configuration) {
-  const PeerStatus* primary = find_live_peer(observation, configuration.primary.node_name);
-  if (primary != nullptr && can_salvage_log(observation.self.log, primary->log)) {
-    return select_catch_up(observation, *primary);
-  }
-  if (primary == nullptr || primary->member != configuration.primary || !primary->is_primary ||
-      (observation.source != primary->member &&
-       primary->log.end_position.epoch < observation.self.log.end_position.epoch)) {
-    return wait_for("waiting for a primary");
-  }
-  return select_catch_up(observation, *primary);
-}
-
-// Nothing commits without a standby, so every acknowledged commit is at or before published_lsn. A
-// log that ends in the epoch of the start position is a prefix or an extension of the member's.
-bool covers_published_commits(const LogDescription& log, const Configuration& configuration) {
-  return log.data_id == configuration.data_id &&
-         (log.contains_position(configuration.start_position) ||
-          (log.end_position.epoch == configuration.start_position.epoch &&
-           log.end_position.lsn >= configuration.published_lsn));
-}
-
-bool has_published_commits(const LogDescription& log, const Configuration& configuration) {
-  return log.condition == DataCondition::kIntact && covers_published_commits(log, configuration);
-}
-
-// A repair may replace the member's log, so the source must have the commits on disk.
-bool can_repair_member(const PeerStatus& peer, const Configuration& configuration) {
-  return !peer.is_primary && has_published_commits(peer.log, configuration) &&
-         peer.log.durable_lsn >= configuration.published_lsn;
-}
-
-bool has_examined_all_peers(const Observation& observation) {
-  const auto examined_count =
-      std::ranges::count_if(observation.live_peers, [](const PeerStatus& peer) {
-        return !peer.is_primary && peer.log.condition != DataCondition::kClosed;
-      });
-  return std::cmp_greater_equal(examined_count, observation.configured_peer_count);
-}
-
-// No node can repair this one yet. A node with intact pages may get the missing commits from here.
-Transition select_with_corrupt_data(const Observation& observation,
-                                    const Configuration& configuration) {
-  const LogDescription& log = observation.self.log;
-  for (const PeerStatus& peer : observation.live_peers) {
-    if (has_published_commits(peer.log, configuration) ||
-        (covers_published_commits(log, configuration) && can_salvage_log(peer.log, log))) {
-      return wait_for(
-          fmt::format("waiting for node {} to have every commit on disk", peer.member.node_name));
-    }
-  }
-  if (!has_examined_all_peers(observation)) {
-    return wait_for_operator(
-        "cannot recover: this node is the only member and has damaged files; waiting for a node "
-        "that has every commit");
-  }
-  return Stop{"the data is corrupt, and no other node has every commit"};
-}
-
-Transition select_solo_recovery(const Observation& observation,
-                                const Configuration& configuration) {
-  const LogDescription& log = observation.self.log;
-  if (observation.can_open_log) return OpenLog{};
-  // The record is stale. A peer that satisfies it may lack commits that only this log has.
-  if (log.end_position.epoch > configuration.epoch) {
-    return wait_for(fmt::format("waiting for a newer record: the log ends at {}, after epoch {}",
-                                format_position(log.end_position),
-                                to_integer(configuration.epoch)));
-  }
-  if (has_published_commits(log, configuration)) return Recover{configuration.published_lsn};
-  for (const PeerStatus& peer : observation.live_peers) {
-    if (can_repair_member(peer, configuration)) return select_catch_up(observation, peer);
-  }
-  if (is_corrupt(log)) return select_with_corrupt_data(observation, configuration);
-  // With this start position the pair has never had a standby, and so has committed nothing.
-  if (configuration.start_position == Position{}) return CreateData{};
-  return wait_for_operator(fmt::format(
-      "cannot recover: this node is the only member, and its log ends at {} without position {}",
-      format_position(log.end_position), format_position(configuration.start_position)));
-}
-
-// Returns the node whose log extends furthest beyond `end_position` in the stream that the members
-// last shared. Only a later record could have voided a commit in it, and that fails the recovery.
-const PeerStatus* find_longest_log(const Observation& observation,
-                                   const Configuration& configuration, Position end_position) {
-  const PeerStatus* longest = nullptr;
-  for (const PeerStatus& peer : observation.live_peers) {
-    if (peer.log.condition == DataCondition::kIntact && peer.log.data_id == configuration.data_id &&
-        peer.log.end_position.epoch == configuration.start_position.epoch &&
-        peer.log.end_position > end_position) {
-      longest = &peer;
-      end_position = peer.log.end_position;
-    }
-  }
-  return longest;
-}
-
-// Both members copy the longest log, which is a spare's if both have lost the ends of theirs. The
-// former primary then recovers, whichever log it had.
-Transition select_pair_recovery(const Observation& observation, const Configuration& configuration,
-                                const Timeouts& timeouts) {
-  const bool was_primary = configuration.primary.node_name == observation.self.member.node_name;
-  const Member& partner = was_primary ? *configuration.standby : configuration.primary;
-  const PeerStatus* peer = find_live_peer(observation, partner.node_name);
-  if (peer == nullptr || peer->member == partner || !peer->configuration ||
-      peer->configuration->configuration != configuration ||
-      peer->log.condition == DataCondition::kClosed) {
-    return wait_for(
-        fmt::format("waiting for node {} to continue alone or to restart", partner.node_name));
-  }
-  const LogDescription& log = observation.self.log;
-  // A stale record that named one member can make a corrupt node open its log. It is behind anyway.
-  const bool is_behind =
-      peer->log.condition == DataCondition::kIntact &&
-      (log.condition != DataCondition::kIntact || log.end_position < peer->log.end_position);
-  const LogDescription& longer_log = is_behind ? peer->log : log;
-  if (longer_log.condition != DataCondition::kIntact ||
-      !longer_log.contains_position(configuration.start_position)) {
-    return wait_for_operator(fmt::format(
-        "cannot recover: the longer log of the two members ends at {} without position {}",
-        format_position(longer_log.end_position), format_position(configuration.start_position)));
-  }
-  if (const auto* spare = find_longest_log(observation, configuration, longer_log.end_position)) {
-    return select_catch_up(observation, *spare);
-  }
-  if (is_behind) return select_catch_up(observation, *peer);
-  if (!has_examined_all_peers(observation) && observation.uptime < 4 * timeouts.failure_timeout) {
-    return wait_for("waiting for the spares, whose logs may be longer");
-  }
-  if (was_primary && peer->log.end_position == log.end_position &&
-      peer->log.durable_lsn >= log.end_position.lsn) {
-    return Recover{log.end_position.lsn};
-  }
-  return wait_for("recovering together with node " + partner.node_name);
-}
-
-Transition select_without_record(const Observation& observation, const Timeouts& timeouts) {
-  if (!observation.has_store_answered) return wait_for("waiting for the configuration store");
-  // Beside restored data, only its node creates the pair.
-  const auto is_new = [&own_log = observation.self.log](const PeerStatus& node) {
-    return !node.configuration &&
-           (node.log.condition == DataCondition::kEmpty ||
-            (node.log.is_newly_restored() && node.log.data_id == own_log.data_id));
-  };
-  if (!is_new(observation.self)) {
-    return wait_for_operator(
-        "this node has data, but the configuration store has no record of the pair; see "
-        "`holdfast promote`");
-  }
-  if (!std::ranges::all_of(observation.live_peers, is_new)) {
-    return wait_for("waiting for the pair's record, because another node may have data");
-  }
-  const bool has_heard_enough =
-      observation.live_peers.size() == observation.configured_peer_count ||
-      (!observation.live_peers.empty() && observation.uptime > 4 * timeouts.failure_timeout);
-  if (!has_heard_enough) return wait_for("waiting for the other nodes of a new pair");
-  return Bootstrap{};
-}
-
 }  // namespace
 
 Transition select_transition(const Observation& observation, const Timeouts& timeouts) {
@@ -319,28 +95,7 @@ Transition select_transition(const Observation& observation, const Timeouts& tim
   if (configuration.standby == self.member) {
     return select_as_standby(observation, configuration, timeouts);
   }
-  // A record that names this node but gives it no role refers to an earlier incarnation.
-  const std::string& node_name = self.member.node_name;
-  if (configuration.primary.node_name == node_name && !configuration.standby) {
-    return select_solo_recovery(observation, configuration);
-  }
-  if (configuration.standby && (configuration.primary.node_name == node_name ||
-                                configuration.standby->node_name == node_name)) {
-    return select_pair_recovery(observation, configuration, timeouts);
-  }
-  return select_as_spare(observation, configuration);
-}
-
-bool should_repair_only_member(const PeerStatus& self, const std::vector<PeerStatus>& live_peers) {
-  if (!self.is_primary || self.configuration->configuration.standby) return false;
-  const auto can_follow = [&](const PeerStatus& peer) {
-    return peer.log.data_id == self.log.data_id && !find_copy_cause(peer.log, self.log);
-  };
-  const auto can_repair = [&](const PeerStatus& peer) {
-    return can_repair_member(peer, self.configuration->configuration);
-  };
-  return std::ranges::none_of(live_peers, can_follow) &&
-         std::ranges::any_of(live_peers, can_repair);
+  return select_without_role(observation, configuration, timeouts);
 }
 
 const PeerStatus* find_live_member(const std::vector<PeerStatus>& live_peers,

@@ -105,10 +105,6 @@ using Transition =
 // Precondition: the node has examined its data.
 Transition select_transition(const Observation& observation, const Timeouts& timeouts);
 
-// Returns whether a serving only member with a damaged page should give up its sessions to be
-// repaired: no node can follow it without that page, but one has every published commit.
-bool should_repair_only_member(const PeerStatus& self, const std::vector<PeerStatus>& live_peers);
-
 // Returns the status of `member` if that incarnation is among `live_peers`.
 const PeerStatus* find_live_member(const std::vector<PeerStatus>& live_peers, const Member& member);
 

@@ -23,6 +23,8 @@ STREAM = "replication/primary_stream.cpp"
 CONTROLLER = "failover/role_controller.cpp"
 RESOURCES = "failover/replica_resources.cpp"
 TRANSITIONS = "failover/transitions.cpp"
+RECOVERY = "failover/recovery.cpp"
+RECOVERY_STEPS = "failover/role_controller_recovery.cpp"
 SERVER = "engine/session_server.cpp"
 COMMITS = "engine/commit_coordinator.cpp"
 
@@ -99,14 +101,14 @@ MUTATIONS = {
         (STREAM, "feed->is_live() && has_state &&", "(has_state || feed->is_live()) &&")
     ],
     "recovery needs the start position": [
-        (TRANSITIONS, "!longer_log.contains_position(configuration.start_position)", "false"),
-        (TRANSITIONS, "(log.contains_position(configuration.start_position)", "(true"),
+        (RECOVERY, "!longer_log.contains_position(configuration.start_position)", "false"),
+        (RECOVERY, "(log.contains_position(configuration.start_position)", "(true"),
     ],
     "the only member acts on no record older than its log": [
-        (TRANSITIONS, "log.end_position.epoch > configuration.epoch", "false")
+        (RECOVERY, "log.end_position.epoch > configuration.epoch", "false")
     ],
     "recovery catches up from a spare": [
-        (TRANSITIONS, "peer.log.end_position > end_position", "peer.log.end_position < Position{}")
+        (RECOVERY, "peer.log.end_position > end_position", "peer.log.end_position < Position{}")
     ],
     "recovery respects a start position that has advanced": [
         (
@@ -116,9 +118,9 @@ MUTATIONS = {
         )
     ],
     "recovery first equalizes both logs": [
-        (TRANSITIONS, "if (is_behind) return select_catch_up(observation, *peer);", ""),
+        (RECOVERY, "if (is_behind) return select_catch_up(observation, *peer);", ""),
         (
-            TRANSITIONS,
+            RECOVERY,
             "was_primary && peer->log.end_position == log.end_position && "
             "peer->log.durable_lsn >= log.end_position.lsn",
             "was_primary && log.contains_position(configuration.start_position)",
@@ -126,23 +128,23 @@ MUTATIONS = {
     ],
     "recovery compares epochs before LSNs": [
         (
-            TRANSITIONS,
+            RECOVERY,
             "log.end_position < peer->log.end_position",
             "log.end_position.lsn < peer->log.end_position.lsn",
         )
     ],
     "recovery keeps the published LSN of etcd": [
-        (TRANSITIONS, "Recover{configuration.published_lsn}", "Recover{log.end_position.lsn}")
+        (RECOVERY, "Recover{configuration.published_lsn}", "Recover{log.end_position.lsn}")
     ],
     "a node follows no older epoch": [
         (
-            TRANSITIONS,
+            RECOVERY,
             "primary->log.end_position.epoch < observation.self.log.end_position.epoch",
             "false",
         )
     ],
     "a returning node truncates its log where it diverges": [
-        (CONTROLLER, "follow.common_lsn < end_position.lsn", "follow.common_lsn < Lsn{}")
+        (RECOVERY_STEPS, "follow.common_lsn < end_position.lsn", "follow.common_lsn < Lsn{}")
     ],
     "a checkpoint covers only stable positions": [
         (

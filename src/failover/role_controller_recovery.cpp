@@ -1,0 +1,94 @@
+// The steps of RoleController that failover/recovery.h selects.
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "failover/role_controller.h"
+#include "replication/data_copy.h"
+#include "replication/superseded_data.h"
+
+namespace holdfast {
+
+// The data is created only after the record has fixed its id, and recovery then starts it.
+void RoleController::execute_transition(const transition::Bootstrap&) {
+  const LogDescription log = resources_.describe_log();
+  const RestorePoint start = log.restore_point.value_or(RestorePoint{});
+  const Configuration origin{
+      .epoch = start.position.epoch,
+      .data_id = log.restore_point ? log.data_id : context_.random.generate_value<DataId>()};
+  tracker_.write_configuration(
+      make_solo_configuration(origin, context_.self, start.position, start.published_lsn));
+}
+
+void RoleController::execute_transition(const transition::CreateData&) {
+  context_.logger.info("creating the data of a new pair");
+  LocalData::initialize_directory(context_, configuration_.data_id);
+  resources_.close_data(DataCondition::kClosed);
+}
+
+void RoleController::execute_transition(const transition::OpenLog&) { resources_.open_log(); }
+
+void RoleController::execute_transition(const transition::Recover& recover) {
+  set_activity("recovering");
+  const Position start_position = resources_.prepare_promotion();
+  // A forced promotion may leave the published LSN to the log.
+  const Lsn published_lsn =
+      configuration_.epoch == configuration_.forced_epoch
+          ? std::max(recover.published_lsn, resources_.get_data()->get_state()->get_published_lsn())
+          : recover.published_lsn;
+  if (!serve_alone(start_position, published_lsn, EpochKind::kRecovery)) return;
+  role_log_.record_role(Role::kPrimary, tracker_.get_epoch(),
+                        fmt::format("recovered at {} in {:.1f} ms, because no member was running",
+                                    format_position(start_position), get_elapsed_milliseconds()));
+}
+
+void RoleController::execute_transition(const transition::Follow& follow) {
+  const LocalData& data = *resources_.get_data();
+  const Position end_position = data.get_log().get_end_position();
+  if (follow.common_lsn < end_position.lsn) {
+    if (data.get_state() != nullptr) {
+      context_.logger.info(
+          "rebuilding the state, because it is past LSN {}, where node {} diverges",
+          to_integer(follow.common_lsn), follow.source.node_name);
+      discard_state();
+      return;
+    }
+    context_.logger.info("truncating the log from {} to LSN {}, where node {} diverges",
+                         format_position(end_position), to_integer(follow.common_lsn),
+                         follow.source.node_name);
+    resources_.truncate_log(follow.common_lsn);
+  }
+  if (data.get_state() == nullptr) set_activity("replaying the WAL");
+  resources_.start_following(follow.source);
+  context_.logger.info("following node {} from {}", follow.source.node_name,
+                       format_position(data.get_log().get_end_position()));
+}
+
+void RoleController::execute_transition(const transition::CopyData& copy) {
+  set_activity(
+      fmt::format("copying the data from node {}, because {}", copy.source.node_name, copy.cause),
+      spdlog::level::info);
+  resources_.stop_following();
+  tracker_.set_polling(false);
+  const std::unique_ptr<CheckpointImporter> importer = fetch_data_copy(context_, copy.source, [&] {
+    return std::ranges::count(peers_.get_live_statuses(), copy.source, &PeerStatus::member) > 0;
+  });
+  if (!importer) {
+    context_.scheduler.sleep_for(context_.options.failure_timeout);
+    return;
+  }
+  discard_state();
+  if (copy.keeps_old_files) {
+    if (const auto prefix = set_aside_data(context_.disk, configuration_.forced_epoch)) {
+      context_.logger.warn(
+          "kept the old files as \"{}*\", because they may hold commits that the forced promotion "
+          "gave up",
+          *prefix);
+    }
+  }
+  LocalData::install_copy(context_, *importer);
+  context_.logger.info("installed the data copy in {:.1f} ms", get_elapsed_milliseconds());
+}
+
+}  // namespace holdfast
