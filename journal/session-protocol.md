@@ -50,6 +50,24 @@ statement. So a cancel is lost if its primary fails too before the request arriv
 The first design also missed that a cancel by key is not idempotent. If its `CallCompletion` was lost,
 the resent copy hit the next statement. The session now mirrors the ids of its last 64 cancels.
 
+**Later correction: a cancel names a number.** The time alone let a cancel hit the next statement in two ways. It was
+mirrored with a margin of 250 ms, which a follower's backlog can exceed. And a cancel that lay in the socket of a paused
+primary was dated at its late arrival, after the gateway had given up and the driver had gone on. The gateway now looks
+the number up, and sends the cancel only while the driver still waits. Numbers alone cannot replace the comparison of ages:
+for an idle session, "sent before the cancel, but cut off" and "sent after it" are the same messages in the same order. So
+the age remains as evidence about that one number, on one node's clock, and is no longer mirrored. The price is a lost cancel
+if the primary changes again while the session's gateway is cut off.
+
+**`pg_cancel_backend` is recorded, not deferred.** Holding signals until the step ends would make them atomic with it, but
+`SELECT pg_terminate_backend(blocker), pg_advisory_lock(1)` would then wait for ever. The sender mirrors each signal, and a
+restart replays the list. A restart that selects other sessions fails, or `ORDER BY xact_start LIMIT 1` would get two victims.
+
+**The absence of a commit outcome proves a rollback only for a while.** Outcomes expired by commit time, and a request
+without one got 08006, "rolled back", also after a gateway's pause of 20 minutes. The request's `age` alone is too weak a
+test, because a program that resumes from a saved token does not know it. The primary now keeps the token hashes of the
+sessions of the last two periods, expires only other outcomes, and answers 08007 for other tokens. Only in its first
+period, when it lacks that history, does it use the age. No wall clock takes part.
+
 **Read-ahead has two limits.** With one small limit, an application that writes a whole pipeline before
 it reads deadlocks: the gateway waits for the output to drain, and the application for its write. So
 the limit rises from 512 KiB to 64 MiB while the output is blocked. Buffering output instead has no

@@ -16,9 +16,9 @@ constexpr std::size_t kMaxFreeBufferSize = 4096;
 // The precision of unavailable_timeout, as a divisor.
 constexpr int kExpiryChecksPerTimeout = 100;
 
-bool is_cancel_by_key(const ClientMessageView& message) {
-  const auto* cancel = std::get_if<CancelRequest>(&message);
-  return cancel != nullptr && !cancel->sequence_number;
+template <typename Question, typename Answer>
+bool is_mismatched(const ClientMessageView& question, const EngineMessageView& answer) {
+  return std::holds_alternative<Question>(question) != std::holds_alternative<Answer>(answer);
 }
 
 SqlError make_timeout_error(SqlState sqlstate, const ClientOptions& options) {
@@ -58,7 +58,7 @@ CallId PairClient::request_salt(std::string user, CallCallback on_answer) {
 
 CallId PairClient::cancel_by_key(SessionId session_id, std::uint32_t secret_key,
                                  CallCallback on_answer) {
-  return start_call(CancelRequest{.session_id = session_id, .secret_key = secret_key},
+  return start_call(CancelTargetRequest{.session_id = session_id, .secret_key = secret_key},
                     std::move(on_answer));
 }
 
@@ -78,6 +78,8 @@ void PairClient::abandon_call(CallId call_id) {
   Call& call = entry->second;
   call.on_answer = nullptr;
   if (std::holds_alternative<SaltRequest>(call.message) ||
+      std::holds_alternative<CancelTargetRequest>(call.message) ||
+      std::holds_alternative<CancelRequest>(call.message) ||
       (std::holds_alternative<OpenRequest>(call.message) && !call.was_sent)) {
     calls_.erase(entry);
   }
@@ -137,11 +139,6 @@ void PairClient::resend_unanswered() {
   for (const ClientSession& session : requesting_sessions_) {
     send_request(session, now - session.request_start_time_);
   }
-  absl::erase_if(calls_, [&](const auto& entry) {
-    const Call& call = entry.second;
-    return is_cancel_by_key(call.message) && !call.on_answer &&
-           now - call.start_time >= kCancelTimeout;
-  });
   for (auto& [call_id, call] : calls_) send_call(call);
 }
 
@@ -170,8 +167,17 @@ void PairClient::complete_call(CallId call_id, const EngineMessageView& answer) 
   if (entry == calls_.end()) return;  // A duplicate.
   const auto* open_reply = std::get_if<OpenReply>(&answer);
   const ClientMessageView& question = entry->second.message;
-  if (std::holds_alternative<OpenRequest>(question) != (open_reply != nullptr) ||
-      std::holds_alternative<SaltRequest>(question) != std::holds_alternative<SaltReply>(answer)) {
+  if (is_mismatched<OpenRequest, OpenReply>(question, answer) ||
+      is_mismatched<SaltRequest, SaltReply>(question, answer) ||
+      is_mismatched<CancelTargetRequest, CancelTargetReply>(question, answer)) {
+    return;
+  }
+  if (const auto* target = std::get_if<CancelTargetReply>(&answer);
+      target != nullptr && target->sequence_number) {
+    const auto lookup = std::get<CancelTargetRequest>(question);
+    entry->second.message =
+        CancelRequest{call_id, lookup.session_id, lookup.secret_key, target->sequence_number};
+    send_call(entry->second);
     return;
   }
   const CallCallback on_answer = std::move(entry->second.on_answer);
@@ -207,7 +213,6 @@ void PairClient::expire_unanswered() {
        entry != calls_.end() && entry->second.start_time <= cutoff_time;) {
     const CallId call_id = entry->first;
     const CallCallback on_answer = std::move(entry->second.on_answer);
-    if (std::holds_alternative<CancelRequest>(entry->second.message)) calls_.erase(entry);
     abandon_call(call_id);
     if (on_answer) on_answer(nullptr);
     entry = calls_.upper_bound(call_id);

@@ -19,10 +19,6 @@
 
 namespace holdfast {
 
-// An abandoned cancel by key is not resent at this age, because its caller may have moved on to
-// another statement.
-inline constexpr Duration kCancelTimeout = std::chrono::seconds(5);
-
 // The client of one pair, for one thread. It keeps every message until it is answered, and resends
 // it to each new primary and on each new connection. ClientSession runs sessions through it.
 //
@@ -46,9 +42,11 @@ class PairClient {
   // The answer is a SaltReply.
   CallId request_salt(std::string user, CallCallback on_answer);
   // Cancels whichever request of the session is in progress, given its BackendKeyData. The session
-  // may belong to another client. The answer is a CallCompletion.
+  // may belong to another client. The call looks up the request's number, and then cancels by that
+  // number. The answer is a CallCompletion, or a CancelTargetReply if no session has the key.
   CallId cancel_by_key(SessionId session_id, std::uint32_t secret_key, CallCallback on_answer);
-  // Drops the callback of a call. A call that has an effect still takes it; see kCancelTimeout.
+  // Drops the callback of a call. A call that has an effect still takes it, but a cancel is not
+  // sent again.
   void abandon_call(CallId call_id);
 
   [[nodiscard]] ClientId get_client_id() const { return router_.get_client_id(); }

@@ -20,28 +20,41 @@ void store_commit_outcome(DataAccess& access, const SessionToken& token_hash,
 }
 
 std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transactions,
-                                                 const SessionToken& token) {
+                                                 const SessionToken& token_hash) {
   Interrupts interrupts(transactions.scheduler);
   DataAccess access(transactions, SessionId{}, interrupts);
-  const std::string key = encode_value(hash_session_token(token));
+  const std::string key = encode_value(token_hash);
   const std::optional<Entry> entry = access.read_entry(kCommitOutcomeTree, key, ReadMode::kLatest);
   if (!entry) return std::nullopt;
   return decode_value<CommitOutcome>(entry->value);
 }
 
-void expire_commit_outcomes(TransactionManager& transactions, WallTime oldest_retained_time) {
+void OutcomeRetention::start_period() {
+  previous_hashes_ = std::exchange(current_hashes_, {});
+  is_first_period_ = false;
+}
+
+// This primary does not know the sessions that ended before it started. It has erased nothing in
+// its first period, and an earlier primary nothing that is younger than a period.
+bool OutcomeRetention::covers_request(const SessionToken& token_hash, Duration request_age) const {
+  return is_retained(token_hash) || (is_first_period_ && request_age < period_);
+}
+
+bool OutcomeRetention::is_retained(const SessionToken& token_hash) const {
+  return current_hashes_.contains(token_hash) || previous_hashes_.contains(token_hash);
+}
+
+void OutcomeRetention::expire_outcomes(TransactionManager& transactions) const {
   VersionStore& versions = transactions.versions;
-  const auto is_expired = [&](std::string_view entry) {
-    const Version version = decode_version(entry);
-    return versions.get_table().find_write_set(version.write_id) == nullptr &&
-           Decoder(version.payload).read_value<WallTime>() < oldest_retained_time;
+  const auto is_purged = [&](std::string_view entry) {
+    return versions.get_table().find_write_set(decode_version(entry).write_id) == nullptr;
   };
   TreeCursor cursor(versions.get_pages(), kCommitOutcomeTree);
   for (bool has_entry = cursor.seek_at_or_after({}); has_entry; has_entry = cursor.move_next()) {
-    if (is_expired(cursor.get_value())) {
+    if (!is_retained(decode_value<SessionToken>(cursor.get_key()))) {
       const std::string key(cursor.get_key());
       TreeSlot slot(versions.get_pages(), kCommitOutcomeTree, key, 0);
-      if (slot.get_value() && is_expired(*slot.get_value())) {
+      if (slot.get_value() && is_purged(*slot.get_value())) {
         versions.expire_entry(slot, {kCommitOutcomeTree, key});
       }
     }

@@ -4,6 +4,8 @@
 // with both nodes' memory. The transaction writes the entry itself, so the entry is visible exactly
 // if the transaction committed.
 
+#include <absl/container/btree_set.h>
+
 #include <optional>
 #include <string>
 
@@ -24,7 +26,31 @@ SessionToken hash_session_token(const SessionToken& token);
 void store_commit_outcome(DataAccess& access, const SessionToken& token_hash,
                           const CommitOutcome& outcome);
 std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transactions,
-                                                 const SessionToken& token);
-void expire_commit_outcomes(TransactionManager& transactions, WallTime oldest_retained_time);
+                                                 const SessionToken& token_hash);
+
+// Decides how long a primary keeps outcomes, and so what the absence of one proves. An outcome is
+// kept while its session is open, and for one to two periods afterwards.
+class OutcomeRetention {
+ public:
+  explicit OutcomeRetention(Duration period) : period_(period) {}
+
+  // Called when a session opens or ends, and for every open session after start_period().
+  void retain_session(const SessionToken& token_hash) { current_hashes_.insert(token_hash); }
+  // Precondition: a whole period has passed since the construction or the previous call.
+  void start_period();
+  // Erases the outcomes of all other sessions. May suspend.
+  void expire_outcomes(TransactionManager& transactions) const;
+
+  // Returns whether a commit of this session's request would still have its outcome.
+  [[nodiscard]] bool covers_request(const SessionToken& token_hash, Duration request_age) const;
+
+ private:
+  [[nodiscard]] bool is_retained(const SessionToken& token_hash) const;
+
+  Duration period_;
+  absl::btree_set<SessionToken> current_hashes_;
+  absl::btree_set<SessionToken> previous_hashes_;
+  bool is_first_period_ = true;
+};
 
 }  // namespace holdfast

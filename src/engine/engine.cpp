@@ -30,7 +30,7 @@ class Engine final : public ReplicatedState {
                      .statement_memory_limit = options_.limits.statement_memory_limit,
                      .mark_changed = [this](Session& session) { mirror_.mark_changed(session); },
                      .signal_session =
-                         [this](const Session& sender, bool is_administrator, SessionId session_id,
+                         [this](Session& sender, bool is_administrator, SessionId session_id,
                                 sql::SessionSignal signal) {
                            return server_->signal_session(sender, is_administrator, session_id,
                                                           signal);

@@ -17,6 +17,8 @@ struct EngineOptions {
   // An administrator that exists without a catalog entry.
   std::string initial_role_name;
   scram::Verifier initial_role_verifier;
+  // Determines the salts of unknown users, which anybody can read, so it must not be guessable.
+  std::string mock_salt_key;
 
   // How long a commit waits for a synchronized standby before it is refused.
   Duration standby_wait_timeout = std::chrono::seconds(5);

@@ -1,5 +1,7 @@
 #include "engine/login.h"
 
+#include <fmt/core.h>
+
 #include "engine/commit_outcomes.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/types/utf8.h"
@@ -9,6 +11,12 @@ namespace {
 
 // The parser truncates identifiers to this size.
 constexpr std::size_t kMaxRoleNameSize = 63;
+constexpr std::size_t kMaxReservedSessionCount = 10;
+
+// A quarter of a small limit, rounded to the nearest integer.
+std::size_t get_reserved_session_count(const EngineLimits& limits) {
+  return std::min(kMaxReservedSessionCount, (limits.max_session_count + 2) / 4);
+}
 
 }  // namespace
 
@@ -25,10 +33,23 @@ LoginRole read_login_role(const EngineOptions& options, SessionEnvironment& envi
     sql::CatalogReader catalog(access, ReadMode::kLatest);
     role = authorizer.find_role(catalog, user).value_or(role);
   }
-  // The initial role's server key is secret, and equal on all nodes.
-  return {role,
-          scram::parse_verifier(role.verifier)
-              .value_or(scram::make_mock_verifier(options.initial_role_verifier.server_key, user))};
+  return {role, scram::parse_verifier(role.verifier)
+                    .value_or(scram::make_mock_verifier(options.mock_salt_key, user))};
+}
+
+void check_login_allowed(const EngineLimits& limits, const sql::RoleDefinition& role,
+                         std::size_t session_count) {
+  if (!role.can_log_in) {
+    throw_sql_error(sqlstate::kInvalidAuthorizationSpecification,
+                    fmt::format("role \"{}\" is not permitted to log in", role.name));
+  }
+  const std::size_t reserved_count = get_reserved_session_count(limits);
+  if (session_count + (role.is_administrator ? 0 : reserved_count) >= limits.max_session_count) {
+    throw_sql_error(
+        sqlstate::kTooManyConnections,
+        fmt::format("too many sessions: max_sessions is {}, with {} reserved for administrators",
+                    limits.max_session_count, reserved_count));
+  }
 }
 
 void initialize_session(Session& session, ClientId client_id, const OpenRequest& request,

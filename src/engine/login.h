@@ -18,6 +18,10 @@ struct LoginRole {
 LoginRole read_login_role(const EngineOptions& options, SessionEnvironment& environment,
                           const std::string& user);
 
+// Throws SqlException if `role` may not open a session beside `session_count` others.
+void check_login_allowed(const EngineLimits& limits, const sql::RoleDefinition& role,
+                         std::size_t session_count);
+
 // Gives `session` its identity and its startup settings. Throws SqlException for an invalid one.
 void initialize_session(Session& session, ClientId client_id, const OpenRequest& request,
                         const sql::RoleDefinition& role, Random& random);

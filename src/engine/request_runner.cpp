@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "common/disk.h"
 #include "engine/replicated_state.h"
+#include "session/sent_signals.h"
 #include "sql/types/utf8.h"
 #include "storage/storage_error.h"
 
@@ -47,6 +48,7 @@ void RequestRunner::inherit_request() {
   environment_.transactions.versions.reserve_writes(session_.id, session_.progress->first_write_id);
   session_.discard_unfinished_chunks();
   session_.has_unsettled_advisory_locks = true;
+  start_repeating_signals(session_);
   environment_.mark_changed(session_);
 }
 
@@ -106,6 +108,7 @@ void RequestRunner::run_step() {
 void RequestRunner::finish_step() {
   environment_.transactions.finish_step(session_.id);
   session_.settle_advisory_locks(environment_.transactions.locks);
+  forget_sent_signals(session_);
   RequestProgress& progress = session_.progress.edit();
   progress.message_offset += std::exchange(message_size_, 0);
   VersionStore& versions = environment_.transactions.versions;

@@ -6,15 +6,10 @@
 namespace holdfast {
 namespace {
 
-// A follower applies a record later than the primary wrote it. It dates a cancel earlier by this
-// much, so that the cancel does not hit a request that was sent after it.
-constexpr Duration kCancelTimeMargin = std::chrono::milliseconds(250);
-
 struct SessionContent {
   SessionId session_id;
   // The time since Session::request_start_time, so that timeouts continue on another clock.
   std::chrono::milliseconds elapsed_time;
-  std::optional<Duration> time_since_cancel;  // Since Session::cancel_time.
   std::string_view state;
 };
 
@@ -37,8 +32,7 @@ using SessionRecord = std::variant<ChangeRecord, ImageRecord, EndRecord, RoundSt
 
 SessionContent make_content(const Session& session, TimePoint time, std::string_view state) {
   return {session.id,
-          std::chrono::floor<std::chrono::milliseconds>(time - session.request_start_time),
-          session.cancel_time ? std::optional(time - *session.cancel_time) : std::nullopt, state};
+          std::chrono::floor<std::chrono::milliseconds>(time - session.request_start_time), state};
 }
 
 void apply_content(Session& session, TimePoint time, const SessionContent& content,
@@ -47,10 +41,6 @@ void apply_content(Session& session, TimePoint time, const SessionContent& conte
   session.apply_changes(content.state, statement_pool, descriptions);
   session.memory_charge.set_size(session.get_memory_size());
   session.request_start_time = time - content.elapsed_time;
-  session.cancel_time.reset();
-  if (content.time_since_cancel) {
-    session.cancel_time = time - *content.time_since_cancel - kCancelTimeMargin;
-  }
 }
 
 }  // namespace

@@ -5,15 +5,14 @@
 #include <boost/endian/conversion.hpp>
 
 #include "common/overloaded.h"
-#include "engine/commit_outcomes.h"
+#include "engine/cancellation.h"
 #include "engine/login.h"
 #include "engine/request_runner.h"
 #include "session/row_regeneration.h"
+#include "session/sent_signals.h"
 
 namespace holdfast {
 namespace {
-
-constexpr std::size_t kMaxCancelCallCount = 64;
 
 SqlError make_unknown_session_error() {
   return {.sqlstate = sqlstate::kConnectionFailure,
@@ -22,6 +21,12 @@ SqlError make_unknown_session_error() {
               "It was closed, or both nodes of the pair lost their memory. Its open "
               "transaction was rolled back.",
           .hint = "Connect again."};
+}
+
+SqlError make_unknown_outcome_error() {
+  return {.sqlstate = sqlstate::kTransactionResolutionUnknown,
+          .message = "session does not exist, and the outcome of this request is no longer known",
+          .hint = "Reconnect, and check whether the transaction committed before repeating it."};
 }
 
 SqlError make_termination_error() {
@@ -38,15 +43,6 @@ TaskLabel make_request_label(const Session& session) {
   boost::endian::store_big_u64(reinterpret_cast<unsigned char*>(label.data() + hash_size),
                                to_integer(session.reply.get_sequence_number()));
   return label;
-}
-
-// Returns false if the session has had this call before.
-bool record_cancel_call(Session& session, std::pair<ClientId, CallId> call) {
-  if (std::ranges::count(session.attachment->cancel_calls, call) > 0) return false;
-  auto& calls = session.attachment.edit().cancel_calls;
-  if (calls.size() == kMaxCancelCallCount) calls.erase(calls.begin());
-  calls.push_back(call);
-  return true;
 }
 
 }  // namespace
@@ -82,10 +78,8 @@ void SessionServer::handle_message(ClientId client_id, ClientMessage message) {
                  [&](Request& request) { handle_request(client_id, std::move(request)); },
                  [&](SaltRequest& request) { queue_login_call({client_id, std::move(request)}); },
                  [&](OpenRequest& request) { queue_login_call({client_id, std::move(request)}); },
-                 [&](const CancelRequest& request) {
-                   handle_cancel(client_id, request);
-                   send_message(client_id, CallCompletion{request.call_id});
-                 },
+                 [&](const CancelTargetRequest& request) { handle_cancel(client_id, request); },
+                 [&](const CancelRequest& request) { handle_cancel(client_id, request); },
                  [&](const CloseRequest& request) {
                    if (Session* session = sessions_.find_by_token(request.token)) {
                      close_session(*session);
@@ -140,19 +134,12 @@ void SessionServer::answer_login_call(ClientId client_id, const OpenRequest& req
 
 Session& SessionServer::open_session(ClientId client_id, const OpenRequest& request,
                                      const sql::RoleDefinition& role) {
-  if (!role.can_log_in) {
-    throw_sql_error(sqlstate::kInvalidAuthorizationSpecification,
-                    fmt::format("role \"{}\" is not permitted to log in", role.name));
-  }
-  if (sessions_.get_session_count() >= options_.limits.max_session_count) {
-    throw_sql_error(
-        sqlstate::kTooManyConnections,
-        fmt::format("too many sessions: max_sessions is {}", options_.limits.max_session_count));
-  }
+  check_login_allowed(options_.limits, role, sessions_.get_session_count());
   auto session = std::make_unique<Session>(environment_.transactions, sessions_.allocate_id());
   initialize_session(*session, client_id, request, role, environment_.random);
   session->identity.edit().start_time = loop_.get_wall_time();
   session->request_start_time = loop_.get_time();
+  outcome_retention_.retain_session(session->identity->token_hash);
   mirror_.announce_session(*session);
   return sessions_.insert_session(std::move(session));
 }
@@ -160,7 +147,7 @@ Session& SessionServer::open_session(ClientId client_id, const OpenRequest& requ
 void SessionServer::handle_request(ClientId client_id, Request request) {
   Session* session = sessions_.find_by_token(request.token);
   if (session == nullptr) {
-    orphan_requests_.push_back({client_id, request.token, request.sequence_number});
+    orphan_requests_.push_back({client_id, request.token, request.sequence_number, request.age});
     orphan_request_queued_.notify_all();
     return;
   }
@@ -183,11 +170,8 @@ void SessionServer::handle_request(ClientId client_id, Request request) {
     mirror_.mark_changed(*session);
   }
   if (is_next) {
-    // The transit time makes the request look younger, so one that was sent after the cancel
-    // arrived is never hit.
-    session->is_queued_request_cancelled =
-        session->cancel_time && request.age > loop_.get_time() - *session->cancel_time;
     session->queued_request = std::move(request);
+    if (session->early_cancel) resolve_early_cancel(*session, loop_.get_time());
     if (session->idle_timer) session->idle_timer->cancel();
     if (!session->task.is_active()) start_session_task(*session);
   } else if (!is_busy) {
@@ -205,42 +189,55 @@ void SessionServer::answer_repeated_request(Session& session) {
   }
 }
 
-void SessionServer::handle_cancel(ClientId client_id, const CancelRequest& request) {
-  Session* session = sessions_.find_by_id(request.session_id);
-  if (session == nullptr || session->identity->secret_key != request.secret_key) return;
-  if (!record_cancel_call(*session, {client_id, request.call_id})) return;
-  mirror_.mark_changed(*session);
-  if (!request.sequence_number) session->cancel_time = loop_.get_time();
-  cancel_request(*session, request.sequence_number);
-}
-
-void SessionServer::cancel_request(Session& session,
-                                   std::optional<SequenceNumber> expected_number) {
-  const bool is_running = session.reply.get_status() != ReplyStatus::kComplete;
-  if (!is_running && !session.queued_request) return;
-  const SequenceNumber number = session.queued_request ? session.queued_request->sequence_number
-                                                       : session.reply.get_sequence_number();
-  if (expected_number.value_or(number) != number) return;
-  if (session.queued_request && session.is_request_in_progress()) {
-    session.is_queued_request_cancelled = true;
-    return;
-  }
-  session.progress.edit().is_cancel_requested = true;
-  session.interrupts.raise_error(make_cancel_error());
-  mirror_.mark_changed(session);
-}
-
-bool SessionServer::signal_session(const Session& sender, bool is_administrator,
-                                   SessionId session_id, sql::SessionSignal signal) {
+Session* SessionServer::find_by_key(SessionId session_id, std::uint32_t secret_key) const {
   Session* session = sessions_.find_by_id(session_id);
+  return session != nullptr && session->identity->secret_key == secret_key ? session : nullptr;
+}
+
+void SessionServer::handle_cancel(ClientId client_id, const CancelTargetRequest& request) {
+  CancelTargetReply reply{.call_id = request.call_id};
+  if (Session* session = find_by_key(request.session_id, request.secret_key)) {
+    reply.sequence_number =
+        look_up_cancel_target(*session, {client_id, request.call_id}, loop_.get_time());
+  }
+  send_message(client_id, reply);
+}
+
+void SessionServer::handle_cancel(ClientId client_id, const CancelRequest& request) {
+  if (Session* session = find_by_key(request.session_id, request.secret_key)) {
+    handle_cancel_call(*session, {client_id, request.call_id}, request.sequence_number,
+                       loop_.get_time());
+    mirror_.mark_changed(*session);
+  }
+  send_message(client_id, CallCompletion{request.call_id});
+}
+
+bool SessionServer::signal_session(Session& sender, bool is_administrator, SessionId session_id,
+                                   sql::SessionSignal signal) {
+  if (take_repeated_signal(sender, session_id, signal)) return true;
+  const Session* session = sessions_.find_by_id(session_id);
   if (session == nullptr) return false;
   if (!is_administrator && session->identity->role_id != sender.identity->role_id) {
     throw_sql_error(sqlstate::kInsufficientPrivilege,
                     fmt::format("process {} belongs to another user", to_integer(session_id)));
   }
-  if (signal == sql::SessionSignal::kCancel) {
-    cancel_request(*session, std::nullopt);
-    return true;
+  check_signals_repeated(sender);
+  // No request has the number 0.
+  const SignalMessage message{session_id, find_active_number(*session).value_or(SequenceNumber{}),
+                              signal};
+  record_sent_signal(sender, message);
+  mirror_.mark_changed(sender);
+  deliver_signal(message, session == &sender);
+  return true;
+}
+
+void SessionServer::deliver_signal(const SignalMessage& message, bool is_own_task) {
+  Session* session = sessions_.find_by_id(message.session_id);
+  if (session == nullptr) return;
+  if (message.signal == sql::SessionSignal::kCancel) {
+    cancel_request(*session, message.sequence_number);
+    mirror_.mark_changed(*session);
+    return;
   }
   session->is_terminated = true;
   // A request in progress gets the error in its reply, which may first report a commit.
@@ -249,12 +246,11 @@ bool SessionServer::signal_session(const Session& sender, bool is_administrator,
         session->attachment->client_id,
         SessionEndNotice{session->identity->token, make_fatal_payload(make_termination_error())});
   }
-  if (session == &sender) {
+  if (is_own_task) {
     start_closing(*session);
   } else {
     close_session(*session);
   }
-  return true;
 }
 
 void SessionServer::start_session_task(Session& session) {
@@ -279,10 +275,8 @@ void SessionServer::run_requests(Session& session) {
         reject_request(session.attachment->client_id, session, request.sequence_number);
         break;
       }
+      prepare_cancellation(session, request.sequence_number);
       runner.start_request(std::move(request));
-      session.cancel_time.reset();
-      session.progress.edit().is_cancel_requested |=
-          std::exchange(session.is_queued_request_cancelled, false);
     }
     const TaskLabel label = make_request_label(session);
     if (host_.has_crashed_peer(label)) runner.refuse_remaining_work();
@@ -382,9 +376,10 @@ void SessionServer::close_session(Session& session) {
     orphan_requests_.push_back({session.attachment->client_id, session.identity->token,
                                 session.queued_request ? session.queued_request->sequence_number
                                                        : session.reply.get_sequence_number(),
-                                session.is_terminated});
+                                Duration::zero(), session.is_terminated});
     orphan_request_queued_.notify_all();
   }
+  outcome_retention_.retain_session(session.identity->token_hash);
   mirror_.announce_end(session_id);
   sessions_.erase_session(session_id);
 }
@@ -406,13 +401,19 @@ void SessionServer::answer_orphan_requests() {
     const OrphanRequest request = orphan_requests_.front();
     orphan_requests_.pop_front();
     Reply reply{request.token, request.sequence_number, ReplyStatus::kSessionEnded};
+    const SessionToken token_hash = hash_session_token(request.token);
     std::optional<CommitOutcome> outcome =
-        find_commit_outcome(environment_.transactions, request.token);
+        find_commit_outcome(environment_.transactions, token_hash);
     if (outcome && outcome->sequence_number == request.sequence_number) {
       reply.payload = std::move(outcome->reply);
     }
+    // A session's later commit replaces the outcome of an earlier one.
+    const bool is_outcome_known = outcome
+                                      ? outcome->sequence_number <= request.sequence_number
+                                      : outcome_retention_.covers_request(token_hash, request.age);
     reply.payload += make_fatal_payload(request.is_terminated ? make_termination_error()
-                                                              : make_unknown_session_error());
+                                        : is_outcome_known    ? make_unknown_session_error()
+                                                              : make_unknown_outcome_error());
     send_message(request.client_id, std::move(reply));
   }
 }
@@ -451,8 +452,13 @@ void SessionServer::expire_outcomes() {
     // A whole retention period passes first, because the clients of a recovered pair retry now,
     // however long it was down.
     scheduler_.sleep_for(options_.commit_outcome_retention);
-    expire_commit_outcomes(environment_.transactions,
-                           loop_.get_wall_time() - options_.commit_outcome_retention);
+    outcome_retention_.start_period();
+    for (SessionId session_id{}; const Session* session = sessions_.find_next(session_id);) {
+      session_id = session->id;
+      outcome_retention_.retain_session(session->identity->token_hash);
+      scheduler_.yield_if_due();
+    }
+    outcome_retention_.expire_outcomes(environment_.transactions);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "engine/commit_coordinator.h"
+#include "engine/commit_outcomes.h"
 #include "engine/engine.h"
 #include "engine/session_mirror.h"
 #include "engine/session_prefetcher.h"
@@ -27,7 +28,7 @@ class SessionServer {
   void handle_message(ClientId client_id, ClientMessage message);
   void set_client_connected(ClientId client_id, bool is_connected);
   // Called from the task of `sender`. See SessionServices::signal_session().
-  bool signal_session(const Session& sender, bool is_administrator, SessionId session_id,
+  bool signal_session(Session& sender, bool is_administrator, SessionId session_id,
                       sql::SessionSignal signal);
 
  private:
@@ -35,6 +36,7 @@ class SessionServer {
     ClientId client_id;
     SessionToken token;
     SequenceNumber sequence_number;
+    Duration age;
     bool is_terminated = false;  // By pg_terminate_backend().
   };
 
@@ -57,8 +59,11 @@ class SessionServer {
   Session& open_session(ClientId client_id, const OpenRequest& request,
                         const sql::RoleDefinition& role);
   void handle_request(ClientId client_id, Request request);
+  [[nodiscard]] Session* find_by_key(SessionId session_id, std::uint32_t secret_key) const;
+  void handle_cancel(ClientId client_id, const CancelTargetRequest& request);
   void handle_cancel(ClientId client_id, const CancelRequest& request);
-  void cancel_request(Session& session, std::optional<SequenceNumber> expected_number);
+  // `is_own_task`: the caller is the task of the session that `message` names.
+  void deliver_signal(const SignalMessage& message, bool is_own_task);
 
   void start_session_task(Session& session);
   void run_requests(Session& session);
@@ -95,6 +100,7 @@ class SessionServer {
   Signal client_disconnected_;
   std::deque<OrphanRequest> orphan_requests_;  // Their sessions are unknown.
   Signal orphan_request_queued_;
+  OutcomeRetention outcome_retention_{options_.commit_outcome_retention};
   std::deque<LoginCall> login_calls_;  // A task answers them, because reading a role may suspend.
   Signal login_call_queued_;
   std::vector<SessionId> closing_session_ids_;  // Their tasks have returned.

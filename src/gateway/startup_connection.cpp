@@ -15,6 +15,7 @@ using postgres::AuthenticationStep;
 
 // A client may try GSSAPI and then TLS.
 constexpr int kMaxEncryptionRequestCount = 2;
+constexpr Duration kCancelTimeout = std::chrono::seconds(5);
 // Starts a ClientHello. No startup packet is long enough to start with it.
 constexpr char kTlsHandshakeByte = 0x16;
 
@@ -168,8 +169,9 @@ void StartupConnection::start_login(postgres::StartupMessage message) {
 // that the cancel can no longer hit its next statement. The driver blocks until then, so a pair
 // that is down gets only kCancelTimeout.
 void StartupConnection::start_cancel(const postgres::BackendKeyData& key) {
-  const auto on_answer = [this](const EngineMessageView*) {
-    if (++cancel_answer_count_ == calls_.size()) finish_phase();
+  const auto on_answer = [this](const EngineMessageView* answer) {
+    const bool is_delivered = answer != nullptr && std::holds_alternative<CallCompletion>(*answer);
+    if (++cancel_answer_count_ == calls_.size() || is_delivered) finish_phase();
     process_events();
   };
   for (auto& [name, client] : clients_) {

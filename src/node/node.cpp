@@ -46,6 +46,7 @@ EngineOptions make_engine_options(const NodeOptions& options) {
   engine_options.initial_role_name = options.user;
   engine_options.initial_role_verifier =
       scram::make_verifier(options.password, mock.salt, mock.iteration_count);
+  engine_options.mock_salt_key = options.replica.cluster_secret + options.replica.pair_name;
   return engine_options;
 }
 

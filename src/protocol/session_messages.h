@@ -82,12 +82,25 @@ struct Reply {
   std::string payload;  // Whole PostgreSQL backend messages, possibly none.
 };
 
+// Asks for the number that a CancelRequest with the same `call_id` must name to cancel what the
+// session is running now. It cancels nothing. The key is the content of BackendKeyData.
+struct CancelTargetRequest {
+  CallId call_id;
+  SessionId session_id;
+  std::uint32_t secret_key;
+};
+
+struct CancelTargetReply {
+  CallId call_id;
+  std::optional<SequenceNumber> sequence_number;  // Absent if no session has the key.
+};
+
 // Cancels a request in progress. The key is the content of BackendKeyData.
 struct CancelRequest {
   CallId call_id;
   SessionId session_id;
   std::uint32_t secret_key;
-  // Absent: any unanswered request that was first sent before this call first arrived.
+  // Absent: the number that a CancelTargetRequest would get when this call first arrives.
   std::optional<SequenceNumber> sequence_number;
 };
 
@@ -108,7 +121,9 @@ struct SessionEndNotice {
   std::string payload;  // A FATAL ErrorResponse.
 };
 
-using ClientMessage = std::variant<Request, SaltRequest, OpenRequest, CancelRequest, CloseRequest>;
-using EngineMessage = std::variant<Reply, SaltReply, OpenReply, CallCompletion, SessionEndNotice>;
+using ClientMessage = std::variant<Request, SaltRequest, OpenRequest, CancelRequest, CloseRequest,
+                                   CancelTargetRequest>;
+using EngineMessage =
+    std::variant<Reply, SaltReply, OpenReply, CallCompletion, SessionEndNotice, CancelTargetReply>;
 
 }  // namespace holdfast

@@ -55,7 +55,8 @@ void Session::drop_primary_state() {
   script.clear();
   has_unsettled_advisory_locks = false;
   queued_request.reset();
-  is_queued_request_cancelled = false;
+  early_cancel.reset();
+  unrepeated_signal_count = 0;
   is_regenerating_reply = false;
   is_terminated = false;
 }

@@ -27,11 +27,21 @@ struct SessionEnvironment {
   // Schedules the session's changes for the frame that is being built.
   std::function<void(Session&)> mark_changed;
   // See SessionServices::signal_session(). An administrator may signal the sessions of any role.
-  std::function<bool(const Session& sender, bool is_administrator, SessionId, sql::SessionSignal)>
+  std::function<bool(Session& sender, bool is_administrator, SessionId, sql::SessionSignal)>
       signal_session;
   // See SessionTable::find_next().
   std::function<const Session*(SessionId)> find_next_session;
   RequestStatistics statistics;
+};
+
+// A cancel whose target may be in transit; see engine/cancellation.h. Times are on this node's
+// clock.
+struct EarlyCancel {
+  std::pair<ClientId, CallId> lookup_call;
+  SequenceNumber lookup_number{};
+  TimePoint lookup_time;
+  // The `lookup_time` of the latest call whose CancelRequest has arrived.
+  std::optional<TimePoint> confirmed_time;
 };
 
 // The mirrored state of a session, and what this node derives from it.
@@ -67,16 +77,14 @@ struct Session : SessionState {
   std::vector<sql::Statement> script;  // The parsed `query_text`, or empty.
   // On this node's clock: the start of the request in progress, or else the end of the last one.
   TimePoint request_start_time;
-  // On this node's clock: the arrival of a cancel by key since the latest request started. It also
-  // hits the next request if that was sent earlier.
-  std::optional<TimePoint> cancel_time;
   bool is_marked_changed = false;
   bool has_unsettled_advisory_locks = false;
 
   // Primary only.
   std::optional<Request> queued_request;
-  bool is_queued_request_cancelled = false;
-  bool is_regenerating_reply = false;  // The task will answer a repeated request.
+  std::unique_ptr<EarlyCancel> early_cancel;
+  std::size_t unrepeated_signal_count = 0;  // A suffix of Attachment::sent_signals.
+  bool is_regenerating_reply = false;       // The task will answer a repeated request.
   bool is_terminated = false;  // By pg_terminate_backend(). It only selects the final error.
   std::unique_ptr<Timer> idle_timer;
   // Linked while `task` has not started.

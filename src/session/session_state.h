@@ -33,11 +33,22 @@ struct SessionIdentity {
   WallTime start_time;
 };
 
+// What pg_cancel_backend() or pg_terminate_backend() sends to a session.
+struct SignalMessage {
+  SessionId session_id;
+  SequenceNumber sequence_number;  // Of the request to cancel.
+  sql::SessionSignal signal;
+};
+
 struct Attachment {
   ClientId client_id;       // Sent the latest request, and gets the replies.
   bool is_closing = false;  // The session ends as soon as no commit record is pending.
   // Identifies the latest CancelRequests, which may be repeated. Oldest first.
   std::vector<std::pair<ClientId, CallId>> cancel_calls;
+  SequenceNumber cancelled_number{};  // A request that was cancelled before it started.
+  // While requests continue a partial reply or a COPY: the request that started it.
+  std::optional<SequenceNumber> continued_number;
+  std::vector<SignalMessage> sent_signals;  // By the unfinished step; see sent_signals.h.
 };
 
 // What a query sees.

@@ -75,6 +75,21 @@ std::vector<std::string> split_options(std::string_view options) {
 
 }  // namespace
 
+sql::FormatSettings SessionFormat::copy_with_time(WallTime time) const {
+  if (!time_zone) {
+    throw SqlException(
+        {.sqlstate = sqlstate::kInvalidParameterValue,
+         .message =
+             fmt::format("time zone \"{}\" of this session is not installed on the new primary",
+                         time_zone_name),
+         .hint = "Set another TimeZone, and install the same tzdata on every node."});
+  }
+  return {.time_zone = *time_zone,
+          .extra_float_digits = extra_float_digits,
+          .is_day_first = is_day_first,
+          .transaction_time = time};
+}
+
 void Settings::set_startup_value(std::string_view name, std::string_view value) {
   if (name != "options") {
     startup_values[make_key(name)] = normalize_value(name, value);
@@ -130,10 +145,10 @@ std::optional<std::string> Settings::find_value(std::string_view name) const {
 const ParsedSettings& Settings::get_parsed_values() const {
   if (!parsed_values.value) {
     const auto get_value = [this](std::string_view name) { return *find_value(name); };
+    const std::optional<sql::NamedTimeZone> zone = sql::find_time_zone(get_value("timezone"));
     parsed_values.value = {
-        .format = {.time_zone = sql::find_time_zone(get_value("timezone"))
-                                    .value_or(sql::NamedTimeZone{})
-                                    .time_zone,
+        .format = {.time_zone = zone ? std::optional(zone->time_zone) : std::nullopt,
+                   .time_zone_name = get_value("timezone"),
                    .extra_float_digits = std::stoi(get_value("extra_float_digits")),
                    .is_day_first = get_value("datestyle").ends_with("DMY")},
         .statement_timeout = *parse_duration_setting(get_value("statement_timeout")),

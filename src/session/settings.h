@@ -22,9 +22,20 @@ struct AssignedSettings {
   SettingMap local_values;  // SET LOCAL; they hide session values until the transaction ends.
 };
 
+// A session's format settings. A new primary may lack the time zone that an earlier one accepted.
+struct SessionFormat {
+  // Throws 22023 if the time zone is missing.
+  [[nodiscard]] sql::FormatSettings copy_with_time(WallTime time) const;
+
+  std::optional<absl::TimeZone> time_zone;
+  std::string time_zone_name;
+  int extra_float_digits;
+  bool is_day_first;
+};
+
 // The settings that the engine reads for each statement. A zero timeout means none.
 struct ParsedSettings {
-  sql::FormatSettings format;
+  SessionFormat format;
   Duration statement_timeout;
   Duration lock_timeout;
   Duration idle_in_transaction_timeout;

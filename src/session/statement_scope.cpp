@@ -1,6 +1,7 @@
 #include "session/statement_scope.h"
 
 #include "session/reply_writer.h"
+#include "session/sent_signals.h"
 #include "session/session_activity.h"
 #include "session/setting_definitions.h"
 #include "session/transaction_block.h"
@@ -98,6 +99,7 @@ ReadView StatementScope::get_view() const {
 }
 
 void StatementScope::finish_step() {
+  check_signals_repeated(session_);
   if (changed_settings_) {
     TransactionBlock(environment_, session_).edit_settings() = std::move(*changed_settings_);
   }

@@ -27,6 +27,8 @@ class FakePair {
   static constexpr std::string_view kPassword = "password";
 
   struct Session {
+    [[nodiscard]] bool is_waiting() const { return !reply && !executed_payloads.empty(); }
+
     SessionId id{};
     ClientId client_id{};
     std::vector<std::string> executed_payloads;
@@ -153,12 +155,22 @@ class FakePair {
     postgres::append_message(session.reply->payload, postgres::BackendType::kCopyData, data);
   }
 
+  void handle_message(ClientServer& node, ClientId client_id, const CancelTargetRequest& request) {
+    CancelTargetReply reply{.call_id = request.call_id};
+    for (const auto& [token, session] : sessions) {
+      if (session.id != request.session_id || request.secret_key != kSecretKey) continue;
+      reply.sequence_number =
+          SequenceNumber{session.executed_payloads.size() + (session.is_waiting() ? 0 : 1)};
+    }
+    node.send_message(client_id, reply);
+  }
+
   void handle_message(ClientServer& node, ClientId client_id, const CancelRequest& request) {
     for (auto& [token, session] : sessions) {
       const SequenceNumber number{session.executed_payloads.size()};
       if (session.id != request.session_id || request.secret_key != kSecretKey) continue;
-      if (!request.sequence_number) session.cancel_time = loop_.get_time();
-      if (session.reply || request.sequence_number.value_or(number) != number) continue;
+      if (request.sequence_number > number) session.cancel_time = loop_.get_time();
+      if (!session.is_waiting() || request.sequence_number != number) continue;
       session.reply = make_cancel_reply(token, number);
       node.send_message(session.client_id, *session.reply);
     }

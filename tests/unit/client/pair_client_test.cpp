@@ -222,22 +222,16 @@ TEST_F(PairClientTest, CancelByKeyHitsARequestThatReachesTheNewPrimaryLater) {
   EXPECT_THAT(events, ElementsAre("57014"));
 }
 
-TEST_F(PairClientTest, ResendsAnAbandonedCancelByKeyOnlyUntilItsTimeout) {
-  const auto abandon_cancel_during_outage = [&](Duration duration) {
-    fabric.isolate_host("other");
-    loop.run_for(2s);
-    other_client.abandon_call(other_client.cancel_by_key(SessionId{session.get_key().process_id},
-                                                         FakePair::kSecretKey, nullptr));
-    loop.run_for(duration);
-    fabric.heal_all();
-    loop.run_for(2s);
-    EXPECT_EQ(other_client.get_pending_call_count(), 0U);
-  };
+TEST_F(PairClientTest, AbandonedCancelByKeyDoesNotHitALaterRequest) {
+  fabric.isolate_host("other");
+  other_client.abandon_call(other_client.cancel_by_key(SessionId{session.get_key().process_id},
+                                                       FakePair::kSecretKey, nullptr));
   session.send_request("wait");
-  abandon_cancel_during_outage(kCancelTimeout);
+  loop.run_for(500ms);
+  fabric.heal_all();
+  loop.run_for(2s);
+  EXPECT_EQ(other_client.get_pending_call_count(), 0U);
   EXPECT_THAT(events, IsEmpty());
-  abandon_cancel_during_outage(1s);
-  EXPECT_THAT(events, ElementsAre("57014"));
 }
 
 TEST_F(PairClientTest, GivesUpOnAStalledPrimaryAndClosesTheSession) {

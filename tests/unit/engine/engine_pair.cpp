@@ -29,9 +29,11 @@ OpenReply EnginePair::open_session(const std::map<std::string, std::string>& par
                                    std::string_view password) {
   last_call_id_ = get_successor(last_call_id_);
   const scram::Proof proof = scram::ClientKeys(password, kSalt, 1).compute_proof("message");
-  get_primary().handle_message(
-      kClientId, OpenRequest{last_call_id_, user_name, "message", proof.client_proof, parameters});
-  loop.run_until([&] { return open_reply_.has_value(); });
+  const OpenRequest request{last_call_id_, user_name, "message", proof.client_proof, parameters};
+  // A frame after which a takeover is due may lose its replies.
+  do {
+    get_primary().handle_message(kClientId, request);
+  } while (!loop.run_until([&] { return open_reply_.has_value(); }, std::chrono::seconds(1)));
   return *std::exchange(open_reply_, std::nullopt);
 }
 
@@ -67,7 +69,7 @@ void EnginePair::deliver_message(EngineMessage message) {
                         },
                         [&](OpenReply& reply) { open_reply_ = std::move(reply); },
                         [&](SessionEndNotice& notice) { end_notices.push_back(std::move(notice)); },
-                        [](const auto&) {}},
+                        [&](const auto& answer) { call_answers.emplace_back(answer); }},
              message);
 }
 

@@ -47,6 +47,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   bool is_every_request_blamed = false;  // For a crash of an earlier primary.
   std::size_t takeover_count = 0;
   std::vector<SessionEndNotice> end_notices;
+  std::vector<EngineMessage> call_answers;  // Other than OpenReply.
   std::function<void(std::string_view records)> on_frame_sealed;
   std::function<void(std::string& records)> corrupt_mirrored_frame;
 

@@ -275,7 +275,7 @@ TEST_F(TakeoverTest, TellsARetriedCommitItsOutcomeAfterRecovery) {
   EXPECT_EQ(TestSession(pair).run_query("SELECT owner FROM seats WHERE id = 1"),
             make_owner_result("a"));
   pair.loop.run_for(21min);
-  EXPECT_EQ(first.repeat_request(), "E:08006");
+  EXPECT_EQ(first.repeat_request(), "E:08007");
   EXPECT_TRUE(pair.are_digests_equal());
 }
 
@@ -340,20 +340,6 @@ TEST_F(TakeoverTest, CancelHitsALateRequestOnlyIfItWasSentEarlier) {
   second.send_query(make_update("b"), 2s);
   EXPECT_EQ(second.wait_for_result(), "C:UPDATE 1|Z:I");
   EXPECT_EQ(first.run_query(make_update("c")), "C:UPDATE 1|Z:I");
-}
-
-TEST_F(TakeoverTest, CancelHitsALateRequestAtTheNextPrimary) {
-  for (TestSession* session : {&first, &second}) session->send_cancel();
-  pair.loop.run_for(1s);
-  pair.take_over();
-  pair.loop.run_for(1s);
-  first.send_query(make_update("a"), 2500ms);
-  EXPECT_EQ(first.wait_for_result(), "E:57014|Z:I");
-  second.send_query(make_update("b"), 2s);
-  EXPECT_EQ(second.wait_for_result(), "C:UPDATE 1|Z:I");
-  pair.take_over();
-  first.send_query(make_update("c"), 1h);
-  EXPECT_EQ(first.wait_for_result(), "C:UPDATE 1|Z:I");
 }
 
 TEST_F(TakeoverTest, ClosesTheSessionsOfALostClientAfterTheGracePeriod) {

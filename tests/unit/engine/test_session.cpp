@@ -135,6 +135,22 @@ void TestSession::repeat_cancel() {
       CancelRequest{cancel_call_id_, SessionId{key_.process_id}, key_.secret_key, {}});
 }
 
+SequenceNumber TestSession::look_up_cancel_target() {
+  cancel_call_id_ = get_successor(cancel_call_id_);
+  pair_.call_answers.clear();
+  pair_.get_primary().handle_message(
+      EnginePair::kClientId,
+      CancelTargetRequest{cancel_call_id_, SessionId{key_.process_id}, key_.secret_key});
+  pair_.loop.run_until([&] { return !pair_.call_answers.empty(); });
+  return std::get<CancelTargetReply>(pair_.call_answers.back()).sequence_number.value();
+}
+
+void TestSession::send_numbered_cancel(SequenceNumber number) {
+  pair_.get_primary().handle_message(
+      EnginePair::kClientId,
+      CancelRequest{cancel_call_id_, SessionId{key_.process_id}, key_.secret_key, number});
+}
+
 void TestSession::send_close() {
   pair_.get_primary().handle_message(EnginePair::kClientId, CloseRequest{{}, request_.token});
 }

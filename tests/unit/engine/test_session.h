@@ -32,7 +32,12 @@ class TestSession {
   void send_cancel();
   // Sends the latest cancel again, with the same call id.
   void repeat_cancel();
+  // The two messages of a cancel by number.
+  SequenceNumber look_up_cancel_target();
+  void send_numbered_cancel(SequenceNumber number);
   void send_close();
+
+  [[nodiscard]] std::string get_process_id() const { return std::to_string(key_.process_id); }
 
   std::size_t partial_reply_count = 0;
 

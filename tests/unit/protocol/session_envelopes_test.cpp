@@ -29,6 +29,7 @@ TEST(SessionEnvelopesTest, ClientMessagesHaveTheDocumentedEncoding) {
       {CancelRequest{kCallId, SessionId{6}, 128, std::nullopt}, "00 03 05 06 8001 00"},
       {CancelRequest{kCallId, SessionId{6}, 128, SequenceNumber{7}}, "00 03 05 06 8001 0107"},
       {CloseRequest{kCallId, kToken}, "00 04 05 T"},
+      {CancelTargetRequest{kCallId, SessionId{6}, 128}, "00 05 05 06 8001"},
   };
   for (const auto& [message, hex] : test_cases) {
     std::string bytes;
@@ -46,6 +47,7 @@ TEST(SessionEnvelopesTest, NodeMessagesHaveTheDocumentedEncoding) {
   };
   const std::pair<EngineMessage, std::string> test_cases[] = {
       {make_reply(ReplyStatus::kComplete), "00 T 01 00 026162"},
+      {CancelTargetReply{kCallId, SequenceNumber{7}}, "05 05 0107"},
       {make_reply(ReplyStatus::kPartial), "00 T 01 01 026162"},
       {make_reply(ReplyStatus::kSessionEnded), "00 T 01 02 026162"},
       {make_reply(ReplyStatus::kRejected), "00 T 01 03 026162"},

@@ -1,0 +1,82 @@
+// Logins, and what a client learns about a session that has ended.
+
+#include <gtest/gtest.h>
+
+#include "unit/engine/test_session.h"
+
+namespace holdfast::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SessionLifetimeTest : public ::testing::Test {
+ protected:
+  SessionLifetimeTest() { TestSession(pair).run_query("CREATE TABLE seats (id int)"); }
+
+  EnginePair pair;
+  TestSession session{pair};
+};
+
+TEST_F(SessionLifetimeTest, KeepsAnOutcomeForTenMinutesAfterTheSessionHasEnded) {
+  session.run_query("INSERT INTO seats VALUES (1)");
+  pair.loop.run_for(39min);
+  session.send_close();
+  pair.loop.run_for(10min);
+  EXPECT_EQ(session.repeat_request(), "C:INSERT 0 1|Z:I|E:08006");
+  pair.loop.run_for(10min);
+  EXPECT_EQ(session.repeat_request(), "E:08007");
+}
+
+TEST_F(SessionLifetimeTest, ReportsARollbackForAnOldSessionThatNeverCommitted) {
+  session.run_query("BEGIN; INSERT INTO seats VALUES (1)");
+  pair.loop.run_for(39min);
+  session.send_close();
+  pair.loop.run_for(10min);
+  EXPECT_EQ(session.run_query("COMMIT"), "E:08006");
+}
+
+TEST_F(SessionLifetimeTest, NewPrimaryDoesNotKnowTheOutcomeOfAnOldRequest) {
+  session.send_close();
+  pair.loop.run_for(21min);
+  pair.take_over();
+  session.send_query("COMMIT", 21min);
+  EXPECT_EQ(session.wait_for_result(), "E:08007");
+}
+
+TEST_F(SessionLifetimeTest, DoesNotKnowAnOutcomeThatALaterCommitReplaced) {
+  session.run_query("INSERT INTO seats VALUES (1)");
+  session.run_query("INSERT INTO seats VALUES (2)");
+  session.send_close();
+  EXPECT_EQ(session.repeat_request(-1), "E:08007");
+}
+
+TEST_F(SessionLifetimeTest, RefusesStatementsInATimeZoneThatTheNewPrimaryLacks) {
+  pair.corrupt_mirrored_frame = [](std::string& records) {
+    for (std::size_t offset = 0; (offset = records.find("Tokyo")) != std::string::npos;) {
+      records[offset] = 'X';
+    }
+  };
+  session.run_query("SET TIME ZONE 'Asia/Tokyo'");
+  pair.take_over();
+  const std::string query = "SELECT timestamptz '2030-01-01 00:00+00' AS departure";
+  EXPECT_EQ(session.run_query(query), "E:22023|Z:I");
+  EXPECT_EQ(session.run_query("SET TIME ZONE 'Asia/Seoul'"), "C:SET|S:TimeZone,Asia/Seoul|Z:I");
+  EXPECT_EQ(session.run_query(query), "T:departure|D:2030-01-01 09:00:00+09|C:SELECT 1|Z:I");
+}
+
+TEST(SessionLimitTest, ReservesSessionsForAdministrators) {
+  EnginePair pair(1, {.limits = {.max_session_count = 4}});
+  TestSession(pair).run_query(
+      "CREATE USER app PASSWORD '" +
+      scram::format_verifier(scram::make_verifier("secret", EnginePair::kSalt, 1)) + "'");
+  pair.user_name = "app";
+  EXPECT_TRUE(pair.open_session().token);
+  EXPECT_TRUE(pair.open_session().token);
+  EXPECT_EQ(render_messages(pair.open_session().payload), "E:53300");
+  pair.user_name = "agent";
+  EXPECT_TRUE(pair.open_session().token);
+  EXPECT_EQ(render_messages(pair.open_session().payload), "E:53300");
+}
+
+}  // namespace
+}  // namespace holdfast::testing
