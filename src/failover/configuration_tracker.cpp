@@ -48,6 +48,7 @@ bool ConfigurationTracker::write_configuration(Configuration next) {
     handle_answer(store_.compare_and_swap(expected, value, context_.options.store_timeout));
     if (stored_.revision != expected.revision) continue;
     if (!std::exchange(has_warned, true)) {
+      context_.record_mark(CoverageMark::kCompareAndSwapRepeated);
       context_.logger.warn(
           "the configuration store has not confirmed epoch {}; repeating the write",
           to_integer(next.epoch));

@@ -33,14 +33,26 @@ Lsn find_common_lsn(const LogDescription& log, const LogDescription& source_log)
   return log.history.find_common_lsn(log.end_position.lsn, source_log.history);
 }
 
+struct CopyCause {
+  CoverageMark mark;
+  const char* description;
+};
+
 // Returns why a node with `log` cannot continue from the WAL of `source_log`.
-std::optional<std::string> find_copy_cause(const LogDescription& log,
-                                           const LogDescription& source_log) {
-  if (is_corrupt(log)) return "the data is corrupt";
-  if (log.condition != DataCondition::kIntact) return "there is no data";
+std::optional<CopyCause> find_copy_cause(const LogDescription& log,
+                                         const LogDescription& source_log) {
+  if (is_corrupt(log)) return CopyCause{CoverageMark::kCopyToCorruptNode, "the data is corrupt"};
+  if (log.condition != DataCondition::kIntact) {
+    return CopyCause{CoverageMark::kCopyToEmptyNode, "there is no data"};
+  }
   const Lsn common_lsn = find_common_lsn(log, source_log);
-  if (common_lsn < log.checkpoint_lsn) return "the checkpoint is not in that node's history";
-  if (common_lsn < source_log.base_lsn) return "that node no longer has the WAL";
+  if (common_lsn < log.checkpoint_lsn) {
+    return CopyCause{CoverageMark::kCopyAfterDivergedCheckpoint,
+                     "the checkpoint is not in that node's history"};
+  }
+  if (common_lsn < source_log.base_lsn) {
+    return CopyCause{CoverageMark::kCopyAfterWalRecycling, "that node no longer has the WAL"};
+  }
   return std::nullopt;
 }
 
@@ -61,12 +73,12 @@ Transition select_catch_up(const Observation& observation, const PeerStatus& sou
   }
   if (is_superseded(log, source.log, observation.self.configuration->configuration.forced_epoch)) {
     return CopyData{
-        source.member,
+        source.member, CoverageMark::kCopyAfterForcedPromotion,
         is_corrupt(log) ? "the data is corrupt" : "a forced promotion has replaced its history",
         true};
   }
   if (auto cause = find_copy_cause(log, source.log)) {
-    return CopyData{source.member, std::move(*cause)};
+    return CopyData{source.member, cause->mark, cause->description};
   }
   return Follow{source.member, find_common_lsn(log, source.log)};
 }
@@ -210,7 +222,9 @@ Transition select_pair_recovery(const Observation& observation, const Configurat
       peer->log.durable_lsn >= log.end_position.lsn) {
     return Recover{log.end_position.lsn};
   }
-  return wait_for("recovering together with node " + partner.node_name);
+  return Remain{.activity = "recovering together with node " + partner.node_name,
+                .needs_polling = true,
+                .mark = CoverageMark::kRecoveryWaitsForPartner};
 }
 
 }  // namespace

@@ -191,6 +191,7 @@ AdminReply Replica::Implementation::run_switchover() {
 
 void Replica::Implementation::start_shutdown(std::function<void()> on_finished) {
   if (!controller_ || switchover_.is_stopping()) return;
+  if (role_log_.get_role() != Role::kSpare) context_.record_mark(CoverageMark::kMemberStopping);
   switchover_.start_stopping();
   peers_->broadcast_status();
   shutdown_task_ = context_.scheduler.start_task([this, on_finished = std::move(on_finished)] {
@@ -277,6 +278,7 @@ void Replica::Implementation::handle_task_failure(const std::exception_ptr& fail
 
 // To the other nodes this is a restart with an unusable disk.
 void Replica::Implementation::discard_corrupt_data(const std::string& cause) {
+  context_.record_mark(CoverageMark::kCorruptDataDiscarded);
   context_.logger.error("the data is corrupt: {}", cause);
   role_log_.record_role(Role::kSpare, tracker_.get_epoch(), "gave up the role to replace its data");
   controller_.reset();
@@ -288,6 +290,7 @@ void Replica::Implementation::discard_corrupt_data(const std::string& cause) {
 
 // The data stays open, because closing it would wait for a disk that may never answer.
 void Replica::Implementation::stop_node(const std::string& message) {
+  context_.record_mark(CoverageMark::kFatalError);
   tick_timer_.cancel();
   resources_.end_incarnation();
   listener_.reset();

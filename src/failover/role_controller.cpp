@@ -109,6 +109,7 @@ void RoleController::execute_transition(const transition::Remain& remain) {
       resources_.get_receiver() != nullptr &&
       (health.is_known_dead || health.silence > context_.options.failure_timeout / 2);
   tracker_.set_polling(remain.needs_polling || has_lost_source);
+  if (remain.mark && remain.activity != activity_) context_.record_mark(*remain.mark);
   set_activity(remain.activity, remain.needs_operator  ? spdlog::level::err
                                 : remain.needs_polling ? spdlog::level::info
                                                        : spdlog::level::debug);
@@ -117,6 +118,7 @@ void RoleController::execute_transition(const transition::Remain& remain) {
 
 void RoleController::execute_transition(const transition::TakeOver& take_over) {
   if (!confirm_transition<transition::TakeOver>()) return;
+  context_.record_mark(CoverageMark::kTakeoverStarted);
   set_activity("taking over");
   const bool is_silent = !take_over.is_handover && !observe_partner().is_known_dead;
   const EpochKind kind = is_silent ? EpochKind::kTakeoverAfterSilence : EpochKind::kContinuation;
@@ -126,6 +128,7 @@ void RoleController::execute_transition(const transition::TakeOver& take_over) {
   const Lsn published_lsn =
       std::max(data.get_state()->get_published_lsn(), data.get_log().get_flush_marker());
   if (!serve_alone(start_position, published_lsn, kind)) return;
+  context_.record_mark(CoverageMark::kTakeoverFinished);
   if (take_over.is_handover) switchover_.prefer_candidate(configuration_.primary);
   role_log_.record_role(
       Role::kPrimary, tracker_.get_epoch(),
@@ -135,10 +138,12 @@ void RoleController::execute_transition(const transition::TakeOver& take_over) {
 
 void RoleController::execute_transition(const transition::Evict& evict) {
   if (!confirm_transition<transition::Evict>()) return;
+  context_.record_mark(CoverageMark::kEvictionStarted);
   set_activity("evicting the standby");
   const Lsn published_lsn = resources_.get_primary()->disable_commits();
   const Position start_position = resources_.get_data()->get_log().sync_entries();
   if (!serve_alone(start_position, published_lsn, EpochKind::kContinuation)) return;
+  context_.record_mark(CoverageMark::kEvictionFinished);
   context_.logger.info("epoch {}: evicted the standby in {:.1f} ms, because {}",
                        to_integer(tracker_.get_epoch()), get_elapsed_milliseconds(), evict.cause);
 }
@@ -149,11 +154,13 @@ void RoleController::execute_transition(const transition::Admit&) {
   const FollowerFeed* candidate = find_candidate();
   if (candidate == nullptr) return;
   const Member member = candidate->get_follower();
+  context_.record_mark(CoverageMark::kAdmissionStarted);
   set_activity("admitting node " + member.node_name);
   const Position barrier = primary.begin_admission(*candidate);
   if (!wait_for_barrier(barrier)) {
     primary.cancel_admission();
     next_admission_time_ = context_.loop.get_time() + context_.options.failure_timeout;
+    context_.record_mark(CoverageMark::kAdmissionCancelled);
     context_.logger.warn("cancelled the admission of node {} after {:.1f} ms", member.node_name,
                          get_elapsed_milliseconds());
     return;
@@ -161,6 +168,7 @@ void RoleController::execute_transition(const transition::Admit&) {
   if (!tracker_.write_configuration(make_pair_configuration(configuration_, member, barrier)))
     return;
   primary.enable_commits();
+  context_.record_mark(CoverageMark::kAdmissionFinished);
   context_.logger.info("epoch {}: admitted node {} at {} in {:.1f} ms",
                        to_integer(tracker_.get_epoch()), member.node_name, format_position(barrier),
                        get_elapsed_milliseconds());
@@ -174,16 +182,19 @@ void RoleController::execute_transition(const transition::HandOver& hand_over) {
     return;
   }
   const std::string standby_name = configuration_.standby->node_name;
+  context_.record_mark(CoverageMark::kHandoverStarted);
   set_activity("handing over to node " + standby_name);
   resources_.demote_primary();
   if (!offer_handover(hand_over.cause)) {
     const Lsn published_lsn = resources_.get_data()->get_state()->get_published_lsn();
     if (serve_alone(resources_.prepare_promotion(), published_lsn, EpochKind::kContinuation)) {
+      context_.record_mark(CoverageMark::kHandoverAbandoned);
       switchover_.record_failure(fmt::format("node {} did not take over", standby_name));
       return;
     }
   }
   resources_.get_source()->set_mirror(nullptr);
+  context_.record_mark(CoverageMark::kHandoverFinished);
   switchover_.record_success();
   role_log_.record_role(Role::kSpare, tracker_.get_epoch(),
                         fmt::format("handed over to node {} in {:.1f} ms, because {}", standby_name,
@@ -191,6 +202,7 @@ void RoleController::execute_transition(const transition::HandOver& hand_over) {
 }
 
 void RoleController::execute_transition(const transition::StepDown&) {
+  context_.record_mark(CoverageMark::kPrimaryDeposed);
   role_log_.record_role(Role::kSpare, configuration_.epoch,
                         "deposed by node " + configuration_.primary.node_name);
   discard_state();
@@ -218,6 +230,7 @@ bool RoleController::serve_alone(Position start_position, Lsn published_lsn, Epo
   const Configuration next =
       make_solo_configuration(configuration_, context_.self, start_position, published_lsn);
   if (!tracker_.write_configuration(next)) {
+    context_.record_mark(CoverageMark::kCompareAndSwapLost);
     context_.logger.info("the record changed before this node wrote epoch {}",
                          to_integer(next.epoch));
     return false;

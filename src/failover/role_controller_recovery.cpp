@@ -30,6 +30,7 @@ void RoleController::execute_transition(const transition::CreateData&) {
 void RoleController::execute_transition(const transition::OpenLog&) { resources_.open_log(); }
 
 void RoleController::execute_transition(const transition::Recover& recover) {
+  context_.record_mark(CoverageMark::kRecoveryStarted);
   set_activity("recovering");
   const Position start_position = resources_.prepare_promotion();
   // A forced promotion may leave the published LSN to the log.
@@ -38,6 +39,7 @@ void RoleController::execute_transition(const transition::Recover& recover) {
           ? std::max(recover.published_lsn, resources_.get_data()->get_state()->get_published_lsn())
           : recover.published_lsn;
   if (!serve_alone(start_position, published_lsn, EpochKind::kRecovery)) return;
+  context_.record_mark(CoverageMark::kRecoveryFinished);
   role_log_.record_role(Role::kPrimary, tracker_.get_epoch(),
                         fmt::format("recovered at {} in {:.1f} ms, because no member was running",
                                     format_position(start_position), get_elapsed_milliseconds()));
@@ -48,24 +50,30 @@ void RoleController::execute_transition(const transition::Follow& follow) {
   const Position end_position = data.get_log().get_end_position();
   if (follow.common_lsn < end_position.lsn) {
     if (data.get_state() != nullptr) {
+      context_.record_mark(CoverageMark::kDivergedStateDiscarded);
       context_.logger.info(
           "rebuilding the state, because it is past LSN {}, where node {} diverges",
           to_integer(follow.common_lsn), follow.source.node_name);
       discard_state();
       return;
     }
+    context_.record_mark(CoverageMark::kLogTruncationStarted);
     context_.logger.info("truncating the log from {} to LSN {}, where node {} diverges",
                          format_position(end_position), to_integer(follow.common_lsn),
                          follow.source.node_name);
     resources_.truncate_log(follow.common_lsn);
   }
-  if (data.get_state() == nullptr) set_activity("replaying the WAL");
+  if (data.get_state() == nullptr) {
+    context_.record_mark(CoverageMark::kWalReplayStarted);
+    set_activity("replaying the WAL");
+  }
   resources_.start_following(follow.source);
   context_.logger.info("following node {} from {}", follow.source.node_name,
                        format_position(data.get_log().get_end_position()));
 }
 
 void RoleController::execute_transition(const transition::CopyData& copy) {
+  context_.record_mark(copy.mark);
   set_activity(
       fmt::format("copying the data from node {}, because {}", copy.source.node_name, copy.cause),
       spdlog::level::info);

@@ -86,6 +86,7 @@ std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerSta
       context_.clock.get_time_since(*client_deficit_time_) <= min_duration) {
     return std::nullopt;
   }
+  context_.record_mark(CoverageMark::kHandoverDueForClients);
   return fmt::format("the standby heard {} clients and the primary {}", standby->heard_client_count,
                      self.heard_client_count);
 }

@@ -19,6 +19,7 @@
 
 #include "common/event_loop.h"
 #include "failover/peer_status.h"
+#include "replication/coverage_mark.h"
 
 namespace holdfast {
 
@@ -56,6 +57,7 @@ struct Remain {
   // Progress may depend on a record that this node has not seen.
   bool needs_polling = false;
   bool needs_operator = false;
+  std::optional<CoverageMark> mark;
 };
 struct Bootstrap {};
 // Creates the data that a bootstrap has named.
@@ -87,6 +89,7 @@ struct Follow {
 // Replaces the data with a copy from `source`.
 struct CopyData {
   Member source;
+  CoverageMark mark;
   std::string cause;
   bool keeps_old_files = false;  // They may hold commits that a forced promotion gave up.
 };

@@ -75,6 +75,7 @@ void CheckpointScheduler::run_checkpoint(const CheckpointMetadata& metadata,
   became_stable_.wait_until([&] { return stable_lsn_ >= captured_lsn_; });
   store_.commit_checkpoint();
   committed_lsn_ = captured_lsn_;
+  context_.record_mark(CoverageMark::kCheckpointFinished);
   context_.logger.debug("checkpoint at {} took {} us", format_position(metadata.position),
                         (context_.loop.get_time() - capture_time_).count());
 }

@@ -38,6 +38,7 @@ class CopyReceiver {
     while (write_count_ > 0 || !(has_last_chunk_ || has_invalid_chunk_)) {
       if (write_count_ == 0 && chunks_.empty() &&
           (!is_transferring(context_, *channel_) || !is_source_alive())) {
+        context_.record_mark(CoverageMark::kCopyInterrupted);
         context_.logger.warn("the data copy from node {} was interrupted after {} MiB",
                              source_name_, copied_size_ >> 20);
         return nullptr;

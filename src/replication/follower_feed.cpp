@@ -105,6 +105,7 @@ void FollowerFeed::handle_acknowledgement(std::string_view message) {
 }
 
 void FollowerFeed::send_wal_entries() {
+  context_.record_mark(CoverageMark::kWalCatchUpStarted);
   context_.logger.info("node {} catches up from the WAL after LSN {}", follower_.node_name,
                        to_integer(sent_lsn_));
   try {

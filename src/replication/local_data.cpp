@@ -92,6 +92,7 @@ void LocalData::load_state(const ReplicatedStateFactory& create_state) {
     context_.scheduler.yield_if_due();
   }
   apply_task_ = context_.scheduler.start_task([this] { apply_queued_frames(); });
+  context_.record_mark(CoverageMark::kWalReplayFinished);
   context_.logger.info("replayed the WAL from {} to {} in {} ms",
                        format_position(checkpoint_position), format_position(applied_position_),
                        (context_.loop.get_time() - start_time).count() / 1000);

@@ -24,6 +24,7 @@ LocalLog::LocalLog(NodeContext& context, const CheckpointMetadata& checkpoint)
       frames_(context.options.frame_buffer_size) {
   open_wal();
   if (!scan_entries(checkpoint.position)) {
+    context_.record_mark(CoverageMark::kWalReplacedAfterInterruptedInstall);
     context_.logger.warn("the WAL ends at {} and lacks the checkpoint position {}; replacing it",
                          format_position(wal_->get_end_position()),
                          format_position(checkpoint.position));

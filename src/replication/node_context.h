@@ -9,6 +9,7 @@
 #include "common/network.h"
 #include "common/random.h"
 #include "common/scheduler.h"
+#include "replication/coverage_mark.h"
 #include "replication/member.h"
 #include "replication/monitored_disk.h"
 #include "replication/replica_options.h"
@@ -23,6 +24,10 @@ inline Duration get_tick_interval(const ReplicaOptions& options) {
 
 // What all components of one replica share.
 struct NodeContext {
+  void record_mark(CoverageMark mark) const {
+    if (options.on_mark) options.on_mark(mark);
+  }
+
   const ReplicaOptions& options;
   spdlog::logger& logger;
   Scheduler& scheduler;

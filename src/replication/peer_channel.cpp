@@ -61,6 +61,7 @@ void PeerChannel::handle_message(std::string_view message) {
   try {
     std::shared_ptr(handlers_)->on_message(message);
   } catch (const DecodeError& error) {
+    context_.record_mark(CoverageMark::kInvalidPeerMessage);
     context_.logger.error("closing a peer connection after an invalid message: {}", error.what());
     handle_closure(CloseReason::kFailed);
   }

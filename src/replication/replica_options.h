@@ -15,6 +15,8 @@
 
 namespace holdfast {
 
+enum class CoverageMark : std::uint8_t;
+
 struct PeerAddress {
   std::string node_name;
   std::string address;  // That node's peer_address.
@@ -59,7 +61,8 @@ struct ReplicaOptions {
   // Memory for recent frames, from which a follower resumes without an image round.
   std::size_t frame_buffer_size = std::size_t{32} << 20;
 
-  std::shared_ptr<spdlog::logger> logger;  // Required.
+  std::shared_ptr<spdlog::logger> logger;     // Required.
+  std::function<void(CoverageMark)> on_mark;  // For tests; may be empty.
 };
 
 }  // namespace holdfast

@@ -142,6 +142,9 @@ SimulatedPair::SimulatedPair(SimulatedWorld& world, std::size_t node_count) : wo
     std::erase_if(options.peers,
                   [&](const PeerAddress& peer) { return peer.node_name == address.node_name; });
     options.logger = world.make_logger(address.node_name);
+    options.on_mark = [&world, host = address.node_name](CoverageMark mark) {
+      if (world.on_mark) world.on_mark(host, mark);
+    };
     nodes.push_back(std::make_unique<SimulatedNode>(world, options));
   }
 }

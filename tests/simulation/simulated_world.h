@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/coverage_mark.h"
 #include "simulation/process_loop.h"
 #include "simulation/simulated_etcd.h"
 #include "support/simulated_network.h"
@@ -46,6 +47,7 @@ struct SimulatedWorld {
   NetworkDelay network_delay;
   Duration max_disk_latency = std::chrono::milliseconds(2);
   std::function<void(const std::string& host, std::string_view line)> on_log_line;
+  std::function<void(const std::string& host, CoverageMark mark)> on_mark;
   std::vector<std::string> violations;
   // The number of epochs that began without the volatile state, and so ended every session.
   std::uint64_t recovery_count = 0;

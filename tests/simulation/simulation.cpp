@@ -19,12 +19,6 @@ using std::chrono::seconds;
 constexpr Duration kPollInterval = milliseconds(20);
 constexpr Duration kProgressTimeout = seconds(30);
 
-// Log lines that begin a step which a second fault should sometimes interrupt.
-constexpr auto kFaultTriggers = std::to_array<std::string_view>(
-    {"handing over", "handed over", "taking over", "took over", "evicting", "admitting",
-     "admitted node", "recover", "copying the data", "replaying the WAL", "truncating",
-     "checkpoint at"});
-
 Duration get_stall_limit(Fault fault) {
   switch (fault) {
     case Fault::kSwitchover:
@@ -55,10 +49,16 @@ class Simulation {
         workload_(world_, pair_),
         injector_(world_, pair_, workload_.get_client_hosts()) {
     world_.on_log_line = [this](const std::string& host, std::string_view line) {
-      handle_log_line(host, line);
+      log_digest_.add_values(world_.clock.get_time(), host, line);
+    };
+    world_.on_mark = [this](const std::string& host, CoverageMark mark) {
+      handle_mark(host, mark);
     };
   }
-  ~Simulation() { world_.on_log_line = nullptr; }
+  ~Simulation() {
+    world_.on_log_line = nullptr;
+    world_.on_mark = nullptr;
+  }
 
   SimulationResult run_scenario() {
     const Task task = world_.scheduler.start_task([this] { run_phases(); });
@@ -209,23 +209,18 @@ class Simulation {
     }));
   }
 
-  void handle_log_line(const std::string& host, std::string_view line) {
-    const auto node = std::ranges::find(pair_.nodes, host, &SimulatedNode::get_name);
-    if (node == pair_.nodes.end()) return;
-    log_digest_.add_values(world_.clock.get_time(), host, line);
-    const auto is_in_line = [&](std::string_view text) { return line.find(text) != line.npos; };
-    for (std::size_t index = 0; index < kCoveragePoints.size(); ++index) {
-      if (is_in_line(kCoveragePoints.at(index).log_text)) ++result_.coverage_counts.at(index);
+  void handle_mark(const std::string& host, CoverageMark mark) {
+    const auto* point = std::ranges::find(kCoveragePoints, mark, &CoveragePoint::mark);
+    ++result_.coverage_counts.at(point - kCoveragePoints.data());
+    has_replayed_wal_ |= mark == CoverageMark::kWalReplayFinished;
+    if (mark == CoverageMark::kRecoveryFinished) ++world_.recovery_count;
+    if (mark == CoverageMark::kInvalidPeerMessage ||
+        (mark == CoverageMark::kCorruptDataDiscarded && !injector_.has_corrupted_disk())) {
+      world_.report_violation(fmt::format("{} without an injected fault: {}", host, point->name));
     }
-    has_replayed_wal_ |= is_in_line("replayed the WAL");
-    if (is_in_line("recovered at")) ++world_.recovery_count;
-    if (is_in_line("the data is corrupt") && !injector_.has_corrupted_disk()) {
-      world_.report_violation(fmt::format("{} without an injected fault: {}", host, line));
-    }
-    if (is_in_line("invalid message")) world_.report_violation(fmt::format("{}: {}", host, line));
-    const double probability = trigger_probability_ * (is_in_line("checkpoint") ? 0.1 : 1);
-    if (std::ranges::any_of(kFaultTriggers, is_in_line) &&
-        world_.random.generate_bool(probability)) {
+    if (point->fault_weight > 0 &&
+        world_.random.generate_bool(trigger_probability_ * point->fault_weight)) {
+      const auto node = std::ranges::find(pair_.nodes, host, &SimulatedNode::get_name);
       start_fault(world_.random.generate_bool(0.5) ? **node : choose_node(),
                   world_.generate_duration(Duration(10), milliseconds(20)));
     }
