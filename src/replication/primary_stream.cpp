@@ -55,7 +55,6 @@ void PrimaryStream::start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn) 
   const bool is_first_epoch = epoch_start_ == Position{};
   seal_frame();
   epoch_start_ = {epoch, writer_.get_lsn()};
-  are_commits_enabled_ = false;
   clients_.set_status({ServingState::kServing, epoch});
   remove_mirror();
   state_.start_epoch(*this, kind, published_lsn);
@@ -104,12 +103,12 @@ void PrimaryStream::cancel_admission() {
 
 void PrimaryStream::enable_commits() {
   HOLDFAST_CHECK(mirror_);
-  are_commits_enabled_ = true;
+  publication_.enable_commits();
   state_.set_commits_enabled(true);
 }
 
 Lsn PrimaryStream::disable_commits() {
-  are_commits_enabled_ = false;
+  publication_.disable_commits();
   state_.set_commits_enabled(false);
   seal_frame();
   return state_.get_published_lsn();
@@ -117,8 +116,7 @@ Lsn PrimaryStream::disable_commits() {
 
 void PrimaryStream::remove_mirror() {
   source_.set_mirror(nullptr);
-  unreceived_markers_.clear();
-  received_marker_ = {};
+  publication_ = {};
   release_messages();
   resume_throttled_tasks();
 }
@@ -160,14 +158,21 @@ void PrimaryStream::demote_state() {
   HOLDFAST_CHECK(!writer_.is_pending());
 }
 
+ReplyPermit PrimaryStream::get_reply_permit() const {
+  if (is_stopped_) return {};
+  if (!mirror_) return make_solo_permit(epoch_start_.epoch, writer_.get_lsn());
+  return make_mirrored_permit(epoch_start_.epoch, mirror_->progress,
+                              context_.options.failure_timeout);
+}
+
 void PrimaryStream::send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) {
   if (is_stopped_) return;
-  if (is_mirrored(required_lsn) && is_mirror_current()) {
+  if (get_reply_permit().allows_reply(required_lsn, context_.loop.get_time())) {
     clients_.send_message(client_id, message);
     return;
   }
   if (required_lsn == writer_.get_lsn()) writer_.mark_pending();
-  held_messages_.push_back({required_lsn, client_id, std::move(message)});
+  held_messages_.hold_reply({client_id, std::move(message)}, required_lsn);
 }
 
 void PrimaryStream::wait_for_stream_capacity() {
@@ -192,9 +197,7 @@ void PrimaryStream::seal_frame() {
                            .requires_sync = writer_.is_sync_required()};
   auto frame = std::make_shared<const StoredFrame>(Frame{header, writer_.get_records()});
   writer_.start_frame(get_successor(header.position.lsn));
-  if (mirror_ && header.flushed_lsn > log_.get_flush_marker()) {
-    unreceived_markers_.push_back({header.position.lsn, header.flushed_lsn});
-  }
+  if (mirror_) publication_.record_flush_marker(header.position.lsn, header.flushed_lsn);
   data_.append_sealed_frame(std::move(frame));
   source_.send_frames();
   if (header.requires_sync) {
@@ -213,15 +216,15 @@ void PrimaryStream::seal_sync_frame() {
 
 void PrimaryStream::handle_durability() {
   // The next frame carries the flush marker.
-  if (are_commits_enabled_ && state_.get_oldest_pending_commit()) writer_.mark_pending();
-  if (!are_commits_enabled_) context_.role_event.notify_all();
+  if (are_commits_enabled() && state_.get_oldest_pending_commit()) writer_.mark_pending();
+  if (!are_commits_enabled()) context_.role_event.notify_all();
   update_stable_lsn();
 }
 
 void PrimaryStream::handle_acknowledgement(FollowerFeed& feed) {
   if (feed.take_image_request()) start_image_round();
   if (!feed.is_mirror()) followers_changed_.notify_all();
-  if (!are_commits_enabled_) context_.role_event.notify_all();
+  if (!are_commits_enabled()) context_.role_event.notify_all();
   if (!feed.is_mirror()) return;
   release_messages();
   publish_commits();
@@ -239,7 +242,7 @@ void PrimaryStream::start_image_round() {
 }
 
 void PrimaryStream::pause_image_round() {
-  end_slice_if_due(!are_commits_enabled_);
+  end_slice_if_due(!are_commits_enabled());
   // A round that outran its follower would push it out of the frame buffer, and then start again.
   followers_changed_.wait_until(
       [this] { return find_image_lag_size().value_or(0) <= kMaxImageLagSize; });
@@ -269,17 +272,9 @@ std::optional<std::uint64_t> PrimaryStream::find_image_lag_size() const {
   return least_size;
 }
 
-// A commit is published once the standby has synced it and knows that this node has synced it too.
-// Whichever node serves next then publishes it as well, so its reply needs no further round trip.
 void PrimaryStream::publish_commits() {
-  const Acknowledgement& progress = mirror_->progress;
-  while (!unreceived_markers_.empty() &&
-         unreceived_markers_.front().frame_lsn <= progress.received_lsn) {
-    received_marker_ = unreceived_markers_.front().flushed_lsn;
-    unreceived_markers_.pop_front();
-  }
-  if (!are_commits_enabled_) return;
-  const Lsn publishable_lsn = std::min(received_marker_, progress.durable_lsn);
+  publication_.apply_acknowledgement(mirror_->progress);
+  const Lsn publishable_lsn = publication_.get_publishable_lsn();
   const std::optional<Lsn> oldest_lsn = state_.get_oldest_pending_commit();
   if (oldest_lsn && *oldest_lsn <= publishable_lsn) state_.publish_commits(publishable_lsn);
 }
@@ -291,21 +286,11 @@ void PrimaryStream::update_stable_lsn() {
 }
 
 void PrimaryStream::release_messages() {
-  if (held_messages_.empty() || !is_mirror_current()) return;
-  while (!held_messages_.empty() && is_mirrored(held_messages_.front().required_lsn)) {
-    clients_.send_message(held_messages_.front().client_id, held_messages_.front().message);
-    held_messages_.pop_front();
+  const ReplyPermit permit = get_reply_permit();
+  const TimePoint now = context_.loop.get_time();
+  while (const std::optional<HeldMessage> held = held_messages_.take_reply(permit, now)) {
+    clients_.send_message(held->client_id, held->message);
   }
-}
-
-bool PrimaryStream::is_mirrored(Lsn lsn) const {
-  return !mirror_ || lsn <= mirror_->progress.received_lsn;
-}
-
-// After a pause, an acknowledgement that was waiting in a socket may predate a takeover.
-bool PrimaryStream::is_mirror_current() const {
-  return !mirror_ || context_.loop.get_time() - mirror_->progress.echoed_send_time <
-                         context_.options.failure_timeout;
 }
 
 void PrimaryStream::resume_throttled_tasks() {

@@ -1,16 +1,17 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "engine/replicated_state.h"
 #include "replication/client_server.h"
+#include "replication/publication_rule.h"
+#include "replication/reply_queue.h"
 #include "replication/stream_source.h"
 
 namespace holdfast {
 
-// The primary's side of the mirror stream. It seals frames, enforces the reply rule, publishes
-// commits and applies backpressure; journal/commit-protocol.md gives the reasoning.
+// The primary's side of the mirror stream. It seals frames, applies backpressure, and carries out
+// the decisions of ReplyPermit and PublicationRule; journal/commit-protocol.md gives the reasoning.
 //
 // The state keeps a reference to this object, so the order of shutdown is: stop_serving(), destroy
 // the StreamSource and the LocalData, destroy this object.
@@ -46,7 +47,8 @@ class PrimaryStream final : public PrimaryHost {
   // may then be destroyed before the state.
   void demote_state();
 
-  [[nodiscard]] bool are_commits_enabled() const { return are_commits_enabled_; }
+  [[nodiscard]] bool are_commits_enabled() const { return publication_.are_commits_enabled(); }
+  [[nodiscard]] ReplyPermit get_reply_permit() const;
 
   RecordWriter& get_record_writer() override { return writer_; }
   void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) override;
@@ -55,13 +57,8 @@ class PrimaryStream final : public PrimaryHost {
 
  private:
   struct HeldMessage {
-    Lsn required_lsn;
     ClientId client_id;
     EngineMessage message;
-  };
-  struct FlushMarker {
-    Lsn frame_lsn;
-    Lsn flushed_lsn;
   };
 
   void seal_frame();
@@ -78,8 +75,6 @@ class PrimaryStream final : public PrimaryHost {
   void release_messages();
   void resume_throttled_tasks();
   void remove_mirror();
-  [[nodiscard]] bool is_mirrored(Lsn lsn) const;
-  [[nodiscard]] bool is_mirror_current() const;
   [[nodiscard]] bool is_throttled() const;
 
   NodeContext& context_;
@@ -91,13 +86,11 @@ class PrimaryStream final : public PrimaryHost {
   ClientServer& clients_;
 
   bool is_stopped_ = false;
-  bool are_commits_enabled_ = false;
   Position epoch_start_;
   RecordWriter writer_;
-  std::deque<HeldMessage> held_messages_;
-  std::deque<FlushMarker> unreceived_markers_;
-  Lsn received_marker_{};  // The last flush marker that the standby has received.
-  Lsn sync_frame_lsn_{};   // The last frame that required a sync.
+  ReplyQueue<HeldMessage> held_messages_;
+  PublicationRule publication_;
+  Lsn sync_frame_lsn_{};  // The last frame that required a sync.
   TimePoint sync_frame_time_;
   TimePoint slice_start_time_;  // Of the image round or the residency report.
   Signal capacity_available_;

@@ -15,11 +15,14 @@ SEED_COUNTS = (60, 1500)  # The second batch runs only if the first finds nothin
 UNIT_TESTS = (
     "unit/engine/engine_test",
     "unit/failover/failover_test",
+    "unit/replication/replication_test",
     "unit/client/client_test",
     "simulation/suite/simulation_test",
 )
 
 STREAM = "replication/primary_stream.cpp"
+PERMIT = "replication/reply_permit.cpp"
+PUBLICATION = "replication/publication_rule.cpp"
 CONTROLLER = "failover/role_controller.cpp"
 RESOURCES = "failover/replica_resources.cpp"
 TRANSITIONS = "failover/transitions.cpp"
@@ -30,26 +33,27 @@ COMMITS = "engine/commit_coordinator.cpp"
 
 # For each rule: (file, text, replacement). Whitespace in the text matches any whitespace.
 MUTATIONS = {
-    "replies wait for the standby": [
-        (STREAM, "lsn <= mirror_->progress.received_lsn", "lsn >= Lsn{}")
-    ],
+    "replies wait for the standby": [(PERMIT, "mirror_progress.received_lsn", "Lsn{~0ULL}")],
     "replies are held during an admission": [
-        (STREAM, "return !mirror_ || lsn <=", "return !are_commits_enabled_ || lsn <=")
+        (STREAM, "(!mirror_) return make_solo", "(!are_commits_enabled()) return make_solo")
+    ],
+    "a permit without a mirror ends at the open frame": [
+        (PERMIT, "= open_frame_lsn", "= Lsn{~0ULL}")
     ],
     "publication waits for the standby's sync": [
-        (STREAM, "std::min(received_marker_, progress.durable_lsn)", "received_marker_")
+        (PUBLICATION, "std::min(received_marker_, mirror_durable_lsn_)", "received_marker_")
     ],
     "the flush marker follows the sync": [
         (STREAM, ".flushed_lsn = log_.get_durable_entry_lsn()", ".flushed_lsn = log_.get_end_lsn()")
     ],
     "publication waits until the standby has the marker": [
-        (STREAM, "std::min(received_marker_,", "std::min(log_.get_durable_lsn(),")
+        (PUBLICATION, "std::min(received_marker_,", "std::min(sent_marker_,")
     ],
     "a takeover publishes up to the marker": [
         (CONTROLLER, "data.get_log().get_flush_marker()", "Lsn{}")
     ],
     "nothing is published during an eviction": [
-        (STREAM, "if (!are_commits_enabled_) return;", ""),
+        (PUBLICATION, "if (!are_commits_enabled_) return Lsn{};", ""),
     ],
     "an epoch start voids pending commits": [
         ("txn/version_store.cpp", "table_.void_pending_commits();", "apply_publication(lsn);")
@@ -154,11 +158,7 @@ MUTATIONS = {
         )
     ],
     "replies need a recent acknowledgement": [
-        (
-            STREAM,
-            "is_mirror_current() const { return !mirror_",
-            "is_mirror_current() const { return true",
-        )
+        (PERMIT, "mirror_progress.echoed_send_time + failure_timeout", "TimePoint::max()")
     ],
     "clients drop replies of superseded epochs": [
         ("client/primary_router.cpp", "stamped->epoch >= highest_epoch_", "true")

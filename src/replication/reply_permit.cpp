@@ -1,0 +1,18 @@
+#include "replication/reply_permit.h"
+
+#include "replication/peer_messages.h"
+
+namespace holdfast {
+
+ReplyPermit make_mirrored_permit(Epoch epoch, const Acknowledgement& mirror_progress,
+                                 Duration failure_timeout) {
+  return {.epoch = epoch,
+          .max_lsn = mirror_progress.received_lsn,
+          .expiry_time = mirror_progress.echoed_send_time + failure_timeout};
+}
+
+ReplyPermit make_solo_permit(Epoch epoch, Lsn open_frame_lsn) {
+  return {.epoch = epoch, .max_lsn = open_frame_lsn, .expiry_time = TimePoint::max()};
+}
+
+}  // namespace holdfast
