@@ -4,7 +4,9 @@
 #include <sanitizer/tsan_interface.h>
 #include <sys/mman.h>
 
+#include <exception>
 #include <new>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -40,26 +42,26 @@ class StackPool {
     for (std::byte* stack : idle_stacks_) munmap(stack, kStackSize);
   }
 
-  std::byte* allocate_stack() {
-    if (!idle_stacks_.empty()) {
+  std::byte* allocate_stack(std::size_t size) {
+    if (size == kStackSize && !idle_stacks_.empty()) {
       std::byte* stack = idle_stacks_.back();
       idle_stacks_.pop_back();
       return stack;
     }
-    void* stack = mmap(nullptr, kStackSize, PROT_READ | PROT_WRITE,
+    void* stack = mmap(nullptr, size, PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
     if (stack == MAP_FAILED) throw std::bad_alloc();
-    madvise(stack, kStackSize, MADV_NOHUGEPAGE);
+    madvise(stack, size, MADV_NOHUGEPAGE);
     if (++stack_count_ <= kMaxGuardedStackCount) mprotect(stack, kGuardSize, PROT_NONE);
     return static_cast<std::byte*>(stack);
   }
 
-  void release_stack(std::byte* stack) {
-    ASAN_UNPOISON_MEMORY_REGION(stack + kStackSize - kGuardSize, kGuardSize);
-    if (idle_stacks_.size() < kMaxIdleStackCount) {
+  void release_stack(std::byte* stack, std::size_t size) {
+    ASAN_UNPOISON_MEMORY_REGION(stack + size - kGuardSize, kGuardSize);
+    if (size == kStackSize && idle_stacks_.size() < kMaxIdleStackCount) {
       idle_stacks_.push_back(stack);
     } else {
-      munmap(stack, kStackSize);
+      munmap(stack, size);
       --stack_count_;
     }
   }
@@ -79,7 +81,9 @@ thread_local const std::byte* current_stack_limit = nullptr;
 
 }  // namespace
 
-Fiber::Fiber(std::function<void()> body) : body_(std::move(body)) {}
+Fiber::Fiber(std::function<void()> body, std::size_t extra_stack_size)
+    : body_(std::move(body)),
+      stack_size_(kStackSize + (extra_stack_size + kGuardSize - 1) / kGuardSize * kGuardSize) {}
 
 Fiber::~Fiber() {
   HOLDFAST_CHECK(!fiber_context_);
@@ -89,8 +93,8 @@ Fiber::~Fiber() {
 }
 
 void Fiber::create_context() {
-  stack_ = stack_pool.allocate_stack();
-  boost::context::stack_context stack{.size = kStackSize, .sp = stack_ + kStackSize};
+  stack_ = stack_pool.allocate_stack(stack_size_);
+  boost::context::stack_context stack{.size = stack_size_, .sp = stack_ + stack_size_};
   fiber_context_ = boost::context::fiber(std::allocator_arg,
                                          boost::context::preallocated(stack.sp, stack.size, stack),
                                          BorrowedStack{}, [this](boost::context::fiber&& caller) {
@@ -114,7 +118,7 @@ void Fiber::resume() {
   const std::byte* caller_limit = std::exchange(current_stack_limit, stack_ + kStackReserve);
 #ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
   void* caller_fake_stack = nullptr;
-  __sanitizer_start_switch_fiber(&caller_fake_stack, stack_, kStackSize);
+  __sanitizer_start_switch_fiber(&caller_fake_stack, stack_, stack_size_);
 #endif
   fiber_context_ = std::move(fiber_context_).resume();
 #ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
@@ -125,7 +129,7 @@ void Fiber::resume() {
 #endif
   current_stack_limit = caller_limit;
   // The owner may keep a finished fiber for long, as an idle session does.
-  if (has_finished()) stack_pool.release_stack(stack_);
+  if (has_finished()) stack_pool.release_stack(stack_, stack_size_);
 }
 
 void Fiber::suspend() {
@@ -144,6 +148,26 @@ void Fiber::announce_exit([[maybe_unused]] void** fake_stack) {
 #ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
   __sanitizer_start_switch_fiber(fake_stack, caller_stack_, caller_stack_size_);
 #endif
+}
+
+void call_with_extra_stack(std::size_t extra_stack_size, const std::function<void()>& function) {
+  std::exception_ptr exception;
+  Fiber fiber(
+      [&] {
+        try {
+          function();
+        } catch (...) {
+          exception = std::current_exception();
+        }
+      },
+      extra_stack_size);
+  try {
+    fiber.resume();
+  } catch (const std::bad_alloc&) {
+    throw_sql_error(sqlstate::kOutOfMemory,
+                    "could not map a stack of " + std::to_string(extra_stack_size) + " bytes");
+  }
+  if (exception) std::rethrow_exception(exception);
 }
 
 void check_stack_depth() {

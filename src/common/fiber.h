@@ -10,7 +10,8 @@ namespace holdfast {
 class Fiber {
  public:
   // `body` must not throw. It starts at the first resume().
-  explicit Fiber(std::function<void()> body);
+  // With `extra_stack_size`, the stack is that much larger than usual and is not reused.
+  explicit Fiber(std::function<void()> body, std::size_t extra_stack_size = 0);
   Fiber(const Fiber&) = delete;
   Fiber& operator=(const Fiber&) = delete;
   // Precondition: the fiber has finished or has never been resumed.
@@ -30,6 +31,7 @@ class Fiber {
   void announce_exit(void** fake_stack);
 
   std::function<void()> body_;
+  std::size_t stack_size_;
   std::byte* stack_ = nullptr;  // Lowest address.
   boost::context::fiber fiber_context_;
   boost::context::fiber caller_context_;
@@ -40,6 +42,10 @@ class Fiber {
   [[maybe_unused]] const void* caller_stack_ = nullptr;
   [[maybe_unused]] std::size_t caller_stack_size_ = 0;
 };
+
+// Calls `function`, which must not suspend, on a stack of its own. For a library that recurses
+// without checking its depth. Only the touched pages take memory. Throws 53200 if mapping fails.
+void call_with_extra_stack(std::size_t extra_stack_size, const std::function<void()>& function);
 
 // Throws SQLSTATE 54001 if the calling fiber's stack is nearly full. Every recursion whose depth
 // depends on client input calls this at each level. Has no effect outside a fiber.

@@ -26,10 +26,22 @@ std::size_t skip_past(std::string_view text, std::size_t offset, std::string_vie
   return start == std::string_view::npos ? text.size() : start + delimiter.size();
 }
 
+// Block comments nest.
+std::size_t get_block_comment_size(std::string_view text) {
+  std::size_t size = 2;
+  for (std::size_t depth = 1; depth > 0 && size < text.size();) {
+    const std::string_view pair = text.substr(size, 2);
+    if (pair == "/*") ++depth;
+    if (pair == "*/") --depth;
+    size += pair == "/*" || pair == "*/" ? 2 : 1;
+  }
+  return size;
+}
+
 // Returns the size of the token or comment at the start of `text`.
 std::size_t get_token_size(std::string_view text) {
   if (text.starts_with("--")) return skip_past(text, 2, "\n");
-  if (text.starts_with("/*")) return skip_past(text, 2, "*/");
+  if (text.starts_with("/*")) return get_block_comment_size(text);
   if (text[0] == '\'' || text[0] == '"') return skip_past(text, 1, text.substr(0, 1));
   if (text.starts_with("E'") || text.starts_with("e'")) {
     std::size_t size = 2;

@@ -9,6 +9,7 @@ TEST(LargeScriptTest, CountsALiteralAsOneTokenAndIgnoresSeparators) {
   const std::pair<std::string_view, std::size_t> cases[] = {
       {"VALUES (1, 2.5), ($1, $2);", 5},
       {"a+b", 3},
+      {"/* /* */ ' */ a+b", 4},
       {"'it''s, 1, 2' x", 2},
       {R"(E'a\' b '' c' x)", 2},
       {"$$a b$$ $tag$ $$ c $tag$ x", 3},

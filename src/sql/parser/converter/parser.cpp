@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/check.h"
+#include "common/fiber.h"
 #include "sql/parser/converter/converter.h"
 
 namespace holdfast::sql {
@@ -84,7 +85,18 @@ std::vector<ParsedStatement> parse_and_convert(std::string_view script, bool has
 }  // namespace
 
 std::vector<ParsedStatement> parse_statements(std::string_view script) {
-  return parse_and_convert(script, /*has_locations=*/true);
+  // The grammar builds a left-nested tree without a limit, one level for as few as two bytes, and
+  // some of its actions traverse that tree recursively. libpg_query never checks the stack.
+  constexpr std::size_t kStackSizePerByte = 128;
+  constexpr std::size_t kMaxSizeForCallerStack = 4096;
+  std::vector<ParsedStatement> statements;
+  const auto parse_script = [&] { statements = parse_and_convert(script, /*has_locations=*/true); };
+  if (script.size() <= kMaxSizeForCallerStack) {
+    parse_script();
+  } else {
+    call_with_extra_stack(script.size() * kStackSizePerByte, parse_script);
+  }
+  return statements;
 }
 
 ast::QueryPtr parse_query(std::string_view text) {
