@@ -113,6 +113,7 @@ struct CreateView {
   std::vector<std::string> column_names;
   QueryPtr query;
   std::string query_text;
+  Location query_location = kNoLocation;  // Of `query_text`.
 };
 
 struct CreateSequence {

@@ -184,7 +184,8 @@ struct Cast {
   TypeName type;
 };
 
-// Only the collations that order by bytes parse: "default", "C", "POSIX" and "ucs_basic".
+// Only the collations that order by bytes parse: "default", "C", "POSIX", "ucs_basic" and
+// "pg_c_utf8".
 struct Collate {
   ExpressionPtr operand;
   std::string collation;

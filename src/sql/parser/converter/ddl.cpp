@@ -4,9 +4,11 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "sql/parser/converter/converter.h"
+#include "sql/parser/converter/storage_options.h"
 
 namespace holdfast::sql::converter {
 namespace {
@@ -33,6 +35,18 @@ std::optional<std::int64_t> get_option_integer(const DefElem& option) {
                     "value \"" + text + "\" is out of range for type bigint");
   }
   return value;
+}
+
+void check_vacuum_options(const List* options) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"analyze", "disable_page_skipping", "freeze", "full", "index_cleanup", "parallel",
+       "process_toast", "skip_locked", "truncate", "verbose"});
+  for (const DefElem* option : get_elements<DefElem>(options)) {
+    const std::string name = option->defname;
+    if (std::ranges::count(kNames, name) > 0) continue;
+    throw_sql_error(sqlstate::kSyntaxError,
+                    "unrecognized VACUUM or ANALYZE option \"" + name + "\"");
+  }
 }
 
 }  // namespace
@@ -93,6 +107,7 @@ std::optional<ast::DdlStatement> Converter::convert_ddl(const Node& node) {
     }
     case T_VacuumStmt: {
       const auto& statement = cast_node<VacuumStmt>(&node);
+      check_vacuum_options(statement.options);
       ast::Vacuum vacuum{.is_analyze_only = !statement.is_vacuumcmd};
       for (const VacuumRelation* table : get_elements<VacuumRelation>(statement.rels)) {
         vacuum.tables.push_back(convert_relation_name(*table->relation));
@@ -106,6 +121,9 @@ std::optional<ast::DdlStatement> Converter::convert_ddl(const Node& node) {
 
 ast::CreateTableAs Converter::convert_create_table_as(const IntoClause& target, const Node& query) {
   reject_feature_if(target.onCommit != ONCOMMIT_NOOP, "ON COMMIT");
+  check_storage_parameters(target.options);
+  check_tablespace(target.tableSpaceName);
+  check_table_access_method(target.accessMethod);
   return {.name = convert_new_relation_name(*target.rel),
           .column_names = get_strings(target.colNames),
           .query = convert_query(query),
@@ -118,6 +136,8 @@ ast::CreateIndex Converter::convert_create_index(const IndexStmt& statement) {
   reject_feature_if(method != "btree" && method != "hash",
                     "index access method \"" + method + "\"");
   reject_feature_if(statement.nulls_not_distinct, "NULLS NOT DISTINCT");
+  check_storage_parameters(statement.options);
+  check_tablespace(statement.tableSpace);
   ast::CreateIndex index{.name = copy_string(statement.idxname),
                          .table = convert_relation_name(*statement.relation),
                          .if_not_exists = statement.if_not_exists,
@@ -135,7 +155,7 @@ ast::CreateIndex Converter::convert_create_index(const IndexStmt& statement) {
 
 ast::CreateView Converter::convert_create_view(const ViewStmt& statement) {
   reject_feature_if(statement.withCheckOption != NO_CHECK_OPTION, "WITH CHECK OPTION");
-  reject_feature_if(statement.options != nullptr, "a view option");
+  check_storage_parameters(statement.options);
   ast::CreateView view{.name = convert_new_relation_name(*statement.view),
                        .is_replace = statement.replace,
                        .column_names = get_strings(statement.aliases),
@@ -149,6 +169,7 @@ ast::CreateView Converter::convert_create_view(const ViewStmt& statement) {
                       "CREATE RECURSIVE VIEW");
     if (tokens[index].keyword == "as" && text_[tokens[index - 1].offset] != '.') {
       view.query_text = text_.substr(tokens[index + 1].offset);
+      view.query_location = static_cast<ast::Location>(tokens[index + 1].offset);
     }
   }
   return view;

@@ -107,6 +107,8 @@ ast::FrameBound::Kind get_frame_bound_kind(int options) {
   return Kind::kCurrentRow;
 }
 
+std::string_view get_window_name(const WindowDef* window) { return window->name; }
+
 }  // namespace
 
 ast::ExpressionPtr Converter::convert_expression(const void* node) {
@@ -339,6 +341,10 @@ ast::ExpressionPtr Converter::convert_function_call(const FuncCall& call) {
 // An entry of the WINDOW clause may refer only to earlier entries.
 ast::Window Converter::convert_named_window(const std::string& name, int raw_location,
                                             std::span<const WindowDef* const> named_windows) {
+  if (std::ranges::count(named_windows, name, get_window_name) > 1) {
+    throw_error_at(raw_location, sqlstate::kWindowingError,
+                   "window \"" + name + "\" is already defined");
+  }
   for (std::size_t index = 0; index < named_windows.size(); ++index) {
     if (named_windows[index]->name == name) {
       return convert_window(*named_windows[index], named_windows.first(index));
@@ -362,12 +368,23 @@ ast::Window Converter::convert_window(const WindowDef& window,
                      "cannot override PARTITION BY or ORDER BY clause of window \"" +
                          std::string(window.refname) + "\"");
     }
+    const WindowDef* copied =
+        *std::ranges::find(named_windows, std::string_view(window.refname), get_window_name);
+    if ((copied->frameOptions & FRAMEOPTION_NONDEFAULT) != 0) {
+      throw_error_at(window.location, sqlstate::kWindowingError,
+                     "cannot copy window \"" + std::string(window.refname) +
+                         "\" because it has a frame clause");
+    }
   }
   if (window.orderClause != nullptr) converted.order_by = convert_sort_items(window.orderClause);
 
   using Unit = ast::WindowFrame::Unit;
   const int options = window.frameOptions;
   reject_feature_if((options & FRAMEOPTION_EXCLUSION) != 0, "EXCLUDE in a window frame");
+  if ((options & FRAMEOPTION_GROUPS) != 0 && converted.order_by.empty()) {
+    throw_error_at(window.location, sqlstate::kWindowingError,
+                   "GROUPS mode requires an ORDER BY clause");
+  }
   converted.frame = {
       .unit = (options & FRAMEOPTION_ROWS) != 0     ? Unit::kRows
               : (options & FRAMEOPTION_GROUPS) != 0 ? Unit::kGroups
@@ -447,7 +464,8 @@ ast::SortItem Converter::make_sort_item(ast::ExpressionPtr expression, SortByDir
 
 std::string Converter::convert_collation(const List* names) {
   std::string name = get_builtin_name(names, "collation", sqlstate::kUndefinedObject);
-  reject_feature_if(name != "default" && name != "C" && name != "POSIX" && name != "ucs_basic",
+  reject_feature_if(name != "default" && name != "C" && name != "POSIX" && name != "ucs_basic" &&
+                        name != "pg_c_utf8",
                     "collation \"" + name + "\"");
   return name;
 }

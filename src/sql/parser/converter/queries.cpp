@@ -128,7 +128,11 @@ void Converter::convert_select(const SelectStmt& statement, ast::Query& query) {
   }
   reject_feature_if(statement.limitOption == kLimitOptionWithTies, "FETCH FIRST WITH TIES");
   convert_with_clause(statement.withClause, query);
-  named_windows_ = get_elements<WindowDef>(statement.windowClause);
+  const std::vector<const WindowDef*> windows = get_elements<WindowDef>(statement.windowClause);
+  // A definition must be valid even if no call uses it.
+  for (const WindowDef* window : windows)
+    convert_named_window(window->name, window->location, windows);
+  named_windows_ = windows;
 
   if (statement.op != SETOP_NONE) {
     using Kind = ast::SetOperation::Kind;

@@ -1,6 +1,7 @@
 // Converts CREATE TABLE and ALTER TABLE.
 
 #include "sql/parser/converter/converter.h"
+#include "sql/parser/converter/storage_options.h"
 
 namespace holdfast::sql::converter {
 namespace {
@@ -43,6 +44,9 @@ ast::CreateTable Converter::convert_create_table(const CreateStmt& statement) {
   reject_feature_if(statement.inhRelations != nullptr, "table inheritance");
   reject_feature_if(statement.ofTypename != nullptr, "a typed table");
   reject_feature_if(statement.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
+  check_storage_parameters(statement.options);
+  check_tablespace(statement.tablespacename);
+  check_table_access_method(statement.accessMethod);
   ast::CreateTable table{.name = convert_new_relation_name(*statement.relation),
                          .if_not_exists = statement.if_not_exists};
   for (const Node* element : get_elements(statement.tableElts)) {
@@ -121,6 +125,8 @@ ast::Constraint Converter::convert_constraint(const Constraint& constraint,
     case CONSTR_UNIQUE:
       reject_feature_if(constraint.nulls_not_distinct, "NULLS NOT DISTINCT");
       reject_feature_if(constraint.indexname != nullptr, "ADD CONSTRAINT USING INDEX");
+      check_storage_parameters(constraint.options);
+      check_tablespace(constraint.indexspace);
       converted.node =
           ast::KeyConstraint{constraint.contype == CONSTR_PRIMARY,
                              get_column_names(constraint.keys), get_strings(constraint.including)};
@@ -206,8 +212,11 @@ std::optional<ast::AlterTableAction> Converter::convert_alter_action(const Alter
       return ast::DropConstraint{name, command.missing_ok, is_cascade};
     case AT_ValidateConstraint:
       return ast::ValidateConstraint{name};
-    case AT_SetStatistics:
     case AT_SetOptions:
+    case AT_SetRelOptions:
+      check_storage_parameters(&cast_node<List>(command.def));
+      return std::nullopt;
+    case AT_SetStatistics:
     case AT_ResetOptions:
     case AT_SetStorage:
     case AT_SetCompression:
@@ -216,7 +225,6 @@ std::optional<ast::AlterTableAction> Converter::convert_alter_action(const Alter
     case AT_SetLogged:
     case AT_SetUnLogged:
     case AT_DropOids:
-    case AT_SetRelOptions:
     case AT_ResetRelOptions:
     case AT_ReplicaIdentity:
       return std::nullopt;
