@@ -143,14 +143,17 @@ void run_backup(const AdminOptions& options, BackupCommand command) {
   const BackupOrigin origin = select_origin(directory, client, command);
 
   const fs::path partial_path = command.output_path.string() + kPartialSuffix;
-  const FileDescriptor output(
-      open(partial_path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!output.is_valid()) throw_system_error("cannot create " + partial_path.string());
-  if (flock(output.get_value(), LOCK_EX | LOCK_NB) != 0) {
-    throw std::runtime_error("another backup is writing " + partial_path.string());
-  }
+  const auto lock_file = [&](const FileDescriptor& file) {
+    if (file.is_valid() && flock(file.get_value(), LOCK_EX | LOCK_NB) != 0) {
+      throw std::runtime_error("another backup is writing " + partial_path.string());
+    }
+  };
+  const FileDescriptor earlier_output(
+      open(partial_path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  lock_file(earlier_output);
+  const FileDescriptor output = create_private_file(partial_path);
+  lock_file(output);
   auto remove_partial_file = absl::MakeCleanup([&] { unlink(partial_path.c_str()); });
-  fs::resize_file(partial_path, 0);
   download_backup(client, command.pair_name, origin, output, partial_path);
   sync_path(partial_path);
   // The verification then reads the disk instead of the page cache.

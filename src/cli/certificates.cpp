@@ -62,8 +62,9 @@ void create_directory_with_files(const std::filesystem::path& directory,
 // own, which etcd does not trust.
 void create_authorities(const std::filesystem::path& directory) {
   std::map<std::string, std::string> contents_by_name;
-  for (const std::string name : {"cluster", "gateway"}) {
-    const KeyAndCertificate authority = create_authority(name + " authority", kAuthorityValidity);
+  for (const auto& [name, common_name] : std::map<std::string, std::string>{
+           {"cluster", "cluster authority"}, {"gateway", kGatewayAuthorityName}}) {
+    const KeyAndCertificate authority = create_authority(common_name, kAuthorityValidity);
     contents_by_name[name + ".key"] = authority.key;
     contents_by_name[name + ".crt"] = authority.certificate;
   }

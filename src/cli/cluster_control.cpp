@@ -283,6 +283,7 @@ ClusterLayout start_cluster(const std::filesystem::path& directory,
   } else if (flags.buffer_pool_size) {
     layout.store_options();
   }
+  layout.write_service_file();
 
   std::vector<ClusterProcess> started_processes;
   auto stop_on_failure = absl::MakeCleanup([&] { stop_processes(started_processes); });

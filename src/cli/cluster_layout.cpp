@@ -26,6 +26,7 @@ namespace {
 constexpr const char* kOptionsFileName = "cluster.json";
 constexpr const char* kClusterSecretPath = "secrets/cluster_secret";
 constexpr const char* kPasswordPath = "secrets/password";
+constexpr const char* kServiceFilePath = "secrets/pg_service.conf";
 constexpr const char* kCertificatesPath = "secrets/tls";
 constexpr const char* kCertificateName = "local";
 constexpr const char* kUser = "holdfast";
@@ -137,6 +138,23 @@ void ClusterLayout::store_options() const {
   nlohmann::json document = options_;
   document["format_version"] = kFormatVersion;
   write_private_file(directory_ / kOptionsFileName, document.dump(2) + '\n');
+}
+
+void ClusterLayout::write_service_file() const {
+  std::string parameters =
+      fmt::format("host=127.0.0.1\nport={}\nuser={}\npassword={}\n", options_.port, kUser,
+                  read_secret_file(directory_ / kPasswordPath, 1));
+  if (options_.has_tls) {
+    parameters += fmt::format("sslmode=verify-full\nsslrootcert={}\n",
+                              (directory_ / kCertificatesPath / kGatewayAuthorityPath).string());
+  }
+  std::string content;
+  for (const PairLayout& pair : pairs_)
+    content += fmt::format("[{0}]\ndbname={0}\n{1}", pair.name, parameters);
+  // A start must also succeed on a full disk.
+  const std::filesystem::path path = directory_ / kServiceFilePath;
+  if (!std::filesystem::exists(path) || read_text_file(path) != content)
+    write_private_file(path, content);
 }
 
 std::vector<const ProcessLayout*> ClusterLayout::list_processes() const {

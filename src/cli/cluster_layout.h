@@ -59,6 +59,8 @@ class ClusterLayout {
   // Generates the secrets and configuration files, and then stores the options.
   void create_files() const;
   void store_options() const;
+  // Writes a libpq service for each pair, so that no command line needs the password.
+  void write_service_file() const;
 
   [[nodiscard]] const ProcessLayout& get_etcd() const { return etcd_; }
   // The pairs and the pool that the cluster is created with. Nodes may move between them later.

@@ -34,11 +34,18 @@ void write_bytes(const FileDescriptor& descriptor, const std::filesystem::path& 
   }
 }
 
+FileDescriptor create_private_file(const std::filesystem::path& path) {
+  if (unlink(path.c_str()) != 0 && errno != ENOENT)
+    throw_system_error("cannot create " + path.string());
+  FileDescriptor descriptor(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!descriptor.is_valid()) throw_system_error("cannot create " + path.string());
+  return descriptor;
+}
+
 void write_private_file(const std::filesystem::path& path, std::string_view content) {
   const std::string temporary_path = path.string() + ".new";
-  const FileDescriptor descriptor(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!descriptor.is_valid()) throw_system_error("cannot create " + temporary_path);
+  const FileDescriptor descriptor = create_private_file(temporary_path);
   write_bytes(descriptor, temporary_path, content);
   sync_path(temporary_path);
   std::filesystem::rename(temporary_path, path);

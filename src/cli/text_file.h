@@ -18,4 +18,8 @@ void write_bytes(const FileDescriptor& descriptor, const std::filesystem::path& 
 // Atomically and durably replaces `path` with a file of mode 0600.
 void write_private_file(const std::filesystem::path& path, std::string_view content);
 
+// Opens a new file of mode 0600 for writing. An existing one is removed first, because it may have
+// another mode or owner, or be open in another user's process.
+FileDescriptor create_private_file(const std::filesystem::path& path);
+
 }  // namespace holdfast::cli

@@ -18,22 +18,40 @@ constexpr std::array<std::string_view, 4> kRoleNames = {"node", "gateway", "etcd
 // In ALPN's format, preceded by its length.
 constexpr std::string_view kPostgresProtocol = "\x0apostgresql";
 
-std::optional<CertificateRole> get_certificate_role(const X509* certificate) {
+// Returns an empty view unless the subject has exactly one such field.
+std::string_view get_subject_field(const X509* certificate, int field_id) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, -1);
-  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_organizationalUnitName, index) >= 0) {
-    return std::nullopt;
+  const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, field_id, index) >= 0) return {};
+  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+          static_cast<std::size_t>(ASN1_STRING_length(value))};
+}
+
+std::optional<CertificateRole> get_certificate_role(const X509* certificate) {
+  return find_role(get_subject_field(certificate, NID_organizationalUnitName));
+}
+
+bool has_gateway_authority(const X509_STORE_CTX* store) {
+  const auto* chain = X509_STORE_CTX_get0_chain(store);
+  for (int index = 1; index < sk_X509_num(chain); ++index) {
+    const X509* authority = sk_X509_value(chain, index);
+    if (get_subject_field(authority, NID_commonName) == kGatewayAuthorityName ||
+        get_certificate_role(authority) == CertificateRole::kGateway) {
+      return true;
+    }
   }
-  const ASN1_STRING* unit = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  return find_role({reinterpret_cast<const char*>(ASN1_STRING_get0_data(unit)),
-                    static_cast<std::size_t>(ASN1_STRING_length(unit))});
+  return false;
 }
 
 template <CertificateRole... kAllowedRoles>
 int verify_role(int is_chain_valid, X509_STORE_CTX* store) {
   if (is_chain_valid != 1 || X509_STORE_CTX_get_error_depth(store) > 0) return is_chain_valid;
   const auto role = get_certificate_role(X509_STORE_CTX_get_current_cert(store));
-  if (((role == kAllowedRoles) || ...)) return 1;
+  if (((role == kAllowedRoles) || ...) &&
+      (role == CertificateRole::kGateway || !has_gateway_authority(store))) {
+    return 1;
+  }
   X509_STORE_CTX_set_error(store, X509_V_ERR_APPLICATION_VERIFICATION);
   return 0;
 }
@@ -144,7 +162,7 @@ std::optional<std::string> describe_verification_failure(const SSL& connection) 
   if (result == X509_V_OK) return std::nullopt;
   return fmt::format("the peer's certificate was rejected: {}",
                      result == X509_V_ERR_APPLICATION_VERIFICATION
-                         ? "its role (OU) is not allowed on this connection"
+                         ? "its role (OU) is not allowed on this connection or for its authority"
                          : X509_verify_cert_error_string(result));
 }
 

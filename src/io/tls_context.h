@@ -18,6 +18,9 @@ inline constexpr const char* kCertificateFileName = "tls.crt";
 inline constexpr const char* kKeyFileName = "tls.key";
 inline constexpr const char* kAuthoritiesFileName = "ca.crt";
 
+// An authority with this common name, or with the gateway role, can certify only gateways.
+inline constexpr const char* kGatewayAuthorityName = "gateway authority";
+
 // The organizational unit (OU) of a certificate's subject.
 enum class CertificateRole : std::uint8_t { kNode, kGateway, kEtcd, kAdministrator };
 

@@ -8,6 +8,7 @@ import sys
 import pytest
 from holdfast_tools.cluster import REPOSITORY_ROOT
 from postgres_tools import run_psql
+from psycopg.conninfo import conninfo_to_dict
 
 DOCUMENT = (REPOSITORY_ROOT / "docs/clients.md").read_text()
 EXAMPLES = re.findall(r"^### (.*?)\n.*?^```(\w+)\n(.*?)^```", DOCUMENT, re.MULTILINE | re.DOTALL)
@@ -15,8 +16,15 @@ EXAMPLES = re.findall(r"^### (.*?)\n.*?^```(\w+)\n(.*?)^```", DOCUMENT, re.MULTI
 
 @pytest.mark.parametrize("title, language, code", EXAMPLES, ids=[title for title, *_ in EXAMPLES])
 def test_example_books_a_seat(uri, java_class_path, request, tmp_path, title, language, code):
-    environment = os.environ | {"DATABASE_URL": uri}
-    [table_setup] = re.findall(r"^export DATABASE_URL=.*?\n(.*?)^```", DOCUMENT, re.M | re.DOTALL)
+    service_path = tmp_path / "pg_service.conf"
+    parameters = conninfo_to_dict(uri).items()
+    service_path.write_text("[pair1]\n" + "".join(f"{key}={value}\n" for key, value in parameters))
+    environment = os.environ | {
+        "DATABASE_URL": uri,
+        "PGSERVICEFILE": str(service_path),
+        "PGSERVICE": "pair1",
+    }
+    [table_setup] = re.findall(r"^export PGSERVICEFILE=.*?\n(.*?)^```", DOCUMENT, re.M | re.DOTALL)
     subprocess.run(["bash", "-ec", table_setup], env=environment, check=True)
 
     interpreter, file_name = {

@@ -2,12 +2,14 @@
 
 import base64
 import json
+import re
 import secrets
+import subprocess
 from pathlib import Path
 
 import psycopg
 import pytest
-from holdfast_tools.cluster import run_holdfast
+from holdfast_tools.cluster import REPOSITORY_ROOT, run_holdfast
 from node_tools import kill_and_restart
 from postgres_tools import query_column
 from session_client import ReplyStatus, SessionClient
@@ -118,3 +120,37 @@ def test_role_cannot_obtain_the_session_of_another_role(cluster):
         similar_token = token[:-1] + bytes([token[-1] ^ 1])
         reply = app_client.run_query(similar_token, 1, "SELECT 1")
         assert reply.status == ReplyStatus.SESSION_ENDED
+
+
+def test_salt_of_an_unknown_user_is_independent_of_passwords(cluster):
+    def fetch_salts():
+        client = connect_session_client(cluster)
+        return [client.fetch_salt(name) for name in ["absent1", "absent2"]]
+
+    salts = fetch_salts()
+    assert salts[0] != salts[1]
+    cluster.stop_processes()
+    (cluster.directory / "secrets/password").write_text("another password\n")
+    cluster.start_processes()
+    assert fetch_salts() == salts
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+def test_psql_command_of_the_readme_needs_no_password_argument(create_cluster, has_tls):
+    cluster = create_cluster(has_tls=has_tls)
+    [command] = re.findall(r"^PGSERVICEFILE=.*", (REPOSITORY_ROOT / "README.md").read_text(), re.M)
+    command = command.replace("~/holdfast-data", str(cluster.directory))
+    output = subprocess.check_output(["bash", "-c", command], input=b"SELECT current_database()")
+    assert b"pair1" in output
+    assert (cluster.directory / "secrets/pg_service.conf").stat().st_mode & 0o777 == 0o600
+
+
+def test_backup_does_not_reuse_an_old_partial_file(cluster, tmp_path):
+    path, partial_path = tmp_path / "backup", tmp_path / "backup.partial"
+    partial_path.touch()
+    partial_path.chmod(0o666)
+    with partial_path.open("rb") as earlier_reader:
+        result = run_holdfast("backup", "--data-dir", cluster.directory, "--output", path)
+        assert result.returncode == 0, result.stderr
+        assert earlier_reader.read() == b""
+    assert path.stat().st_mode & 0o777 == 0o600

@@ -152,11 +152,15 @@ class SessionClient:
         assert read_uint(answer) == call_id
         return answer
 
+    def fetch_salt(self, user_name):
+        """Return the salt and the iteration count of `user_name`."""
+        answer = self.call_node(SALT_REQUEST, [encode_bytes(user_name.encode())], SALT_REPLY)
+        return read_bytes(answer), read_uint(answer)
+
     def open_session(self):
         """Return the token of a new session."""
         user = encode_bytes(self.login["user"].encode())
-        answer = self.call_node(SALT_REQUEST, [user], SALT_REPLY)
-        salt, iteration_count = read_bytes(answer), read_uint(answer)
+        salt, iteration_count = self.fetch_salt(self.login["user"])
         password = self.login["password"].encode()
         salted_password = hashlib.pbkdf2_hmac("sha256", password, salt, iteration_count)
         client_key = compute_hmac(salted_password, b"Client Key")

@@ -128,6 +128,23 @@ TEST_F(TlsTest, ExchangesMessagesOnlyBetweenAllowedRoles) {
   }
 }
 
+TEST_F(TlsTest, GatewayAuthorityCertifiesOnlyGateways) {
+  const cli::KeyAndCertificate authority{
+      cli::read_text_file(directory / "authorities/gateway.key"),
+      cli::read_text_file(directory / "authorities/gateway.crt")};
+  for (const CertificateRole role : {kGateway, kAdministrator, kNode}) {
+    SCOPED_TRACE(get_role_name(role));
+    const auto issued =
+        cli::issue_certificate(authority, {role, "a", {"127.0.0.1"}}, std::chrono::days(1));
+    cli::write_private_file(directory / "gateway-a/tls.crt", issued.certificate);
+    cli::write_private_file(directory / "gateway-a/tls.key", issued.key);
+    open_connection("gateway-a", "node-a", /*is_client_address=*/true);
+    EXPECT_EQ(server.messages.size(), role == kGateway ? 1 : 0);
+    open_connection("node-a", "gateway-a");
+    EXPECT_EQ(client.messages.size(), 0);
+  }
+}
+
 TEST_F(TlsTest, ReportsARefusalAndAClosure) {
   open_connection("node-a");
   server.connection->send_message("last");
