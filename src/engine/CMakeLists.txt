@@ -1,1 +1,1 @@
-holdfast_add_library(engine holdfast_session)
+holdfast_add_library(engine holdfast_request)

@@ -1,6 +1,6 @@
 #include "engine/cancellation.h"
 
-#include "engine/request_runner.h"
+#include "request/request_runner.h"
 
 namespace holdfast {
 namespace {

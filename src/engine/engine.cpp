@@ -2,9 +2,9 @@
 
 #include "common/check.h"
 #include "common/digest.h"
-#include "engine/commit_coordinator.h"
 #include "engine/session_mirror.h"
 #include "engine/session_server.h"
+#include "request/commit_coordinator.h"
 
 namespace holdfast {
 namespace {
@@ -114,9 +114,10 @@ class Engine final : public ReplicatedState {
     transactions_.set_record_writer(host.get_record_writer());
     transactions_.wait_for_stream_capacity = [&host] { host.wait_for_stream_capacity(); };
     mirror_.set_record_writer(host.get_record_writer());
+    if (kind == EpochKind::kTakeoverAfterSilence) count_stall();
     transactions_.versions.start_epoch({published_lsn, is_recovery});
     commits_.set_commits_enabled(false);
-    if (kind == EpochKind::kTakeoverAfterSilence) count_stall();
+
     if (!server_) server_.emplace(host, options_, environment_, sessions_, mirror_, commits_);
   }
 
@@ -158,7 +159,10 @@ class Engine final : public ReplicatedState {
  private:
   // A step that waits for a lock or for its commit cannot be why its primary is silent.
   bool is_running_step(const Session& session) const {
-    return session.is_request_in_progress() && session.progress->phase != Phase::kAwaitCommit &&
+    const bool is_committed =
+        session.progress->phase == Phase::kCommit && session.portals.get_slots().empty() &&
+        transactions_.versions.get_table().find_transaction(session.id) == nullptr;
+    return session.is_request_in_progress() && !is_committed && !commits_.is_prepared(session.id) &&
            transactions_.locks.get_state().find_waiter(session.id) == nullptr;
   }
 

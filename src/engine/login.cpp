@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "engine/commit_outcomes.h"
+#include "request/commit_outcomes.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/types/utf8.h"
 

@@ -10,6 +10,7 @@
 #include "common/process_notice.h"
 #include "protocol/session_messages.h"
 #include "session/request_statistics.h"
+#include "session/stall_limit.h"
 #include "storage/page_store.h"
 #include "stream/frame.h"
 #include "stream/record_writer.h"
@@ -22,9 +23,6 @@ enum class EpochKind : std::uint8_t {
   kTakeoverAfterSilence,
   kRecovery,  // The volatile state was lost: sessions end and open transactions roll back.
 };
-
-// A step of a request that is interrupted more often than this fails instead of running again.
-inline constexpr unsigned kMaxStallCount = 3;
 
 // What the primary's engine needs from replication.
 class PrimaryHost {

@@ -7,8 +7,8 @@
 #include "common/overloaded.h"
 #include "engine/cancellation.h"
 #include "engine/login.h"
-#include "engine/request_runner.h"
-#include "session/row_regeneration.h"
+#include "request/request_runner.h"
+#include "request/row_regeneration.h"
 #include "session/sent_signals.h"
 
 namespace holdfast {
@@ -260,6 +260,7 @@ void SessionServer::start_session_task(Session& session) {
 
 void SessionServer::run_requests(Session& session) {
   prefetcher_.start_session(session);
+  session.restore_primary_state();
   if (session.is_regenerating_reply && !regenerate_reply(session)) {
     queue_closing(session);
     return;
@@ -267,7 +268,7 @@ void SessionServer::run_requests(Session& session) {
   while (session.is_request_in_progress() || session.queued_request) {
     RequestRunner runner(environment_, commits_, session);
     if (session.is_request_in_progress()) {
-      runner.inherit_request();
+      runner.undo_step();
     } else {
       host_.wait_for_stream_capacity();
       Request request = *std::exchange(session.queued_request, std::nullopt);

@@ -6,12 +6,12 @@
 #include <deque>
 #include <optional>
 
-#include "engine/commit_coordinator.h"
-#include "engine/commit_outcomes.h"
 #include "engine/engine.h"
 #include "engine/session_mirror.h"
 #include "engine/session_prefetcher.h"
 #include "engine/session_table.h"
+#include "request/commit_coordinator.h"
+#include "request/commit_outcomes.h"
 #include "sql/catalog/definitions.h"
 
 namespace holdfast {

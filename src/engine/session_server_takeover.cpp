@@ -36,7 +36,7 @@ void SessionServer::resume_sessions() {
 
 // The session may already have run requests on this primary.
 void SessionServer::restore_primary_state(Session& session) {
-  if (!session.snapshot_pin) session.update_snapshot_pin(environment_.transactions.versions);
+  session.restore_primary_state();
   if (!connected_client_ids_.contains(session.attachment->client_id)) {
     set_client_connected(session.attachment->client_id, false);
   }

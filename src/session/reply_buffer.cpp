@@ -40,7 +40,7 @@ void ReplyBuffer::omit_rows(std::size_t offset, std::size_t size, std::string re
 bool ReplyBuffer::restore_rows(std::string_view rows) {
   if (rows.size() != omitted_rows_->size || hash_rows(rows) != omitted_rows_->hash) return false;
   bytes_.insert(omitted_rows_->offset, rows);
-  accepted_size_ = sent_size_ = bytes_.size();
+  sent_size_ = bytes_.size();
   lacks_rows_ = false;
   return true;
 }
@@ -88,7 +88,7 @@ void ReplyBuffer::apply_changes(Decoder& decoder, const RowDescriptionTable& des
     lacks_rows_ = true;
     bytes_ += decoder.read_value<std::string_view>();
   }
-  accepted_size_ = sent_size_ = bytes_.size();
+  sent_size_ = bytes_.size();
   is_changed_ = false;
 }
 

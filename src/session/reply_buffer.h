@@ -20,31 +20,39 @@ class ReplyBuffer {
     constexpr std::size_t kMaxRetainedCapacity = 8192;
     if (bytes_.capacity() > kMaxRetainedCapacity) std::string().swap(bytes_);
     bytes_.clear();
-    unaccepted_notices_.clear();
     omitted_rows_.reset();
     lacks_rows_ = false;
     header_ = {sequence_number, std::nullopt};
-    accepted_size_ = 0;
     sent_size_ = 0;
     is_changed_ = true;
   }
 
-  // The running step appends here. Its output counts only after accept_output().
-  [[nodiscard]] std::string& get_output() { return bytes_; }
+  // The output of the running step. It is no part of the mirrored state until accept_output().
+  [[nodiscard]] std::string& get_output() { return output_; }
+  [[nodiscard]] std::size_t get_size_with_output() const { return bytes_.size() + output_.size(); }
   void accept_output() {
-    is_changed_ |= accepted_size_ != bytes_.size();
-    accepted_size_ = bytes_.size();
-    unaccepted_notices_.clear();
+    is_changed_ |= !output_.empty();
+    bytes_ += output_;
+    discard_output();
+  }
+  void discard_output() {
+    output_.clear();
+    keep_output_on_error();
   }
   void append_notice(std::string_view message) {
-    bytes_ += message;
-    unaccepted_notices_ += message;
+    output_ += message;
+    notices_ += message;
   }
-  [[nodiscard]] bool has_unaccepted_notices() const { return !unaccepted_notices_.empty(); }
+  [[nodiscard]] bool has_unaccepted_notices() const { return !notices_.empty(); }
+  // Exempts the output so far from discard_rows().
+  void keep_output_on_error() {
+    kept_size_ = output_.size();
+    notices_.clear();
+  }
   // Keeps the notices, because they may explain the error that follows.
-  void discard_unaccepted_output() {
-    bytes_.resize(accepted_size_);
-    bytes_ += std::exchange(unaccepted_notices_, {});
+  void discard_rows() {
+    output_.resize(kept_size_);
+    output_ += std::exchange(notices_, {});
   }
   void finish_reply(ReplyStatus status) {
     accept_output();
@@ -65,13 +73,11 @@ class ReplyBuffer {
   [[nodiscard]] SequenceNumber get_sequence_number() const { return header_.sequence_number; }
   // Absent while the request is in progress.
   [[nodiscard]] std::optional<ReplyStatus> get_status() const { return header_.status; }
-  [[nodiscard]] std::string_view get_accepted_bytes() const {
-    return std::string_view(bytes_).substr(0, accepted_size_);
-  }
+  [[nodiscard]] std::string_view get_accepted_bytes() const { return bytes_; }
 
   [[nodiscard]] bool is_changed() const { return is_changed_; }
   void append_changes(std::string& output, RowDescriptionTable& descriptions) {
-    append_from(output, std::exchange(sent_size_, accepted_size_), &descriptions);
+    append_from(output, std::exchange(sent_size_, bytes_.size()), &descriptions);
     is_changed_ = false;
   }
   void append_image(std::string& output) const { append_from(output, 0, nullptr); }
@@ -95,8 +101,9 @@ class ReplyBuffer {
 
   Header header_;
   std::string bytes_;
-  std::string unaccepted_notices_;
-  std::size_t accepted_size_ = 0;
+  std::string output_;
+  std::size_t kept_size_ = 0;
+  std::string notices_;  // Those in `output_` after `kept_size_`.
   std::size_t sent_size_ = 0;
   std::unique_ptr<OmittedRows> omitted_rows_;
   bool lacks_rows_ = false;

@@ -4,18 +4,44 @@
 
 namespace holdfast {
 
-void Session::update_snapshot_pin(VersionStore& versions) {
-  std::optional<Lsn> oldest_lsn = transaction->snapshot_lsn;
-  for (const auto& [name, position] : portal_positions.get_slots()) {
-    const std::optional<ReadView>& view = position.value.view;
-    // A locking cursor reads the latest versions, so it keeps no old ones alive.
-    if (!view || view->mode == sql::ConcurrencyMode::kTwoPhaseLocking) continue;
-    oldest_lsn = std::min(oldest_lsn.value_or(view->snapshot_lsn), view->snapshot_lsn);
+namespace {
+
+std::optional<Snapshot> pin_view(VersionStore& versions, const PortalPosition* position) {
+  // A locking cursor reads the latest versions, so it keeps no old ones alive.
+  if (position == nullptr || !position->view ||
+      position->view->mode == sql::ConcurrencyMode::kTwoPhaseLocking) {
+    return std::nullopt;
   }
-  if (!oldest_lsn) {
-    snapshot_pin.reset();
-  } else if (!snapshot_pin || snapshot_pin->get_lsn() != *oldest_lsn) {
-    snapshot_pin = versions.restore_snapshot(*oldest_lsn);
+  return versions.restore_snapshot(position->view->snapshot_lsn);
+}
+
+}  // namespace
+
+void Session::restore_primary_state() {
+  if (std::exchange(is_primary_state_restored, true)) return;
+  if (transaction->block_state == BlockState::kIdle) return;
+  if (transaction->snapshot_lsn)
+    snapshot_pin = versions.restore_snapshot(*transaction->snapshot_lsn);
+  for (const auto& [name, portal] : portals.get_slots()) {
+    if (!portal.value.is_held ||
+        portal.value.savepoint_serial > transaction->first_savepoint_serial) {
+      transaction_portals[name] = pin_view(versions, portal_positions.find(name));
+    }
+  }
+}
+
+void Session::store_portal(const std::string& name, Portal portal) {
+  // A new serial shows that this held cursor is not from an earlier transaction.
+  if (portal.is_held) ++counters.edit().savepoint_count;
+  portal.savepoint_serial = counters->savepoint_count;
+  portals.edit(name) = std::move(portal);
+  transaction_portals.try_emplace(name);
+}
+
+void Session::set_portal_position(const std::string& name, const PortalPosition& position) {
+  portal_positions.edit(name) = position;
+  if (const auto entry = transaction_portals.find(name); entry != transaction_portals.end()) {
+    entry->second = pin_view(versions, &position);
   }
 }
 
@@ -30,13 +56,38 @@ void Session::close_portal(std::string_view name) {
     portal_positions.erase(name);
   }
   portals.erase(name);
+  if (const auto entry = transaction_portals.find(name); entry != transaction_portals.end()) {
+    transaction_portals.erase(entry);
+  }
 }
 
-void Session::close_portals_if(const std::function<bool(const Portal&)>& should_close) {
-  for (auto slot = portals.get_slots().begin(); slot != portals.get_slots().end();) {
-    const auto& [name, portal] = *slot++;
-    if (should_close(portal.value)) close_portal(name);
+void Session::close_transaction_portals_if(const std::function<bool(const Portal&)>& should_close) {
+  for (auto entry = transaction_portals.begin(); entry != transaction_portals.end();) {
+    const std::string& name = (entry++)->first;
+    if (should_close(*portals.find(name))) close_portal(name);
   }
+}
+
+const std::string* Session::find_unmaterialized_cursor(std::string_view first_name) const {
+  for (auto entry = transaction_portals.lower_bound(first_name); entry != transaction_portals.end();
+       ++entry) {
+    const std::string& name = entry->first;
+    if (portals.find(name)->is_held && portal_positions.find(name)->view) return &name;
+  }
+  return nullptr;
+}
+
+void Session::forget_transaction() {
+  savepoints.erase_from(0);
+  transaction.reset();
+  snapshot_pin.reset();
+  transaction_portals.clear();
+}
+
+std::string_view Session::get_query_text() const {
+  if (!query_text->empty()) return *query_text;
+  std::string_view input = std::string_view(*request).substr(progress->query->message_offset);
+  return postgres::decode_query(postgres::take_frontend_message(input).body);
 }
 
 void Session::settle_advisory_locks(LockTable& locks) {
@@ -52,7 +103,9 @@ void Session::drop_primary_state() {
   idle_timer.reset();
   snapshot_pin.reset();
   interrupts.clear_error();
-  script.clear();
+  transaction_portals.clear();
+  is_primary_state_restored = false;
+  latest_statement.reset();
   has_unsettled_advisory_locks = false;
   queued_request.reset();
   early_cancel.reset();

@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/list_hook.hpp>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -32,6 +33,8 @@ struct SessionEnvironment {
   // See SessionTable::find_next().
   std::function<const Session*(SessionId)> find_next_session;
   RequestStatistics statistics;
+  // For the output of steps. Unlike a buffer of the session, these are in the CPU cache.
+  std::vector<std::string> spare_buffers;
 };
 
 // A cancel whose target may be in transit; see engine/cancellation.h. Times are on this node's
@@ -48,15 +51,23 @@ struct EarlyCancel {
 struct Session : SessionState {
   Session(TransactionManager& transactions, SessionId session_id)
       : id(session_id),
+        versions(transactions.versions),
         interrupts(transactions.scheduler),
         memory_charge(transactions.memory_budget) {}
 
-  // Pins the oldest snapshot that the transaction or a portal uses. Called after each step that
-  // changes one, while the step's own snapshot still exists, and when a follower becomes primary.
-  void update_snapshot_pin(VersionStore& versions);
+  // Derives the snapshot pins and `transaction_portals` from the mirrored state, once on a primary.
+  void restore_primary_state();
+  // Replaces the statement of a portal that has not started.
+  void store_portal(const std::string& name, Portal portal);
+  // Precondition: the snapshot of the position, if any, has been pinned until this step.
+  void set_portal_position(const std::string& name, const PortalPosition& position);
   // Has no effect if there is no such portal.
   void close_portal(std::string_view name);
-  void close_portals_if(const std::function<bool(const Portal&)>& should_close);
+  void close_transaction_portals_if(const std::function<bool(const Portal&)>& should_close);
+  // Returns the first WITH HOLD cursor from `first_name` on that still reads tables, or null.
+  [[nodiscard]] const std::string* find_unmaterialized_cursor(std::string_view first_name) const;
+  // Resets the state of the transaction, whose remaining portals become those of the session.
+  void forget_transaction();
   // Releases the advisory locks whose count is zero, including any that an unfinished step
   // took on an earlier primary.
   void settle_advisory_locks(LockTable& locks);
@@ -68,13 +79,24 @@ struct Session : SessionState {
   void discard_unfinished_chunks() { row_chunks.erase_from(counters->row_chunk_count); }
 
   [[nodiscard]] bool is_request_in_progress() const { return !reply.get_status(); }
+  // Returns whether a simple Query with several statements is running.
+  [[nodiscard]] bool is_in_script() const {
+    return progress->query && progress->query->statement_count > 1;
+  }
+  // Precondition: a simple Query is running.
+  [[nodiscard]] std::string_view get_query_text() const;
   [[nodiscard]] const ParsedSettings& get_settings() const { return settings->get_parsed_values(); }
 
   const SessionId id;
-  std::optional<Snapshot> snapshot_pin;
+  VersionStore& versions;
+  std::optional<Snapshot> snapshot_pin;  // Of the transaction.
+  // The portals that the transaction has opened, each with the pin of its snapshot.
+  std::map<std::string, std::optional<Snapshot>, std::less<>> transaction_portals;
+  bool is_primary_state_restored = false;
+  StatementPointer latest_statement;  // For pg_stat_activity.
   Interrupts interrupts;
-  MemoryCharge memory_charge;          // For the state as it was last mirrored.
-  std::vector<sql::Statement> script;  // The parsed `query_text`, or empty.
+  MemoryCharge memory_charge;  // For the state as it was last mirrored.
+
   // On this node's clock: the start of the request in progress, or else the end of the last one.
   TimePoint request_start_time;
   bool is_marked_changed = false;

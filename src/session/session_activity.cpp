@@ -23,20 +23,12 @@ ActivityState get_state(const Session& session) {
 ActivityWait get_wait(const Session& session) {
   if (session.reply.get_status() == ReplyStatus::kPartial) return ActivityWait::kClientWrite;
   if (!session.is_request_in_progress()) return ActivityWait::kClientRead;
-  return session.progress->phase == Phase::kAwaitCommit ? ActivityWait::kCommit
-                                                        : ActivityWait::kNone;
+  return session.progress->phase == Phase::kCommit ? ActivityWait::kCommit : ActivityWait::kNone;
 }
 
 std::string_view get_statement_text(const Session& session) {
-  if (!session.query_text->empty()) return *session.query_text;
-  if (*session.copy_in) return (*session.copy_in)->source->text;
-  const RequestProgress& progress = *session.progress;
-  if (progress.phase == Phase::kPrepareCommit || progress.phase == Phase::kAwaitCommit) {
-    return "COMMIT";
-  }
-  const Portal* portal = session.portals.find(progress.execution.portal_name);
-  if (progress.phase != Phase::kRunPortal || portal == nullptr) return {};
-  return portal->source->text;
+  if (session.progress->query) return session.get_query_text();
+  return session.latest_statement ? std::string_view(session.latest_statement->text) : "";
 }
 
 }  // namespace

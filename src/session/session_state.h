@@ -141,20 +141,31 @@ struct SequenceValues {
 
 // The step that runs next.
 enum class Phase : std::uint8_t {
-  kNextMessage,
-  kNextStatement,  // Of a simple Query.
-  kRunPortal,
-  kPrepareCommit,
-  kAwaitCommit,
-  kReadyForQuery,
+  kNextCommand,  // Or the next statement of a simple Query, or the next data of a COPY.
+  kContinuePortal,
+  kCommit,
+};
+
+// What precedes the rows of a statement.
+enum class DescriptionKind : std::uint8_t {
+  kNone,
+  kColumns,          // As in a simple Query.
+  kColumnsOrNoData,  // The answer to a Describe.
 };
 
 // An Execute message or a statement of a simple Query, which may span several replies.
 struct Execution {
   std::string portal_name;
   std::uint64_t max_row_count = 0;  // 0: no limit.
+  DescriptionKind description = DescriptionKind::kNone;
   std::uint64_t delivered_row_count = 0;
   bool has_started = false;
+};
+
+struct QueryProgress {
+  std::uint64_t message_offset = 0;   // Of the Query in the request.
+  std::uint64_t statement_index = 0;  // Of the first unfinished statement.
+  std::uint64_t statement_count = 0;
 };
 
 struct CommitState {
@@ -164,11 +175,10 @@ struct CommitState {
 };
 
 struct RequestProgress {
-  Phase phase = Phase::kNextMessage;
-  std::uint64_t message_offset = 0;              // Of the next message in the request.
-  std::optional<std::uint64_t> statement_index;  // Of the next statement, during a simple Query.
-  std::uint64_t statement_count = 0;             // Of that Query.
-  Execution execution;
+  Phase phase = Phase::kNextCommand;
+  std::uint64_t message_offset = 0;  // Of the first unfinished command in the request.
+  std::optional<QueryProgress> query;
+  Execution execution;  // In kContinuePortal.
   CommitState commit;
   bool is_skipping_to_sync = false;
   bool is_cancel_requested = false;
@@ -222,7 +232,7 @@ struct SessionState {
   MirroredMap<std::pair<std::string, LockMode>, std::uint64_t> advisory_lock_counts;
 
   Mirrored<std::string> request;     // The payload of the request in progress.
-  Mirrored<std::string> query_text;  // Of the simple Query in progress.
+  Mirrored<std::string> query_text;  // Of a simple Query whose COPY spans requests.
   Mirrored<RequestProgress> progress;
   Mirrored<std::optional<CopyInState>> copy_in;
   ReplyBuffer reply;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+
 #include <vector>
 
 #include "common/encoding.h"
@@ -18,8 +19,8 @@ struct StatementSource {
   std::string text;       // Holds no statement or one.
   bool is_inner = false;  // The statement is the query of the DECLARE or PREPARE in `text`.
   std::vector<sql::TypeId> parameter_types;
-  // The result types that the client was told; a plan must not change them.
-  std::optional<std::vector<sql::TypeId>> column_types;
+  // The result that the client was told of; a plan must not change it.
+  std::optional<std::vector<sql::ResultColumn>> promised_columns;
   // Never replaced once set, because a suspended task of any session may refer to it.
   Transient<std::optional<sql::Statement>> statement;
 };

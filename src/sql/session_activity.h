@@ -28,7 +28,8 @@ struct SessionActivity {
   std::optional<WallTime> transaction_start_time;
   // The arrival of the request in progress, or else the end of the last one.
   WallTime state_change_time;
-  std::string_view statement_text;  // Empty between statements. It may contain a password.
+  // The running statement, or else the latest one on this primary. It may contain a password.
+  std::string_view statement_text;
 };
 
 }  // namespace holdfast::sql

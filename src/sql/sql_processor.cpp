@@ -63,20 +63,23 @@ std::optional<ResumePosition> decode_position(std::string_view bytes) {
   return decode_value<ResumePosition>(bytes);
 }
 
+bool has_nested_write(const StatementPlan& plan) {
+  return plan.command == CommandKind::kSelect &&
+         std::ranges::any_of(plan.ctes, &CtePlan::is_data_modifying);
+}
+
 // Checks the privileges of `plan` and takes its table locks. Returns false if it must be replaced
 // because the catalog changed.
 bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is_resumed,
                  ExecutionContext& context) {
   if (syntax.has_write_or_lock && context.is_read_only) {
     const StatementPlan& statement_plan = plan.get_plan();
-    const bool has_nested_write =
-        statement_plan.command == CommandKind::kSelect &&
-        std::ranges::any_of(statement_plan.ctes, &CtePlan::is_data_modifying);
-    throw_sql_error(
-        sqlstate::kReadOnlySqlTransaction,
-        fmt::format(
-            "cannot execute {} in a read-only transaction",
-            has_nested_write ? "SELECT" : get_command_names(statement_plan.command).write_name));
+
+    throw_sql_error(sqlstate::kReadOnlySqlTransaction,
+                    fmt::format("cannot execute {} in a read-only transaction",
+                                has_nested_write(statement_plan)
+                                    ? "SELECT"
+                                    : get_command_names(statement_plan.command).write_name));
   }
   check_all_privileges(context, plan.get_plan().required_privileges);
   if (!syntax.has_write_or_lock && !context.locks_read_tables) return true;
@@ -133,6 +136,11 @@ StatementKind Statement::get_kind() const {
                  std::holds_alternative<ast::SetConstraints>(syntax.node)
              ? StatementKind::kOther
              : StatementKind::kReadOnlyQuery;
+}
+
+bool Statement::is_table_lock() const {
+  const auto* ddl = std::get_if<ast::DdlStatement>(&data_->shape->syntax.node);
+  return ddl != nullptr && std::holds_alternative<ast::LockTable>(*ddl);
 }
 
 const SessionCommand& Statement::get_session_command() const {
@@ -215,14 +223,19 @@ std::shared_ptr<const StatementDescription> SqlProcessor::describe_statement(
   return bound.plan->get_description();
 }
 
-void SqlProcessor::lock_query_tables(const Statement& query,
-                                     std::span<const TypeId> parameter_types,
-                                     ExecutionContext& context) {
-  const std::shared_ptr<const StatementData> data = query.data_;
+std::shared_ptr<const StatementDescription> SqlProcessor::open_select(
+    const Statement& statement, std::span<const TypeId> parameter_types,
+    ExecutionContext& context) {
+  const std::shared_ptr<const StatementData> data = statement.data_;
+  const ast::Statement& syntax = data->shape->syntax;
+  if (!statement.is_inner_ && !std::holds_alternative<ast::QueryPtr>(syntax.node)) return nullptr;
   PreparedPlanPtr plan;
   do {
     plan = plans_->get_plan(*data, parameter_types, context);
-  } while (!lock_tables(*plan, data->shape->syntax, /*is_resumed=*/false, context));
+    if (plan->get_plan().command != CommandKind::kSelect || has_nested_write(plan->get_plan()))
+      return nullptr;
+  } while (!lock_tables(*plan, syntax, /*is_resumed=*/false, context));
+  return plan->get_description();
 }
 
 ExecutionResult SqlProcessor::execute_statement(const Statement& statement,

@@ -32,6 +32,7 @@ class Statement {
   explicit Statement(std::shared_ptr<const StatementData> data) : data_(std::move(data)) {}
 
   [[nodiscard]] StatementKind get_kind() const;
+  [[nodiscard]] bool is_table_lock() const;
   // Precondition: the kind is kSessionCommand.
   [[nodiscard]] const SessionCommand& get_session_command() const;
   // Precondition: the statement is DECLARE or PREPARE.
@@ -55,6 +56,8 @@ struct ResultColumn {
   std::int32_t type_modifier = -1;
   std::uint32_t table_oid = 0;
   std::int16_t column_number = 0;
+
+  bool operator==(const ResultColumn&) const = default;
 };
 
 struct CopyFormat {
@@ -132,9 +135,12 @@ class SqlProcessor {
       const Statement& statement, std::span<const TypeId> parameter_types,
       ExecutionContext& context);
 
-  // Takes the table locks that executing `query` would take. For DECLARE.
-  void lock_query_tables(const Statement& query, std::span<const TypeId> parameter_types,
-                         ExecutionContext& context);
+  // For a SELECT without nested DML, takes the table locks that executing it would take, and
+  // returns its description. Returns null for any other statement.
+  // Precondition: the kind is not kSessionCommand.
+  std::shared_ptr<const StatementDescription> open_select(const Statement& statement,
+                                                          std::span<const TypeId> parameter_types,
+                                                          ExecutionContext& context);
 
   // Takes table locks, plans or reuses a plan, and runs it. `parameter_types` are those of the
   // description. `resume_position` is empty, or comes from a call with the same statement,

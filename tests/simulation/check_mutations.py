@@ -29,7 +29,7 @@ TRANSITIONS = "failover/transitions.cpp"
 RECOVERY = "failover/recovery.cpp"
 RECOVERY_STEPS = "failover/role_controller_recovery.cpp"
 SERVER = "engine/session_server.cpp"
-COMMITS = "engine/commit_coordinator.cpp"
+COMMITS = "request/commit_coordinator.cpp"
 
 # For each rule: (file, text, replacement). Whitespace in the text matches any whitespace.
 MUTATIONS = {
@@ -169,16 +169,16 @@ MUTATIONS = {
     "an unknown number is rejected": [(SERVER, "== get_successor(last_number)", "!= last_number")],
     "an unfinished statement is undone": [
         (
-            "engine/request_runner.cpp",
+            "request/request_runner.cpp",
             "reserve_writes(session_.id, session_.progress->first_write_id)",
             "reserve_writes(session_.id, WriteId{~0ULL})",
         )
     ],
     "a repeated statement keeps its time": [
         (
-            "engine/request_runner.cpp",
-            "RequestRunner::inherit_request() {",
-            "RequestRunner::inherit_request() { "
+            "request/request_runner.cpp",
+            "RequestRunner::undo_step() {",
+            "RequestRunner::undo_step() { "
             "session_.progress.edit().arrival_time = loop_.get_wall_time();",
         )
     ],
@@ -218,9 +218,9 @@ MUTATIONS = {
     ],
     "a waiter keeps its position": [
         (
-            "engine/request_runner.cpp",
-            "RequestRunner::inherit_request() {",
-            "RequestRunner::inherit_request() { "
+            "request/request_runner.cpp",
+            "RequestRunner::undo_step() {",
+            "RequestRunner::undo_step() { "
             "environment_.transactions.locks.cancel_wait(session_.id);",
         )
     ],

@@ -161,6 +161,117 @@ TEST_P(SessionProtocolTest, SuspendsAndResumesAPortal) {
   expect_results({{"DEALLOCATE s", "C:DEALLOCATE|Z:I"}, {"EXECUTE s (3)", "E:26000|Z:I"}});
 }
 
+TEST_P(SessionProtocolTest, TakesThePortalSnapshotAtBind) {
+  TestSession other(pair);
+  const std::string bind =
+      Batch().add_parse("", "SELECT count(*) FROM t").add_bind("p", "").finish_with();
+  for (const std::string_view level : {"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"}) {
+    SCOPED_TRACE(level);
+    session.run_query(fmt::format("BEGIN ISOLATION LEVEL {}", level));
+    EXPECT_EQ(session.run_messages(bind), "1|2|Z:T");
+    EXPECT_EQ(session.run_query("DELETE FROM t WHERE id < 3"), "C:DELETE 2|Z:T");
+    if (level != "SERIALIZABLE") other.run_query("INSERT INTO t VALUES (9)");
+    EXPECT_EQ(session.run_messages(Batch().add_execute("p").finish_with()), "D:4|C:SELECT 1|Z:T");
+    session.run_query("ROLLBACK; DELETE FROM t WHERE id = 9");
+  }
+}
+
+TEST_P(SessionProtocolTest, RunsABoundWriteAtExecute) {
+  for (const std::string_view level : {"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"}) {
+    SCOPED_TRACE(level);
+    session.run_query(fmt::format("BEGIN ISOLATION LEVEL {}", level));
+    session.run_messages(Batch().add_parse("", "DELETE FROM t").add_bind("p", "").finish_with());
+    session.run_query("INSERT INTO t VALUES (5)");
+    EXPECT_EQ(session.run_messages(Batch().add_execute("p").add_execute("p").finish_with()),
+              "C:DELETE 5|E:55000|Z:E");
+    session.run_query("ROLLBACK");
+  }
+}
+
+TEST_P(SessionProtocolTest, AnswersTheDescribeOfEachKindOfStatement) {
+  session.run_query("PREPARE s AS SELECT 1 AS one; BEGIN; DECLARE c CURSOR FOR TABLE t");
+  const std::pair<const char*, const char*> test_cases[] = {
+      {"", "n|I|Z:T"},
+      {"SELECT 1 AS a", "T:a|D:1|C:SELECT 1|Z:T"},
+      {"INSERT INTO t VALUES (5)", "n|C:INSERT 0 1|Z:T"},
+      {"CREATE TABLE u ()", "n|C:CREATE TABLE|Z:T"},
+      {"SET lock_timeout = 0", "n|C:SET|Z:T"},
+      {"SHOW lock_timeout", "T:lock_timeout|D:0|C:SHOW|Z:T"},
+      {"MOVE c", "n|C:MOVE 1|Z:T"},
+      {"FETCH c", "T:id|D:2|C:FETCH 1|Z:T"},
+      {"EXECUTE s", "T:one|D:1|C:SELECT 1|Z:T"},
+      {"COPY (SELECT 1) TO STDOUT", "n|H|d:1\n|c|C:COPY 1|Z:T"},
+      {"COMMIT", "n|C:COMMIT|Z:I"},
+      {"SELECT 1 / (id - 1) AS a FROM t", "T:a|E:22012|Z:I"},
+  };
+  for (const auto& [text, expected_result] : test_cases) {
+    EXPECT_EQ(session.run_messages(Batch()
+                                       .add_parse("", text)
+                                       .add_bind("", "")
+                                       .add_describe(ObjectKind::kPortal, "")
+                                       .add_execute("")
+                                       .finish_with()),
+              fmt::format("1|2|{}", expected_result))
+        << text;
+  }
+}
+
+TEST_P(SessionProtocolTest, DropsTheUnnamedStatementBeforeAFailedParseOrQuery) {
+  const std::string parse = Batch().add_parse("", "DELETE FROM t").finish_with();
+  const std::string execute = Batch().add_bind("", "").add_execute("").finish_with();
+  for (const std::string_view text : {"SELEC", "SELECT nope", "SELECT '\xFF'"}) {
+    session.run_messages(parse);
+    session.run_messages(Batch().add_parse("", text).finish_with());
+    EXPECT_EQ(session.run_messages(execute), "E:26000|Z:I") << text;
+    session.run_messages(parse);
+    session.run_query(text);
+    EXPECT_EQ(session.run_messages(execute), "E:26000|Z:I") << text;
+  }
+}
+
+TEST_P(SessionProtocolTest, RejectsAPreparedStatementWhoseColumnsChanged) {
+  for (const std::string_view change :
+       {"RENAME a TO c", "ALTER a TYPE varchar(9)", "DROP a, ADD a varchar(5)"}) {
+    session.run_query("CREATE TABLE u (a varchar(5), b varchar(5)); PREPARE s AS TABLE u");
+    EXPECT_EQ(session.run_query(fmt::format("ALTER TABLE u {}", change)), "C:ALTER TABLE|Z:I");
+    EXPECT_EQ(session.run_query("EXECUTE s"), "E:0A000|Z:I") << change;
+    session.run_query("DROP TABLE u; DEALLOCATE s");
+  }
+}
+
+TEST_P(SessionProtocolTest, LocksTheReadsOfAReadOnlySavepoint) {
+  TestSession other(pair);
+  for (const std::string_view end : {"ROLLBACK TO a", "RELEASE a"}) {
+    SCOPED_TRACE(end);
+    session.run_query("BEGIN; SAVEPOINT a; SET TRANSACTION READ ONLY; SELECT FROM t WHERE id = 1");
+    session.run_query(end);
+    EXPECT_EQ(other.run_query("SELECT FROM t WHERE id = 1 FOR UPDATE NOWAIT"), "E:55P03|Z:I");
+    EXPECT_EQ(session.run_query("DELETE FROM t WHERE id = 2; ROLLBACK"),
+              "C:DELETE 1|C:ROLLBACK|Z:I");
+  }
+  expect_results({
+      {"BEGIN READ ONLY; SAVEPOINT a; SELECT 1 / (id - 1) FROM t",
+       "C:BEGIN|C:SAVEPOINT|E:22012|Z:E"},
+      {"ROLLBACK TO a; RELEASE a; SET TRANSACTION READ WRITE", "C:ROLLBACK|C:RELEASE|E:25001|Z:E"},
+  });
+}
+
+TEST_P(SessionProtocolTest, InterruptsACopyBetweenItsPieces) {
+  const auto send_data = [&](std::string_view data, FrontendType end) {
+    return session.run_messages(
+        Batch().add_message(FrontendType::kCopyData, data).finish_with(end));
+  };
+  session.run_query("SET statement_timeout = '100s'");
+  for (const bool is_cancelled : {true, false}) {
+    EXPECT_EQ(session.run_query("COPY t FROM STDIN"), "G");
+    EXPECT_EQ(send_data("5\n", FrontendType::kFlush), "");
+    if (is_cancelled) session.send_cancel();
+    pair.loop.run_for(std::chrono::seconds(is_cancelled ? 1 : 101));
+    EXPECT_EQ(send_data("6\n", FrontendType::kCopyDone), "E:57014|Z:I");
+  }
+  EXPECT_EQ(session.run_query("SELECT count(*) FROM t"), "T:count|D:4|C:SELECT 1|Z:I");
+}
+
 TEST_P(SessionProtocolTest, SkipsToSyncAfterAnError) {
   EXPECT_EQ(session.run_messages(Batch()
                                      .add_statement("INSERT INTO t VALUES (5)")

@@ -1,4 +1,4 @@
-#include "session/reply_writer.h"
+#include "request/reply_writer.h"
 
 #include <fmt/core.h>
 
@@ -30,7 +30,7 @@ void append_notice(Session& session, postgres::Severity severity, const SqlError
   const std::string level = *session.settings->find_value("client_min_messages");
   if (level == "error" || (level == "warning" && severity == postgres::Severity::kNotice)) return;
   // A function can raise a notice for each row, and a step cannot pause for them.
-  if (session.reply.get_output().size() >= 2 * kChunkSize) return;
+  if (session.reply.get_size_with_output() >= 2 * kChunkSize) return;
   std::string message;
   postgres::append_error(message, notice, severity);
   session.reply.append_notice(message);
@@ -57,18 +57,37 @@ void append_result_description(std::string& output, const sql::StatementDescript
   postgres::append_row_description(output, fields);
 }
 
-ReplyWriter::ReplyWriter(Session& session, std::vector<Format> formats)
-    : output_(session.reply.get_output()),
-      formats_(std::move(formats)),
-      max_row_count_(session.progress->execution.max_row_count),
-      row_count_(session.progress->execution.delivered_row_count),
-      needs_copy_header_(!session.progress->execution.has_started),
-      needs_row_description_(needs_copy_header_ && session.progress->statement_index) {}
+ReplyWriter::ReplyWriter(ReplyBuffer& reply, const Execution& execution,
+                         std::span<const Format> formats)
+    : reply_(reply),
+      output_(reply.get_output()),
+      earlier_size_(reply.get_accepted_bytes().size()),
+      formats_(formats),
+      max_row_count_(execution.max_row_count),
+      row_count_(execution.delivered_row_count),
+      needs_copy_header_(!execution.has_started),
+      pending_description_(execution.has_started ? DescriptionKind::kNone : execution.description) {
+}
+
+void ReplyWriter::finish_description() {
+  if (std::exchange(pending_description_, DescriptionKind::kNone) ==
+      DescriptionKind::kColumnsOrNoData) {
+    postgres::append_message(output_, postgres::BackendType::kNoData);
+  }
+}
 
 void ReplyWriter::start_result(const DescriptionPointer& description,
                                sql::ExecutionContext& context) {
   description_ = description;
   context_ = &context;
+  const DescriptionKind kind = std::exchange(pending_description_, DescriptionKind::kNone);
+  if (kind == DescriptionKind::kColumnsOrNoData) {
+    append_result_description(output_, *description, formats_);
+    reply_.keep_output_on_error();
+  } else if (kind == DescriptionKind::kColumns && description->columns &&
+             !description->copy_format) {
+    append_result_description(output_, *description, formats_);
+  }
   if (const std::optional<sql::CopyFormat>& copy = description->copy_format) {
     max_row_count_ = 0;
     if (!std::exchange(needs_copy_header_, false)) return;
@@ -76,10 +95,7 @@ void ReplyWriter::start_result(const DescriptionPointer& description,
                                        copy->column_count);
   } else if (description->columns) {
     check_format_count(formats_, description->columns->size());
-    if (std::exchange(needs_row_description_, false)) {
-      append_result_description(output_, *description, formats_);
-    }
-    rows_offset_ = output_.size();
+    rows_offset_ = earlier_size_ + output_.size();
     encodings_.clear();
     for (const sql::ResultColumn& column : *description->columns) {
       encodings_.push_back(

@@ -1,4 +1,4 @@
-#include "engine/commit_outcomes.h"
+#include "request/commit_outcomes.h"
 
 #include <openssl/sha.h>
 

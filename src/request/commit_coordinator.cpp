@@ -1,4 +1,4 @@
-#include "engine/commit_coordinator.h"
+#include "request/commit_coordinator.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>

@@ -1,13 +1,13 @@
-#include "session/session_commands.h"
+#include "request/session_commands.h"
 
 #include <fmt/core.h>
 
 #include "common/check.h"
-#include "session/portal_runner.h"
-#include "session/reply_writer.h"
+#include "request/portal_runner.h"
+#include "request/reply_writer.h"
+#include "request/statement_binding.h"
+#include "request/transaction_block.h"
 #include "session/setting_definitions.h"
-#include "session/statement_binding.h"
-#include "session/transaction_block.h"
 
 namespace holdfast {
 namespace {
@@ -100,7 +100,7 @@ class CommandVisitor {
     }
     std::ignore = binder_.get_portal(command.name);
     session_.close_portal(command.name);
-    session_.update_snapshot_pin(environment_.transactions.versions);
+
     return {"CLOSE CURSOR"};
   }
 
@@ -123,7 +123,7 @@ class CommandVisitor {
     using Target = sql::DiscardCommand::Target;
     if (command.target == Target::kPlans) return {"DISCARD PLANS"};
     if (command.target == Target::kTemporary) return {"DISCARD TEMP"};
-    if (command.target == Target::kAll && (!is_implicit() || session_.script.size() > 1)) {
+    if (command.target == Target::kAll && (!is_implicit() || session_.is_in_script())) {
       throw_sql_error(sqlstate::kActiveSqlTransaction,
                       "DISCARD ALL cannot run inside a transaction block");
     }
@@ -153,7 +153,7 @@ class CommandVisitor {
   }
 
   void warn_outside_block(std::string_view command_name) {
-    if (!is_implicit() || session_.script.size() > 1) return;
+    if (!is_implicit() || session_.is_in_script()) return;
     send_warning(sqlstate::kNoActiveSqlTransaction,
                  fmt::format("{} can only be used in transaction blocks", command_name));
   }
@@ -165,8 +165,7 @@ class CommandVisitor {
   }
 
   void close_all_portals() {
-    session_.close_portals_if([](const Portal&) { return true; });
-    session_.update_snapshot_pin(environment_.transactions.versions);
+    for (const std::string& name : session_.portals.get_sorted_keys()) session_.close_portal(name);
   }
 
   void deallocate_named_statements() {

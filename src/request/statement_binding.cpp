@@ -1,12 +1,12 @@
-#include "session/statement_binding.h"
+#include "request/statement_binding.h"
 
 #include <fmt/core.h>
 
 #include "common/fiber.h"
-#include "session/reply_writer.h"
+#include "request/reply_writer.h"
+#include "request/statement_scope.h"
+#include "request/transaction_block.h"
 #include "session/setting_definitions.h"
-#include "session/statement_scope.h"
-#include "session/transaction_block.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/storage_encoding.h"
@@ -22,6 +22,11 @@ using Purpose = StatementScope::Purpose;
 
 DescriptionPointer make_description(sql::StatementDescription description) {
   return std::make_shared<const sql::StatementDescription>(std::move(description));
+}
+
+bool has_same_name_and_type(const sql::ResultColumn& left, const sql::ResultColumn& right) {
+  return left.type_id == right.type_id && left.type_modifier == right.type_modifier &&
+         left.name == right.name;
 }
 
 }  // namespace
@@ -56,10 +61,7 @@ void StatementBinder::store_statement(const std::string& name, StatementSource s
   const std::optional<sql::Statement>& statement = get_statement(source);
   // The result of FETCH or EXECUTE depends on whichever object has the name when it runs.
   if (description->columns && statement->get_kind() != sql::StatementKind::kSessionCommand) {
-    auto& column_types = source.column_types.emplace();
-    for (const sql::ResultColumn& column : *description->columns) {
-      column_types.push_back(column.type_id);
-    }
+    source.promised_columns = description->columns;
   }
   session_.statements.edit(name) = environment_.statement_pool.intern_source(std::move(source));
 }
@@ -81,7 +83,7 @@ sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldVal
   return sql::get_function_registry().parse_object_name(type, *bytes, scope.get_context());
 }
 
-void StatementBinder::handle_bind(const postgres::Bind& bind) {
+Portal StatementBinder::bind_prepared_statement(const postgres::Bind& bind) {
   sql::validate_utf8(bind.portal_name);
   Portal portal{.source = get_prepared_statement(bind.statement_name),
                 .result_formats = bind.result_formats};
@@ -104,31 +106,28 @@ void StatementBinder::handle_bind(const postgres::Bind& bind) {
       throw;
     }
   }
-  open_portal(std::string(bind.portal_name), std::move(portal));
+  claim_portal_name(bind.portal_name);
   postgres::append_message(session_.reply.get_output(), BackendType::kBindComplete);
+  return portal;
 }
 
-void StatementBinder::bind_simple_statement(const sql::Statement& statement) {
+Portal StatementBinder::bind_simple_statement(const sql::Statement& statement) {
   reject_if_failed(statement);
-  open_portal("", {.source = std::make_shared<const StatementSource>(StatementSource{
-                       .text = std::string(statement.get_text()), .statement = {statement}})});
+  claim_portal_name("");
+  return {.source = std::make_shared<const StatementSource>(StatementSource{
+              .text = std::string(statement.get_text()), .statement = {statement}})};
 }
 
-void StatementBinder::open_portal(const std::string& name, Portal portal) {
-  if (name.empty()) {
-    session_.close_portal(name);
-  } else if (session_.portals.find(name) != nullptr) {
+void StatementBinder::claim_portal_name(std::string_view name) {
+  if (name.empty()) return session_.close_portal(name);
+  if (session_.portals.find(name) != nullptr) {
     throw_sql_error(sqlstate::kDuplicateCursor, fmt::format("cursor \"{}\" already exists", name));
   }
-  if (!name.empty()) session_.check_new_object(session_.portals.get_slots().size(), "cursors");
-  // A new serial tells a rollback that this held cursor is not from an earlier transaction.
-  if (portal.is_held) ++session_.counters.edit().savepoint_count;
-  portal.savepoint_serial = session_.counters->savepoint_count;
-  session_.portals.edit(name) = std::move(portal);
+  session_.check_new_object(session_.portals.get_slots().size(), "cursors");
 }
 
-void StatementBinder::resolve_execute_command(const std::string& portal_name) {
-  const sql::Statement statement = *get_statement(*get_portal(portal_name).source);
+Portal StatementBinder::resolve_execute_command(Portal portal) {
+  const sql::Statement statement = *get_statement(*portal.source);
   const StatementPointer source =
       get_prepared_statement(find_command<sql::ExecuteCommand>(statement)->name);
   StatementScope scope(environment_, session_, Purpose::kDescription);
@@ -143,9 +142,10 @@ void StatementBinder::resolve_execute_command(const std::string& portal_name) {
   if (target && find_command<sql::ExecuteCommand>(*target) != nullptr) {
     throw_unsupported("EXECUTE of a prepared EXECUTE statement");
   }
-  Portal& portal = session_.portals.edit(portal_name);
+
   portal.source = source;
   portal.parameters = std::move(parameters);
+  return portal;
 }
 
 void StatementBinder::handle_describe(const postgres::ObjectReference& object) {
@@ -170,7 +170,7 @@ void StatementBinder::handle_describe(const postgres::ObjectReference& object) {
 void StatementBinder::handle_close(const postgres::ObjectReference& object) {
   if (object.kind == postgres::ObjectKind::kPortal) {
     session_.close_portal(object.name);
-    session_.update_snapshot_pin(environment_.transactions.versions);
+
   } else {
     session_.statements.erase(object.name);
   }
@@ -203,7 +203,7 @@ DescriptionPointer StatementBinder::describe_source(const StatementSource& sourc
   StatementScope scope(environment_, session_, Purpose::kDescription);
   DescriptionPointer description =
       environment_.sql.describe_statement(*statement, source.parameter_types, scope.get_context());
-  check_result_types(source, *description);
+  check_result_columns(source, *description);
   return description;
 }
 
@@ -266,11 +266,11 @@ void StatementBinder::reject_if_failed(const std::optional<sql::Statement>& stat
   }
 }
 
-void check_result_types(const StatementSource& source,
-                        const sql::StatementDescription& description) {
-  if (!source.column_types ||
-      (description.columns && std::ranges::equal(*source.column_types, *description.columns, {}, {},
-                                                 &sql::ResultColumn::type_id))) {
+void check_result_columns(const StatementSource& source,
+                          const sql::StatementDescription& description) {
+  if (!source.promised_columns ||
+      (description.columns && std::ranges::equal(*source.promised_columns, *description.columns,
+                                                 has_same_name_and_type))) {
     return;
   }
   // Drivers prepare the statement again when they see this routine name.

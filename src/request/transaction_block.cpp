@@ -1,4 +1,4 @@
-#include "session/transaction_block.h"
+#include "request/transaction_block.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
@@ -68,7 +68,10 @@ std::uint64_t TransactionBlock::find_savepoint(const std::string& name) const {
 
 void TransactionBlock::release_savepoint(const std::string& name) {
   require_block("RELEASE SAVEPOINT", false);
-  session_.savepoints.erase_from(find_savepoint(name));
+  const std::uint64_t serial = find_savepoint(name);
+  // READ ONLY ends with the savepoint in which it was set.
+  session_.transaction.edit().is_read_only = session_.savepoints.find(serial)->is_read_only;
+  session_.savepoints.erase_from(serial);
 }
 
 void TransactionBlock::roll_back_to_savepoint(const std::string& name) {
@@ -83,9 +86,8 @@ void TransactionBlock::roll_back_to_savepoint(const std::string& name) {
   transaction.block_state = BlockState::kExplicit;
   transaction.is_read_only = savepoint.is_read_only;
   session_.savepoints.erase_from(serial + 1);
-  session_.close_portals_if(
+  session_.close_transaction_portals_if(
       [&](const Portal& portal) { return portal.savepoint_serial >= serial; });
-  session_.update_snapshot_pin(transactions_.versions);
 }
 
 void TransactionBlock::undo_since_savepoint(std::uint64_t serial) {
@@ -104,7 +106,7 @@ void TransactionBlock::finish_commit(bool is_chained) {
   if (!session_.settings->assigned.local_values.empty()) {
     session_.settings.edit().restore_values({session_.settings->assigned.session_values, {}});
   }
-  session_.close_portals_if([](const Portal& portal) { return !portal.is_held; });
+  session_.close_transaction_portals_if([](const Portal& portal) { return !portal.is_held; });
   end_transaction(is_chained);
 }
 
@@ -114,18 +116,14 @@ void TransactionBlock::roll_back(bool is_chained) {
   if (transaction.initial_settings) {
     session_.settings.edit().restore_values(*transaction.initial_settings);
   }
-  session_.close_portals_if([&](const Portal& portal) {
-    return !portal.is_held || portal.savepoint_serial > transaction.first_savepoint_serial;
-  });
+  session_.close_transaction_portals_if([](const Portal&) { return true; });
   end_transaction(is_chained);
 }
 
 void TransactionBlock::end_transaction(bool is_chained) {
   const sql::TransactionModes modes{session_.transaction->isolation_level,
                                     session_.transaction->is_read_only};
-  session_.savepoints.erase_from(0);
-  session_.transaction.reset();
-  session_.snapshot_pin.reset();
+  session_.forget_transaction();
   if (!is_chained) return;
   start_if_idle();
   begin_block(modes);
@@ -148,7 +146,7 @@ void TransactionBlock::fail_transaction() {
 
 void TransactionBlock::require_block(std::string_view command_name, bool allows_script) const {
   if (session_.transaction->block_state != BlockState::kImplicit) return;
-  if (allows_script && session_.script.size() > 1) return;
+  if (allows_script && session_.is_in_script()) return;
   throw_sql_error(sqlstate::kNoActiveSqlTransaction,
                   fmt::format("{} can only be used in transaction blocks", command_name));
 }

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "session/row_consumer.h"
+#include "request/row_consumer.h"
 #include "session/session.h"
 
 namespace holdfast {
@@ -17,18 +17,18 @@ void append_notice(Session& session, postgres::Severity severity, const SqlError
 void append_result_description(std::string& output, const sql::StatementDescription& description,
                                std::span<const postgres::Format> formats);
 
-// Writes the rows of the session's current Execution into its reply, as DataRow or CopyData.
+// Writes the rows of an Execution into the session's reply, as DataRow or CopyData.
 class ReplyWriter final : public RowConsumer {
  public:
-  ReplyWriter(Session& session, std::vector<postgres::Format> formats);
-  // Appends up to `max_row_count` DataRow messages to `output` instead.
-  ReplyWriter(std::string& output, std::vector<postgres::Format> formats,
-              std::uint64_t max_row_count)
-      : output_(output), formats_(std::move(formats)), max_row_count_(max_row_count) {}
+  ReplyWriter(ReplyBuffer& reply, const Execution& execution,
+              std::span<const postgres::Format> formats);
 
   void start_result(const DescriptionPointer& description, sql::ExecutionContext& context) override;
   bool add_row(std::span<const sql::Value> row) override;
   [[nodiscard]] bool is_full() const override { return is_at_row_limit() || is_reply_full(); }
+
+  // Answers the Describe of a statement that has not called start_result().
+  void finish_description();
 
   [[nodiscard]] bool is_at_row_limit() const {
     return max_row_count_ != 0 && row_count_ >= max_row_count_;
@@ -36,9 +36,9 @@ class ReplyWriter final : public RowConsumer {
   [[nodiscard]] bool is_copy() const { return description_ && description_->copy_format; }
   // Includes the rows of earlier replies.
   [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
-  // Returns the offset of this step's first DataRow in the output.
+  // Returns the offset of this step's first DataRow in the reply.
   [[nodiscard]] std::size_t get_rows_offset() const { return rows_offset_; }
-  [[nodiscard]] const std::vector<postgres::Format>& get_formats() const { return formats_; }
+  [[nodiscard]] std::span<const postgres::Format> get_formats() const { return formats_; }
 
  private:
   // How a column's values become bytes. All but the last two write into the DataRowBuilder's
@@ -58,18 +58,20 @@ class ReplyWriter final : public RowConsumer {
   void append_data_row(std::span<const sql::Value> row);
   // Every step delivers a row, so that a request with a long reply before it still advances.
   [[nodiscard]] bool is_reply_full() const {
-    return has_added_row_ && output_.size() >= kChunkSize;
+    return has_added_row_ && earlier_size_ + output_.size() >= kChunkSize;
   }
 
+  ReplyBuffer& reply_;
   std::string& output_;
-  std::vector<postgres::Format> formats_;
+  std::size_t earlier_size_;  // Of the reply before `output_`.
+  std::span<const postgres::Format> formats_;
   DescriptionPointer description_;
   sql::ExecutionContext* context_ = nullptr;
   std::uint64_t max_row_count_;
   std::uint64_t row_count_ = 0;
   std::size_t rows_offset_ = 0;
-  bool needs_copy_header_ = false;
-  bool needs_row_description_ = false;
+  bool needs_copy_header_;
+  DescriptionKind pending_description_;
   bool has_added_row_ = false;
   absl::InlinedVector<Encoding, 32> encodings_;  // One for each column.
 };

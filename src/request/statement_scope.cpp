@@ -1,10 +1,10 @@
-#include "session/statement_scope.h"
+#include "request/statement_scope.h"
 
-#include "session/reply_writer.h"
+#include "request/reply_writer.h"
+#include "request/transaction_block.h"
 #include "session/sent_signals.h"
 #include "session/session_activity.h"
 #include "session/setting_definitions.h"
-#include "session/transaction_block.h"
 #include "sql/catalog/authorizer.h"
 
 namespace holdfast {
@@ -12,7 +12,15 @@ namespace {
 
 using sql::ConcurrencyMode;
 
-ConcurrencyMode choose_mode(const TransactionState& transaction, StatementScope::Purpose purpose) {
+// READ ONLY ends with the savepoint in which it was set.
+bool is_permanently_read_only(const Session& session) {
+  const auto& savepoints = session.savepoints.get_slots();
+  return savepoints.empty() ? session.transaction->is_read_only
+                            : savepoints.begin()->second.value.is_read_only;
+}
+
+ConcurrencyMode choose_mode(const Session& session, StatementScope::Purpose purpose) {
+  const TransactionState& transaction = *session.transaction;
   if (transaction.concurrency_mode) return *transaction.concurrency_mode;
   if (purpose == StatementScope::Purpose::kDescription ||
       transaction.isolation_level == sql::IsolationLevel::kReadCommitted) {
@@ -20,7 +28,7 @@ ConcurrencyMode choose_mode(const TransactionState& transaction, StatementScope:
   }
   // Commits are published in a serial order, so a reader of one snapshot is serializable.
   const bool reads_only =
-      transaction.is_read_only || purpose == StatementScope::Purpose::kSoleQuery;
+      is_permanently_read_only(session) || purpose == StatementScope::Purpose::kSoleQuery;
   return transaction.isolation_level == sql::IsolationLevel::kRepeatableRead || reads_only
              ? ConcurrencyMode::kTransactionSnapshot
              : ConcurrencyMode::kTwoPhaseLocking;
@@ -39,7 +47,7 @@ SavepointNumber choose_savepoint_number(const Session& session) {
 }  // namespace
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session, Purpose purpose)
-    : StatementScope(environment, session, choose_mode(*session.transaction, purpose),
+    : StatementScope(environment, session, choose_mode(session, purpose),
                      {.snapshot_lsn = session.transaction->snapshot_lsn,
                       .lock_timeout = session.get_settings().lock_timeout,
                       .savepoint_number = choose_savepoint_number(session)}) {
@@ -103,14 +111,17 @@ void StatementScope::finish_step() {
   if (changed_settings_) {
     TransactionBlock(environment_, session_).edit_settings() = std::move(*changed_settings_);
   }
-  if (!session_.transaction->concurrency_mode) {
-    TransactionState& transaction = session_.transaction.edit();
-    transaction.concurrency_mode = context_.concurrency_mode;
-    if (context_.concurrency_mode == ConcurrencyMode::kTransactionSnapshot) {
-      transaction.snapshot_lsn = access_.get_snapshot().get_lsn();
-    }
+  fix_transaction_view();
+}
+
+void StatementScope::fix_transaction_view() {
+  if (session_.transaction->concurrency_mode) return;
+  TransactionState& transaction = session_.transaction.edit();
+  transaction.concurrency_mode = context_.concurrency_mode;
+  if (context_.concurrency_mode == ConcurrencyMode::kTransactionSnapshot) {
+    transaction.snapshot_lsn = access_.get_snapshot().get_lsn();
+    session_.snapshot_pin = access_.get_snapshot();
   }
-  session_.update_snapshot_pin(environment_.transactions.versions);
 }
 
 std::optional<std::string> StatementScope::get_setting(std::string_view name) const {

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "session/row_consumer.h"
+#include "request/row_consumer.h"
 #include "session/session.h"
 
 namespace holdfast {
@@ -21,8 +21,8 @@ class StoringSink final : public sql::RowSink {
         context_(context),
         pausing_(pausing) {}
 
-  // The result must have the types that `source` promised.
-  void expect_types_of(const StatementSource& source) { source_ = &source; }
+  // The result must have the columns that `source` promised.
+  void expect_columns_of(const StatementSource& source) { source_ = &source; }
 
   void start_result(const DescriptionPointer& description) override;
   bool write_row(std::span<const sql::Value> row) override;

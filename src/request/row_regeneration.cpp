@@ -1,22 +1,22 @@
-#include "session/row_regeneration.h"
+#include "request/row_regeneration.h"
 
-#include "session/reply_writer.h"
-#include "session/row_storage.h"
-#include "session/statement_binding.h"
-#include "session/statement_scope.h"
+#include "request/reply_writer.h"
+#include "request/row_storage.h"
+#include "request/statement_binding.h"
+#include "request/statement_scope.h"
 #include "sql/types/storage_encoding.h"
 
 namespace holdfast {
 
 bool regenerate_rows(SessionEnvironment& environment, Session& session) {
-  auto recipe = decode_value<RowRecipe>(session.reply.get_row_recipe());
-  std::string rows;
+  const auto recipe = decode_value<RowRecipe>(session.reply.get_row_recipe());
+  ReplyBuffer rows;
   try {
     StatementBinder binder(environment, session);
     const Portal& portal = binder.get_portal(recipe.read.portal_name);
     const sql::Statement& query = *binder.get_statement(*portal.source);
     StatementScope scope(environment, session, recipe.read.view);
-    ReplyWriter writer(rows, std::move(recipe.formats), recipe.row_count);
+    ReplyWriter writer(rows, {.max_row_count = recipe.row_count}, recipe.formats);
     StoringSink sink(environment, session, writer, scope.get_context(),
                      StoringSink::Pausing::kWhenFull);
     environment.sql.repeat_query(query, portal.source->parameter_types,
@@ -25,7 +25,7 @@ bool regenerate_rows(SessionEnvironment& environment, Session& session) {
   } catch (const SqlException&) {
     return false;
   }
-  return session.reply.restore_rows(rows);
+  return session.reply.restore_rows(rows.get_output());
 }
 
 }  // namespace holdfast

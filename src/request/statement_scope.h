@@ -27,8 +27,9 @@ class StatementScope final : private sql::SessionServices {
   [[nodiscard]] sql::ExecutionContext& get_context() { return context_; }
   [[nodiscard]] ReadView get_view() const;
 
-  // Applies changed settings, and fixes the snapshot and the mode if this was the first query.
-  // Called after the step's last suspension and its changes to portals.
+  // Fixes the transaction's snapshot and mode, if this is its first query.
+  void fix_transaction_view();
+  // Also applies changed settings. Called after the step's last suspension.
   void finish_step();
 
  private:

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "session/row_consumer.h"
+#include "request/row_consumer.h"
 #include "session/session.h"
 
 namespace holdfast {
@@ -17,17 +17,19 @@ class StatementBinder {
 
   // The handlers of the extended protocol's messages. They append their responses.
   void handle_parse(const postgres::Parse& parse);
-  void handle_bind(const postgres::Bind& bind);
+
   void handle_describe(const postgres::ObjectReference& object);
   void handle_close(const postgres::ObjectReference& object);
 
-  // Creates the unnamed portal for a statement of a simple Query.
-  void bind_simple_statement(const sql::Statement& statement);
+  // These two return a portal that is not stored in the session. The first appends BindComplete.
+  [[nodiscard]] Portal bind_prepared_statement(const postgres::Bind& bind);
+  [[nodiscard]] Portal bind_simple_statement(const sql::Statement& statement);
   // Runs PREPARE.
   void prepare_inner_statement(const std::string& name, const sql::Statement& statement);
-  // Turns the portal of an EXECUTE statement into a portal of the prepared statement.
-  void resolve_execute_command(const std::string& portal_name);
-  void open_portal(const std::string& name, Portal portal);
+  // Returns `portal` with the prepared statement and the arguments that its EXECUTE names.
+  [[nodiscard]] Portal resolve_execute_command(Portal portal);
+  // Closes the unnamed portal, or throws if the session cannot have a new portal `name`.
+  void claim_portal_name(std::string_view name);
 
   // Returns nothing for empty text. Parses on first use on this node.
   const std::optional<sql::Statement>& get_statement(const StatementSource& source);
@@ -60,9 +62,9 @@ const T* find_command(const sql::Statement& statement) {
              : nullptr;
 }
 
-// Throws 0A000 if the result types differ from those that the client was told.
-void check_result_types(const StatementSource& source,
-                        const sql::StatementDescription& description);
+// Throws 0A000 if the result columns differ from those that the client was told.
+void check_result_columns(const StatementSource& source,
+                          const sql::StatementDescription& description);
 
 std::vector<sql::Value> decode_stored_values(std::string_view bytes);
 DescriptionPointer describe_stored_rows(const StoredRows& rows);

@@ -21,6 +21,10 @@ class CommitCoordinator {
   // session is interrupted or has no standby `standby_wait_timeout` after `start_time`.
   void commit_transaction(Session& session, TimePoint start_time);
 
+  // Returns whether the transaction has stored its outcome, which is its last write.
+  [[nodiscard]] bool is_prepared(SessionId session_id) const {
+    return transactions_.versions.has_written_system_tree(session_id, kCommitOutcomeTree);
+  }
   [[nodiscard]] bool has_pending_commit(SessionId session_id) const;
 
  private:

@@ -1,14 +1,14 @@
-#include "session/row_storage.h"
+#include "request/row_storage.h"
 
 #include <fmt/core.h>
 
-#include "session/statement_binding.h"
+#include "request/statement_binding.h"
 #include "sql/types/storage_encoding.h"
 
 namespace holdfast {
 
 void StoringSink::start_result(const DescriptionPointer& description) {
-  if (source_ != nullptr) check_result_types(*source_, *description);
+  if (source_ != nullptr) check_result_columns(*source_, *description);
   description_ = description;
   consumer_.start_result(description, context_);
   is_consumer_full_ = consumer_.is_full();

@@ -1,0 +1,1 @@
+holdfast_add_library(request holdfast_session)

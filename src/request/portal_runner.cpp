@@ -1,0 +1,253 @@
+#include "request/portal_runner.h"
+
+#include <fmt/core.h>
+
+#include <limits>
+
+#include "request/row_storage.h"
+#include "request/transaction_block.h"
+#include "session/setting_definitions.h"
+
+namespace holdfast {
+namespace {
+
+using Pausing = StoringSink::Pausing;
+using Purpose = StatementScope::Purpose;
+
+// Takes up to `max_row_count` rows for FETCH or MOVE, and passes them to `target` if there is one.
+class LimitedConsumer final : public RowConsumer {
+ public:
+  LimitedConsumer(RowConsumer* target, std::uint64_t max_row_count)
+      : target_(target), max_row_count_(max_row_count) {}
+
+  void start_result(const DescriptionPointer& description,
+                    sql::ExecutionContext& context) override {
+    if (target_ != nullptr) target_->start_result(description, context);
+  }
+  bool add_row(std::span<const sql::Value> row) override {
+    ++row_count_;
+    return (target_ == nullptr || target_->add_row(row)) && !is_at_limit();
+  }
+  [[nodiscard]] bool is_full() const override {
+    return is_at_limit() || (target_ != nullptr && target_->is_full());
+  }
+
+  [[nodiscard]] bool is_at_limit() const { return row_count_ == max_row_count_; }
+  [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
+
+ private:
+  RowConsumer* target_;
+  std::uint64_t max_row_count_;
+  std::uint64_t row_count_ = 0;
+};
+
+[[noreturn]] void throw_cannot_run(const std::string& name) {
+  throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
+                  fmt::format("portal \"{}\" cannot be run", name));
+}
+
+}  // namespace
+
+bool PortalRunner::can_run(const sql::Statement& statement) {
+  if (statement.get_kind() != sql::StatementKind::kSessionCommand) {
+    return statement.get_kind() != sql::StatementKind::kCopyIn;
+  }
+  return find_command<sql::FetchCommand>(statement) != nullptr ||
+         find_command<sql::ShowCommand>(statement) != nullptr;
+}
+
+PortalRunner::Result PortalRunner::run_portal(const Portal& portal, const PortalPosition* position,
+                                              RowConsumer& consumer, Purpose purpose) {
+  if (position != nullptr && !position->view && !position->fetched_row_count) {
+    return deliver_stored_rows(portal, *position, consumer);
+  }
+  const sql::Statement& statement = *binder_.get_statement(*portal.source);
+  if (const auto* fetch = find_command<sql::FetchCommand>(statement)) {
+    return run_fetch(*fetch, position, consumer);
+  }
+  if (const auto* show = find_command<sql::ShowCommand>(statement))
+    return run_show(*show, consumer);
+  return run_statement(portal, position, consumer, purpose);
+}
+
+PortalRunner::Result PortalRunner::advance_portal(const std::string& name, RowConsumer& consumer,
+                                                  Purpose purpose) {
+  const Portal& portal = binder_.get_portal(name);
+  const PortalPosition* position = session_.portal_positions.find(name);
+  if (position != nullptr && position->is_finished() && !position->returns_rows) {
+    throw_cannot_run(name);
+  }
+  Result result = run_portal(portal, position, consumer, purpose);
+  // A statement's own snapshot ends with its last row, and the unnamed portal at the next Sync.
+  // A new primary may lack the memory to parse a long text.
+  const std::optional<TreeId> tree_id = std::exchange(repeatable_tree_id_, std::nullopt);
+  if (tree_id && position != nullptr && !name.empty() &&
+      portal.source->text.size() <= sql::kMaxCachedTextSize &&
+      position->view->mode != sql::ConcurrencyMode::kStatementSnapshot) {
+    repeatable_read_ = {name, *position->view, *tree_id, position->resume_position};
+  }
+  session_.set_portal_position(name, result.position);
+  return result;
+}
+
+PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
+                                                 const PortalPosition* position,
+                                                 RowConsumer& consumer, Purpose purpose) {
+  const StatementSource& source = *portal.source;
+  const sql::Statement& statement = *source.statement.value;
+  // As in PostgreSQL, a transaction can lock its tables before it takes its snapshot.
+  const bool fixes_snapshot = !statement.is_table_lock();
+  if (!fixes_snapshot) TransactionBlock(environment_, session_).require_block("LOCK TABLE", true);
+  std::optional<StatementScope> scope;
+  if (position != nullptr) {
+    scope.emplace(environment_, session_, *position->view);
+  } else {
+    scope.emplace(environment_, session_, purpose);
+  }
+
+  // A consumer that is full from the start asks for every row to be stored.
+  StoringSink sink(environment_, session_, consumer, scope->get_context(),
+                   consumer.is_full() ? Pausing::kNever : Pausing::kWhenFull);
+  sink.expect_columns_of(source);
+  sql::ExecutionResult execution;
+  try {
+    execution = environment_.sql.execute_statement(
+        statement, source.parameter_types, decode_stored_values(portal.parameters),
+        position != nullptr ? std::string_view(position->resume_position) : std::string_view(),
+        scope->get_context(), sink);
+  } catch (const SqlException&) {
+    // The error tells the client about the data, and a savepoint lets the transaction continue.
+    if (fixes_snapshot) scope->fix_transaction_view();
+    throw;
+  }
+  if (fixes_snapshot) scope->finish_step();
+
+  repeatable_tree_id_ = execution.repeatable_tree_id;
+  Result result{{.stored_rows = sink.finish_storing(portal.is_held && !execution.resume_position),
+                 .command_tag = std::string(execution.command_tag),
+                 .has_row_count = execution.row_count.has_value(),
+                 .returns_rows = sink.returns_rows()}};
+  if (execution.resume_position) {
+    result.position.view = scope->get_view();
+    result.position.resume_position = std::move(*execution.resume_position);
+  } else if (position == nullptr && !result.position.stored_rows) {
+    result.row_count = execution.row_count;
+  }
+  return result;
+}
+
+PortalRunner::Result PortalRunner::deliver_stored_rows(const Portal& portal,
+                                                       PortalPosition position,
+                                                       RowConsumer& consumer) {
+  StatementScope scope(environment_, session_, Purpose::kDescription);
+  if (position.stored_rows) {
+    position.stored_rows =
+        read_stored_rows(session_, std::move(*position.stored_rows), consumer, scope.get_context());
+  } else {
+    consumer.start_result(binder_.describe_source(*portal.source), scope.get_context());
+  }
+  return {std::move(position)};
+}
+
+PortalRunner::Result PortalRunner::run_show(const sql::ShowCommand& command,
+                                            RowConsumer& consumer) {
+  StatementScope scope(environment_, session_, Purpose::kDescription);
+  const auto get_value = [&](std::string_view setting_name) {
+    const std::optional<std::string> value = scope.get_context().session.get_setting(setting_name);
+    if (!value) {
+      throw_sql_error(sqlstate::kUndefinedObject,
+                      fmt::format("unrecognized configuration parameter \"{}\"", setting_name));
+    }
+    return sql::Value::from_string(*value);
+  };
+  StoringSink sink(environment_, session_, consumer, scope.get_context(), Pausing::kNever);
+  sink.start_result(describe_show_command(command));
+  if (command.name == "all") {
+    for (const SettingDefinition& definition : get_setting_definitions()) {
+      sink.write_row(std::array{sql::Value::from_string(definition.name),
+                                get_value(definition.name), sql::Value()});
+    }
+  } else {
+    sink.write_row(std::array{get_value(command.name)});
+  }
+  return {{.stored_rows = sink.finish_storing(false), .command_tag = "SHOW", .returns_rows = true}};
+}
+
+PortalRunner::Result PortalRunner::run_fetch(const sql::FetchCommand& command,
+                                             const PortalPosition* position,
+                                             RowConsumer& consumer) {
+  const std::optional<sql::Statement>& query =
+      binder_.get_statement(*binder_.get_portal(command.name).source);
+  if (!query || query->get_kind() == sql::StatementKind::kSessionCommand ||
+      query->get_kind() == sql::StatementKind::kCopyIn) {
+    throw_cannot_run(command.name);
+  }
+  if (command.row_count == 0) {
+    throw_sql_error(sqlstate::kObjectNotInPrerequisiteState, "cursor can only scan forward");
+  }
+  std::uint64_t row_count = position != nullptr ? *position->fetched_row_count : 0;
+  LimitedConsumer limited_consumer(
+      command.is_move ? nullptr : &consumer,
+      command.row_count.value_or(std::numeric_limits<std::uint64_t>::max()) - row_count);
+  const Result cursor = advance_portal(command.name, limited_consumer, Purpose::kQuery);
+
+  row_count += limited_consumer.get_row_count();
+  const bool is_finished = limited_consumer.is_at_limit() || cursor.position.is_finished();
+  return {{.fetched_row_count = is_finished ? std::nullopt : std::optional(row_count),
+           .command_tag = command.is_move ? "MOVE" : "FETCH",
+           .has_row_count = true,
+           .returns_rows = !command.is_move},
+          command.is_move ? std::optional(row_count) : std::nullopt};
+}
+
+void PortalRunner::open_portal(const std::string& name, Portal portal) {
+  const StatementSource& source = *portal.source;
+  const std::optional<sql::Statement>& statement = binder_.get_statement(source);
+  std::optional<StatementScope> scope;
+  DescriptionPointer description;
+  if (statement && statement->get_kind() != sql::StatementKind::kSessionCommand) {
+    scope.emplace(environment_, session_, Purpose::kQuery);
+    description =
+        environment_.sql.open_select(*statement, source.parameter_types, scope->get_context());
+  }
+  if (description) {
+    check_result_columns(source, *description);
+    if (description->parameter_types.size() > source.parameter_types.size()) {
+      throw_sql_error(
+          sqlstate::kUndefinedParameter,
+          fmt::format("there is no parameter ${}", description->parameter_types.size()));
+    }
+    scope->finish_step();
+  }
+  session_.store_portal(name, std::move(portal));
+  if (description) session_.set_portal_position(name, {.view = scope->get_view()});
+}
+
+void PortalRunner::declare_cursor(const sql::DeclareCursorCommand& command,
+                                  const Portal& declaration) {
+  if (!command.is_held)
+    TransactionBlock(environment_, session_).require_block("DECLARE CURSOR", true);
+  const sql::Statement& statement = *binder_.get_statement(*declaration.source);
+  StatementSource source{.text = std::string(statement.get_text()),
+                         .is_inner = true,
+                         .parameter_types = declaration.source->parameter_types,
+                         .statement = {statement.get_inner_statement()}};
+  const bool is_read_only =
+      source.statement.value->get_kind() == sql::StatementKind::kReadOnlyQuery;
+  if (command.is_held && !is_read_only)
+    throw_unsupported("DECLARE CURSOR WITH HOLD ... FOR UPDATE");
+
+  binder_.claim_portal_name(command.name);
+  Portal cursor{.source = environment_.statement_pool.intern_source(std::move(source)),
+                .parameters = declaration.parameters,
+                .is_held = command.is_held};
+  if (command.is_binary) cursor.result_formats = {postgres::Format::kBinary};
+  open_portal(command.name, std::move(cursor));
+}
+
+void PortalRunner::materialize_cursor(const std::string& name) {
+  LimitedConsumer full_consumer(nullptr, 0);
+  advance_portal(name, full_consumer, Purpose::kQuery);
+}
+
+}  // namespace holdfast

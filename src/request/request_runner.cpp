@@ -1,0 +1,285 @@
+// The step loop and its error handling.
+
+#include "request/request_runner.h"
+
+#include <fmt/core.h>
+
+#include "common/check.h"
+#include "common/disk.h"
+#include "session/sent_signals.h"
+#include "session/stall_limit.h"
+#include "sql/types/utf8.h"
+#include "storage/storage_error.h"
+
+namespace holdfast {
+namespace {
+
+using postgres::FrontendType;
+
+constexpr std::size_t kMaxSpareBufferCount = 64;
+constexpr std::size_t kMaxSpareBufferCapacity = std::size_t{32} << 10;
+
+SqlError make_timeout_error() {
+  return {sqlstate::kQueryCanceled, "canceling statement due to statement timeout"};
+}
+
+}  // namespace
+
+SqlError make_cancel_error() {
+  return {sqlstate::kQueryCanceled, "canceling statement due to user request"};
+}
+
+RequestRunner::RequestRunner(SessionEnvironment& environment, CommitCoordinator& commits,
+                             Session& session)
+    : environment_(environment),
+      commits_(commits),
+      session_(session),
+      loop_(environment.transactions.scheduler.get_loop()),
+      block_(environment, session),
+      binder_(environment, session),
+      statement_timer_(loop_, [this] { session_.interrupts.raise_error(make_timeout_error()); }) {
+  if (environment.spare_buffers.empty()) return;
+  session.reply.get_output().swap(environment.spare_buffers.back());
+  environment.spare_buffers.pop_back();
+}
+
+RequestRunner::~RequestRunner() {
+  session_.reply.discard_output();
+  std::string buffer = std::move(session_.reply.get_output());
+  if (buffer.capacity() <= kMaxSpareBufferCapacity &&
+      environment_.spare_buffers.size() < kMaxSpareBufferCount) {
+    environment_.spare_buffers.push_back(std::move(buffer));
+  }
+}
+
+void RequestRunner::start_request(Request request) {
+  if (session_.reply.get_status() != ReplyStatus::kPartial) {
+    session_.request.edit() = std::move(request.payload);
+    RequestProgress& progress = session_.progress.edit();
+    progress.initial_age = std::clamp<Duration>(request.age, {}, std::chrono::hours(1));
+    // A COPY is one statement, however many requests carry its data.
+    if (!*session_.copy_in) {
+      session_.request_start_time = loop_.get_time();
+      progress.arrival_time = loop_.get_wall_time();
+    }
+  }
+  session_.reply.start_reply(request.sequence_number);
+  finish_step();
+}
+
+void RequestRunner::undo_step() {
+  if (!commits_.is_prepared(session_.id)) {
+    environment_.transactions.versions.reserve_writes(session_.id,
+                                                      session_.progress->first_write_id);
+  }
+  session_.reply.discard_output();
+  session_.discard_unfinished_chunks();
+  session_.has_unsettled_advisory_locks = true;
+  start_repeating_signals(session_);
+  environment_.mark_changed(session_);
+}
+
+void RequestRunner::run_request() {
+  const RequestProgress& progress = *session_.progress;
+  if (progress.is_cancel_requested) session_.interrupts.raise_error(make_cancel_error());
+  while (session_.is_request_in_progress() && !session_.attachment->is_closing) {
+    std::unique_ptr<SqlError> error;  // GCC would zero-fill a std::optional at every step.
+    try {
+      run_step();
+    } catch (const sql::StaleSnapshotException&) {
+      command_size_ = 0;
+      undo_step();
+      continue;
+    } catch (SqlException& exception) {
+      error = std::make_unique<SqlError>(std::move(exception.get_error()));
+    } catch (const DiskError&) {
+      throw;
+    } catch (const CorruptionError&) {
+      throw;
+    } catch (const std::exception& exception) {
+      // The step may have left a tree or the stream half changed, so the standby's state is better.
+      abort_on_failed_check(exception.what(), __FILE__, __LINE__);
+    }
+    if (error) handle_error(std::move(*error));
+    finish_step();
+    if (session_.attachment->is_closing) return;
+
+    const bool needs_input =
+        progress.phase == Phase::kNextCommand && (!progress.query || *session_.copy_in);
+    if (needs_input && get_unread_input().empty()) {
+      finish_reply(ReplyStatus::kComplete);
+    } else if (progress.phase != Phase::kCommit && !is_reply_implied_by_commit_ &&
+               session_.reply.get_size_with_output() >= kChunkSize) {
+      finish_reply(ReplyStatus::kPartial);
+    } else if (!regenerable_rows_) {  // Otherwise the rows could be mirrored after all.
+      environment_.transactions.scheduler.yield_if_due();
+    }
+  }
+}
+
+void RequestRunner::run_step() {
+  const RequestProgress& progress = *session_.progress;
+  if (progress.phase == Phase::kCommit) {
+    commit_transaction();
+  } else if (progress.phase == Phase::kContinuePortal) {
+    admit_work();
+    if (progress.query) get_script();
+    execute_stored_portal(progress.execution);
+  } else if (*session_.copy_in) {
+    load_copy_data();
+  } else if (progress.query) {
+    run_query_statement();
+  } else if (!get_unread_input().empty()) {
+    run_command();
+  }
+}
+
+void RequestRunner::finish_step() {
+  environment_.transactions.finish_step(session_.id);
+  session_.settle_advisory_locks(environment_.transactions.locks);
+  forget_sent_signals(session_);
+  RequestProgress& progress = session_.progress.edit();
+  progress.message_offset += std::exchange(command_size_, 0);
+  VersionStore& versions = environment_.transactions.versions;
+  progress.first_write_id = versions.get_next_write_id();
+  progress.stall_count = 0;
+  // Ends the reservations of a repeated step.
+  if (!session_.transaction->keeps_every_lock()) {
+    versions.roll_back_writes(session_.id, progress.first_write_id);
+  }
+  command_type_.reset();
+  command_text_ = {};
+  session_.reply.accept_output();
+  environment_.mark_changed(session_);
+}
+
+void RequestRunner::finish_reply(ReplyStatus status) {
+  session_.reply.finish_reply(status);
+  session_.interrupts.clear_error();
+  if (status == ReplyStatus::kPartial) return;
+
+  if (auto& rows = regenerable_rows_) {
+    session_.reply.omit_rows(rows->offset, rows->size, std::move(rows->recipe));
+  }
+  session_.request.reset();
+  if (*session_.copy_in) {
+    session_.progress.edit().message_offset = 0;
+    return;
+  }
+  const StatementPointer& statement = session_.latest_statement;
+  if (statement && statement->text.size() > sql::kMaxCachedTextSize)
+    session_.latest_statement.reset();
+  const TimePoint now = loop_.get_time();
+  environment_.statistics.request_latency.record_duration(now - session_.request_start_time);
+  session_.request_start_time = now;
+  if (session_.progress->is_skipping_to_sync) {
+    session_.progress.edit() = {.is_skipping_to_sync = true};
+  } else {
+    session_.progress.reset();
+  }
+}
+
+void RequestRunner::handle_error(SqlError error) {
+  ++environment_.statistics.error_count;
+  convert_error_position(error);
+  regenerable_rows_.reset();
+  session_.reply.discard_rows();
+  postgres::append_error(session_.reply.get_output(), error);
+  session_.interrupts.clear_error();
+  restart_timeout();
+  session_.discard_unfinished_chunks();
+  session_.copy_in.reset();
+
+  RequestProgress& progress = session_.progress.edit();
+  if (progress.phase == Phase::kCommit) {
+    if (error.sqlstate == sqlstate::kTransactionRollback) {
+      ++environment_.statistics.refused_commit_count;
+    }
+    block_.roll_back(false);
+  } else {
+    block_.fail_transaction();
+  }
+
+  const bool needs_ready =
+      progress.query || progress.commit.is_implicit || command_type_ == FrontendType::kQuery ||
+      command_type_ == FrontendType::kSync || command_type_ == FrontendType::kFunctionCall;
+  progress.phase = Phase::kNextCommand;
+  progress.is_skipping_to_sync = true;
+  progress.is_cancel_requested = false;
+  progress.execution = {};
+  progress.commit = {};
+  if (needs_ready) send_ready_for_query();
+}
+
+// Errors have a byte offset in one statement; clients expect a character index in their own text.
+void RequestRunner::convert_error_position(SqlError& error) const {
+  if (error.position == 0) return;
+  std::string_view text = command_text_;
+  std::size_t offset = error.position - 1;
+  const std::optional<QueryProgress>& query = session_.progress->query;
+  if (query && query->statement_index < script_.size()) {
+    text = session_.get_query_text();
+    offset += script_[query->statement_index].get_script_offset();
+  }
+  error.position =
+      offset > text.size() || text.empty()
+          ? 0
+          : static_cast<int>(sql::count_characters(sql::truncate_utf8(text, offset))) + 1;
+}
+
+void RequestRunner::restart_timeout() {
+  statement_timer_.cancel();
+  if (session_.get_settings().statement_timeout == Duration::zero()) return;
+  session_.progress.edit().timeout_start_offset = loop_.get_time() - session_.request_start_time;
+}
+
+void RequestRunner::admit_work() {
+  if (is_work_refused_ || session_.progress->stall_count > 0) [[unlikely]] {
+    if (std::optional<SqlError> refusal = find_refusal()) throw SqlException(std::move(*refusal));
+  }
+  const Duration timeout = session_.get_settings().statement_timeout;
+  if (timeout == Duration::zero()) return;
+  const TimePoint deadline =
+      session_.request_start_time + session_.progress->timeout_start_offset + timeout;
+  if (loop_.get_time() >= deadline) throw SqlException(make_timeout_error());
+  statement_timer_.start_at(deadline);
+}
+
+std::optional<SqlError> RequestRunner::find_refusal() const {
+  if (session_.progress->stall_count > kMaxStallCount) {
+    return SqlError{
+        .sqlstate = sqlstate::kInsufficientResources,
+        .message = fmt::format("{} primaries stopped responding while running this statement",
+                               session_.progress->stall_count),
+        .hint = "Split the statement, or raise failure_timeout."};
+  }
+  if (!is_work_refused_) return std::nullopt;
+  return SqlError{
+      .sqlstate = sqlstate::kInternalError,
+      .message = "the primary crashed while running this request",
+      .detail = "The new primary did not run the request again, because it might crash too.",
+      .hint = "Do not retry the statement before the log of the former primary is checked."};
+}
+
+const std::vector<sql::Statement>& RequestRunner::get_script() {
+  if (script_.empty()) script_ = environment_.sql.parse_script(session_.get_query_text());
+  return script_;
+}
+
+std::string_view RequestRunner::get_unread_input() const {
+  return std::string_view(*session_.request)
+      .substr(session_.progress->message_offset + command_size_);
+}
+
+bool RequestRunner::is_before_sync() const {
+  const std::optional<QueryProgress>& query = session_.progress->query;
+  return query ? query->statement_index + 1 == query->statement_count
+               : starts_with_sync(get_unread_input());
+}
+
+bool RequestRunner::is_before_final_sync() const {
+  return is_before_sync() &&
+         get_unread_input().size() == (session_.progress->query ? 0 : postgres::kHeaderSize);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "request/command.h"
+#include "request/commit_coordinator.h"
+#include "request/statement_binding.h"
+#include "request/transaction_block.h"
+#include "session/session.h"
+
+namespace holdfast {
+
+class ReplyWriter;
+struct RepeatableRead;
+
+// Runs one request of a session as a sequence of steps; see README.md. Everything that outlasts a
+// step is in SessionState, so a new runner, on this node or another, can continue.
+class RequestRunner {
+ public:
+  RequestRunner(SessionEnvironment& environment, CommitCoordinator& commits, Session& session);
+  ~RequestRunner();
+
+  // Makes `request` the request in progress. After a partial reply it continues the previous one.
+  void start_request(Request request);
+  // Undoes the unfinished step, as of a request that an earlier primary was running.
+  void undo_step();
+  // For a request that crashed an earlier primary: each step that would parse, plan or execute
+  // fails with XX000. A commit that was prepared still gets its outcome.
+  void refuse_remaining_work() { is_work_refused_ = true; }
+  // Runs the request until its reply is finished or the session is closing. Suspends.
+  void run_request();
+
+  // Returns whether the whole reply follows from a published commit. The standby would produce the
+  // same bytes, so the reply needs no further round trip.
+  [[nodiscard]] bool is_reply_implied_by_commit() const { return is_reply_implied_by_commit_; }
+
+ private:
+  // Rows in the reply that a new primary can regenerate, if the request ends with their step.
+  struct RegenerableRows {
+    std::size_t offset;
+    std::size_t size;
+    std::string recipe;
+  };
+
+  void run_step();
+  void finish_step();
+  void finish_reply(ReplyStatus status);
+  void handle_error(SqlError error);
+  void convert_error_position(SqlError& error) const;
+  void restart_timeout();
+  // Throws if the step must not run, and otherwise starts its timer.
+  void admit_work();
+  [[nodiscard]] std::optional<SqlError> find_refusal() const;
+
+  // The steps and their parts, in request_steps.cpp.
+  void run_command();
+  void dispatch_command(const Command& command);
+  void run_bind(const Command& command);
+  void start_query(std::string_view body);
+  void run_query_statement();
+  void execute_stored_portal(Execution execution);
+  // `portal` is stored only if it is needed after this step.
+  void execute_new_portal(Portal portal, Execution execution);
+  // Runs `portal` and returns true, unless its statement is one for PortalRunner.
+  bool run_without_rows(const Portal& portal, const Execution& execution);
+  [[nodiscard]] bool is_sole_query(const Portal& portal);
+  [[nodiscard]] ReplyWriter make_writer(const Portal& portal, const Execution& execution);
+  void finish_rows(const PortalPosition& position, std::optional<std::uint64_t> row_count,
+                   ReplyWriter& writer, Execution execution);
+  void note_regenerable_rows(std::optional<RepeatableRead> read, const ReplyWriter& writer,
+                             const Execution& execution);
+  void start_copy_in(const StatementPointer& source);
+  void load_copy_data();
+  void complete_statement(std::string_view tag, std::optional<std::uint64_t> row_count);
+  void advance_to_next_command();
+  void end_implicit_transaction();
+  void start_commit(CommitState commit);
+  void commit_transaction();
+  void prepare_commit();
+  [[nodiscard]] bool is_commit_last_in_request() const;
+  void send_ready_for_query();
+
+  const std::vector<sql::Statement>& get_script();
+  // Returns the messages after the running command.
+  [[nodiscard]] std::string_view get_unread_input() const;
+  // Returns whether Sync or the end of the simple Query follows the running statement.
+  [[nodiscard]] bool is_before_sync() const;
+  // Returns whether the request ends after that.
+  [[nodiscard]] bool is_before_final_sync() const;
+
+  SessionEnvironment& environment_;
+  CommitCoordinator& commits_;
+  Session& session_;
+  EventLoop& loop_;
+  TransactionBlock block_;
+  StatementBinder binder_;
+  Timer statement_timer_;
+  std::vector<sql::Statement> script_;  // The parsed Query, or empty.
+  // The running command: its size, its first type, and its text if it is Query or Parse.
+  std::size_t command_size_ = 0;
+  std::optional<postgres::FrontendType> command_type_;
+  std::string_view command_text_;
+  std::string materialized_cursor_name_;  // The latest one of this commit.
+  std::optional<RegenerableRows> regenerable_rows_;
+  bool is_reply_implied_by_commit_ = false;
+  bool is_work_refused_ = false;
+};
+
+SqlError make_cancel_error();
+
+}  // namespace holdfast

@@ -1,0 +1,406 @@
+// The steps: commands, statements, COPY data and commits.
+
+#include <fmt/core.h>
+
+#include "request/commit_outcomes.h"
+#include "request/portal_runner.h"
+#include "request/reply_writer.h"
+#include "request/request_runner.h"
+#include "request/session_commands.h"
+#include "sql/types/utf8.h"
+
+namespace holdfast {
+
+using postgres::BackendType;
+using postgres::FrontendType;
+using Purpose = StatementScope::Purpose;
+
+void RequestRunner::run_command() {
+  const std::string_view input = get_unread_input();
+  // If the framing is invalid, the error consumes the rest of the request.
+  command_size_ = input.size();
+  const Command command = decode_command(input);
+  command_size_ = command.size;
+  const bool is_sync = command.message.type == FrontendType::kSync;
+  if (session_.progress->is_skipping_to_sync && !is_sync) return;
+  command_type_ = command.message.type;
+  // Also if the command fails, so that no Bind runs the previous statement instead.
+  if (command.replaces_unnamed_statement()) session_.statements.erase("");
+  if (!is_sync) admit_work();
+  if (command.size > MemoryBudget::kSmallConsumerSize) {
+    environment_.transactions.memory_budget.check_growth("message", command.size);
+    // Receiving and mirroring the message has taken a long step already.
+    environment_.transactions.scheduler.yield_now();
+  }
+  dispatch_command(command);
+}
+
+void RequestRunner::dispatch_command(const Command& command) {
+  const postgres::FrontendMessage& message = command.message;
+  switch (message.type) {
+    case FrontendType::kQuery:
+      return start_query(message.body);
+    case FrontendType::kParse: {
+      const postgres::Parse parse = postgres::decode_parse(message.body);
+      command_text_ = parse.text;
+      return binder_.handle_parse(parse);
+    }
+    case FrontendType::kBind:
+      return run_bind(command);
+    case FrontendType::kDescribe:
+      return binder_.handle_describe(postgres::decode_describe(message.body));
+    case FrontendType::kExecute: {
+      const postgres::Execute execute = postgres::decode_execute(message.body);
+      return execute_stored_portal({std::string(execute.portal_name), execute.max_row_count});
+    }
+    case FrontendType::kClose:
+      return binder_.handle_close(postgres::decode_close(message.body));
+    case FrontendType::kSync:
+      postgres::check_empty_body(message);
+      return end_implicit_transaction();
+    // A reply is always flushed, and a client keeps sending data after its COPY has failed.
+    case FrontendType::kFlush:
+    case FrontendType::kCopyData:
+    case FrontendType::kCopyDone:
+    case FrontendType::kCopyFail:
+      return;
+    case FrontendType::kFunctionCall:
+      throw_unsupported("the FunctionCall message");
+    default:
+      throw_sql_error(
+          sqlstate::kProtocolViolation,
+          fmt::format("invalid frontend message type {}", static_cast<std::uint8_t>(message.type)));
+  }
+}
+
+void RequestRunner::run_bind(const Command& command) {
+  postgres::Bind bind;
+  postgres::decode_bind(command.message.body, bind);
+  block_.start_if_idle();
+  Portal portal = binder_.bind_prepared_statement(bind);
+  std::string name(bind.portal_name);
+  if (!command.max_row_count) {
+    return PortalRunner(environment_, session_).open_portal(name, std::move(portal));
+  }
+  session_.reply.keep_output_on_error();
+  execute_new_portal(std::move(portal), {std::move(name), *command.max_row_count,
+                                         command.is_described ? DescriptionKind::kColumnsOrNoData
+                                                              : DescriptionKind::kNone});
+}
+
+void RequestRunner::start_query(std::string_view body) {
+  const std::string_view text = postgres::decode_query(body);
+  sql::validate_utf8(text);
+  command_text_ = text;
+  script_ = environment_.sql.parse_script(text);
+  if (script_.empty()) {
+    postgres::append_message(session_.reply.get_output(), BackendType::kEmptyQueryResponse);
+    return end_implicit_transaction();
+  }
+  RequestProgress& progress = session_.progress.edit();
+  progress.query = {.message_offset = progress.message_offset, .statement_count = script_.size()};
+}
+
+void RequestRunner::run_query_statement() {
+  admit_work();
+  block_.start_if_idle();
+  execute_new_portal(
+      binder_.bind_simple_statement(get_script()[session_.progress->query->statement_index]),
+      {.description = DescriptionKind::kColumns});
+}
+
+void RequestRunner::execute_new_portal(Portal portal, Execution execution) {
+  if (run_without_rows(portal, execution)) return;
+  ReplyWriter writer = make_writer(portal, execution);
+  PortalRunner runner(environment_, session_);
+  const PortalRunner::Result result = runner.run_portal(
+      portal, nullptr, writer, is_sole_query(portal) ? Purpose::kSoleQuery : Purpose::kQuery);
+  note_regenerable_rows(runner.take_repeatable_read(), writer, execution);
+
+  const bool is_replaced = session_.progress->query || is_before_sync() ||
+                           postgres::peek_bound_statement_name(get_unread_input());
+  if (!execution.portal_name.empty() || !result.position.is_finished() ||
+      writer.is_at_row_limit() || !is_replaced) {
+    session_.store_portal(execution.portal_name, std::move(portal));
+    session_.set_portal_position(execution.portal_name, result.position);
+  }
+  finish_rows(result.position, result.row_count, writer, std::move(execution));
+}
+
+void RequestRunner::execute_stored_portal(Execution execution) {
+  const Portal& portal = binder_.get_portal(execution.portal_name, "portal");
+  binder_.reject_if_failed(binder_.get_statement(*portal.source));
+  block_.start_if_idle();
+  if (run_without_rows(portal, execution)) return;
+  ReplyWriter writer = make_writer(portal, execution);
+  PortalRunner runner(environment_, session_);
+  const PortalRunner::Result result = runner.advance_portal(
+      execution.portal_name, writer, is_sole_query(portal) ? Purpose::kSoleQuery : Purpose::kQuery);
+  note_regenerable_rows(runner.take_repeatable_read(), writer, execution);
+  finish_rows(result.position, result.row_count, writer, std::move(execution));
+}
+
+bool RequestRunner::run_without_rows(const Portal& portal, const Execution& execution) {
+  session_.interrupts.throw_if_raised();
+  session_.latest_statement = portal.source;
+  const std::optional<sql::Statement>& statement = binder_.get_statement(*portal.source);
+  if (statement && find_command<sql::ExecuteCommand>(*statement) != nullptr) {
+    // Evaluating the arguments may change the session, so the execution is a step of its own.
+    session_.store_portal(execution.portal_name, binder_.resolve_execute_command(portal));
+    RequestProgress& progress = session_.progress.edit();
+    progress.phase = Phase::kContinuePortal;
+    progress.execution = execution;
+    return true;
+  }
+  if (statement && PortalRunner::can_run(*statement)) return false;
+
+  if (execution.description == DescriptionKind::kColumnsOrNoData) {
+    postgres::append_message(session_.reply.get_output(), BackendType::kNoData);
+    session_.reply.keep_output_on_error();
+  }
+  if (!statement) {
+    postgres::append_message(session_.reply.get_output(), BackendType::kEmptyQueryResponse);
+    advance_to_next_command();
+  } else if (statement->get_kind() == sql::StatementKind::kCopyIn) {
+    start_copy_in(portal.source);
+  } else {
+    const CommandOutcome outcome = run_session_command(environment_, session_, portal);
+    session_.close_portal(execution.portal_name);
+    if (outcome.requests_commit) start_commit({.is_chained = outcome.is_chained});
+    complete_statement(outcome.command_tag, std::nullopt);
+  }
+  return true;
+}
+
+bool RequestRunner::is_sole_query(const Portal& portal) {
+  // An earlier statement of the implicit transaction would have fixed its mode.
+  return session_.transaction->block_state == BlockState::kImplicit &&
+         !session_.transaction->concurrency_mode &&
+         binder_.get_statement(*portal.source)->get_kind() == sql::StatementKind::kReadOnlyQuery &&
+         is_before_sync();
+}
+
+ReplyWriter RequestRunner::make_writer(const Portal& portal, const Execution& execution) {
+  const auto* fetch = find_command<sql::FetchCommand>(*binder_.get_statement(*portal.source));
+  const bool uses_cursor_format = fetch != nullptr && session_.progress->query;
+  return {session_.reply, execution,
+          (uses_cursor_format ? binder_.get_portal(fetch->name) : portal).result_formats};
+}
+
+void RequestRunner::note_regenerable_rows(std::optional<RepeatableRead> read,
+                                          const ReplyWriter& writer, const Execution& execution) {
+  if (!read) return;
+  constexpr std::size_t kMinRowsSize = 128;  // About twice the size of a recipe.
+  const std::uint64_t row_count = writer.get_row_count() - execution.delivered_row_count;
+  const std::size_t end_offset = session_.reply.get_size_with_output();
+  const std::size_t size = end_offset - writer.get_rows_offset();
+  // A step that fills the reply is not the last one of its request.
+  if (row_count == 0 || size < kMinRowsSize || end_offset >= kChunkSize ||
+      session_.reply.has_unaccepted_notices() ||
+      session_.transaction->block_state != BlockState::kExplicit || !is_before_final_sync()) {
+    return;
+  }
+  const std::span formats = writer.get_formats();
+  regenerable_rows_ = {
+      writer.get_rows_offset(), size,
+      encode_value(RowRecipe{std::move(*read), row_count, {formats.begin(), formats.end()}})};
+}
+
+void RequestRunner::finish_rows(const PortalPosition& position,
+                                std::optional<std::uint64_t> row_count, ReplyWriter& writer,
+                                Execution execution) {
+  writer.finish_description();
+  std::string& output = session_.reply.get_output();
+  if (writer.is_at_row_limit()) {
+    postgres::append_message(output, BackendType::kPortalSuspended);
+    advance_to_next_command();
+  } else if (!position.is_finished()) {
+    execution.delivered_row_count = writer.get_row_count();
+    execution.has_started = true;
+    RequestProgress& progress = session_.progress.edit();
+    progress.phase = Phase::kContinuePortal;
+    progress.execution = std::move(execution);
+  } else {
+    if (writer.is_copy()) postgres::append_message(output, BackendType::kCopyDone);
+    if (position.has_row_count && !row_count) row_count = writer.get_row_count();
+    complete_statement(position.command_tag, row_count);
+  }
+}
+
+void RequestRunner::start_copy_in(const StatementPointer& source) {
+  const sql::CopyFormat format = *binder_.describe_source(*source)->copy_format;
+  postgres::append_copy_in_response(
+      session_.reply.get_output(),
+      format.is_binary ? postgres::Format::kBinary : postgres::Format::kText, format.column_count);
+  session_.copy_in.edit() = CopyInState{source};
+  if (session_.progress->query && session_.query_text->empty()) {
+    session_.query_text.edit() = std::string(session_.get_query_text());
+  }
+  session_.progress.edit().phase = Phase::kNextCommand;
+}
+
+// Loads all consecutive CopyData messages as one step.
+void RequestRunner::load_copy_data() {
+  std::string data;
+  bool is_last = false;
+  std::string_view input = get_unread_input();
+  const std::size_t input_size = command_size_ = input.size();
+  while (!input.empty() && !is_last) {
+    const postgres::FrontendMessage message = postgres::take_frontend_message(input);
+    command_size_ = input_size - input.size();
+    is_last = message.type == FrontendType::kCopyDone;
+    if (message.type == FrontendType::kCopyData) {
+      data += message.body;
+    } else if (message.type == FrontendType::kCopyFail) {
+      const std::string_view reason = postgres::decode_copy_fail(message.body);
+      sql::validate_utf8(reason);
+      throw_sql_error(sqlstate::kQueryCanceled, fmt::format("COPY from stdin failed: {}", reason));
+    } else if (!is_last && message.type != FrontendType::kFlush &&
+               message.type != FrontendType::kSync) {
+      throw_sql_error(sqlstate::kProtocolViolation,
+                      fmt::format("unexpected message type 0x{:02X} during COPY from stdin",
+                                  static_cast<std::uint8_t>(message.type)));
+    }
+  }
+  if (data.empty() && !is_last) return;
+  admit_work();
+  session_.interrupts.throw_if_raised();
+
+  if (session_.progress->query) get_script();
+  CopyInState copy = **session_.copy_in;
+  const sql::Statement& statement = *binder_.get_statement(*copy.source);
+  StatementScope scope(environment_, session_, Purpose::kQuery);
+  const std::uint64_t row_count = environment_.sql.load_copy_data(
+      statement, copy.loader_state, data, is_last, scope.get_context());
+  scope.finish_step();
+  if (is_last) {
+    session_.copy_in.reset();
+    complete_statement("COPY", row_count);
+  } else {
+    session_.copy_in.edit() = std::move(copy);
+  }
+}
+
+void RequestRunner::complete_statement(std::string_view tag,
+                                       std::optional<std::uint64_t> row_count) {
+  ++environment_.statistics.statement_count;
+  // Like PostgreSQL, report the last statement of a Query only once its transaction has committed.
+  if (session_.progress->phase != Phase::kCommit && session_.progress->query && is_before_sync() &&
+      session_.transaction->block_state == BlockState::kImplicit) {
+    start_commit({.is_implicit = true});
+  }
+  if (session_.progress->phase == Phase::kCommit) {
+    postgres::append_command_complete(session_.progress.edit().commit.pending_output, tag,
+                                      row_count);
+  } else {
+    postgres::append_command_complete(session_.reply.get_output(), tag, row_count);
+    advance_to_next_command();
+  }
+}
+
+void RequestRunner::advance_to_next_command() {
+  restart_timeout();
+  RequestProgress& progress = session_.progress.edit();
+  if (std::exchange(progress.phase, Phase::kNextCommand) == Phase::kContinuePortal) {
+    progress.execution = {};
+  }
+  if (progress.query && ++progress.query->statement_index == progress.query->statement_count) {
+    end_implicit_transaction();
+  }
+}
+
+void RequestRunner::end_implicit_transaction() {
+  if (session_.transaction->block_state == BlockState::kImplicit) {
+    start_commit({.is_implicit = true});
+  } else {
+    send_ready_for_query();
+  }
+}
+
+void RequestRunner::start_commit(CommitState commit) {
+  RequestProgress& progress = session_.progress.edit();
+  progress.phase = Phase::kCommit;
+  progress.commit = std::move(commit);
+  progress.timeout_start_offset = loop_.get_time() - session_.request_start_time;
+  materialized_cursor_name_.clear();
+}
+
+void RequestRunner::commit_transaction() {
+  // Each held cursor is a step of its own.
+  if (const std::string* name = session_.find_unmaterialized_cursor(materialized_cursor_name_)) {
+    admit_work();
+    materialized_cursor_name_ = *name;
+    PortalRunner(environment_, session_).materialize_cursor(materialized_cursor_name_);
+    session_.progress.edit().timeout_start_offset = loop_.get_time() - session_.request_start_time;
+    return;
+  }
+  statement_timer_.cancel();
+  if (environment_.transactions.versions.get_table().find_transaction(session_.id) != nullptr) {
+    const TimePoint preparation_start_time = loop_.get_time();
+    if (!commits_.is_prepared(session_.id)) prepare_commit();
+    // The time before the request reached a primary counts as waiting; its execution does not.
+    const RequestProgress& progress = *session_.progress;
+    commits_.commit_transaction(session_, session_.request_start_time +
+                                              progress.timeout_start_offset - progress.initial_age +
+                                              (loop_.get_time() - preparation_start_time));
+    is_reply_implied_by_commit_ = is_commit_last_in_request();
+    ++environment_.statistics.commit_count;
+  }
+
+  // The transaction is committed, so nothing below may fail.
+  const CommitState commit = std::exchange(session_.progress.edit().commit, {});
+  block_.finish_commit(commit.is_chained);
+  session_.reply.get_output() += commit.pending_output;
+  if (commit.is_implicit) {
+    send_ready_for_query();
+  } else {
+    advance_to_next_command();
+  }
+}
+
+void RequestRunner::prepare_commit() {
+  if (std::optional<SqlError> refusal = find_refusal()) throw SqlException(std::move(*refusal));
+  CommitOutcome outcome{loop_.get_wall_time(), session_.reply.get_sequence_number(),
+                        std::string(session_.reply.get_accepted_bytes())};
+  outcome.reply += session_.progress->commit.pending_output;
+  if (is_commit_last_in_request()) {
+    postgres::append_ready_for_query(outcome.reply, postgres::TransactionStatus::kIdle);
+  }
+  StatementScope scope(environment_, session_, Purpose::kQuery);
+  if (scope.get_context().access.has_written_tree(kDeferredCheckTree)) {
+    environment_.sql.check_deferred_constraints(scope.get_context());
+  }
+  store_commit_outcome(scope.get_context().access, session_.identity->token_hash, outcome);
+}
+
+bool RequestRunner::is_commit_last_in_request() const {
+  const CommitState& commit = session_.progress->commit;
+  return !commit.is_chained &&
+         (commit.is_implicit ? get_unread_input().empty() : is_before_final_sync());
+}
+
+void RequestRunner::send_ready_for_query() {
+  std::string& output = session_.reply.get_output();
+  if (session_.settings->has_unreported_changes) {
+    session_.settings.edit().append_changed_statuses(output);
+  }
+  const BlockState state = session_.transaction->block_state;
+  postgres::append_ready_for_query(
+      output, state == BlockState::kIdle     ? postgres::TransactionStatus::kIdle
+              : state == BlockState::kFailed ? postgres::TransactionStatus::kFailed
+                                             : postgres::TransactionStatus::kInTransaction);
+
+  RequestProgress& progress = session_.progress.edit();
+  if (std::exchange(progress.query, std::nullopt)) {
+    session_.close_portal("");
+    session_.query_text.reset();
+    // One statement would keep the syntax trees of the whole script.
+    if (script_.size() > 1) session_.latest_statement.reset();
+  }
+  script_.clear();
+  restart_timeout();
+  progress.phase = Phase::kNextCommand;
+  progress.is_skipping_to_sync = false;
+}
+
+}  // namespace holdfast
