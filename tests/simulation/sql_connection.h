@@ -6,6 +6,7 @@
 
 #include "client/pair_client.h"
 #include "simulation/simulated_world.h"
+#include "simulation/sql_driver.h"
 
 namespace holdfast::testing {
 
@@ -17,22 +18,20 @@ struct ClientProcess : SimulatedProcess {
   PairClient client;
 };
 
-struct QueryResult {
-  std::vector<std::vector<std::int64_t>> rows;
-  std::string command_tag;  // Empty if the statement did not complete.
-  std::string sqlstate;     // Of the first error, or empty.
-  std::string error_message;
-  Duration latency{};
-};
+// Sleeps, for as long as the workload is held.
+using PauseFunction = std::function<void()>;
 
-// A session with calls that suspend the calling task. Every selected column must be an integer.
+// A session with calls that suspend the calling task.
 class SqlConnection final : private SessionObserver {
  public:
-  SqlConnection(SimulatedWorld& world, ClientProcess& process, std::string name);
+  // With `pause`, a statement may take several requests, and `pause` is called between them.
+  SqlConnection(SimulatedWorld& world, ClientProcess& process, std::string name,
+                PauseFunction pause = {});
 
-  // Uses the simple or the extended protocol at random, and opens a session if there is none.
-  // Reports a violation if the session ends although no recovery has happened.
-  QueryResult run_query(const std::string& text);
+  // These use SqlDriver, and open a session if there is none. They report a violation if a reply
+  // breaks the protocol, or if the session ends although no recovery has happened.
+  QueryResult run_query(const std::string& text, std::vector<SqlParameter> parameters = {});
+  QueryResult run_pipeline(const std::vector<SqlStatement>& statements);
 
   // Returns false before the first query and after the session has ended.
   [[nodiscard]] bool is_open() const { return session_.is_open(); }
@@ -48,6 +47,9 @@ class SqlConnection final : private SessionObserver {
   SimulatedWorld& world_;
   ClientProcess& process_;
   std::string name_;
+  PauseFunction pause_;
+  std::optional<SqlDriver> driver_;
+  std::size_t request_count_ = 0;  // Of the pipeline in progress.
   std::uint64_t recovery_count_ = 0;
   std::optional<ReplyStatus> status_;
   std::string received_payload_;

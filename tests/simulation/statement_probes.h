@@ -9,10 +9,8 @@
 namespace holdfast::testing {
 
 // Each probe has tables of its own, so nothing but its own sessions may make it wait or fail.
+// A probe calls `pause` between statements.
 std::vector<std::string> make_probe_schema();
-
-// Called between statements. It sleeps, for as long as the workload is held.
-using PauseFunction = std::function<void()>;
 
 // Queues sessions for one row in a known order, and checks that they get it in that order.
 class QueueProbe {
@@ -45,6 +43,27 @@ class BulkProbe {
   // Returns false if the session has ended.
   bool expect_rows(const std::string& text,
                    const std::vector<std::vector<std::int64_t>>& rows = {});
+
+  SimulatedWorld& world_;
+  ClientProcess& process_;
+  PauseFunction pause_;
+  SqlConnection connection_;
+  std::int64_t committed_value_ = 0;
+};
+
+// Sends several statements before one Sync: as an implicit transaction, with or without an error,
+// or as explicit transactions. Checks every row, and that the replies tell which ones committed.
+class PipelineProbe {
+ public:
+  PipelineProbe(SimulatedWorld& world, ClientProcess& process, PauseFunction pause);
+
+  void run_round();
+
+ private:
+  struct Pipeline;
+
+  void append_statements(Pipeline& pipeline);
+  void check_pipeline(const Pipeline& pipeline, const QueryResult& result);
 
   SimulatedWorld& world_;
   ClientProcess& process_;

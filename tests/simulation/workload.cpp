@@ -31,13 +31,13 @@ Accounts decode_accounts(const QueryResult& result) {
 // One session and its transaction in progress.
 class Workload::Agent {
  public:
-  Agent(Workload& workload, ClientProcess& process, const std::string& name)
+  Agent(Workload& workload, ClientProcess& process, const std::string& name, PauseFunction pause)
       : workload_(workload),
         world_(workload.world_),
         checker_(workload.checker_),
         process_(process),
         name_(name),
-        connection_(world_, process, name) {}
+        connection_(world_, process, name, std::move(pause)) {}
 
   void run_transfer() {
     entry_id_ = ++workload_.last_entry_id_;
@@ -54,7 +54,7 @@ class Workload::Agent {
   void run_commit_probe() {
     sleep_between(milliseconds(10), milliseconds(40));
     entry_id_ = ++workload_.last_entry_id_;
-    const QueryResult result = run_commit(make_insert(), "INSERT 0 1");
+    const QueryResult result = run_commit({make_insert()}, "INSERT 0 1");
     Duration& max_latency = workload_.statistics.max_commit_latency;
     max_latency = std::max(max_latency, result.latency);
   }
@@ -72,8 +72,8 @@ class Workload::Agent {
     sleep_between(milliseconds(2), milliseconds(40));
     const std::optional<std::int64_t> entry_id = checker_.get_last_entry_id();
     if (!entry_id) return;
-    const std::string text = fmt::format("SELECT id FROM ledger WHERE id = {}", *entry_id);
-    const QueryResult result = connection_.run_query(text);
+    const std::string text = "SELECT id FROM ledger WHERE id = $1";
+    const QueryResult result = connection_.run_query(text, {*entry_id});
     if (check_result(result, text) && result.rows.empty()) {
       world_.report_violation(fmt::format("acknowledged commit {} is not visible", *entry_id));
     }
@@ -100,27 +100,37 @@ class Workload::Agent {
     next_seat_id_ = 0;
     if (has_cursor) fetch_seats();
     if (random.generate_bool(0.2)) {
-      run_statement("SAVEPOINT attempt");
-      run_statement(fmt::format("DELETE FROM accounts WHERE id = {}", source_id));
-      run_statement("ROLLBACK TO SAVEPOINT attempt");
+      const std::vector<SqlStatement> statements = {
+          {"SAVEPOINT attempt"},
+          {"DELETE FROM accounts WHERE id = $1", {source_id}},
+          {"ROLLBACK TO SAVEPOINT attempt"}};
+      if (random.generate_bool(0.5)) {
+        run_pipeline(statements);
+      } else {
+        for (const SqlStatement& statement : statements) run_pipeline({statement});
+      }
     }
     lock_account(target_id);
     change_balance(target_id, amount);
     if (has_cursor) fetch_seats();
-    run_statement(make_insert());
-    expect_account(source_id,
-                   run_statement(fmt::format(
-                       "SELECT id, balance, version FROM accounts WHERE id = {}", source_id)));
+    const bool is_commit_pipelined = random.generate_bool(0.3);
+    if (!is_commit_pipelined) run_pipeline({make_insert()});
+    expect_account(
+        source_id,
+        run_statement("SELECT id, balance, version FROM accounts WHERE id = $1", {source_id}));
     if (random.generate_bool(0.15)) return;
     sleep_between(Duration(50), milliseconds(100));
-    run_commit("COMMIT", "COMMIT");
+    std::vector<SqlStatement> statements;
+    if (is_commit_pipelined) statements.push_back(make_insert());
+    statements.push_back({"COMMIT"});
+    run_commit(statements, "COMMIT");
     is_in_transaction_ = false;
   }
 
   void lock_account(std::int64_t account_id) {
     const std::vector<std::int64_t> known_versions = checker_.get_known_versions();
-    const Accounts accounts = decode_accounts(run_statement(fmt::format(
-        "SELECT id, balance, version FROM accounts WHERE id = {} FOR UPDATE", account_id)));
+    const Accounts accounts = decode_accounts(run_statement(
+        "SELECT id, balance, version FROM accounts WHERE id = $1 FOR UPDATE", {account_id}));
     if (!accounts.contains(account_id)) abort_with_violation("an account is missing");
     checker_.record_read(accounts, known_versions);
     locked_accounts_[account_id] = accounts.at(account_id);
@@ -130,9 +140,9 @@ class Workload::Agent {
   // A statement that ran twice or was lost shows in the version.
   void change_balance(std::int64_t account_id, std::int64_t amount) {
     const QueryResult result = run_statement(
-        fmt::format("UPDATE accounts SET balance = balance + {}, version = version + 1 "
-                    "WHERE id = {} RETURNING id, balance, version",
-                    amount, account_id));
+        "UPDATE accounts SET balance = balance + $1, version = version + 1 "
+        "WHERE id = $2 RETURNING id, balance, version",
+        {amount, account_id});
     locked_accounts_.at(account_id).balance += amount;
     ++locked_accounts_.at(account_id).version;
     expect_account(account_id, result);
@@ -153,20 +163,24 @@ class Workload::Agent {
     }
   }
 
-  std::string make_insert() {
+  SqlStatement make_insert() {
     const std::size_t size =
         process_.random.generate_bool(0.05) ? world_.generate_magnitude(1000, 60'000) : 40;
-    return fmt::format("INSERT INTO ledger VALUES ({}, '{}')", entry_id_, std::string(size, 'x'));
+    return {"INSERT INTO ledger VALUES ($1, $2)", {entry_id_, std::string(size, 'x')}};
   }
 
-  QueryResult run_statement(const std::string& text) {
+  QueryResult run_statement(const std::string& text, std::vector<SqlParameter> parameters = {}) {
+    return run_pipeline({{text, std::move(parameters)}});
+  }
+
+  QueryResult run_pipeline(const std::vector<SqlStatement>& statements) {
     sleep_between(Duration(50), milliseconds(100));
-    QueryResult result = connection_.run_query(text);
+    QueryResult result = connection_.run_pipeline(statements);
     if (result.sqlstate == "40P01") {
       ++workload_.statistics.deadlock_count;
       throw TransactionAborted{};
     }
-    if (!check_result(result, text)) throw TransactionAborted{};
+    if (!check_result(result, statements.front().text)) throw TransactionAborted{};
     for (const auto& [account_id, state] : locked_accounts_) {
       if (!connection_.is_superseded() && workload_.lock_holders_.at(account_id) != entry_id_) {
         abort_with_violation(fmt::format("the lock on account {} was granted twice", account_id));
@@ -176,8 +190,9 @@ class Workload::Agent {
   }
 
   // The outcome is definite also if the session has ended: the reply then precedes the error.
-  QueryResult run_commit(const std::string& text, std::string_view expected_tag) {
-    QueryResult result = connection_.run_query(text);
+  QueryResult run_commit(const std::vector<SqlStatement>& statements,
+                         std::string_view expected_tag) {
+    QueryResult result = connection_.run_pipeline(statements);
     if (result.sqlstate == "40000") {
       ++workload_.statistics.refusal_count;
       if (result.latency < kMinRefusalLatency) {
@@ -186,7 +201,7 @@ class Workload::Agent {
       }
       return result;
     }
-    const bool is_successful = check_result(result, text);
+    const bool is_successful = check_result(result, statements.back().text);
     if (result.command_tag == expected_tag) {
       checker_.record_commit(entry_id_, locked_accounts_);
     } else if (is_successful) {
@@ -261,10 +276,12 @@ void Workload::start_sessions() {
     start_agent(*clients_.front(), session_tasks_, &Agent::run_commit_probe);
     start_agent(*clients_.back(), session_tasks_, &Agent::run_visibility_probe);
     for (auto count = world_.random.generate_between(3, 8); count > 0; --count) {
-      start_agent(*clients_[count % clients_.size()], session_tasks_, &Agent::run_transfer);
+      start_agent(*clients_[count % clients_.size()], session_tasks_, &Agent::run_transfer,
+                  RequestMode::kManyRequests);
     }
     start_probe<QueueProbe>(*clients_.front());
     start_probe<BulkProbe>(*clients_.back());
+    start_probe<PipelineProbe>(*clients_.front());
     for (const auto& client : pinned_clients_) {
       start_agent(*client, read_probe_tasks_, &Agent::run_read_probe);
     }
@@ -295,10 +312,14 @@ void Workload::create_tables() {
 }
 
 void Workload::start_agent(ClientProcess& process, std::vector<Task>& tasks,
-                           void (Agent::*run_step)()) {
+                           void (Agent::*run_step)(), RequestMode mode) {
   const std::string name = fmt::format("agent{}", agent_count_++);
-  tasks.push_back(process.scheduler.start_task([this, &process, name, run_step] {
-    Agent agent(*this, process, name);
+  PauseFunction pause;
+  if (mode == RequestMode::kManyRequests) {
+    pause = [this, &process] { sleep_between(process, Duration(50), milliseconds(50)); };
+  }
+  tasks.push_back(process.scheduler.start_task([this, &process, name, pause, run_step] {
+    Agent agent(*this, process, name, pause);
     while (!is_finishing_) (agent.*run_step)();
   }));
 }

@@ -23,7 +23,7 @@ struct WorkloadStatistics {
 //   a commit probe      autocommit inserts, which measure the stall
 //   a visibility probe  reads of the commit that was acknowledged last
 //   read probes         one per node, connected to that node only, which expose a deposed primary
-//   statement probes    waiter order and long statements; see statement_probes.h
+//   statement probes    waiter order, long statements and pipelines; see statement_probes.h
 class Workload {
  public:
   Workload(SimulatedWorld& world, const SimulatedPair& pair);
@@ -47,7 +47,8 @@ class Workload {
   class Agent;
 
   void create_tables();
-  void start_agent(ClientProcess& process, std::vector<Task>& tasks, void (Agent::*run_step)());
+  void start_agent(ClientProcess& process, std::vector<Task>& tasks, void (Agent::*run_step)(),
+                   RequestMode mode = RequestMode::kSingleRequest);
   template <typename Probe>
   void start_probe(ClientProcess& process);
   void sleep_between(ClientProcess& process, Duration minimum, Duration maximum);
