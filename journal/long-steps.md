@@ -77,7 +77,7 @@ A request that stalls a primary before any frame holds it is resent as a new one
 
 Notices use the status connection between peers. The standby learns of a death from the refusal
 that follows the closure of that same connection, so TCP orders the notice before the takeover. A
-datagram or a second connection would race with it. An atomic flag per socket keeps a notice out of
+datagram or a second connection would race with it. One thread owns those sockets (`tls.md`), which keeps a notice out of
 the middle of a message. The label is a hash of the session token and the sequence number, so it
 also matches a request that the standby never saw and that the gateway resends.
 

@@ -30,8 +30,13 @@ I assumed that `SSL_write` allocates nothing once its buffers exist. A test that
 allocations found three. I next blamed the error queue of a new thread, also wrongly: they are in the
 write path itself. At first the handler only set a 1 s alarm, so that a crash inside the allocator
 could lose the notice but not hang the node. TSan rightly reported the calls of `malloc`. OpenSSL's
-allocation functions are now replaced, and take from a static buffer once a thread is in the handler. The
-alarm remains for OpenSSL's locks.
+allocation functions were then replaced, and took from a static buffer once a thread was in the handler. The
+alarm remained for OpenSSL's locks.
+
+That design had three threads and a signal handler sharing one `SSL` object, and calls for the flag all through `TcpSocket`.
+It is replaced: a status connection moves to one `peer-status` thread, which alone writes and encrypts. The watchdog and the
+crash handler send it a datagram, and the handler waits up to 1 s for the answer with `poll`. Both calls are
+async-signal-safe, so the allocator replacement and the alarm are gone. A status costs one more thread wake-up.
 
 ## Gateway credentials
 

@@ -14,10 +14,19 @@ using postgres::BackendType;
 
 std::string describe_closure(CloseReason reason) {
   if (reason == CloseReason::kRefused) return "connection refused";
-  return reason == CloseReason::kClosed ? "the server closed the connection" : "socket error";
+  return reason == CloseReason::kClosed ? "the server closed the connection"
+                                        : "socket or TLS error";
 }
 
 }  // namespace
+
+Target::Target(const ConnectionUri& target_uri)
+    : uri(target_uri), key_cache(target_uri.password.value_or("")) {
+  if (uri.ssl_mode == SslMode::kDisable) return;
+  tls_context = TlsContext::create_for_application(
+      uri.root_certificate_path,
+      uri.ssl_mode == SslMode::kVerifyFull ? SocketAddress(uri.address).get_host() : "");
+}
 
 ServerConnection::ServerConnection(SystemEventLoop& loop, Target& target,
                                    const std::string& source_host, Handlers handlers)
@@ -27,10 +36,30 @@ ServerConnection::ServerConnection(SystemEventLoop& loop, Target& target,
   socket_->set_handlers(
       {.on_data = [this](std::string_view bytes) { read_messages(bytes); },
        .on_closed = [this](CloseReason reason) { report_failure(describe_closure(reason)); }});
+  if (!target.tls_context) {
+    send_startup_message();
+    return;
+  }
+  std::string output;
+  postgres::append_startup_packet(output, postgres::EncryptionRequest::kTls);
+  send_messages(output);
+  is_tls_answer_expected_ = true;
+}
+
+void ServerConnection::handle_tls_answer(std::string_view bytes) {
+  if (bytes != "S") {
+    report_failure("the server declined TLS, which sslmode requires");
+    return;
+  }
+  socket_->start_tls(*target_.tls_context);
+  send_startup_message();
+}
+
+void ServerConnection::send_startup_message() {
   // The settings make every server run the autocommit reads alike and print the same timestamps.
   const postgres::StartupMessage startup{
-      .parameters = {{"user", target.uri.user},
-                     {"database", target.uri.database},
+      .parameters = {{"user", target_.uri.user},
+                     {"database", target_.uri.database},
                      {"application_name", "holdfast bench"},
                      {"default_transaction_isolation", "read committed"},
                      {"DateStyle", "ISO"},
@@ -52,6 +81,10 @@ void ServerConnection::send_messages(std::string_view messages) {
 }
 
 void ServerConnection::read_messages(std::string_view bytes) {
+  if (std::exchange(is_tls_answer_expected_, false)) {
+    handle_tls_answer(bytes);
+    return;
+  }
   input_.borrow_bytes(bytes);
   std::string_view& input = input_.get_bytes();
   try {

@@ -16,11 +16,11 @@ namespace holdfast::bench {
 
 // What all connections of a process to one database share.
 struct Target {
-  explicit Target(const ConnectionUri& target_uri)
-      : uri(target_uri), key_cache(target_uri.password.value_or("")) {}
+  explicit Target(const ConnectionUri& target_uri);
 
   ConnectionUri uri;
   scram::ClientKeyCache key_cache;
+  std::optional<TlsContext> tls_context;
   std::int64_t service_count = 0;
 };
 
@@ -44,6 +44,8 @@ class ServerConnection {
   void send_messages(std::string_view messages);
 
  private:
+  void send_startup_message();
+  void handle_tls_answer(std::string_view bytes);
   void read_messages(std::string_view bytes);
   void dispatch_message(const postgres::BackendMessage& message);
   void continue_authentication(std::string_view body);
@@ -52,6 +54,7 @@ class ServerConnection {
   Target& target_;
   Handlers handlers_;
   std::optional<scram::ClientExchange> exchange_;  // Present while the server is unverified.
+  bool is_tls_answer_expected_ = false;
   bool is_authenticated_ = false;
   InputBuffer input_;
   std::optional<TcpSocket> socket_;  // Absent after a failure.

@@ -87,10 +87,9 @@ class GroupDriver {
 
   void open_session() {
     const std::uint64_t session_index = group_.first_session_index + sessions_.size();
-    const SocketAddress address(target_.uri.address);
     std::string source_host;
-    if (options_.session_count > kSessionsPerSourceHost && address.is_loopback() &&
-        address.get_family() == AF_INET) {
+    if (options_.session_count > kSessionsPerSourceHost &&
+        target_.uri.address.starts_with("127.")) {
       source_host = fmt::format("127.0.0.{}", 2 + session_index / kSessionsPerSourceHost);
     }
     Session& session = sessions_.emplace_back();

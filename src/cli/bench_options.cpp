@@ -74,7 +74,8 @@ std::vector<OptionDefinition> define_options(bench::BenchmarkOptions& options) {
   return {
       {.key = "uri",
        .value_name = "URI",
-       .description = "postgresql://USER[:PASSWORD]@IP[:PORT]/DATABASE; PGPASSWORD is also read",
+       .description =
+           "postgresql://USER[:PASSWORD]@IP[:PORT]/DATABASE[?PARAMETERS]; PGPASSWORD is also read",
        .is_required = true,
        .apply_value =
            [&options](const std::string& text) {

@@ -26,7 +26,6 @@
 #include "cli/status_command.h"
 #include "cli/switchover_command.h"
 #include "cli/text_file.h"
-#include "io/openssl_allocator.h"
 #include "io/termination_signals.h"
 
 namespace holdfast::cli {
@@ -212,7 +211,6 @@ int run_command_line(int argument_count, char** arguments) {
   add_fleet_commands(program);
   add_bench_command(program);
   try {
-    install_openssl_allocator();
     raise_descriptor_limit();
     program.parse(argument_count, arguments);
     return EXIT_SUCCESS;

@@ -10,15 +10,15 @@
 #include <vector>
 
 #include "common/scheduler.h"
-#include "io/notice_socket.h"
-#include "io/openssl_allocator.h"
+#include "io/notice_thread.h"
 #include "io/tcp_network.h"
 
 namespace holdfast {
 namespace {
 
 constexpr std::array kFatalSignals = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGABRT};
-constexpr unsigned kNoticeTimeoutSeconds = 1;
+// The notice thread may need a lock of the allocator or of OpenSSL that the crashed code holds.
+constexpr std::chrono::seconds kNoticeTimeout{1};
 
 // Set before the handlers are installed. The label is the end of the notice.
 std::array<char, 64> notice_template;
@@ -29,25 +29,11 @@ void write_to_log(std::string_view line) {
   [[maybe_unused]] const ssize_t size = write(STDERR_FILENO, line.data(), line.size());
 }
 
-// The process may have inherited an ignored or blocked SIGALRM.
-void start_fatal_alarm() {
-  std::signal(SIGALRM, SIG_DFL);
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGALRM);
-  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
-  alarm(kNoticeTimeoutSeconds);
-}
-
 void handle_fatal_signal(int signal_number, siginfo_t* information, void* /*context*/) {
   if (const TaskLabel* label = get_running_task_label()) {
     auto notice = notice_template;
     std::ranges::copy(*label, notice.begin() + notice_size - label->size());
-    use_static_memory_for_openssl();
-    // Encrypting can still deadlock on a lock of OpenSSL that the crashed code holds.
-    start_fatal_alarm();
-    broadcast_notice({notice.data(), notice_size});
-    alarm(0);
+    broadcast_final_notice({notice.data(), notice_size}, kNoticeTimeout);
     write_to_log("fatal signal while running a request; the next primary will fail that request\n");
   }
   sigaction(signal_number, &previous_actions[signal_number], nullptr);

@@ -19,7 +19,6 @@ constexpr auto kMaxPollTime = std::chrono::milliseconds(2);
 
 std::size_t SendCall::run_call() const {
   const ssize_t size = send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  if (size == std::ssize(bytes) && notices != nullptr) notices->allow_notices();
   if (size >= 0) return size;
   if (errno != EAGAIN && errno != EINTR) shutdown(descriptor, SHUT_RDWR);
   return 0;

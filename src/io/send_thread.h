@@ -9,15 +9,12 @@
 #include <string_view>
 #include <thread>
 
-#include "io/notice_socket.h"
-
 namespace holdfast {
 
-// One call of send(). Notices are allowed again as soon as all of `bytes` are written.
+// One call of send().
 struct SendCall {
   int descriptor = -1;
   std::string_view bytes;
-  NoticeSocket* notices = nullptr;
 
   // Returns the number of bytes written. After an error the socket is shut down, so that the read
   // path reports the closure after the input that preceded it.

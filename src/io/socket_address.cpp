@@ -41,7 +41,20 @@ SocketAddress::SocketAddress(const std::string& text) {
   }
 }
 
+SocketAddress SocketAddress::from_path(const std::string& path) {
+  SocketAddress address;
+  sockaddr_un& native = address.native_.local;
+  if (path.size() >= sizeof(native.sun_path)) {
+    throw std::invalid_argument(
+        fmt::format("socket path {} is longer than {} bytes", path, sizeof(native.sun_path) - 1));
+  }
+  native.sun_family = AF_UNIX;
+  path.copy(std::data(native.sun_path), path.size());
+  return address;
+}
+
 bool SocketAddress::is_loopback() const {
+  if (get_family() == AF_UNIX) return true;
   if (get_family() == AF_INET6) return IN6_IS_ADDR_LOOPBACK(&native_.ipv6.sin6_addr);
   return ntohl(native_.ipv4.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
@@ -52,6 +65,7 @@ bool SocketAddress::is_wildcard() const {
 }
 
 socklen_t SocketAddress::get_native_size() const {
+  if (get_family() == AF_UNIX) return sizeof(sockaddr_un);
   return get_family() == AF_INET6 ? sizeof(sockaddr_in6) : sizeof(sockaddr_in);
 }
 

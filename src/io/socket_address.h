@@ -2,17 +2,21 @@
 
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include <cstdint>
 #include <string>
 
 namespace holdfast {
 
-// A numeric IP address and a TCP port. Host names are not resolved, because that would block.
+// A numeric IP address and a TCP port, or the path of a Unix socket. Host names are not resolved,
+// because that would block.
 class SocketAddress {
  public:
   // Accepts "127.0.0.1:5432" and "[::1]:5432". Throws std::invalid_argument, naming `text`.
   explicit SocketAddress(const std::string& text);
+  // Throws std::invalid_argument if `path` is too long.
+  static SocketAddress from_path(const std::string& path);
 
   [[nodiscard]] const std::string& get_host() const { return host_; }
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
@@ -24,9 +28,12 @@ class SocketAddress {
   [[nodiscard]] socklen_t get_native_size() const;
 
  private:
+  SocketAddress() = default;
+
   std::string host_;
   std::uint16_t port_ = 0;
   union {
+    sockaddr_un local;
     sockaddr_in6 ipv6;
     sockaddr_in ipv4;
     sockaddr generic;

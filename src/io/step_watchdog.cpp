@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "io/crash_handler.h"
-#include "io/notice_socket.h"
+#include "io/notice_thread.h"
 #include "io/tcp_network.h"
 
 namespace holdfast {

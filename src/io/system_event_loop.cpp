@@ -12,38 +12,91 @@
 
 namespace holdfast {
 
-void PolledDescriptor::start_polling(FileDescriptor descriptor, std::uint32_t events) {
-  epoll_event event{.events = events, .data = {.ptr = this}};
-  if (epoll_ctl(loop_.epoll_descriptor_.get_value(), EPOLL_CTL_ADD, descriptor.get_value(),
-                &event) != 0) {
-    throw_system_error("cannot add a descriptor to the poll set");
+// A nested poll set, which the loop's own set holds as one descriptor.
+class SystemEventLoop::BackgroundSet final : public PolledDescriptor {
+ public:
+  explicit BackgroundSet(SystemEventLoop& loop) : PolledDescriptor(loop) {
+    FileDescriptor descriptor(epoll_create1(EPOLL_CLOEXEC));
+    if (!descriptor.is_valid()) throw_system_error("cannot create an epoll instance");
+    start_polling(std::move(descriptor), EPOLLIN);
   }
+
+  using PolledDescriptor::get_descriptor;
+
+ private:
+  // About the time of one TLS handshake.
+  static constexpr Duration kBudget = std::chrono::microseconds(300);
+
+  void handle_events(std::uint32_t /*events*/) override {
+    const TimePoint start_time = get_loop().get_time();
+    epoll_event event{};
+    while (epoll_wait(get_descriptor(), &event, 1, 0) == 1) {
+      static_cast<PolledDescriptor*>(event.data.ptr)->handle_events(event.events);
+      if (get_loop().has_used_budget(start_time, kBudget)) break;
+    }
+  }
+};
+
+void PolledDescriptor::start_polling(FileDescriptor descriptor, std::uint32_t events) {
   descriptor_ = std::move(descriptor);
   polled_events_ = events;
-  ++loop_.descriptor_count_;
+  enter_poll_set();
 }
 
 void PolledDescriptor::set_polled_events(std::uint32_t events) {
-  if (!is_open() || events == polled_events_) return;
-  polled_events_ = events;
-  epoll_event event{.events = events, .data = {.ptr = this}};
-  HOLDFAST_CHECK(
-      epoll_ctl(loop_.epoll_descriptor_.get_value(), EPOLL_CTL_MOD, get_descriptor(), &event) == 0);
+  if (std::exchange(polled_events_, events) == events || !is_in_poll_set_) return;
+  HOLDFAST_CHECK(change_poll_set(EPOLL_CTL_MOD));
+}
+
+void PolledDescriptor::set_priority(PollPriority priority) {
+  if (!is_in_poll_set_ || priority == priority_) return;
+  leave_poll_set();
+  priority_ = priority;
+  enter_poll_set();
 }
 
 void PolledDescriptor::close_descriptor() {
-  if (!is_open()) return;
   // Closing alone would leave the entry in the poll set while a child process holds a copy.
-  epoll_ctl(loop_.epoll_descriptor_.get_value(), EPOLL_CTL_DEL, get_descriptor(), nullptr);
+  leave_poll_set();
   descriptor_ = {};
-  --loop_.descriptor_count_;
-  for (epoll_event& event : loop_.unhandled_events_) {
-    if (event.data.ptr == this) event.data.ptr = nullptr;
-  }
+}
+
+void PolledDescriptor::detach_from_loop() {
+  leave_poll_set();
+  unlink();
+}
+
+void PolledDescriptor::attach_to_loop(SystemEventLoop& loop) {
+  loop_ = &loop;
+  if (is_open()) enter_poll_set();
 }
 
 void PolledDescriptor::request_flush() {
-  if (!is_linked()) loop_.unflushed_descriptors_.push_back(*this);
+  if (!is_linked()) loop_->unflushed_descriptors_.push_back(*this);
+}
+
+bool PolledDescriptor::change_poll_set(int operation) {
+  const int poll_set = priority_ == PollPriority::kNormal
+                           ? loop_->epoll_descriptor_.get_value()
+                           : loop_->background_set_->get_descriptor();
+  epoll_event event{.events = polled_events_, .data = {.ptr = this}};
+  return epoll_ctl(poll_set, operation, get_descriptor(), &event) == 0;
+}
+
+void PolledDescriptor::enter_poll_set() {
+  if (!change_poll_set(EPOLL_CTL_ADD))
+    throw_system_error("cannot add a descriptor to the poll set");
+  is_in_poll_set_ = true;
+  if (priority_ == PollPriority::kNormal) ++loop_->descriptor_count_;
+}
+
+void PolledDescriptor::leave_poll_set() {
+  if (!std::exchange(is_in_poll_set_, false)) return;
+  change_poll_set(EPOLL_CTL_DEL);
+  if (priority_ == PollPriority::kNormal) --loop_->descriptor_count_;
+  for (epoll_event& event : loop_->unhandled_events_) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
 }
 
 // Callbacks from other threads. Only the first of a batch signals the eventfd.
@@ -85,6 +138,7 @@ struct SystemEventLoop::JobThreads {
 SystemEventLoop::SystemEventLoop(PollingMode polling_mode)
     : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)), polling_policy_(polling_mode) {
   if (!epoll_descriptor_.is_valid()) throw_system_error("cannot create an epoll instance");
+  background_set_ = std::make_unique<BackgroundSet>(*this);
   callback_queue_ = std::make_unique<CallbackQueue>(*this);
 }
 

@@ -22,6 +22,13 @@ namespace holdfast {
 
 class SystemEventLoop;
 
+enum class PollPriority : std::uint8_t {
+  kNormal,
+  // All such descriptors share a short time budget in each iteration, so any number of them can be
+  // ready without delaying the others. Timers do not wait for their input.
+  kBackground,
+};
+
 // A file descriptor in the poll set of a loop, level-triggered. Destruction closes it.
 class PolledDescriptor : public boost::intrusive::list_base_hook<
                              boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -31,12 +38,16 @@ class PolledDescriptor : public boost::intrusive::list_base_hook<
   virtual ~PolledDescriptor() { close_descriptor(); }
 
  protected:
-  explicit PolledDescriptor(SystemEventLoop& loop) : loop_(loop) {}
+  explicit PolledDescriptor(SystemEventLoop& loop) : loop_(&loop) {}
 
   // `events` is a set of EPOLL flags.
   void start_polling(FileDescriptor descriptor, std::uint32_t events);
   void set_polled_events(std::uint32_t events);
+  void set_priority(PollPriority priority);
   void close_descriptor();
+  // Each is called on the thread of its loop. A requested flush is dropped.
+  void detach_from_loop();
+  void attach_to_loop(SystemEventLoop& loop);
   // Calls flush_output once, at the end of the current phase of the loop iteration.
   void request_flush();
 
@@ -46,14 +57,21 @@ class PolledDescriptor : public boost::intrusive::list_base_hook<
 
   [[nodiscard]] bool is_open() const { return descriptor_.is_valid(); }
   [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
-  [[nodiscard]] SystemEventLoop& get_loop() const { return loop_; }
+  [[nodiscard]] SystemEventLoop& get_loop() const { return *loop_; }
 
  private:
   friend class SystemEventLoop;
 
-  SystemEventLoop& loop_;
+  // `operation` is that of epoll_ctl. Returns whether it succeeded.
+  bool change_poll_set(int operation);
+  void enter_poll_set();
+  void leave_poll_set();
+
+  SystemEventLoop* loop_;
   FileDescriptor descriptor_;
   std::uint32_t polled_events_ = 0;
+  PollPriority priority_ = PollPriority::kNormal;
+  bool is_in_poll_set_ = false;
 };
 
 // The EventLoop of a real process, on epoll (see journal/event-loop.md). An iteration polls,
@@ -92,6 +110,7 @@ class SystemEventLoop final : public EventLoop {
 
  private:
   friend class PolledDescriptor;
+  class BackgroundSet;
   class CallbackQueue;
   struct JobThreads;
 
@@ -130,6 +149,7 @@ class SystemEventLoop final : public EventLoop {
   absl::flat_hash_map<TimerId, TimePoint> deadlines_by_timer_;
 
   bool is_stopping_ = false;
+  std::unique_ptr<BackgroundSet> background_set_;
   std::unique_ptr<CallbackQueue> callback_queue_;
   std::atomic<std::uint64_t> iteration_count_ = 0;
   std::unique_ptr<JobThreads> job_threads_;  // Started by the first job.

@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/encoding.h"
+#include "io/notice_thread.h"
 #include "io/tcp_acceptor.h"
 #include "io/tcp_socket.h"
 
@@ -25,12 +26,16 @@ std::size_t read_size_prefix(std::string_view bytes) {
   return prefix.value();
 }
 
+std::string add_size_prefix(std::string_view message) {
+  const SizePrefix prefix(static_cast<std::uint32_t>(message.size()));
+  return std::string(reinterpret_cast<const char*>(prefix.data()), kPrefixSize).append(message);
+}
+
 class TcpConnection final : public Connection {
  public:
-  TcpConnection(EventLoop& loop, std::unique_ptr<TcpSocket> socket)
+  TcpConnection(SystemEventLoop& loop, std::unique_ptr<TcpSocket> socket)
       : loop_(loop), socket_(std::move(socket)), last_receive_time_(loop.get_time()) {
-    socket_->set_handlers({.on_data = [this](std::string_view bytes) { handle_data(bytes); },
-                           .on_closed = [this](CloseReason reason) { report_closure(reason); }});
+    socket_->set_handlers(make_socket_handlers());
   }
 
   ~TcpConnection() override {
@@ -45,6 +50,7 @@ class TcpConnection final : public Connection {
 
   void send_message(std::string_view message) override {
     HOLDFAST_CHECK(message.size() <= std::numeric_limits<std::uint32_t>::max());
+    if (notice_socket_) notice_socket_->send_bytes(add_size_prefix(message));
     if (!socket_) return;
     const SizePrefix prefix(static_cast<std::uint32_t>(message.size()));
     socket_->send_bytes({reinterpret_cast<const char*>(prefix.data()), kPrefixSize});
@@ -52,16 +58,22 @@ class TcpConnection final : public Connection {
   }
 
   [[nodiscard]] std::size_t get_unsent_size() const override {
+    if (notice_socket_) return notice_socket_->get_unsent_size();
     return socket_ ? socket_->get_unsent_size() : 0;
   }
 
   [[nodiscard]] TimePoint get_last_receive_time() const override { return last_receive_time_; }
 
   void enable_notices() override {
-    if (socket_) socket_->enable_notices();
+    if (socket_) notice_socket_.emplace(loop_, std::move(socket_), make_socket_handlers());
   }
 
  private:
+  SocketHandlers make_socket_handlers() {
+    return {.on_data = [this](std::string_view bytes) { handle_data(bytes); },
+            .on_closed = [this](CloseReason reason) { report_closure(reason); }};
+  }
+
   // Whole messages are delivered from the shared read buffer; only a split message is copied.
   void handle_data(std::string_view bytes) {
     last_receive_time_ = loop_.get_time();
@@ -110,11 +122,13 @@ class TcpConnection final : public Connection {
 
   void report_closure(CloseReason reason) {
     socket_.reset();
+    notice_socket_.reset();
     std::shared_ptr(handlers_)->on_closed(reason);
   }
 
-  EventLoop& loop_;
-  std::unique_ptr<TcpSocket> socket_;  // Null after closure.
+  SystemEventLoop& loop_;
+  std::unique_ptr<TcpSocket> socket_;          // Null after closure.
+  std::optional<NoticeSocket> notice_socket_;  // Replaces `socket_` in enable_notices().
   std::shared_ptr<const ConnectionHandlers> handlers_;
   std::string split_message_;  // With its size prefix.
   std::size_t max_message_size_ = kInitialMaxMessageSize;
@@ -156,9 +170,7 @@ std::unique_ptr<Listener> TcpNetwork::listen_on(
 }
 
 std::string encode_notice(const NoticeOrMessage<std::monostate>& notice) {
-  const std::string message = encode_value(notice);
-  const SizePrefix prefix(static_cast<std::uint32_t>(message.size()));
-  return std::string(reinterpret_cast<const char*>(prefix.data()), kPrefixSize) + message;
+  return add_size_prefix(encode_value(notice));
 }
 
 }  // namespace holdfast

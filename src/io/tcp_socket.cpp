@@ -57,7 +57,9 @@ TcpSocket::TcpSocket(SystemEventLoop& loop, const std::string& address,
                      const std::string& source_host)
     : PolledDescriptor(loop) {
   try {
-    start_connecting(SocketAddress(address), source_host);
+    start_connecting(
+        address.starts_with('/') ? SocketAddress::from_path(address) : SocketAddress(address),
+        source_host);
   } catch (const std::system_error& error) {
     pending_closure_ = get_close_reason(error.code().value());
   } catch (const std::invalid_argument& error) {
@@ -69,7 +71,6 @@ TcpSocket::TcpSocket(SystemEventLoop& loop, const std::string& address,
 
 TcpSocket::~TcpSocket() {
   finish_delegated_write();
-  notices_.reset();
   if (tls_ && is_open()) tls_->close_stream();
   for (std::size_t count = later_outputs_.size() + 1; count > 0; --count) {
     if (is_open() && get_output_size() > 0) write_output();
@@ -88,9 +89,6 @@ void TcpSocket::send_bytes(std::string_view bytes) {
     append_output(bytes);
     return;
   }
-  if (notices_ && tls_->get_queued_size() + bytes.size() >= TlsStream::kMaxRecordSize) {
-    notices_->exclude_notices();
-  }
   tls_->queue_plaintext(bytes);
 }
 
@@ -103,15 +101,12 @@ void TcpSocket::start_tls(const TlsContext& context, std::string_view input) {
 
 std::string_view TcpSocket::decrypt_input(std::string_view ciphertext) {
   finish_delegated_write();
-  if (notices_) notices_->exclude_notices();
   const std::string_view plaintext = tls_->decrypt_input(ciphertext);
   if (tls_->get_state() == TlsStream::State::kFailed) {
     log_tls_failure(*tls_, get_descriptor());
     pending_closure_ = CloseReason::kFailed;
   } else if (tls_->get_state() == TlsStream::State::kClosedByPeer) {
     pending_closure_ = CloseReason::kClosed;
-  } else if (notices_ && get_output_size() == 0) {
-    notices_->allow_notices();
   }
   if (pending_closure_ || get_unsent_size() > 0) request_flush();
   return plaintext;
@@ -145,11 +140,15 @@ void TcpSocket::resume_reading() {
   update_polled_events();
 }
 
-void TcpSocket::enable_notices() {
-  if (!is_open()) return;
+void TcpSocket::leave_loop() {
   finish_delegated_write();
-  notices_ = std::make_unique<NoticeSocket>(get_descriptor(), tls_.get());
-  if (get_unsent_size() == 0) notices_->allow_notices();
+  send_thread_ = nullptr;
+  detach_from_loop();
+}
+
+void TcpSocket::join_loop(SystemEventLoop& loop) {
+  attach_to_loop(loop);
+  request_flush();
 }
 
 void TcpSocket::handle_events(std::uint32_t events) {
@@ -177,10 +176,7 @@ void TcpSocket::flush_output() {
     report_closure(*pending_closure_);
     return;
   }
-  if (tls_ && tls_->get_queued_size() > 0) {
-    if (notices_) notices_->exclude_notices();
-    tls_->flush_plaintext();
-  }
+  if (tls_ && tls_->get_queued_size() > 0) tls_->flush_plaintext();
   if (get_output_size() == 0) return;
   if (send_thread_ != nullptr && get_loop().has_due_work() && !is_send_buffer_full_) {
     delegated_write_ = send_thread_->start_call(start_send_call());
@@ -245,9 +241,7 @@ void TcpSocket::read_input() {
 }
 
 SendCall TcpSocket::start_send_call() {
-  if (notices_) notices_->exclude_notices();
-  return {get_descriptor(), std::string_view(output_).substr(sent_size_),
-          later_outputs_.empty() ? notices_.get() : nullptr};
+  return {get_descriptor(), std::string_view(output_).substr(sent_size_)};
 }
 
 void TcpSocket::finish_delegated_write() {
@@ -290,7 +284,6 @@ void TcpSocket::update_polled_events() {
 
 void TcpSocket::report_closure(CloseReason reason) {
   finish_delegated_write();
-  notices_.reset();
   tls_.reset();
   pending_closure_.reset();
   close_descriptor();

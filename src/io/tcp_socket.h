@@ -9,7 +9,6 @@
 #include <string_view>
 
 #include "common/network.h"
-#include "io/notice_socket.h"
 #include "io/send_thread.h"
 #include "io/socket_address.h"
 #include "io/system_event_loop.h"
@@ -27,15 +26,16 @@ struct SocketHandlers {
   std::function<void()> on_drained;
 };
 
-// A TCP byte stream with TCP_NODELAY. A request and its reply cost one recv and one send, and an
-// idle socket holds no buffer. Destruction closes the socket after a best-effort write of the
-// unsent bytes, and no handler runs afterwards.
+// A byte stream: TCP with TCP_NODELAY, or a Unix socket. A request and its reply cost one recv and
+// one send, and an idle socket holds no buffer. Destruction closes the socket after a best-effort
+// write of the unsent bytes, and no handler runs afterwards.
 class TcpSocket final : private PolledDescriptor {
  public:
   // Adopts a connected, non-blocking socket.
   TcpSocket(SystemEventLoop& loop, FileDescriptor descriptor);
-  // Starts to connect; a failure is reported through on_closed. `source_host` is a numeric IPv4
-  // address of this machine, or empty to let the operating system choose.
+  // Starts to connect; a failure is reported through on_closed. An `address` that starts with a
+  // slash is the path of a Unix socket. `source_host` is a numeric IPv4 address of this machine, or
+  // empty to let the operating system choose.
   TcpSocket(SystemEventLoop& loop, const std::string& address, const std::string& source_host = {});
   ~TcpSocket() override;
 
@@ -62,8 +62,11 @@ class TcpSocket final : private PolledDescriptor {
   void pause_reading();
   void resume_reading();
 
-  // See NoticeSocket. Precondition: each loop iteration queues a whole number of messages.
-  void enable_notices();
+  using PolledDescriptor::set_priority;
+  // Passes the socket to another thread, which calls join_loop() before it uses it. Only
+  // set_handlers() may be called in between.
+  void leave_loop();
+  void join_loop(SystemEventLoop& loop);
   // Lets `thread`, which must outlive the socket, write while the loop has other work.
   // Precondition: there is no on_drained handler.
   void set_send_thread(SendThread& thread) { send_thread_ = &thread; }
@@ -84,7 +87,7 @@ class TcpSocket final : private PolledDescriptor {
   [[nodiscard]] SendCall start_send_call();
   void write_output() { record_write(start_send_call().run_call()); }
   void record_write(std::size_t size);
-  // Precedes every use of the output, the notices or the TLS stream.
+  // Precedes every use of the output or the TLS stream.
   void finish_delegated_write();
   void release_output();
   void update_polled_events();
@@ -99,7 +102,6 @@ class TcpSocket final : private PolledDescriptor {
   std::size_t later_output_size_ = 0;
   std::optional<CloseReason> pending_closure_;  // Reported by the next flush.
   std::unique_ptr<TlsStream> tls_;
-  std::unique_ptr<NoticeSocket> notices_;
   SendThread* send_thread_ = nullptr;
   SendThread::Slot* delegated_write_ = nullptr;
   bool is_connecting_ = false;

@@ -120,10 +120,31 @@ std::string take_openssl_error() {
   return reason != nullptr ? reason : "unknown OpenSSL error";
 }
 
-TlsContext::TlsContext(const std::filesystem::path& directory, TlsPurpose purpose)
+TlsContext::TlsContext(TlsPurpose purpose)
     : purpose_(purpose), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+  if (!context_) throw std::runtime_error("cannot set up TLS: " + take_openssl_error());
+}
+
+TlsContext TlsContext::create_for_application(const std::filesystem::path& authorities_path,
+                                              const std::string& server_ip) {
+  TlsContext result(TlsPurpose::kConnectAsApplication);
+  SSL_CTX* context = result.get_native_handle();
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  if (!authorities_path.empty()) {
+    check_loaded(SSL_CTX_load_verify_file(context, authorities_path.c_str()), authorities_path);
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  }
+  if (!server_ip.empty() &&
+      X509_VERIFY_PARAM_set1_ip_asc(SSL_CTX_get0_param(context), server_ip.c_str()) != 1) {
+    throw std::runtime_error(fmt::format("\"{}\" is not an IP address", server_ip));
+  }
+  return result;
+}
+
+TlsContext::TlsContext(const std::filesystem::path& directory, TlsPurpose purpose)
+    : TlsContext(purpose) {
   SSL_CTX* context = context_.get();
-  if (context == nullptr) throw std::runtime_error("cannot set up TLS: " + take_openssl_error());
   load_identity(context, directory);
   // Connections are long-lived, and a resumed one would skip the verification of its peer.
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);

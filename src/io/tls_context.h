@@ -30,6 +30,7 @@ std::optional<CertificateRole> find_role(std::string_view name);
 enum class TlsPurpose : std::uint8_t {
   kConnectToNode,
   kConnectToEtcd,
+  kConnectAsApplication,
   kAcceptClients,       // Gateways, nodes and administrators.
   kAcceptPeers,         // Nodes and administrators.
   kAcceptApplications,  // Anybody, without a certificate, and also with TLS 1.2.
@@ -57,12 +58,18 @@ class TlsContext {
   // Throws std::runtime_error, naming the file, if one is unreadable, if other users can access the
   // key, or if the certificate has expired or does not match the key.
   TlsContext(const std::filesystem::path& directory, TlsPurpose purpose);
+  // For a client without a certificate. The server's must be from an authority in the file
+  // `authorities_path` and list `server_ip`. An empty argument skips its check.
+  static TlsContext create_for_application(const std::filesystem::path& authorities_path,
+                                           const std::string& server_ip);
 
   [[nodiscard]] bool is_server() const { return purpose_ >= TlsPurpose::kAcceptClients; }
   [[nodiscard]] std::optional<CertificateRole> get_own_role() const;
   [[nodiscard]] SSL_CTX* get_native_handle() const { return context_.get(); }
 
  private:
+  explicit TlsContext(TlsPurpose purpose);
+
   TlsPurpose purpose_;
   std::shared_ptr<SSL_CTX> context_;
 };

@@ -114,14 +114,6 @@ void TlsStream::close_stream() {
   if (state_ == State::kOpen) SSL_shutdown(connection_.get());
 }
 
-std::string_view TlsStream::encrypt_notice(std::string_view notice, std::span<char> buffer) {
-  notice_space_ = buffer;
-  std::size_t written_size = 0;
-  const int result = SSL_write_ex(connection_.get(), notice.data(), notice.size(), &written_size);
-  const std::size_t record_size = buffer.size() - std::exchange(notice_space_, {}).size();
-  return {buffer.data(), result == 1 ? record_size : 0};
-}
-
 int TlsStream::read_ciphertext(BIO* bio, char* buffer, std::size_t capacity, std::size_t* size) {
   std::string_view& ciphertext = static_cast<TlsStream*>(BIO_get_data(bio))->unread_ciphertext_;
   BIO_clear_retry_flags(bio);
@@ -136,13 +128,7 @@ int TlsStream::write_ciphertext(BIO* bio, const char* bytes, std::size_t size,
                                 std::size_t* written) {
   auto& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
   BIO_clear_retry_flags(bio);
-  if (stream.notice_space_.data() == nullptr) {
-    stream.send_ciphertext_({bytes, size});
-  } else {
-    if (size > stream.notice_space_.size()) return 0;
-    std::copy_n(bytes, size, stream.notice_space_.begin());
-    stream.notice_space_ = stream.notice_space_.subspan(size);
-  }
+  stream.send_ciphertext_({bytes, size});
   *written = size;
   return 1;
 }

@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <span>
 #include <string>
 #include <string_view>
 
@@ -50,11 +49,6 @@ class TlsStream {
   // Flushes, and tells the peer that nothing follows.
   void close_stream();
 
-  // Encrypts `notice` into `buffer`, ahead of the queued plaintext, and returns the record, or an
-  // empty view after a failure. Any thread may call it while no other function runs, apart from a
-  // queue_plaintext() that encrypts nothing. Precondition: the handshake is complete.
-  std::string_view encrypt_notice(std::string_view notice, std::span<char> buffer);
-
  private:
   static int read_ciphertext(BIO* bio, char* buffer, std::size_t capacity, std::size_t* size);
   static int write_ciphertext(BIO* bio, const char* bytes, std::size_t size, std::size_t* written);
@@ -71,7 +65,6 @@ class TlsStream {
   std::string failure_;
   std::string queued_plaintext_;
   std::string_view unread_ciphertext_;  // During decrypt_input().
-  std::span<char> notice_space_;        // During encrypt_notice(): the rest of its buffer.
 };
 
 // Logs a warning about `stream`, at most once in 10 s for the thread.

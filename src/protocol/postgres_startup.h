@@ -54,4 +54,9 @@ struct SaslInitialResponse {
 SaslInitialResponse decode_sasl_initial_response(std::string_view body);
 void append_sasl_initial_response(std::string& output, const SaslInitialResponse& response);
 
+// Returns the path at which drivers expect the Unix socket of `port`.
+inline std::string make_socket_path(const std::string& directory, std::uint16_t port) {
+  return directory + "/.s.PGSQL." + std::to_string(port);
+}
+
 }  // namespace holdfast::postgres

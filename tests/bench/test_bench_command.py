@@ -76,6 +76,20 @@ def test_commits_match_the_database_and_the_timeline(workload, tmp_path):
     workload.check_invariants()
 
 
+def test_verifies_the_certificate_of_a_tls_server(create_cluster):
+    uri = BookingWorkload(
+        create_cluster(buffer_pool="64MB", has_tls=True), SERVICE_COUNT
+    ).cluster.uri
+    check_success(run_bench(uri))
+    result = run_bench(uri.replace("gateway.crt", "cluster.crt"))
+    assert result.returncode == 1
+    assert "certificate was rejected" in result.stdout + result.stderr
+
+
+def test_does_not_fall_back_to_plaintext(cluster):
+    assert "declined TLS" in run_bench(cluster.uri + "?sslmode=require").stderr
+
+
 def test_arrivals_without_a_session_count_as_latency_or_as_never_started(workload):
     arguments = ["--sessions=1", "--rate=1000", "--think-time=100ms"]
     result = run_bench(workload.cluster.uri, *arguments)

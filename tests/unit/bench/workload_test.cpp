@@ -103,9 +103,18 @@ TEST(RequestEncoderTest, SubstitutesVariablesAndIsolationLevel) {
 
 TEST(ConnectionUriTest, ParsesEachPart) {
   EXPECT_THAT(parse_connection_uri("postgresql://ada:p%40:s@127.0.0.1:7432/pair1"),
-              testing::FieldsAre("127.0.0.1:7432", "ada", "p@:s", "pair1"));
+              testing::FieldsAre("127.0.0.1:7432", "ada", "p@:s", "pair1", SslMode::kDisable, ""));
   EXPECT_THAT(parse_connection_uri("postgres://ada@[::1]/a%20b"),
-              testing::FieldsAre("[::1]:5432", "ada", std::nullopt, "a b"));
+              testing::FieldsAre("[::1]:5432", "ada", std::nullopt, "a b", SslMode::kDisable, ""));
+  EXPECT_THAT(
+      parse_connection_uri("postgres://ada@127.0.0.1/a?sslmode=verify-full&sslrootcert=%2Fca"),
+      testing::FieldsAre("127.0.0.1:5432", "ada", std::nullopt, "a", SslMode::kVerifyFull, "/ca"));
+  for (const char* text : {"postgres://ada@/a?host=/run&port=7", "postgres://ada@%2Frun:7/a",
+                           "postgres://ada@127.0.0.1:7/a?sslmode=require&host=/run"}) {
+    EXPECT_THAT(
+        parse_connection_uri(text),
+        testing::FieldsAre("/run/.s.PGSQL.7", "ada", std::nullopt, "a", SslMode::kDisable, ""));
+  }
 }
 
 TEST(ConnectionUriTest, RejectsInvalidUrisWithoutRevealingThePassword) {
@@ -114,7 +123,9 @@ TEST(ConnectionUriTest, RejectsInvalidUrisWithoutRevealingThePassword) {
         "postgresql://ada:secret@localhost/pair1", "postgresql://ada:secret@127.0.0.1:70000/pair1",
         "postgresql://ada:secret%4@127.0.0.1/pair1", "postgresql://ada:secret%00@127.0.0.1/pair1",
         "postgresql://ada:a@secret@127.0.0.1/pair1",
-        "postgresql://ada:secret@127.0.0.1/pair1?sslmode=require"}) {
+        "postgresql://ada:secret@127.0.0.1/pair1?sslmode=verify-full",
+        "postgresql://ada@127.0.0.1/pair1?sslmode=secret",
+        "postgresql://ada@127.0.0.1/pair1?password=secret"}) {
     EXPECT_THAT([text] { parse_connection_uri(text); },
                 ThrowsMessage<std::invalid_argument>(testing::Not(HasSubstr("secret"))))
         << text;

@@ -6,7 +6,7 @@
 #include <array>
 
 #include "io/crash_handler.h"
-#include "io/notice_socket.h"
+#include "io/notice_thread.h"
 #include "io/tcp_network.h"
 #include "support/system_loop_test.h"
 
@@ -22,7 +22,10 @@ class StepWatchdogTest : public SystemLoopTest {
     EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
     sender = FileDescriptor(descriptors[0]);
     receiver = FileDescriptor(descriptors[1]);
-    notices.emplace(sender.get_value()).allow_notices();
+  }
+
+  void enable_notices() {
+    notices.emplace(loop, std::make_unique<TcpSocket>(loop, std::move(sender)), SocketHandlers{});
   }
 
   std::string read_notices() const {
@@ -37,6 +40,7 @@ class StepWatchdogTest : public SystemLoopTest {
 };
 
 TEST_F(StepWatchdogTest, ReportsAStepThatUsesCpuTime) {
+  enable_notices();
   const StepWatchdog watchdog(loop, 1ms, 1h);
   std::string bytes;
   run_task([&] {
@@ -48,6 +52,7 @@ TEST_F(StepWatchdogTest, ReportsAStepThatUsesCpuTime) {
 TEST_F(StepWatchdogTest, AbortsAndNamesATaskThatNeverYields) {
   constexpr TaskLabel kLabel = {'s', 't', 'u', 'c', 'k'};
   const auto run_endless_task = [&] {
+    enable_notices();
     install_crash_handler();
     const StepWatchdog watchdog(loop, 1ms, 20ms);
     run_task([&] {

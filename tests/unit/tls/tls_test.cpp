@@ -10,8 +10,7 @@
 #include "cli/certificates.h"
 #include "cli/text_file.h"
 #include "io/crash_handler.h"
-#include "io/notice_socket.h"
-#include "io/openssl_allocator.h"
+#include "io/notice_thread.h"
 #include "io/tcp_network.h"
 #include "io/tls_stream.h"
 #include "node/http_client.h"
@@ -29,20 +28,16 @@ using testing::ThrowsMessage;
 
 // Simulates a lock inside OpenSSL that the crashed code holds.
 std::atomic<bool> is_allocator_locked = false;
+thread_local bool is_thread_crashing = false;
 
-// OpenSSL accepts the functions only before its first allocation.
-const bool kIsAllocatorReplaced = [] {
-  install_openssl_allocator();
-  static CRYPTO_malloc_fn allocate_block = nullptr;
-  CRYPTO_realloc_fn reallocate_block = nullptr;
-  CRYPTO_free_fn free_block = nullptr;
-  CRYPTO_get_mem_functions(&allocate_block, &reallocate_block, &free_block);
-  const auto allocate_unless_locked = [](std::size_t size, const char* file, int line) {
-    while (is_allocator_locked) pause();
-    return allocate_block(size, file, line);
-  };
-  return CRYPTO_set_mem_functions(allocate_unless_locked, reallocate_block, free_block) == 1;
-}();
+void* allocate_block(std::size_t size, const char* /*file*/, int /*line*/) {
+  if (is_thread_crashing) _exit(EXIT_FAILURE);
+  while (is_allocator_locked) pause();
+  return std::malloc(size);
+}
+
+// OpenSSL accepts the function only before its first allocation.
+const bool kIsAllocatorReplaced = CRYPTO_set_mem_functions(allocate_block, nullptr, nullptr) == 1;
 
 // One end of a connection, and what it has received.
 struct Endpoint {
@@ -193,21 +188,20 @@ class TlsCrashTest : public TlsTest {
  protected:
   static constexpr TaskLabel kLabel = {'c', 'r', 'a', 's', 'h'};
 
-  TlsCrashTest() {
-    open_connection("node-a");
-    server.connection->enable_notices();
-  }
+  TlsCrashTest() { open_connection("node-a"); }
 
   void crash_in_task() {
+    server.connection->enable_notices();
     install_crash_handler();
     run_task([&] {
       scheduler.set_task_label(kLabel);
+      is_thread_crashing = true;
       std::abort();
     });
   }
 };
 
-TEST_F(TlsCrashTest, SendsTheNoticeBeforeTheProcessEnds) {
+TEST_F(TlsCrashTest, SendsTheNoticeWithoutEncryptingInTheSignalHandler) {
   EXPECT_EXIT(crash_in_task(), testing::KilledBySignal(SIGABRT), "fatal signal");
   run_until([&] { return client.messages.size() == 2; });
   EXPECT_TRUE(encode_notice(CrashNotice{kLabel}).ends_with(client.messages.back()));
@@ -216,16 +210,10 @@ TEST_F(TlsCrashTest, SendsTheNoticeBeforeTheProcessEnds) {
 TEST_F(TlsCrashTest, EndsTheProcessIfEncryptionDeadlocks) {
   ASSERT_TRUE(kIsAllocatorReplaced);
   const auto crash_in_allocator = [&] {
-    // A process inherits both of these from the program that starts it.
-    std::signal(SIGALRM, SIG_IGN);
-    sigset_t signals;
-    sigemptyset(&signals);
-    sigaddset(&signals, SIGALRM);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     is_allocator_locked = true;
     crash_in_task();
   };
-  EXPECT_EXIT(crash_in_allocator(), testing::KilledBySignal(SIGALRM), "");
+  EXPECT_EXIT(crash_in_allocator(), testing::KilledBySignal(SIGABRT), "fatal signal");
 }
 
 TEST_F(TlsTest, DecryptsByteByByteAcrossKeysAndDetectsAModifiedByte) {
