@@ -148,6 +148,7 @@ void RequestRunner::finish_step() {
     versions.roll_back_writes(session_.id, progress.first_write_id);
   }
   command_type_.reset();
+  running_portal_name_.reset();
   command_text_ = {};
   session_.reply.accept_output();
   environment_.mark_changed(session_);
@@ -189,6 +190,7 @@ void RequestRunner::handle_error(SqlError error) {
   restart_timeout();
   session_.discard_unfinished_chunks();
   session_.copy_in.reset();
+  if (running_portal_name_) session_.close_portal(*running_portal_name_);
 
   RequestProgress& progress = session_.progress.edit();
   if (progress.phase == Phase::kCommit) {

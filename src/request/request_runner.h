@@ -101,7 +101,8 @@ class RequestRunner {
   std::size_t command_size_ = 0;
   std::optional<postgres::FrontendType> command_type_;
   std::string_view command_text_;
-  std::string materialized_cursor_name_;  // The latest one of this commit.
+  std::optional<std::string> running_portal_name_;  // An error closes this portal.
+  std::string materialized_cursor_name_;            // The latest one of this commit.
   std::optional<RegenerableRows> regenerable_rows_;
   bool is_reply_implied_by_commit_ = false;
   bool is_work_refused_ = false;

@@ -130,6 +130,7 @@ void RequestRunner::execute_new_portal(Portal portal, Execution execution) {
 void RequestRunner::execute_stored_portal(Execution execution) {
   const Portal& portal = binder_.get_portal(execution.portal_name, "portal");
   binder_.reject_if_failed(binder_.get_statement(*portal.source));
+  running_portal_name_ = execution.portal_name;
   block_.start_if_idle();
   if (run_without_rows(portal, execution)) return;
   ReplyWriter writer = make_writer(portal, execution);
@@ -160,6 +161,7 @@ bool RequestRunner::run_without_rows(const Portal& portal, const Execution& exec
   }
   if (!statement) {
     postgres::append_message(session_.reply.get_output(), BackendType::kEmptyQueryResponse);
+    session_.store_portal(execution.portal_name, portal);
     advance_to_next_command();
   } else if (statement->get_kind() == sql::StatementKind::kCopyIn) {
     start_copy_in(portal.source);

@@ -87,6 +87,7 @@ Portal StatementBinder::bind_prepared_statement(const postgres::Bind& bind) {
   sql::validate_utf8(bind.portal_name);
   Portal portal{.source = get_prepared_statement(bind.statement_name),
                 .result_formats = bind.result_formats};
+  if (!get_statement(*portal.source)) TransactionBlock(environment_, session_).reject_if_failed();
   reject_if_failed(get_statement(*portal.source));
   const std::vector<sql::TypeId>& types = portal.source->parameter_types;
   if (bind.parameters.size() != types.size()) {

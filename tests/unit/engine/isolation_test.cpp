@@ -94,6 +94,22 @@ TEST_F(ProcessFunctionTest, TerminatesTheBlocker) {
   EXPECT_TRUE(pair.are_digests_equal());
 }
 
+TEST(StatementRestartTest, CountsEachAdvisoryLockOnce) {
+  EnginePair pair;
+  TestSession mover(pair);
+  TestSession updater(pair, {{"default_transaction_isolation", "read committed"}});
+  mover.run_query(
+      "CREATE TABLE t (id int PRIMARY KEY, is_locked bool); INSERT INTO t VALUES (1), (2)");
+  mover.run_query("BEGIN; UPDATE t SET id = 3 WHERE id = 2");
+  EXPECT_EQ(
+      updater.run_query("UPDATE t SET is_locked = true WHERE id > 1 OR pg_try_advisory_lock(id)"),
+      "(waiting)");
+  mover.run_query("COMMIT");
+  EXPECT_EQ(updater.wait_for_result(), "C:UPDATE 2|Z:I");
+  updater.run_query("SELECT pg_advisory_unlock(1)");
+  EXPECT_EQ(mover.run_query("SELECT pg_try_advisory_lock(1) AS l"), "T:l|D:t|C:SELECT 1|Z:I");
+}
+
 TEST_F(ProcessFunctionTest, CancelsTheWaiter) {
   observer.run_query("SELECT pg_cancel_backend(" + waiter_id + ")");
   EXPECT_EQ(waiter.wait_for_result(), "E:57014|Z:I");
