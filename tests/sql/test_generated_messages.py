@@ -55,7 +55,7 @@ def generate_command(generator):
     statement, portal = generator.choices(
         ["", "a", "b"] if text in DATA_STATEMENTS else ["", "u"], k=2
     )
-    # PostgreSQL also keeps a finished unnamed portal after Sync, and the portal of a utility statement.
+    # PostgreSQL also keeps a finished unnamed portal after Sync, so none is executed then.
     later_execute = encode_message(b"E", generator.choice("ab"), suffix=struct.pack("!i", 2))
     close = encode_message(b"C", "S" + statement) if statement else b""
     parse = close + encode_message(b"P", statement, text, suffix=bytes(2))
