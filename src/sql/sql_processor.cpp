@@ -13,7 +13,9 @@
 #include "sql/copy/copy_from.h"
 #include "sql/copy/copy_to.h"
 #include "sql/ddl/ddl_statement.h"
+#include "sql/ddl/index_rebuild.h"
 #include "sql/executor/deferred_checks.h"
+#include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 #include "sql/types/wire_format.h"
 
@@ -83,6 +85,7 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
   }
   check_all_privileges(context, plan.get_plan().required_privileges);
   if (!syntax.has_write_or_lock && !context.locks_read_tables) return true;
+  rebuild_outdated_indexes(plan.get_outdated_table_ids(), context);
   DataAccess& access = context.access;
   const auto is_contended = [&](const TableLock& lock) {
     return access.is_key_contended(kTableLockSpace, encode_value(lock.table_id), lock.mode);
@@ -221,6 +224,23 @@ std::shared_ptr<const StatementDescription> SqlProcessor::describe_statement(
             .column_count = static_cast<std::uint16_t>(plan.columns ? plan.columns->size() : 0)});
   }
   return bound.plan->get_description();
+}
+
+Statement SqlProcessor::resolve_literals(const Statement& statement,
+                                         std::span<const TypeId> parameter_types,
+                                         ExecutionContext& context) {
+  const std::shared_ptr<const StatementData> data = statement.data_;
+  const bool has_query =
+      statement.is_inner_ || std::holds_alternative<ast::QueryPtr>(data->shape->syntax.node);
+  if (!has_query ||
+      !plans_->get_plan(*data, parameter_types, context)->has_session_dependent_literal(*data)) {
+    return statement;
+  }
+  const PreparedPlan plan(*data, {.parameter_types = parameter_types}, context);
+  Statement resolved =
+      parse_script(replace_string_literals(data->text, 0, plan.get_resolved_literals())).at(0);
+  resolved.is_inner_ = statement.is_inner_;
+  return resolved;
 }
 
 std::shared_ptr<const StatementDescription> SqlProcessor::open_select(

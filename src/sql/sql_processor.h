@@ -135,6 +135,11 @@ class SqlProcessor {
       const Statement& statement, std::span<const TypeId> parameter_types,
       ExecutionContext& context);
 
+  // Returns `statement` with the present value in place of each literal that depends on a setting
+  // or the clock, so that a prepared statement keeps its meaning. Accepts every kind.
+  Statement resolve_literals(const Statement& statement, std::span<const TypeId> parameter_types,
+                             ExecutionContext& context);
+
   // For a SELECT without nested DML, takes the table locks that executing it would take, and
   // returns its description. Returns null for any other statement.
   // Precondition: the kind is not kSessionCommand.

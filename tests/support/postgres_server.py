@@ -1,4 +1,4 @@
-"""Runs a private PostgreSQL 15 server with the C locale."""
+"""Runs a private PostgreSQL 15 server with the locale C.UTF-8."""
 
 import os
 import shutil
@@ -30,7 +30,12 @@ def run_postgres(*settings, port=None):
         if user:
             shutil.chown(directory, user)
         options = {"user": user, "cwd": directory, "stdout": subprocess.DEVNULL}
-        initdb_options = ["--locale=C", "--encoding=UTF8", "--username=postgres", "--auth=trust"]
+        initdb_options = [
+            "--locale=C.UTF-8",
+            "--encoding=UTF8",
+            "--username=postgres",
+            "--auth=trust",
+        ]
         subprocess.run(
             [BINARY_DIRECTORY / "initdb", "--no-sync", *initdb_options, "data"],
             check=True,

@@ -18,6 +18,9 @@ struct LiteralParameter {
   TypeId type_id = TypeId::kUnspecified;  // kUnspecified until it is resolved.
 };
 
+// The name of the first column of each bound subquery. For lookup only.
+using SubqueryNames = std::map<const ast::Query*, std::string>;
+
 // What all scopes of one statement share.
 struct BinderState {
   const BindingContext& context;
@@ -26,7 +29,7 @@ struct BinderState {
   BoundStatement statement;
   std::size_t volatile_call_count = 0;
   std::size_t relation_count = 0;
-  std::map<ast::Location, std::string> resolved_literals;  // See StandaloneExpression.
+  SubqueryNames subquery_names;
   bool has_regclass_constant = false;  // The statement does not lock the relation that it names.
 };
 

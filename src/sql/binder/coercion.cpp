@@ -55,7 +55,8 @@ ExpressionPtr fold_call(BinderState& state, Expression call) {
     constexpr std::size_t kMaxFoldedSize = std::size_t{16} << 10;
     std::optional<Value> value = try_compute([&] { return evaluate_call(state, call); });
     if (value && value->get_heap_size() <= kMaxFoldedSize) {
-      return make_constant(std::move(*value), call.type_id, call.type_modifier);
+      return apply_collation(make_constant(std::move(*value), call.type_id, call.type_modifier),
+                             derive_collation(call.arguments));
     }
   }
   return make_expression(std::move(call));
@@ -67,18 +68,6 @@ Expression make_cast_call(const Function& function, const ExpressionPtr& operand
           .arguments = {operand},
           .function = &function,
           .argument_types = {operand->type_id}};
-}
-
-// Returns nothing if the text is invalid, or if its value depends on a setting or the clock.
-std::optional<Value> parse_in_any_session(TypeId type_id, std::string_view text) {
-  constexpr int kOtherZoneOffsetSeconds = 3600;
-  const FormatSettings other_settings{.time_zone = absl::FixedTimeZone(kOtherZoneOffsetSeconds),
-                                      .is_day_first = true};
-  std::optional<Value> value = try_compute([&] { return parse_text_value(type_id, text, {}); });
-  const std::optional<Value> other_value =
-      try_compute([&] { return parse_text_value(type_id, text, other_settings); });
-  if (!value || !other_value || compare_values(type_id, *value, *other_value) != 0) return {};
-  return value;
 }
 
 ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& literal,
@@ -100,14 +89,16 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
       state.context.functions.find_cast(TypeId::kUnknown, target, CastContext::kExplicit);
   Expression call = make_cast_call(*cast->function, literal, target);
   Value value = evaluate_call(state, call);  // Reports invalid input even if no row needs it.
+  BindingRecord* record = state.context.record;
   if (target == TypeId::kRegclass) {
     // The lookup puts the relation in the plan's read set, so nextval needs none for each row.
     state.context.catalog.find_relation(static_cast<ObjectId>(value.get_integer()));
     state.has_regclass_constant = true;
+    if (record != nullptr) record->regclass_ids.insert(static_cast<ObjectId>(value.get_integer()));
     return make_constant(std::move(value), target);
   }
-  if (!is_catalog_name && literal->location != ast::kNoLocation) {
-    state.resolved_literals[literal->location] = format_text_value(target, value, {});
+  if (record != nullptr && !is_catalog_name && literal->location != ast::kNoLocation) {
+    record->resolved_literals[literal->location] = format_text_value(target, value, {});
   }
   return make_expression(std::move(call));
 }
@@ -161,8 +152,9 @@ ExpressionPtr coerce_type(BinderState& state, const ExpressionPtr& expression, T
   if (expression->type_id == target) return expression;
   if (expression->type_id == TypeId::kUnknown && (expression->kind == ExpressionKind::kConstant ||
                                                   expression->kind == ExpressionKind::kParameter)) {
-    return call_with_location(expression->location,
-                              [&] { return coerce_unknown(state, expression, target); });
+    return call_with_location(expression->location, [&] {
+      return apply_collation(coerce_unknown(state, expression, target), expression->collation);
+    });
   }
   const std::optional<Cast> cast =
       state.context.functions.find_cast(expression->type_id, target, context);
@@ -329,10 +321,11 @@ ExpressionPtr make_call(BinderState& state, const ResolvedCall& call, Expression
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     arguments[index] = coerce_implicitly(state, arguments[index], call.argument_types[index]);
   }
+  const Function* function = select_locale_variant(*call.function, arguments);
   return fold_call(state, {.kind = ExpressionKind::kCall,
                            .type_id = call.result_type,
                            .arguments = std::move(arguments),
-                           .function = call.function,
+                           .function = function,
                            .argument_types = call.argument_types});
 }
 
@@ -358,6 +351,30 @@ void check_comparable(const Expression& expression, std::string_view operation,
   throw_error_at(location, sqlstate::kUndefinedFunction,
                  fmt::format("could not identify an {} operator for type {}", operation,
                              format_type_name(expression.type_id)));
+}
+
+void check_collatable(TypeId type_id) {
+  if (is_collatable_type(type_id)) return;
+  throw_sql_error(sqlstate::kDatatypeMismatch,
+                  "collations are not supported by type " + format_type_name(type_id));
+}
+
+const Function* select_locale_variant(const Function& function, const ExpressionList& arguments) {
+  const Collation collation = derive_collation(arguments);
+  const bool is_ascii =
+      collation == Collation::kImplicitAscii || collation == Collation::kExplicitAscii;
+  return is_ascii && function.ascii_variant ? function.ascii_variant.get() : &function;
+}
+
+std::optional<Value> parse_in_any_session(TypeId type_id, std::string_view text) {
+  constexpr int kOtherZoneOffsetSeconds = 3600;
+  const FormatSettings other_settings{.time_zone = absl::FixedTimeZone(kOtherZoneOffsetSeconds),
+                                      .is_day_first = true};
+  std::optional<Value> value = try_compute([&] { return parse_text_value(type_id, text, {}); });
+  const std::optional<Value> other_value =
+      try_compute([&] { return parse_text_value(type_id, text, other_settings); });
+  if (!value || !other_value || compare_values(type_id, *value, *other_value) != 0) return {};
+  return value;
 }
 
 }  // namespace holdfast::sql

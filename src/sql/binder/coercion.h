@@ -47,4 +47,12 @@ ExpressionPtr make_operator_call(BinderState& state, std::string_view name, Expr
 void check_comparable(const Expression& expression, std::string_view operation,
                       ast::Location location);
 
+// Throws 42804 unless the type has collations.
+void check_collatable(TypeId type_id);
+// Returns the variant of `function` for the collation of `arguments`.
+const Function* select_locale_variant(const Function& function, const ExpressionList& arguments);
+
+// Returns nothing if the text is invalid, or if its value depends on a setting or the clock.
+std::optional<Value> parse_in_any_session(TypeId type_id, std::string_view text);
+
 }  // namespace holdfast::sql

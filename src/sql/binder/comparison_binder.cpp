@@ -126,11 +126,12 @@ ExpressionPtr make_array_comparison(BinderState& state, std::string_view name, b
   if (call.argument_types[1] != element_type) {
     array = coerce_implicitly(state, array, get_array_type(call.argument_types[1]));
   }
+  const Function* function = select_locale_variant(*call.function, {left, array});
   return make_expression(
       {.kind = is_all ? ExpressionKind::kAll : ExpressionKind::kAny,
        .type_id = TypeId::kBool,
        .arguments = {coerce_implicitly(state, left, call.argument_types[0]), std::move(array)},
-       .function = call.function,
+       .function = function,
        .argument_types = call.argument_types});
 }
 
@@ -376,6 +377,7 @@ ExpressionPtr bind_subquery(Scope& scope, const ast::Subquery& node, ast::Locati
     const bool is_array = subquery.plan.kind == SubqueryKind::kArray;
     result.type_id = is_array ? get_array_type(outputs[0]->type_id) : outputs[0]->type_id;
     result.type_modifier = outputs[0]->type_modifier;
+    result.collation = outputs[0]->collation;
   }
   result.subquery_class = scope.matches_subqueries && subquery.plan.kind != SubqueryKind::kAny
                               ? classify_subquery(scope.state.statement, result.index, first_slot)

@@ -57,6 +57,10 @@ struct LiteralUsage {
   bool must_be_constant = false;
 };
 
+// All collations order by code point, and differ only in their Locale. Of several operands, the
+// greatest value decides.
+enum class Collation : std::uint8_t { kDefault, kImplicitAscii, kExplicitUnicode, kExplicitAscii };
+
 struct RecordField {
   std::string name;
   TypeId type_id = TypeId::kUnspecified;
@@ -80,6 +84,7 @@ struct Expression {
 
   // Properties of the whole tree, computed by make_expression (expression_builder.h).
   Volatility volatility = Volatility::kImmutable;
+  Collation collation = Collation::kDefault;
   bool has_slot = false;
   bool has_subquery = false;
   std::size_t node_count = 1;

@@ -140,16 +140,12 @@ class NodeBinder {
                              location_);
   }
 
-  // Every supported collation orders by bytes, so only the type is checked.
   ExpressionPtr operator()(const ast::Collate& node) {
-    ExpressionPtr operand = bind_expression(scope_, *node.operand);
-    const TypeId type_id =
-        is_array_type(operand->type_id) ? get_element_type(operand->type_id) : operand->type_id;
-    if (type_id != TypeId::kUnknown && get_type_info(type_id).category != TypeCategory::kString) {
-      throw_error_at(location_, sqlstate::kDatatypeMismatch,
-                     "collations are not supported by type " + format_type_name(type_id));
-    }
-    return operand;
+    const ExpressionPtr operand = bind_expression(scope_, *node.operand);
+    call_with_location(location_, [&] { check_collatable(operand->type_id); });
+    return apply_collation(operand, ast::is_ascii_collation(node.collation)
+                                        ? Collation::kExplicitAscii
+                                        : Collation::kExplicitUnicode);
   }
 
   ExpressionPtr operator()(const ast::ArrayConstructor& node) {

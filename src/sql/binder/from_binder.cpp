@@ -51,7 +51,9 @@ ScopeRelation make_query_relation(Scope& scope, BoundQueryPtr query, std::string
   std::vector<ScopeColumn> columns =
       allocate_columns(scope.state.statement, name, node.query->columns, node.slots);
   for (std::size_t index = 0; index < columns.size(); ++index) {
-    columns[index].value = copy_record_fields(columns[index].value, *node.query->outputs[index]);
+    const Expression& output = *node.query->outputs[index];
+    columns[index].value =
+        copy_record_fields(apply_collation(columns[index].value, output.collation), output);
   }
   return {.name = std::string(name),
           .columns = std::move(columns),

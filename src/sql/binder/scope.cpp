@@ -90,6 +90,13 @@ ExpressionPtr import_column(Scope& scope, const Scope& owner, const ExpressionPt
   record_column_use(scope, *value);
   Expression located = *value;
   located.location = location;
+  if (value->kind == ExpressionKind::kSlot && is_collatable_type(value->type_id)) {
+    const SlotDescription& slot = scope.state.statement.slots[value->index];
+    if (std::ranges::count(scope.state.context.catalog.list_ascii_columns(ObjectId{slot.table_oid}),
+                           slot.column_number) > 0) {
+      located.collation = std::max(located.collation, Collation::kImplicitAscii);
+    }
+  }
   return import_outer_value(scope, owner, make_expression(std::move(located)));
 }
 

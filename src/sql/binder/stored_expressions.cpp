@@ -3,6 +3,7 @@
 #include "sql/binder/coercion.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/catalog/index_versions.h"
 #include "sql/parser/parser.h"
 
 namespace holdfast::sql {
@@ -33,6 +34,7 @@ std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& 
   std::vector<BoundIndex> indexes;
   for (const IndexDefinition& definition : table.indexes) {
     BoundIndex& index = indexes.emplace_back(BoundIndex{.definition = &definition});
+    index.is_outdated = is_index_outdated(definition, state.context.catalog);
     for (const IndexKey& key : definition.keys) {
       index.keys.push_back(
           key.column_number == 0

@@ -40,7 +40,10 @@ TablePtr get_related_table(CatalogReader& catalog, const TablePtr& table, Object
 StandaloneExpression bind_standalone_expression(const ast::Expression& expression,
                                                 const ExpressionOptions& options,
                                                 const BindingContext& context) {
-  BinderState state{.context = context};
+  BindingRecord record;
+  BindingContext recording_context = context;
+  recording_context.record = &record;
+  BinderState state{.context = recording_context};
   Scope scope{.state = state, .clause = {options.construct}};
   if (options.table != nullptr) {
     const Slot first_slot = allocate_row_slots(state.statement, *options.table, {});
@@ -50,7 +53,7 @@ StandaloneExpression bind_standalone_expression(const ast::Expression& expressio
   result.expression = coerce_to_target(state, bind_expression(scope, expression), options,
                                        get_start_location(expression));
   result.slot_count = static_cast<Slot>(state.statement.slots.size());
-  result.resolved_literals = std::move(state.resolved_literals);
+  result.resolved_literals = std::move(record.resolved_literals);
   result.volatility = result.expression->volatility;
   for (const Slot slot : get_slots(*result.expression)) {
     result.referenced_columns.push_back(static_cast<ColumnNumber>(slot + 1));

@@ -7,6 +7,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,11 +19,21 @@
 
 namespace holdfast::sql {
 
+// What the text of a statement leaves open, and binding has decided.
+struct BindingRecord {
+  // For each string literal whose value depends on a setting or the clock: text that has the
+  // present value in every session.
+  std::map<ast::Location, std::string> resolved_literals;
+  std::set<ObjectId> regclass_ids;       // The relations that regclass literals name.
+  std::set<ObjectId> grouped_table_ids;  // Their primary keys make ungrouped columns valid.
+};
+
 // Binding may suspend. It records the catalog entries that it depends on in `catalog`.
 struct BindingContext {
   const FunctionRegistry& functions;
   CatalogReader& catalog;
   ExecutionContext& execution;
+  BindingRecord* record = nullptr;  // Filled by binding, unless it is null.
 };
 
 struct ExpressionOptions {
@@ -42,10 +53,8 @@ struct StandaloneExpression {
   ExpressionPtr expression;
   Slot slot_count = 0;
   Volatility volatility = Volatility::kImmutable;
-  std::vector<ColumnNumber> referenced_columns;  // Sorted, without duplicates.
-  // For each string literal whose value depends on the time zone or the clock: text that has the
-  // present value in every session.
-  std::map<ast::Location, std::string> resolved_literals;
+  std::vector<ColumnNumber> referenced_columns;            // Sorted, without duplicates.
+  std::map<ast::Location, std::string> resolved_literals;  // See BindingRecord.
 };
 
 // Rejects subqueries, aggregates, window functions, set-returning functions and parameters.
@@ -62,8 +71,9 @@ ResolvedType resolve_type_name(const ast::TypeName& name);
 
 struct BoundIndex {
   const IndexDefinition* definition = nullptr;
-  ExpressionList keys;      // Parallel to definition->keys. A plain column is a kSlot.
-  ExpressionPtr predicate;  // Null unless the index is partial.
+  ExpressionList keys;       // Parallel to definition->keys. A plain column is a kSlot.
+  ExpressionPtr predicate;   // Null unless the index is partial.
+  bool is_outdated = false;  // Its entries must not be read (catalog/index_versions.h).
 };
 
 // A foreign key and both of its tables, which may be the same.

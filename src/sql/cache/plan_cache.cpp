@@ -4,8 +4,11 @@
 
 #include "common/check.h"
 #include "common/overloaded.h"
+#include "sql/binder/coercion.h"
+#include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/planner/planner.h"
+#include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
@@ -46,6 +49,14 @@ const ast::Query& get_query(const ast::Statement& syntax) {
                      syntax.node);
 }
 
+std::vector<ObjectId> list_written_tables(const StatementPlan& plan) {
+  std::vector<ObjectId> table_ids;
+  for (const TableLock& lock : plan.table_locks) {
+    if (lock.mode == LockMode::kRowExclusive) table_ids.push_back(lock.table_id);
+  }
+  return table_ids;
+}
+
 // Covers the plan, the table definitions that it holds and its idle executors.
 std::size_t estimate_plan_size(const StatementData& statement, const StatementPlan& plan) {
   return (std::size_t{16} << 10) * (1 + plan.table_locks.size()) + 64 * statement.text.size() +
@@ -71,6 +82,7 @@ PreparedPlan::PreparedPlan(const StatementData& statement, const Options& option
       options.is_shared ? list_literal_locations(statement) : std::vector<ast::Location>();
 
   CatalogReader catalog(context);
+  BindingRecord record;
   plan_ = plan_statement(
       get_query(syntax),
       {.parameter_count = syntax.parameter_count,
@@ -80,8 +92,10 @@ PreparedPlan::PreparedPlan(const StatementData& statement, const Options& option
        .is_for_cursor = session_statement != nullptr &&
                         std::holds_alternative<DeclareCursorCommand>(session_statement->command),
        .is_for_explain = std::holds_alternative<ast::Explain>(syntax.node)},
-      {get_function_registry(), catalog, context});
+      {get_function_registry(), catalog, context, &record});
   read_set_ = catalog.get_read_set();
+  resolved_literals_ = std::move(record.resolved_literals);
+  outdated_table_ids_ = find_outdated_tables(list_written_tables(*plan_), catalog);
   description_ = std::make_shared<const StatementDescription>(
       StatementDescription{.parameter_types = plan_->parameter_types, .columns = plan_->columns});
   if (options.is_shared) bind_literals(statement);
@@ -118,6 +132,20 @@ bool PreparedPlan::matches_statement(const StatementData& statement,
     }
   }
   return true;
+}
+
+bool PreparedPlan::has_session_dependent_literal(const StatementData& statement) const {
+  std::string buffer;
+  for (std::size_t index = 0; index < literal_bindings_.size(); ++index) {
+    const TypeId type = literal_bindings_[index].type;
+    const std::string_view token = get_token_text(statement, index);
+    if (type != TypeId::kUnspecified && token.front() == '\'' &&
+        is_text_format_session_dependent(type) &&
+        !parse_in_any_session(type, unquote_string_token(token, buffer))) {
+      return true;
+    }
+  }
+  return !resolved_literals_.empty();
 }
 
 std::unique_ptr<PlanExecutor> PreparedPlan::acquire_executor(const StatementData& statement,

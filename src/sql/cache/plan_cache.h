@@ -32,6 +32,16 @@ class PreparedPlan {
   [[nodiscard]] const std::shared_ptr<const StatementDescription>& get_description() const {
     return description_;
   }
+  // The tables that the plan may write, and that had an outdated index when it was made.
+  [[nodiscard]] std::span<const ObjectId> get_outdated_table_ids() const {
+    return outdated_table_ids_;
+  }
+  // BindingRecord::resolved_literals. It omits the literals that a shared plan binds as parameters.
+  [[nodiscard]] const std::map<ast::Location, std::string>& get_resolved_literals() const {
+    return resolved_literals_;
+  }
+  // Precondition: the plan serves `statement`.
+  [[nodiscard]] bool has_session_dependent_literal(const StatementData& statement) const;
 
   // Returns whether the plan serves `statement`, which has the shape that it was made for.
   [[nodiscard]] bool matches_statement(const StatementData& statement,
@@ -59,6 +69,8 @@ class PreparedPlan {
   CatalogReadSet read_set_;
   std::shared_ptr<const StatementDescription> description_;
   std::vector<TypeId> requested_types_;
+  std::vector<ObjectId> outdated_table_ids_;
+  std::map<ast::Location, std::string> resolved_literals_;
   std::vector<LiteralBinding> literal_bindings_;
   std::vector<std::unique_ptr<PlanExecutor>> idle_executors_;
 };

@@ -5,6 +5,8 @@
 //   'n' name   RelationEntry
 //   'i' id     RelationEntry
 //   'd' id     StoredDefinition of a table, view or sequence. A table's includes its indexes.
+//   'c' id     The ColumnNumbers of a table's columns with COLLATE "C". Absent: none.
+//   'v' id     The function version with which an index was built (index_versions.h).
 //   'r' name   RoleDefinition
 //   'o'        The RoleId of the schema's owner. Absent: the initial role.
 
@@ -22,6 +24,8 @@ using StoredDefinition = std::variant<TableDefinition, SequenceDefinition>;
 inline std::string make_name_key(std::string_view name) { return 'n' + std::string(name); }
 inline std::string make_id_key(ObjectId id) { return 'i' + encode_value(id); }
 inline std::string make_definition_key(ObjectId id) { return 'd' + encode_value(id); }
+inline std::string make_ascii_columns_key(ObjectId id) { return 'c' + encode_value(id); }
+inline std::string make_index_version_key(ObjectId id) { return 'v' + encode_value(id); }
 inline std::string make_role_key(std::string_view name) { return 'r' + std::string(name); }
 inline constexpr std::string_view kSchemaOwnerKey = "o";
 

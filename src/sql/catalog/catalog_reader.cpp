@@ -99,6 +99,16 @@ SequencePtr CatalogReader::find_sequence(ObjectId id) {
   return decode_definition<SequenceDefinition>(read_value(make_definition_key(id)));
 }
 
+std::vector<ColumnNumber> CatalogReader::list_ascii_columns(ObjectId table_id) {
+  using Numbers = std::vector<ColumnNumber>;
+  if (table_id < kFirstUserTree) return {};
+  return decode_entry<Numbers>(read_value(make_ascii_columns_key(table_id))).value_or(Numbers());
+}
+
+std::optional<std::string> CatalogReader::find_index_version(ObjectId index_id) {
+  return decode_entry<std::string>(read_value(make_index_version_key(index_id)));
+}
+
 std::vector<TablePtr> CatalogReader::list_tables() {
   std::vector<TablePtr> tables;
   for (const RelationEntry& entry : list_relations()) {

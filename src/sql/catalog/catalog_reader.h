@@ -64,6 +64,10 @@ class CatalogReader {
   TablePtr find_table(ObjectId id);
   SequencePtr find_sequence(ObjectId id);
 
+  // Returns the columns that were declared with COLLATE "C".
+  std::vector<ColumnNumber> list_ascii_columns(ObjectId table_id);
+  std::optional<std::string> find_index_version(ObjectId index_id);
+
   // Returns the tables and views of the schema public in name order.
   std::vector<TablePtr> list_tables();
   // Returns the relations of the schema public in name order. The read set does not cover this.

@@ -6,9 +6,11 @@
 
 #include "common/encoding.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/copy/copy_reader.h"
 #include "sql/copy/input_advice.h"
+#include "sql/ddl/index_rebuild.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/table_writer.h"
 #include "sql/types/interval.h"
@@ -283,6 +285,11 @@ CopyFormat describe_copy_from(const ast::CopyFrom& statement, ExecutionContext& 
 std::uint64_t load_copy_piece(const ast::CopyFrom& statement, std::string& state,
                               std::string_view data, bool is_last, ExecutionContext& context) {
   CopyState copy_state = state.empty() ? CopyState{} : decode_value<CopyState>(state);
+  if (state.empty()) {
+    CatalogReader catalog(context);
+    const ObjectId table_id = resolve_table(statement, catalog, context)->id;
+    rebuild_outdated_indexes(find_outdated_tables({table_id}, catalog), context);
+  }
   StatementRuntime runtime(context);
   ForeignKeyEnforcer foreign_keys(runtime);
   foreign_keys.defer_self_references();

@@ -70,12 +70,17 @@ class ActionRunner {
                                                 views.front()->name, column.name)});
     }
     const ColumnConversion conversion{column.number, bind_conversion(action, column, type)};
-    const bool is_rewrite = action.conversion || !is_widening_conversion(column, type);
+    const bool was_ascii =
+        std::ranges::count(editor_.open_reader().list_ascii_columns(table_.id), column.number) > 0;
+    const bool is_rewrite = action.conversion ||
+                            was_ascii != ast::is_ascii_collation(action.collation) ||
+                            !is_widening_conversion(column, type);
     const TableDefinition old_table = table_;
 
     convert_default(column, type);
     column.type_id = type.type_id;
     column.type_modifier = type.type_modifier;
+    set_column_collation(editor_, table_.id, column, action.collation);
     for (IndexDefinition& index : table_.indexes) resolve_index_types(editor_, table_, index);
     if (is_rewrite) rewrite_table(editor_, old_table, table_, conversion);
     revalidate_column_constraints(editor_, table_, column.number);

@@ -137,6 +137,10 @@ void CatalogEditor::rename_relation(RelationEntry entry, const std::string& new_
 void CatalogEditor::remove_name(ObjectId id, std::string_view name) {
   get_access().erase_entry(kCatalogTree, make_name_key(name));
   get_access().erase_entry(kCatalogTree, make_id_key(id));
+  for (const std::string& key : {make_ascii_columns_key(id), make_index_version_key(id)}) {
+    if (get_access().read_entry(kCatalogTree, key, ReadMode::kLatest))
+      get_access().erase_entry(kCatalogTree, key);
+  }
 }
 
 void CatalogEditor::remove_definition(ObjectId id) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/binder/coercion.h"
 #include "sql/catalog/definition_text.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/executor/evaluator.h"
@@ -51,6 +52,8 @@ ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
   ColumnDefinition& column =
       append_column(table, declaration.name,
                     serial_type ? ResolvedType{*serial_type} : resolve_type_name(declaration.type));
+  if (!declaration.collation.empty())
+    set_column_collation(editor, table.id, column, declaration.collation);
   column.is_not_null = declaration.is_not_null || serial_type;
   if (serial_type) {
     create_column_sequence(editor, table, column.number, {}, IdentityKind::kNone);
@@ -111,6 +114,17 @@ void check_column_type(std::string_view column_name, TypeId type) {
   throw_sql_error(
       sqlstate::kInvalidTableDefinition,
       fmt::format("column \"{}\" has pseudo-type {}", column_name, format_type_name(type)));
+}
+
+void set_column_collation(CatalogEditor& editor, ObjectId table_id, const ColumnDefinition& column,
+                          const std::string& collation) {
+  if (!collation.empty()) check_collatable(column.type_id);
+  std::vector<ColumnNumber> numbers = editor.open_reader().list_ascii_columns(table_id);
+  const bool was_ascii = std::erase(numbers, column.number) > 0;
+  if (was_ascii == ast::is_ascii_collation(collation)) return;
+  if (!was_ascii) numbers.push_back(column.number);
+  editor.get_access().put_entry(kCatalogTree, make_ascii_columns_key(table_id),
+                                encode_value(numbers));
 }
 
 }  // namespace holdfast::sql

@@ -23,4 +23,8 @@ void check_column_name_unused(const TableDefinition& table, std::string_view nam
 // Throws 42P16 for a pseudo-type.
 void check_column_type(std::string_view column_name, TypeId type);
 
+// An empty `collation` selects the default.
+void set_column_collation(CatalogEditor& editor, ObjectId table_id, const ColumnDefinition& column,
+                          const std::string& collation);
+
 }  // namespace holdfast::sql

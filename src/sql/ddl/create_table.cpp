@@ -5,6 +5,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/table_data.h"
+#include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 #include "sql/types/type_info.h"
 
@@ -12,9 +13,12 @@ namespace holdfast::sql {
 namespace {
 
 // Binds `query` while the relations that it names are locked against concurrent DDL.
-QueryDescription describe_locked_query(CatalogEditor& editor, const ast::Query& query) {
+QueryDescription describe_locked_query(CatalogEditor& editor, const ast::Query& query,
+                                       BindingRecord* record = nullptr) {
   QueryDescription description;
-  editor.bind_under_locks([&](const BindingContext& context) {
+  editor.bind_under_locks([&](BindingContext context) {
+    if (record != nullptr) *record = {};
+    context.record = record;
     description = describe_query(query, context);
     for (const ViewDependency& dependency : description.dependencies) {
       lock_table(editor.get_access(), dependency.table_id, LockMode::kAccessShare);
@@ -80,7 +84,8 @@ std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
 
 void create_view(CatalogEditor& editor, const ast::CreateView& statement) {
   editor.is_creation_skipped(statement.name, /*if_not_exists=*/false);
-  const QueryDescription description = describe_locked_query(editor, *statement.query);
+  BindingRecord record;
+  const QueryDescription description = describe_locked_query(editor, *statement.query, &record);
   const std::optional<RelationEntry> old_view =
       statement.is_replace ? editor.lock_relation(statement.name, LockMode::kAccessExclusive)
                            : std::nullopt;
@@ -92,7 +97,8 @@ void create_view(CatalogEditor& editor, const ast::CreateView& statement) {
   const std::vector<ColumnDefinition> old_columns = std::exchange(view.columns, {});
   append_query_columns(view, description.columns, statement.column_names);
   check_view_columns_kept(old_columns, view);
-  view.view_query = statement.query_text;
+  view.view_query = replace_string_literals(statement.query_text, statement.query_location,
+                                            record.resolved_literals);
 
   clear_view_dependencies(editor, view);
   for (const ViewDependency& dependency : description.dependencies) {

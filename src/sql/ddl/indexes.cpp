@@ -7,6 +7,7 @@
 
 #include "sql/binder/expression_binder.h"
 #include "sql/catalog/definition_text.h"
+#include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parser/parser.h"
@@ -95,6 +96,7 @@ void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition in
     rewrite_table(editor, old_table, table);
   } else {
     index.tree_id = editor.get_access().allocate_id();
+    store_index_version(editor, index);
     build_index(editor, table, table.indexes.emplace_back(std::move(index)).id);
   }
 }

@@ -20,6 +20,7 @@ FunctionTable make_builtin_functions() {
   add_json_operators(builder);
   add_math_functions(builder);
   add_pattern_functions(builder);
+  add_regex_functions(builder);
   add_series_functions(builder);
   add_session_functions(builder);
   add_string_functions(builder);

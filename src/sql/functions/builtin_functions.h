@@ -21,6 +21,7 @@ void add_json_constructors(FunctionBuilder& builder);
 void add_json_operators(FunctionBuilder& builder);
 void add_math_functions(FunctionBuilder& builder);
 void add_pattern_functions(FunctionBuilder& builder);
+void add_regex_functions(FunctionBuilder& builder);
 void add_series_functions(FunctionBuilder& builder);
 void add_session_functions(FunctionBuilder& builder);
 void add_string_functions(FunctionBuilder& builder);
@@ -46,6 +47,21 @@ absl::TimeZone get_zone_of_type(TypeId type, const CallContext& context);
 // Returns the volatility of a function that calls get_zone_of_type.
 inline Volatility get_zone_volatility(TypeId type) {
   return type == TypeId::kTimestampTz ? Volatility::kStable : Volatility::kImmutable;
+}
+
+// Adds the operator that calls `kMatch` with a string and a pattern, and its negation.
+template <auto kMatch>
+void add_match_operators(FunctionBuilder& builder, std::string_view name,
+                         std::string_view negated_name) {
+  using enum TypeId;
+  for (const TypeId type : {kText, kBpchar, kName}) {
+    builder.add_operator(name, {type, kText}, kBool, call_adapted<kMatch>);
+    builder.add_operator(
+        negated_name, {type, kText}, kBool,
+        [](std::string_view text, std::string_view pattern, const CallContext& context) {
+          return !kMatch(text, pattern, context);
+        });
+  }
 }
 
 }  // namespace holdfast::sql

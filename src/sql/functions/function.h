@@ -103,6 +103,8 @@ struct Function {
   // Both operands have one TypeFamily, and this comparison equals compare_values with either type.
   // It can therefore drive an index scan or a hash join.
   bool has_shared_key_encoding = false;
+  // Replaces this function for arguments with COLLATE "C". Null if the locale does not matter.
+  std::shared_ptr<const Function> ascii_variant;
 
   [[nodiscard]] bool is_aggregate() const { return create_accumulator != nullptr; }
   [[nodiscard]] bool is_set_returning() const { return create_generator != nullptr; }

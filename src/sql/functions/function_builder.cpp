@@ -46,6 +46,20 @@ void FunctionBuilder::add_cast(TypeId source_type, TypeId target_type, CastConte
   table_.casts.push_back({source_type, target_type, context, implementation.evaluate, volatility});
 }
 
+void FunctionBuilder::add_with_locales(void (*add_unicode)(FunctionBuilder&),
+                                       void (*add_ascii)(FunctionBuilder&)) {
+  add_unicode(*this);
+  FunctionBuilder ascii_builder;
+  add_ascii(ascii_builder);
+  for (const auto list : {&FunctionTable::functions, &FunctionTable::operators}) {
+    const std::vector<Function>& variants = ascii_builder.table_.*list;
+    auto function = (table_.*list).end() - std::ssize(variants);
+    for (const Function& variant : variants) {
+      (function++)->ascii_variant = std::make_shared<const Function>(variant);
+    }
+  }
+}
+
 std::unique_ptr<RowGenerator> make_element_generator(Value array) {
   return make_row_generator(
       [elements = std::move(array), index = std::size_t{0}](std::span<Value> row) mutable {

@@ -121,6 +121,9 @@ class FunctionBuilder {
   void add_cast(TypeId source_type, TypeId target_type, CastContext context,
                 Implementation implementation = nullptr,
                 Volatility volatility = Volatility::kImmutable);
+  // Both arguments add the same signatures in the same order. The definitions of `add_ascii` become
+  // the Function::ascii_variant of the others.
+  void add_with_locales(void (*add_unicode)(FunctionBuilder&), void (*add_ascii)(FunctionBuilder&));
 
   template <typename State>
   Function& add_aggregate(std::string_view name, Types parameter_types, TypeId result_type) {

@@ -1,4 +1,4 @@
-// Functions of text and bytea. Case conversion follows the C locale, so it affects only ASCII.
+// Functions of text and bytea.
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -6,7 +6,7 @@
 
 #include "sql/functions/builtin_functions.h"
 #include "sql/functions/string_search.h"
-#include "sql/types/ascii.h"
+#include "sql/types/unicode.h"
 #include "sql/types/utf8.h"
 #include "sql/types/value_errors.h"
 
@@ -179,14 +179,25 @@ std::string reverse_text(string_view text) {
   return result;
 }
 
+template <Locale kLocale>
 std::string capitalize_words(string_view text) {
-  std::string result(text);
-  bool is_in_word = false;
-  for (char& character : result) {
-    character = is_in_word ? ascii::to_lower(character) : ascii::to_upper(character);
-    is_in_word = ascii::is_letter(character) || ascii::is_digit(character);
+  std::string result;
+  for (bool is_in_word = false; !text.empty();) {
+    const char32_t code_point = read_code_point(text);
+    append_code_point(result, is_in_word ? map_to_lowercase(code_point, kLocale)
+                                         : map_to_uppercase(code_point, kLocale));
+    is_in_word = is_in_class(code_point, CharacterClass::kAlphanumeric, kLocale);
   }
   return result;
+}
+
+template <Locale kLocale>
+void add_case_functions(FunctionBuilder& builder) {
+  builder.add_function("lower", {kText}, kText,
+                       [](string_view text) { return map_to_lowercase(text, kLocale); });
+  builder.add_function("upper", {kText}, kText,
+                       [](string_view text) { return map_to_uppercase(text, kLocale); });
+  builder.add_function("initcap", {kText}, kText, call_adapted<capitalize_words<kLocale>>);
 }
 
 std::string make_character(int64_t code_point) {
@@ -262,9 +273,8 @@ void add_string_functions(FunctionBuilder& builder) {
   };
   builder.add_function("starts_with", {kText, kText}, kBool, has_prefix);
   builder.add_operator("^@", {kText, kText}, kBool, has_prefix);
-  builder.add_function("lower", {kText}, kText, call_adapted<ascii::convert_to_lower>);
-  builder.add_function("upper", {kText}, kText, call_adapted<ascii::convert_to_upper>);
-  builder.add_function("initcap", {kText}, kText, call_adapted<capitalize_words>);
+  builder.add_with_locales(add_case_functions<Locale::kUnicode>,
+                           add_case_functions<Locale::kAscii>);
   builder.add_function("repeat", {kText, kInt4}, kText, call_adapted<repeat_text>);
   builder.add_function("replace", {kText, kText, kText}, kText, call_adapted<replace_text>);
   builder.add_function("translate", {kText, kText, kText}, kText, call_adapted<translate_text>);

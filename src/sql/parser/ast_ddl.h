@@ -49,6 +49,7 @@ struct ColumnDeclaration {
   bool is_not_null = false;
   ExpressionPtr default_value;  // May be null.
   std::optional<Identity> identity;
+  std::string collation;  // Empty without COLLATE.
 };
 
 // PRIMARY KEY or UNIQUE.
@@ -155,6 +156,7 @@ struct SetColumnType {
   std::string column_name;
   TypeName type;
   ExpressionPtr conversion;  // USING. May be null.
+  std::string collation;     // Empty without COLLATE.
 };
 struct SetColumnDefault {
   std::string column_name;

@@ -191,6 +191,10 @@ struct Collate {
   std::string collation;
 };
 
+inline bool is_ascii_collation(const std::string& name) {
+  return name == "C" || name == "POSIX" || name == "ucs_basic";
+}
+
 struct ArrayConstructor {
   ExpressionList elements;
 };

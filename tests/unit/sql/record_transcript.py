@@ -141,7 +141,7 @@ def main() -> None:
     with psycopg.connect(uri, autocommit=True) as monitor:
         for path in paths:
             database = f"transcript_{uuid.uuid4().hex}"
-            monitor.execute(f"CREATE DATABASE {database} TEMPLATE template0 LOCALE 'C'")
+            monitor.execute(f"CREATE DATABASE {database} TEMPLATE template0 LOCALE 'C.UTF-8'")
             try:
                 record_transcript(uri, database, monitor, Path(path))
             finally:

@@ -2,7 +2,7 @@
 """Rewrites the expected results in data files with the answers of a PostgreSQL 15 server.
 
 Usage: record_expected.py URI FILE...
-The database must have the encoding UTF8 and the locale C. Each line of a file is a select list,
+The database must have the locale C.UTF-8. Each line of a file is a select list,
 optionally followed by " => " and its result: the type, the rows and the first row in binary format,
 or the SQLSTATE.
 """

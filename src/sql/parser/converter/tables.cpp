@@ -62,8 +62,9 @@ ast::CreateTable Converter::convert_create_table(const CreateStmt& statement) {
 
 ast::ColumnDeclaration Converter::convert_column(const ColumnDef& column,
                                                  std::vector<ast::Constraint>& constraints) {
-  if (column.collClause != nullptr) convert_collation(column.collClause->collname);
   ast::ColumnDeclaration declaration{column.colname, convert_type_name(*column.typeName)};
+  if (column.collClause != nullptr)
+    declaration.collation = convert_collation(column.collClause->collname);
   bool is_declared_nullable = false;
   ast::Constraint* previous_constraint = nullptr;
   for (const Constraint* constraint : get_elements<Constraint>(column.constraints)) {
@@ -183,9 +184,9 @@ std::optional<ast::AlterTableAction> Converter::convert_alter_action(const Alter
       return ast::DropColumn{name, command.missing_ok, is_cascade};
     case AT_AlterColumnType: {
       const auto& column = cast_node<ColumnDef>(command.def);
-      if (column.collClause != nullptr) convert_collation(column.collClause->collname);
-      return ast::SetColumnType{name, convert_type_name(*column.typeName),
-                                convert_expression(column.raw_default)};
+      return ast::SetColumnType{
+          name, convert_type_name(*column.typeName), convert_expression(column.raw_default),
+          column.collClause == nullptr ? "" : convert_collation(column.collClause->collname)};
     }
     case AT_ColumnDefault:
       return ast::SetColumnDefault{name, convert_expression(command.def)};

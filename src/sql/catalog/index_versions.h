@@ -1,0 +1,19 @@
+#pragma once
+
+// The results of some immutable functions depend on the program's version, or on Unicode's. An
+// index that calls one is stored with the version that computed its entries. With another version
+// or none it is outdated: no query reads it, and it is rebuilt before its table is next written.
+
+#include "sql/catalog/catalog_reader.h"
+
+namespace holdfast::sql {
+
+std::string get_function_version();
+bool calls_versioned_function(const IndexDefinition& index);
+bool is_index_outdated(const IndexDefinition& index, CatalogReader& catalog);
+
+// Returns the tables with an outdated index among `table_ids` and those that their referential
+// actions can write, in ascending order.
+std::vector<ObjectId> find_outdated_tables(std::vector<ObjectId> table_ids, CatalogReader& catalog);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,19 @@
+#pragma once
+
+// Brings outdated indexes (catalog/index_versions.h) up to date.
+
+#include <span>
+
+#include "sql/ddl/catalog_editor.h"
+
+namespace holdfast::sql {
+
+// Records that this program computed the entries of `index`.
+void store_index_version(CatalogEditor& editor, const IndexDefinition& index);
+
+// Rebuilds the outdated indexes of the tables in the current transaction, which then blocks their
+// other writers. Needs no privilege. A unique index whose keys are no longer distinct keeps its
+// meaning through COLLATE "C", with a warning.
+void rebuild_outdated_indexes(std::span<const ObjectId> table_ids, ExecutionContext& context);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,230 @@
+// The operators and functions of regular expressions.
+#include <map>
+
+#include "sql/functions/builtin_functions.h"
+#include "sql/regex/matcher.h"
+#include "sql/types/utf8.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::sql {
+namespace {
+
+using enum TypeId;
+using std::string_view;
+using AutomatonPtr = std::shared_ptr<const regex::Automaton>;
+
+// Only memoizes compile_pattern, so it affects no result.
+class AutomatonCache {
+ public:
+  AutomatonPtr get_automaton(string_view pattern, regex::Options options) {
+    const auto entry = automata_.find(std::tuple(pattern, options));
+    if (entry != automata_.end()) return entry->second;
+    auto automaton =
+        std::make_shared<const regex::Automaton>(regex::compile_pattern(pattern, options));
+    if (automata_.size() == kMaxEntryCount || state_count_ > kMaxStateCount) *this = {};
+    state_count_ += automaton->states.size() + automaton->sets.size();
+    automata_.emplace(std::tuple(std::string(pattern), options), automaton);
+    return automaton;
+  }
+
+ private:
+  static constexpr std::size_t kMaxEntryCount = 32;
+  static constexpr std::size_t kMaxStateCount = 1 << 17;
+
+  std::map<std::tuple<std::string, regex::Options>, AutomatonPtr, std::less<>> automata_;
+  std::size_t state_count_ = 0;  // A character set counts as a state.
+};
+
+AutomatonPtr get_automaton(string_view pattern, regex::Options options) {
+  thread_local AutomatonCache cache;
+  return cache.get_automaton(pattern, options);
+}
+
+template <Locale kLocale, bool kIgnoresCase>
+bool match_regex(string_view text, string_view pattern, const CallContext& context) {
+  const AutomatonPtr automaton = get_automaton(pattern, {kLocale, kIgnoresCase});
+  return regex::Matcher(*automaton, text, context).has_match();
+}
+
+enum class MatchCount : std::uint8_t { kOne, kAll, kAllWithFlag };
+
+// Iterates over the matches of the second argument in the first.
+class MatchIterator {
+ public:
+  MatchIterator(Arguments arguments, std::size_t flags_index, MatchCount count, Locale locale,
+                const CallContext& context)
+      : text_(arguments[0]),
+        context_{.execution = context.execution, .is_abandoned = context.is_abandoned},
+        count_(count),
+        automaton_(get_automaton(
+            arguments[1].get_string(),
+            parse_flags(arguments.size() > flags_index ? arguments[flags_index].get_string() : "",
+                        locale))),
+        matcher_(*automaton_, text_.get_string(), context_) {}
+  MatchIterator(const MatchIterator&) = delete;
+  MatchIterator& operator=(const MatchIterator&) = delete;
+
+  std::optional<regex::Span> find_next_match() {
+    const string_view text = text_.get_string();
+    const std::optional<regex::Span> match = matcher_.find_match(offset_);
+    offset_ = text.size() + 1;
+    if (!match) return match;
+    match_ = *match;
+    groups_.clear();
+    if (count_ != MatchCount::kAll) return match;
+    offset_ = match->end;
+    if (match->begin == match->end) {
+      offset_ += std::max<std::size_t>(get_character_prefix(text.substr(offset_), 1).size(), 1);
+    }
+    return match;
+  }
+
+  // Group 0 is the whole match. Returns NULL for a group that does not exist or did not
+  // participate.
+  Value get_group(std::size_t index) {
+    if (groups_.empty()) groups_ = matcher_.find_groups(match_);
+    if (index >= groups_.size() || !groups_[index]) return {};
+    const auto [begin, end] = *groups_[index];
+    return Value::from_string(text_.get_string().substr(begin, end - begin));
+  }
+
+  // Returns an array of the capturing groups, or of the whole match if there are none.
+  Value get_captures() {
+    std::vector<Value> captures;
+    std::size_t heap_size = 0;
+    const std::size_t group_count = automaton_->group_count;
+    for (std::size_t index = group_count > 0 ? 1 : 0; index <= group_count; ++index) {
+      check_value_size(heap_size += captures.emplace_back(get_group(index)).get_heap_size());
+    }
+    return Value::from_array(std::move(captures));
+  }
+
+ private:
+  regex::Options parse_flags(string_view flags, Locale locale) {
+    regex::Options options{locale};
+    const bool accepts_global_flag = count_ == MatchCount::kAllWithFlag;
+    for (const char flag : flags) {
+      if (flag == 'g' && accepts_global_flag) {
+        count_ = MatchCount::kAll;
+      } else if (!options.apply_flag(flag)) {
+        throw_formatted_error(sqlstate::kInvalidParameterValue,
+                              "invalid regular expression option: {}",
+                              quote_input(get_character_prefix(flags.substr(flags.find(flag)), 1)));
+      }
+    }
+    return options;
+  }
+
+  Value text_;
+  CallContext context_;
+  MatchCount count_;
+  AutomatonPtr automaton_;
+  regex::Matcher matcher_;
+  std::size_t offset_ = 0;
+  regex::Span match_;
+  std::vector<std::optional<regex::Span>> groups_;  // Empty until a group of `match_` is needed.
+};
+
+void append_replacement(std::string& output, string_view replacement, MatchIterator& matches) {
+  while (!replacement.empty()) {
+    const char next = replacement.size() > 1 && replacement[0] == '\\' ? replacement[1] : '\0';
+    if (next == '&' || (next >= '1' && next <= '9')) {
+      const Value group = matches.get_group(next == '&' ? 0 : next - '0');
+      if (!group.is_null()) output.append(group.get_string());
+      replacement.remove_prefix(2);
+    } else {
+      output.push_back(replacement[0]);
+      replacement.remove_prefix(next == '\\' ? 2 : 1);
+    }
+    check_value_size(output.size());
+  }
+}
+
+template <Locale kLocale>
+Value replace_matches(Arguments arguments, const CallContext& context) {
+  const string_view text = arguments[0].get_string();
+  std::string result;
+  std::size_t offset = 0;
+  MatchIterator matches(arguments, 3, MatchCount::kAllWithFlag, kLocale, context);
+  for (; const auto match = matches.find_next_match(); context.check_interrupts()) {
+    result.append(text.substr(offset, match->begin - offset));
+    append_replacement(result, arguments[2].get_string(), matches);
+    offset = match->end;
+  }
+  return Value::from_string(result.append(text.substr(offset)));
+}
+
+template <Locale kLocale>
+Value split_at_matches(Arguments arguments, const CallContext& context) {
+  const string_view text = arguments[0].get_string();
+  std::vector<Value> parts;
+  std::size_t offset = 0;
+  MatchIterator matches(arguments, 2, MatchCount::kAll, kLocale, context);
+  while (const auto match = matches.find_next_match()) {
+    if (match->begin == text.size() || match->end == offset) continue;
+    parts.push_back(Value::from_string(text.substr(offset, match->begin - offset)));
+    check_value_size(parts.size() * sizeof(Value));
+    offset = match->end;
+  }
+  parts.push_back(Value::from_string(text.substr(offset)));
+  return Value::from_array(std::move(parts));
+}
+
+template <Locale kLocale>
+Value get_first_captures(Arguments arguments, const CallContext& context) {
+  MatchIterator matches(arguments, 2, MatchCount::kOne, kLocale, context);
+  return matches.find_next_match() ? matches.get_captures() : Value();
+}
+
+// Finds all matches at once, because a RowGenerator cannot check for interrupts during a search.
+template <Locale kLocale>
+std::unique_ptr<RowGenerator> generate_captures(Arguments arguments, const CallContext& context) {
+  std::vector<Value> rows;
+  std::size_t size = 0;
+  MatchIterator matches(arguments, 2, MatchCount::kAllWithFlag, kLocale, context);
+  while (matches.find_next_match()) {
+    check_value_size(size +=
+                     sizeof(Value) + rows.emplace_back(matches.get_captures()).get_heap_size());
+  }
+  return make_element_generator(Value::from_array(std::move(rows)));
+}
+
+template <Locale kLocale>
+void add_locale_functions(FunctionBuilder& builder) {
+  add_match_operators<match_regex<kLocale, false>>(builder, "~", "!~");
+  add_match_operators<match_regex<kLocale, true>>(builder, "~*", "!~*");
+  builder.add_with_optional_parameter("regexp_replace", {kText, kText, kText, kText}, kText,
+                                      replace_matches<kLocale>);
+  builder.add_with_optional_parameter("regexp_match", {kText, kText, kText}, kTextArray,
+                                      get_first_captures<kLocale>);
+  builder.add_with_optional_parameter("regexp_split_to_array", {kText, kText, kText}, kTextArray,
+                                      split_at_matches<kLocale>);
+  builder.add_with_optional_parameter(
+      "regexp_like", {kText, kText, kText}, kBool,
+      [](Arguments arguments, const CallContext& context) {
+        MatchIterator matches(arguments, 2, MatchCount::kOne, kLocale, context);
+        return Value::from_bool(matches.find_next_match().has_value());
+      });
+  builder.add_function("substring", {kText, kText}, kText,
+                       [](Arguments arguments, const CallContext& context) {
+                         const Value captures = get_first_captures<kLocale>(arguments, context);
+                         return captures.is_null() ? Value() : captures.get_elements().front();
+                       });
+  for (const std::size_t parameter_count : {2, 3}) {
+    const FunctionBuilder::Types types(parameter_count, kText);
+    builder.add_generator("regexp_matches", types, kTextArray, generate_captures<kLocale>);
+    builder.add_generator(
+        "regexp_split_to_table", types, kText, [](Arguments arguments, const CallContext& context) {
+          return make_element_generator(split_at_matches<kLocale>(arguments, context));
+        });
+  }
+}
+
+}  // namespace
+
+void add_regex_functions(FunctionBuilder& builder) {
+  builder.add_with_locales(add_locale_functions<Locale::kUnicode>,
+                           add_locale_functions<Locale::kAscii>);
+}
+
+}  // namespace holdfast::sql
