@@ -15,6 +15,7 @@
 #include "cli/backup_commands.h"
 #include "cli/cluster_status.h"
 #include "cli/process.h"
+#include "cli/text_file.h"
 #include "io/directory.h"
 #include "io/tcp_acceptor.h"
 #include "node/fleet_agent.h"
@@ -121,12 +122,43 @@ std::vector<const ProcessLayout*> list_down_processes(const ClusterLayout& layou
   return processes;
 }
 
+// Returns the running gateways that a start has replaced, and forgets those that have exited.
+std::vector<ClusterProcess> list_replaced_gateways(const ClusterLayout& layout) {
+  std::vector<ClusterProcess> processes;
+  for (const ProcessLayout& gateway : layout.get_gateways()) {
+    std::error_code ignored;  // A new cluster has no such directory.
+    for (const auto& entry :
+         std::filesystem::directory_iterator(gateway.pid_path.parent_path(), ignored)) {
+      if (entry.path().stem() != gateway.pid_path.filename()) continue;
+      if (auto process = Process::find_by_pid_file(entry.path())) {
+        processes.push_back({&gateway, std::move(*process)});
+      } else {
+        std::filesystem::remove(entry.path());
+      }
+    }
+  }
+  return processes;
+}
+
+// Makes each gateway that has had SIGTERM count as down, so that its successor starts beside it.
+void replace_draining_gateways(const ClusterLayout& layout) {
+  for (const ProcessLayout& gateway : layout.get_gateways()) {
+    const std::optional<Process> process = Process::find_by_pid_file(gateway.pid_path);
+    if (process && std::filesystem::exists(gateway.ready_path) &&
+        read_text_file(gateway.ready_path) == kDrainingMark) {
+      std::filesystem::rename(gateway.pid_path,
+                              fmt::format("{}.{}", gateway.pid_path.string(), process->get_pid()));
+    }
+  }
+}
+
 // The check binds exclusively, so a gateway never shares its port with another cluster's.
 void check_ports_are_free(const ClusterLayout& layout,
                           const std::vector<const ProcessLayout*>& down_processes) {
   const bool is_any_gateway_running =
+      !list_replaced_gateways(layout).empty() ||
       std::ranges::count(down_processes, ProcessKind::kGateway, &ProcessLayout::kind) <
-      std::ssize(layout.get_gateways());
+          std::ssize(layout.get_gateways());
   for (const ProcessLayout* process : down_processes | std::views::reverse) {
     if (process->kind == ProcessKind::kGateway && is_any_gateway_running) continue;
     for (const std::string& address : process->listen_addresses) {
@@ -276,6 +308,7 @@ ClusterLayout start_cluster(const std::filesystem::path& directory,
   const FileDescriptor lock = lock_cluster(directory);
   const std::optional<ClusterOptions> stored_options = ClusterLayout::read_options(directory);
   ClusterLayout layout(directory, merge_options(stored_options, flags));
+  replace_draining_gateways(layout);
   std::vector<const ProcessLayout*> down_processes = list_down_processes(layout);
   check_ports_are_free(layout, down_processes);
   if (!stored_options) {
@@ -307,7 +340,7 @@ ClusterLayout start_cluster(const std::filesystem::path& directory,
 void stop_cluster(const std::filesystem::path& directory) {
   const ClusterLayout layout = ClusterLayout::open_existing(directory);
   const FileDescriptor lock = lock_cluster(directory);
-  std::vector<ClusterProcess> processes;
+  std::vector<ClusterProcess> processes = list_replaced_gateways(layout);
   for (const ProcessLayout* process_layout : layout.list_processes()) {
     if (auto process = Process::find_by_pid_file(process_layout->pid_path)) {
       processes.push_back({process_layout, std::move(*process)});

@@ -313,14 +313,16 @@ void ClusterLayout::write_gateway_config(const ProcessLayout& gateway) const {
   write_private_file(
       gateway.config_path,
       fmt::format(R"(listen_address = "{}"
+socket_directory = "../run/{}"
 {}etcd_endpoints = ["{}"]
 directory_cache_file = "../run/{}"
 cluster_secret_file = "../{}"
 etcd_tls_directory = "../{}"
 {}
 )",
-                  gateway.get_client_address(), threads_line, etcd_.get_client_address(),
-                  gateway.cache_path.filename().string(), kClusterSecretPath,
+                  gateway.get_client_address(), gateway.name, threads_line,
+                  etcd_.get_client_address(), gateway.cache_path.filename().string(),
+                  kClusterSecretPath,
                   get_tls_directory(CertificateRole::kNode).lexically_relative(directory_).string(),
                   options_.has_tls ? format_tls_option(CertificateRole::kGateway) : ""));
 }

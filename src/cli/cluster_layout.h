@@ -21,6 +21,9 @@ struct ClusterOptions {
   bool has_tls = false;  // etcd has TLS regardless, because it has no other authentication.
 };
 
+// The content of a gateway's ready file after SIGTERM.
+inline constexpr std::string_view kDrainingMark = "draining\n";
+
 enum class ProcessKind { kEtcd, kNode, kGateway };
 
 struct ProcessLayout {

@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <cstdlib>
+#include <fstream>
 #include <limits>
 
 #include "bench/benchmark.h"
@@ -60,9 +61,12 @@ void run_command(const GatewayCommand& command) {
     options.cached_directory = read_directory_cache(path);
     options.store_directory = std::bind_front(write_directory_cache, path);
   }
-  run_gateway(options, [&] {
+  const auto create_ready_file = [&] {
     if (!command.ready_file.empty()) write_private_file(command.ready_file, "");
-  });
+  };
+  // A failure must not interrupt the drain.
+  const auto mark_ready_file = [&] { std::ofstream(command.ready_file) << kDrainingMark; };
+  run_gateway(options, {.on_listening = create_ready_file, .on_draining = mark_ready_file});
 }
 
 template <typename Command>

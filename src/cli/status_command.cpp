@@ -54,6 +54,15 @@ std::vector<std::string> list_unready_pairs(const nlohmann::ordered_json& summar
   return names;
 }
 
+void check_pairs_can_commit(const nlohmann::ordered_json& summary) {
+  std::vector<std::string> names;
+  for (const nlohmann::ordered_json& pair : summary.at("pairs")) {
+    if (pair.at("in_sync") != true) names.push_back(pair.at("name"));
+  }
+  if (names.empty()) return;
+  throw std::runtime_error(fmt::format("these pairs cannot commit: {}", fmt::join(names, ", ")));
+}
+
 void wait_until_ready(const AdminOptions& options, const StatusFlags& flags) {
   const auto deadline = std::chrono::steady_clock::now() + *flags.wait_timeout;
   FleetClient fleet = create_fleet_client(options);
@@ -78,10 +87,13 @@ void print_status(const AdminOptions& options, const StatusFlags& flags) {
   const bool should_clear = flags.is_watching && !flags.is_json && isatty(STDOUT_FILENO) != 0;
   while (true) {
     const auto start_time = std::chrono::steady_clock::now();
-    fmt::print("{}{}", should_clear ? kClearScreen : "",
-               format_summary(fetch_summary(fleet, directory), flags));
+    const nlohmann::ordered_json summary = fetch_summary(fleet, directory);
+    fmt::print("{}{}", should_clear ? kClearScreen : "", format_summary(summary, flags));
     std::fflush(stdout);
-    if (!flags.is_watching) return;
+    if (!flags.is_watching) {
+      check_pairs_can_commit(summary);
+      return;
+    }
     std::this_thread::sleep_until(start_time + kWatchInterval);
     try {
       directory = fleet.fetch_directory();

@@ -74,6 +74,8 @@ class ClientSession : public boost::intrusive::list_base_hook<> {
 
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] bool has_request() const { return is_linked(); }
+  [[nodiscard]] std::size_t get_request_size() const { return payload_.size(); }
+  [[nodiscard]] const PairClient& get_client() const { return client_; }
   [[nodiscard]] const SessionHandle& get_handle() const { return handle_; }
   [[nodiscard]] const postgres::BackendKeyData& get_key() const { return key_; }
   void set_key(const postgres::BackendKeyData& key) { key_ = key; }

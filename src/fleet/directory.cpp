@@ -97,6 +97,7 @@ std::string format_directory(const FleetDirectory& directory) {
     json["pairs"][name] = {{"spare_count", pair.spare_count}};
   }
   for (const auto& [name, node] : directory.nodes) json["nodes"][name] = format_node(node);
+  if (!directory.release_counts.empty()) json["release_counts"] = directory.release_counts;
   return json.dump();
 }
 
@@ -114,6 +115,7 @@ FleetDirectory parse_directory(std::string_view text) {
     for (const auto& [name, node] : json.at("nodes").items()) {
       directory.nodes[name] = parse_node(name, node);
     }
+    directory.release_counts = json.value("release_counts", directory.release_counts);
     return directory;
   } catch (const Json::exception& error) {
     throw std::runtime_error(fmt::format("the fleet directory is invalid: {}", error.what()));

@@ -56,6 +56,8 @@ struct FleetDirectory {
 
   std::map<std::string, DirectoryPair> pairs;  // By name, which is also the database name.
   std::map<std::string, DirectoryNode> nodes;  // By name.
+  // How often a pair with each name was deleted or renamed, so that a gateway notices its reuse.
+  std::map<std::string, std::uint64_t> release_counts;
 
   friend bool operator==(const FleetDirectory&, const FleetDirectory&) = default;
 };

@@ -1,22 +1,28 @@
 #include "gateway/application_connection.h"
 
+#include <spdlog/spdlog.h>
+
 #include <string>
 #include <utility>
 
 #include "protocol/postgres_messages.h"
+#include "protocol/session_messages.h"
 
 namespace holdfast {
 namespace {
 
 constexpr Duration kFinalOutputTimeout = std::chrono::seconds(60);
 constexpr Duration kInputSilenceTimeout = std::chrono::milliseconds(250);
+// To an application, a connection that ends before its first statements is a refused one.
+constexpr Duration kMinConnectionLifetime = std::chrono::seconds(1);
 
 // Delivers the last output of a socket, and discards its input. An application that is writing an
 // oversized message reads the error only afterwards, so the socket stays open while input arrives.
 class ClosingConnection final : public ApplicationConnection {
  public:
   ClosingConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket, bool is_input_expected)
-      : ApplicationConnection(owner, std::move(socket)), is_input_expected_(is_input_expected) {
+      : ApplicationConnection(owner, std::move(socket), PollPriority::kBackground),
+        is_input_expected_(is_input_expected) {
     set_reading_paused(false);
     start_timeout(kFinalOutputTimeout);
   }
@@ -38,9 +44,18 @@ class ClosingConnection final : public ApplicationConnection {
 
 }  // namespace
 
+SqlError make_shutdown_error() {
+  return {sqlstate::kAdminShutdown, "terminating connection because the gateway is shutting down"};
+}
+
 ApplicationConnection::ApplicationConnection(ConnectionSet& owner,
-                                             std::unique_ptr<TcpSocket> socket)
-    : owner_(owner), socket_(std::move(socket)) {
+                                             std::unique_ptr<TcpSocket> socket,
+                                             PollPriority priority)
+    : owner_(owner),
+      socket_(std::move(socket)),
+      start_time_(owner.get_loop().get_time()),
+      precedes_drain_(owner.get_drain_scope() == DrainScope::kNone) {
+  socket_->set_priority(priority);
   socket_->set_handlers({
       .on_data = [this](std::string_view bytes) { process_events(bytes); },
       .on_closed =
@@ -54,27 +69,81 @@ ApplicationConnection::ApplicationConnection(ConnectionSet& owner,
 }
 
 void ApplicationConnection::process_events(std::string_view bytes) {
-  bool is_input_invalid = false;
+  bool is_input_rejected = account_ && account_->is_evicted();
+  if (is_input_rejected) handle_eviction();
   if (!is_finished_) {
     input_.borrow_bytes(bytes);
     try {
       process_input(input_.get_bytes());
     } catch (const SqlException& exception) {
       fail_connection(exception.get_error());
-      is_input_invalid = true;
+      is_input_rejected = true;
     }
-    if (owner_.get_drain_error() && !is_finished_ && input_.get_bytes().empty() && is_idle()) {
-      fail_connection(*owner_.get_drain_error());
+    if (!is_finished_ && input_.get_bytes().empty() && is_drained()) {
+      fail_connection(make_shutdown_error());
     }
   }
   if (!is_finished_) {
     input_.retain_bytes();
+    update_account();
     return;
   }
   if (get_unsent_size() > 0) {
-    owner_.add_connection<ClosingConnection>(release_socket(), is_input_invalid);
+    owner_.add_connection<ClosingConnection>(release_socket(), is_input_rejected).update_account();
   }
   owner_.destroy_connection(*this);
+}
+
+bool ApplicationConnection::is_drained() const {
+  const DrainScope needed_scope =
+      precedes_drain_ ? DrainScope::kEarlierConnections : DrainScope::kAllConnections;
+  if (owner_.get_drain_scope() < needed_scope || !is_idle()) return false;
+  return (precedes_drain_ && has_been_used()) ||
+         owner_.get_loop().get_time() - start_time_ >= kMinConnectionLifetime;
+}
+
+BufferAccount& ApplicationConnection::open_account() {
+  if (!account_) {
+    account_ = std::make_unique<BufferAccount>(owner_.get_budget(), owner_.get_loop(),
+                                               [this] { process_events(); });
+  }
+  return *account_;
+}
+
+void ApplicationConnection::update_account() {
+  const std::size_t size =
+      input_.get_retained_size() + get_unsent_size() + find_request_size().value_or(0);
+  if (size <= BufferAccount::kFreeSize && announced_size_ == 0) {
+    account_.reset();
+    return;
+  }
+  open_account().set_held_size(size);
+  // The read that completes the request may also return later input.
+  if (announced_size_ > 0 && !account_->is_waiting() && !find_request_size()) {
+    input_.reserve_size(announced_size_ + 2 * kChunkSize);
+  }
+}
+
+bool ApplicationConnection::admit_request(std::size_t size) {
+  announced_size_ = size;
+  open_account().request_admission(size);
+  return !account_->is_waiting();
+}
+
+void ApplicationConnection::finish_admitted_request() {
+  if (std::exchange(announced_size_, 0) > 0) account_->finish_request();
+}
+
+void ApplicationConnection::handle_eviction() {
+  const std::string message = fmt::format(
+      "terminating connection because the gateway's buffers exceed memory_limit ({} bytes)",
+      owner_.get_budget().get_limit());
+  spdlog::warn("{}", message);
+  // An error cannot overtake the output that has to be freed.
+  if (get_unsent_size() > BufferAccount::kFreeSize) release_socket();
+  fail_connection(
+      {find_request_size() ? sqlstate::kTransactionResolutionUnknown : sqlstate::kOutOfMemory,
+       message});
 }
 
 void ApplicationConnection::fail_connection(const SqlError& error) {
@@ -119,15 +188,21 @@ void ConnectionSet::destroy_connection(ApplicationConnection& connection) {
                                  std::default_delete<ApplicationConnection>());
 }
 
-void ConnectionSet::start_draining(SqlError error) {
-  drain_error_ = std::move(error);
-  for (auto entry = connections_.begin(); entry != connections_.end();) (entry++)->process_events();
+void ConnectionSet::drain_connections(DrainScope scope) {
+  drain_scope_ = scope;
+  for (auto entry = connections_.begin(); entry != connections_.end();) {
+    if (ApplicationConnection& connection = *entry++; connection.is_drained())
+      connection.process_events();
+  }
 }
 
-void ConnectionSet::fail_all_connections(const SqlError& error) {
-  // Each step removes the first connection, and may add a closing one at the end.
+void ConnectionSet::fail_connections_if(
+    const SqlError& error, absl::FunctionRef<bool(const ApplicationConnection&)> should_fail) {
+  // A failure removes the connection, and may add a closing one at the end.
+  auto entry = connections_.begin();
   for (std::size_t count = connections_.size(); count > 0; --count) {
-    ApplicationConnection& connection = connections_.front();
+    ApplicationConnection& connection = *entry++;
+    if (!should_fail(connection)) continue;
     connection.fail_connection(error);
     connection.process_events();
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <boost/intrusive/list.hpp>
 #include <memory>
 #include <optional>
@@ -7,12 +9,14 @@
 
 #include "common/event_loop.h"
 #include "common/sql_error.h"
+#include "gateway/buffer_budget.h"
 #include "io/input_buffer.h"
 #include "io/tcp_socket.h"
 
 namespace holdfast {
 
 class ConnectionSet;
+class PairClient;
 
 // One phase in the life of an application's socket: startup, session or closing. A phase ends by
 // closing the socket or by passing it to the next one.
@@ -29,8 +33,15 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   // Sends `error` as FATAL, and ends the phase at the next process_events().
   void fail_connection(const SqlError& error);
 
+  [[nodiscard]] virtual bool uses_client(const PairClient& /*client*/) const { return false; }
+  // Returns whether the phase began before the gateway started to drain.
+  [[nodiscard]] bool precedes_drain() const { return precedes_drain_; }
+  // Returns whether the drain may end the connection now.
+  [[nodiscard]] bool is_drained() const;
+
  protected:
-  ApplicationConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket);
+  ApplicationConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket,
+                        PollPriority priority);
 
   // A SqlException fails the connection.
   virtual void process_input(std::string_view& input) = 0;
@@ -38,6 +49,16 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   virtual bool outlives_socket(std::string_view /*input*/) { return false; }
   // Returns whether ending the connection now would interrupt no login, request or transaction.
   [[nodiscard]] virtual bool is_idle() const { return false; }
+  // Returns whether the application has had a reply since its login.
+  [[nodiscard]] virtual bool has_been_used() const { return false; }
+  // Returns the size of the unanswered request, or nothing if there is none.
+  [[nodiscard]] virtual std::optional<std::size_t> find_request_size() const {
+    return std::nullopt;
+  }
+
+  // Returns whether the input may grow to a request of `size` bytes. If not, an event follows.
+  [[nodiscard]] bool admit_request(std::size_t size);
+  void finish_admitted_request();
 
   // These three are valid also without a socket.
   void send_bytes(std::string_view bytes);
@@ -57,17 +78,30 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   [[nodiscard]] ConnectionSet& get_owner() const { return owner_; }
 
  private:
+  BufferAccount& open_account();
+  void update_account();
+  void handle_eviction();
+
   ConnectionSet& owner_;
   std::unique_ptr<TcpSocket> socket_;
   InputBuffer input_;
   std::unique_ptr<Timer> timeout_timer_;
+  std::unique_ptr<BufferAccount> account_;  // Only while the buffers are large.
+  std::size_t announced_size_ = 0;          // Of the request that admit_request() was called for.
+  TimePoint start_time_;
+  bool precedes_drain_;
   bool is_finished_ = false;
 };
+
+// Which connections end with 57P01 as soon as they are idle.
+enum class DrainScope : std::uint8_t { kNone, kEarlierConnections, kAllConnections };
+
+SqlError make_shutdown_error();
 
 // Owns the connections of one thread.
 class ConnectionSet {
  public:
-  explicit ConnectionSet(EventLoop& loop) : loop_(loop) {}
+  ConnectionSet(SystemEventLoop& loop, BufferBudget& budget) : loop_(loop), budget_(budget) {}
   ConnectionSet(const ConnectionSet&) = delete;
   ConnectionSet& operator=(const ConnectionSet&) = delete;
   ~ConnectionSet() { connections_.clear_and_dispose(std::default_delete<ApplicationConnection>()); }
@@ -79,17 +113,24 @@ class ConnectionSet {
     return *connection;
   }
   void destroy_connection(ApplicationConnection& connection);
-  void fail_all_connections(const SqlError& error);
-  // From now on, fails each connection with `error` as soon as it is idle.
-  void start_draining(SqlError error);
+  void fail_connections_if(const SqlError& error,
+                           absl::FunctionRef<bool(const ApplicationConnection&)> should_fail);
+  // Call periodically, because a new connection is spared for a while.
+  void drain_connections(DrainScope scope);
 
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
-  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
-  [[nodiscard]] const std::optional<SqlError>& get_drain_error() const { return drain_error_; }
+  [[nodiscard]] bool has_earlier_connections() const {
+    return !connections_.empty() && connections_.front().precedes_drain();
+  }
+  [[nodiscard]] SystemEventLoop& get_loop() const { return loop_; }
+  [[nodiscard]] BufferBudget& get_budget() const { return budget_; }
+  [[nodiscard]] DrainScope get_drain_scope() const { return drain_scope_; }
 
  private:
-  EventLoop& loop_;
-  std::optional<SqlError> drain_error_;
+  SystemEventLoop& loop_;
+  BufferBudget& budget_;
+  DrainScope drain_scope_ = DrainScope::kNone;
+  // Oldest first.
   boost::intrusive::list<ApplicationConnection> connections_;
 };
 

@@ -6,7 +6,7 @@ namespace holdfast {
 
 // Each check makes one attempt, so that the gateway can stop promptly.
 DirectoryWatcher::DirectoryWatcher(const GatewayOptions& options,
-                                   std::function<void(PairAddresses)> on_change)
+                                   std::function<void(DirectoryChange)> on_change)
     : options_(options), on_change_(std::move(on_change)), fleet_(options.etcd, Duration::zero()) {}
 
 Duration DirectoryWatcher::check_directory() {
@@ -15,7 +15,9 @@ Duration DirectoryWatcher::check_directory() {
     if (announced_revision_ != fleet_.get_directory_revision()) {
       announced_revision_ = fleet_.get_directory_revision();
       announce_pairs(directory);
-      if (options_.store_directory && !directory.pairs.empty()) options_.store_directory(directory);
+      if (options_.store_directory &&
+          (!directory.pairs.empty() || !directory.release_counts.empty()))
+        options_.store_directory(directory);
     }
   } catch (const EtcdUnavailableError& error) {
     spdlog::debug("{}", error.what());
@@ -37,7 +39,12 @@ void DirectoryWatcher::announce_pairs(const FleetDirectory& directory) {
     if (node.state == NodeState::kAssigned) pairs[node.pair_name].push_back(node.client_address);
   }
   spdlog::info("the fleet directory has {} pairs", pairs.size());
-  on_change_(std::move(pairs));
+  DirectoryChange change{std::move(pairs)};
+  for (const auto& [name, count] : directory.release_counts) {
+    if (count > release_counts_[name]) change.released_names.push_back(name);
+  }
+  release_counts_ = directory.release_counts;
+  on_change_(std::move(change));
 }
 
 }  // namespace holdfast

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <atomic>
 #include <deque>
 #include <future>
 #include <nlohmann/json.hpp>
@@ -14,10 +13,10 @@
 
 #include "gateway/directory_watcher.h"
 #include "gateway/gateway_worker.h"
+#include "gateway/listener_set.h"
 #include "io/cpu_limits.h"
 #include "io/system_event_loop.h"
 #include "io/system_random.h"
-#include "io/tcp_acceptor.h"
 #include "io/tcp_network.h"
 #include "io/termination_signals.h"
 #include "node/metrics_format.h"
@@ -28,6 +27,9 @@ namespace {
 
 constexpr std::size_t kMaxThreadCount = 256;
 constexpr Duration kThreadStatusTimeout = std::chrono::milliseconds(250);
+// Also the time that a TCP handshake has to reach a listener which is about to close.
+constexpr Duration kSuccessorPollInterval = std::chrono::milliseconds(25);
+constexpr Duration kStatusRetryInterval = std::chrono::milliseconds(250);
 constexpr std::size_t kMaxDefaultThreadCount = 4;
 
 void check_options(const GatewayOptions& options) {
@@ -44,42 +46,42 @@ void check_options(const GatewayOptions& options) {
   if (options.etcd.endpoints.empty()) throw std::invalid_argument("there is no etcd endpoint");
 }
 
-// Listens from construction on. Destruction shuts the worker down and joins its thread.
+// Destruction shuts the worker down and joins its thread. Callbacks run on that thread.
 class GatewayThread {
  public:
-  // `on_stopped` is called on the thread when it has shut down.
-  GatewayThread(const GatewayOptions& options, const PairAddresses& pairs,
+  GatewayThread(const GatewayOptions& options, BufferBudget& budget,
                 std::function<void()> on_stopped)
       : loop_(options.polling_mode),
         network_(loop_, options.tls_directory),
-        worker_(loop_, network_, random_, options),
-        acceptor_(std::in_place, loop_, options.listen_address, PortSharing::kShared,
-                  [this](auto socket) { worker_.serve_socket(std::move(socket)); }),
-        thread_([this, pairs, on_stopped = std::move(on_stopped)] {
-          worker_.update_pairs(pairs);
+        worker_(loop_, network_, random_, budget, options),
+        thread_([this, on_stopped = std::move(on_stopped)] {
+          pthread_setname_np(pthread_self(), "gateway-worker");
           loop_.run_until_stopped();
           on_stopped();
         }) {}
 
   ~GatewayThread() { request_shutdown(Duration::zero()); }
 
-  void update_pairs(const PairAddresses& pairs) {
-    loop_.post_callback([this, pairs] { worker_.update_pairs(pairs); });
+  void apply_change(const DirectoryChange& change) {
+    loop_.post_callback([this, change] {
+      for (const std::string& name : change.released_names) worker_.remove_pair(name);
+      worker_.update_pairs(change.pairs);
+    });
   }
 
-  // The result never arrives if the thread has stopped.
-  std::future<void> stop_accepting() {
-    const auto promise = std::make_shared<std::promise<void>>();
-    loop_.post_callback([this, promise] {
-      acceptor_.reset();
-      promise->set_value();
+  void serve_descriptor(FileDescriptor descriptor) {
+    loop_.post_callback([this, shared = std::make_shared<FileDescriptor>(std::move(descriptor))] {
+      if (auto socket = adopt_accepted_socket(loop_, std::move(*shared)))
+        worker_.serve_socket(std::move(socket));
     });
-    return promise->get_future();
+  }
+
+  void request_drain(Duration drain_timeout, const std::function<void()>& on_drained) {
+    loop_.post_callback([=, this] { worker_.start_drain(drain_timeout, on_drained); });
   }
 
   void request_shutdown(Duration drain_timeout) {
     loop_.post_callback([this, drain_timeout] {
-      acceptor_.reset();
       worker_.start_shutdown(drain_timeout, [this] { loop_.request_stop(); });
     });
   }
@@ -96,17 +98,8 @@ class GatewayThread {
   TcpNetwork network_;
   SystemRandom random_;
   GatewayWorker worker_;
-  std::optional<TcpAcceptor> acceptor_;
   std::jthread thread_;
 };
-
-// Every listener closes before any session does. Otherwise an application that reconnects at once
-// could reach the listener of a slower thread, and get a reset instead of another gateway.
-void shut_down_threads(std::deque<GatewayThread>& threads, Duration drain_timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(1);
-  for (GatewayThread& thread : threads) thread.stop_accepting().wait_until(deadline);
-  for (GatewayThread& thread : threads) thread.request_shutdown(drain_timeout);
-}
 
 nlohmann::json collect_status(std::deque<GatewayThread>& threads) {
   const auto deadline = std::chrono::steady_clock::now() + kThreadStatusTimeout;
@@ -122,47 +115,133 @@ nlohmann::json collect_status(std::deque<GatewayThread>& threads) {
   return format_gateway_status(statuses);
 }
 
+// The main thread. It accepts connections, gives them to the other threads in turn, and directs the
+// shutdown.
+class Gateway {
+ public:
+  Gateway(const GatewayOptions& options, const GatewayHandlers& handlers)
+      : options_(options), handlers_(handlers) {
+    if (!options.status_address.empty()) start_status_server();
+  }
+
+  void run_until_stopped() {
+    const DirectoryWatcher watcher(options_, [this](DirectoryChange change) {
+      loop_.post_callback([this, change = std::move(change)] { apply_change(change); });
+    });
+    loop_.run_until_stopped();
+  }
+
+ private:
+  enum class State : std::uint8_t { kStarting, kServing, kSignalled, kDraining, kShuttingDown };
+
+  // A predecessor keeps the status address until it exits.
+  void start_status_server() try {
+    status_server_.emplace(
+        loop_, options_.status_address,
+        load_tls_context(options_.tls_directory, TlsPurpose::kAcceptClients),
+        StatusHandlers{[this] { return collect_status(threads_); }, format_gateway_metrics});
+  } catch (const std::system_error& error) {
+    if (!std::exchange(is_status_address_awaited_, true)) {
+      if (error.code() != std::errc::address_in_use) throw;
+      spdlog::warn("{}; retrying until the other process has exited", error.what());
+    }
+    status_timer_.start_after(kStatusRetryInterval);
+  }
+
+  void apply_change(const DirectoryChange& change) {
+    while (state_ == State::kStarting && threads_.size() < options_.thread_count) {
+      threads_.emplace_back(options_, budget_, [this] {
+        loop_.post_callback([this] {
+          if (++stopped_count_ == threads_.size()) loop_.request_stop();
+        });
+      });
+    }
+    for (GatewayThread& thread : threads_) thread.apply_change(change);
+    if (state_ == State::kStarting) start_listening();
+  }
+
+  void start_listening() {
+    std::vector<std::unique_ptr<ListenEndpoint>> endpoints;
+    endpoints.push_back(make_tcp_endpoint(options_.listen_address));
+    if (!options_.socket_directory.empty()) {
+      endpoints.push_back(make_unix_endpoint(postgres::make_socket_path(
+          std::filesystem::weakly_canonical(std::filesystem::absolute(options_.socket_directory)),
+          SocketAddress(options_.listen_address).get_port())));
+    }
+    listeners_.emplace(loop_, std::move(endpoints), [this](FileDescriptor descriptor) {
+      threads_[accepted_count_++ % threads_.size()].serve_descriptor(std::move(descriptor));
+    });
+    state_ = State::kServing;
+    spdlog::info("gateway listens on {} with {} threads", options_.listen_address,
+                 options_.thread_count);
+    if (handlers_.on_listening) handlers_.on_listening();
+  }
+
+  void handle_signal(StopMode mode) {
+    const Duration timeout =
+        mode == StopMode::kGraceful ? options_.drain_timeout : Duration::zero();
+    spdlog::info("gateway is shutting down; open transactions have {} ms", timeout.count() / 1000);
+    if (mode != StopMode::kGraceful || state_ != State::kServing) {
+      start_shutdown(timeout);
+      return;
+    }
+    state_ = State::kSignalled;
+    if (handlers_.on_draining) handlers_.on_draining();
+    poll_successors();
+  }
+
+  // Sessions are closed only after a running successor has taken over, so that their applications
+  // reconnect to it without a delay.
+  void poll_successors() {
+    const bool is_yielding = listeners_->yield_to_successors();
+    if (listeners_->is_empty() || (!is_yielding && drained_count_ == threads_.size())) {
+      start_shutdown(options_.drain_timeout);
+      return;
+    }
+    successor_timer_.start_after(kSuccessorPollInterval);
+    if (is_yielding || state_ != State::kSignalled) return;
+    state_ = State::kDraining;
+    for (GatewayThread& thread : threads_) {
+      thread.request_drain(options_.drain_timeout,
+                           [this] { loop_.post_callback([this] { ++drained_count_; }); });
+    }
+  }
+
+  void start_shutdown(Duration drain_timeout) {
+    state_ = State::kShuttingDown;
+    successor_timer_.cancel();
+    if (listeners_) listeners_->close_listeners();
+    for (GatewayThread& thread : threads_) thread.request_shutdown(drain_timeout);
+    if (threads_.empty()) loop_.request_stop();
+  }
+
+  const GatewayOptions& options_;
+  const GatewayHandlers& handlers_;
+  State state_ = State::kStarting;
+  bool is_status_address_awaited_ = false;
+  std::size_t accepted_count_ = 0;
+  // Numbers of threads.
+  std::size_t drained_count_ = 0;
+  std::size_t stopped_count_ = 0;
+  SystemEventLoop loop_;
+  TerminationSignals signals_{loop_, [this](StopMode mode) { handle_signal(mode); }};
+  Timer successor_timer_{loop_, [this] { poll_successors(); }};
+  Timer status_timer_{loop_, [this] { start_status_server(); }};
+  BufferBudget budget_{options_.memory_limit};
+  std::deque<GatewayThread> threads_;
+  std::optional<ListenerSet> listeners_;
+  std::optional<StatusServer> status_server_;
+};
+
 }  // namespace
 
 std::size_t choose_gateway_thread_count() {
   return std::clamp<std::size_t>(get_usable_core_count() / 2, 1, kMaxDefaultThreadCount);
 }
 
-void run_gateway(const GatewayOptions& options, const std::function<void()>& on_listening) {
+void run_gateway(const GatewayOptions& options, const GatewayHandlers& handlers) {
   check_options(options);
-  SystemEventLoop signal_loop;
-  std::atomic<std::size_t> running_count = options.thread_count;
-  std::deque<GatewayThread> threads;
-  block_termination_signals();
-  std::optional<StatusServer> status_server;
-  if (!options.status_address.empty()) {
-    status_server.emplace(
-        signal_loop, options.status_address,
-        load_tls_context(options.tls_directory, TlsPurpose::kAcceptClients),
-        StatusHandlers{[&] { return collect_status(threads); }, format_gateway_metrics});
-  }
-  const TerminationSignals signals(signal_loop, [&](StopMode mode) {
-    const Duration timeout = mode == StopMode::kGraceful ? options.drain_timeout : Duration::zero();
-    spdlog::info("gateway is shutting down; open transactions have {} ms", timeout.count() / 1000);
-    shut_down_threads(threads, timeout);
-    if (threads.empty()) signal_loop.request_stop();
-  });
-  const auto handle_pairs = [&](const PairAddresses& pairs) {
-    for (GatewayThread& thread : threads) thread.update_pairs(pairs);
-    if (!threads.empty()) return;
-    while (threads.size() < options.thread_count) {
-      threads.emplace_back(options, pairs, [&] {
-        if (--running_count == 0) signal_loop.request_stop();
-      });
-    }
-    spdlog::info("gateway listens on {} with {} threads", options.listen_address,
-                 options.thread_count);
-    if (on_listening) on_listening();
-  };
-  const DirectoryWatcher watcher(options, [&](PairAddresses pairs) {
-    signal_loop.post_callback([&, pairs = std::move(pairs)] { handle_pairs(pairs); });
-  });
-  signal_loop.run_until_stopped();
+  Gateway(options, handlers).run_until_stopped();
 }
 
 }  // namespace holdfast

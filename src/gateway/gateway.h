@@ -28,6 +28,8 @@ std::size_t choose_gateway_thread_count();
 struct GatewayOptions {
   // Several gateways may share it. Unless it is a loopback address, logins require TLS.
   std::string listen_address = "127.0.0.1:5432";
+  std::filesystem::path socket_directory;               // Empty: no Unix socket.
+  std::uint64_t memory_limit = std::uint64_t{1} << 30;  // See BufferBudget.
   std::size_t thread_count = choose_gateway_thread_count();
   PollingMode polling_mode = choose_polling_mode();
   std::string cluster_secret;
@@ -45,10 +47,16 @@ struct GatewayOptions {
   Duration drain_timeout = std::chrono::seconds(30);
 };
 
+// Both are optional.
+struct GatewayHandlers {
+  std::function<void()> on_listening;  // It has the fleet directory, and accepts connections.
+  std::function<void()> on_draining;
+};
+
 // Serves PostgreSQL connections until SIGTERM or SIGINT, then closes its sessions and returns.
-// After the first SIGTERM it accepts no connections, and closes each session once that is idle.
-// Calls `on_listening`, if given, once it has the fleet directory and accepts connections. Throws
-// an exception that names the cause if an option is invalid or the address cannot be bound.
-void run_gateway(const GatewayOptions& options, const std::function<void()>& on_listening = {});
+// After the first SIGTERM it closes each session once that is idle. It serves new connections until
+// those sessions have ended or another gateway listens, and then drains the new ones too. Throws an
+// exception that names the cause if an option is invalid or an address cannot be bound.
+void run_gateway(const GatewayOptions& options, const GatewayHandlers& handlers = {});
 
 }  // namespace holdfast

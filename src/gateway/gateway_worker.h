@@ -11,18 +11,24 @@
 namespace holdfast {
 
 // The part of a gateway that one thread runs: a client for each pair, and the application
-// connections that use them. Workers share nothing.
+// connections that use them. Workers share only the BufferBudget.
 class GatewayWorker {
  public:
   // `network` leads to the nodes.
-  GatewayWorker(EventLoop& loop, Network& network, Random& random, const GatewayOptions& options);
+  GatewayWorker(SystemEventLoop& loop, Network& network, Random& random, BufferBudget& budget,
+                const GatewayOptions& options);
 
   // Adds pairs and updates their nodes. A pair that is not listed keeps its sessions and nodes.
   void update_pairs(const PairAddresses& pairs);
+  // Ends the pair's connections, and forgets it, because its name may pass to another pair.
+  void remove_pair(const std::string& name);
   void serve_socket(std::unique_ptr<TcpSocket> socket);
-  // Ends each connection with 57P01 once it is idle, and the others after `drain_timeout`. Calls
-  // `on_stopped` once the pairs have confirmed the end of the sessions and the output is delivered,
-  // or one second after that timeout. A later call can only shorten the timeout.
+  // Ends each present connection with 57P01 once it is idle, and the others after `drain_timeout`,
+  // and then calls `on_drained`. Later connections are served as usual.
+  void start_drain(Duration drain_timeout, std::function<void()> on_drained);
+  // Drains all connections. Calls `on_stopped` once the pairs have confirmed the end of the
+  // sessions and the output is delivered, or one second after `drain_timeout`. A later call can
+  // only shorten the timeout.
   void start_shutdown(Duration drain_timeout, std::function<void()> on_stopped);
 
   [[nodiscard]] WorkerStatus get_status() const;
@@ -31,9 +37,9 @@ class GatewayWorker {
   }
 
  private:
-  void poll_shutdown();
+  void poll_drain();
 
-  EventLoop& loop_;
+  SystemEventLoop& loop_;
   Network& network_;
   Random& random_;
   std::string cluster_secret_;
@@ -41,10 +47,12 @@ class GatewayWorker {
   PairClients clients_;
   ConnectionSet connections_;
   std::uint64_t accepted_count_ = 0;
+  std::function<void()> on_drained_;
   std::function<void()> on_stopped_;
-  TimePoint drain_deadline_ = TimePoint::max();
-  std::optional<TimePoint> shutdown_deadline_;  // Set when the drain ends.
-  Timer shutdown_timer_;
+  TimePoint earlier_deadline_ = TimePoint::max();  // For the connections that precede the drain.
+  TimePoint drain_deadline_ = TimePoint::max();    // For all connections.
+  std::optional<TimePoint> shutdown_deadline_;     // Set when the drain ends.
+  Timer drain_timer_{loop_, [this] { poll_drain(); }};
 };
 
 }  // namespace holdfast

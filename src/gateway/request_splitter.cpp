@@ -70,11 +70,15 @@ std::optional<RequestBatch> RequestSplitter::take_batch(std::string_view& input)
     checked_size_ = 0;
     return batch;
   };
+  awaited_size_ = 0;
   while (checked_size_ < input.size()) {
     std::string_view unchecked = input.substr(checked_size_);
     check_type(unchecked[0]);
     const std::optional<std::size_t> size = postgres::peek_message_size(unchecked);
-    if (!size || *size > unchecked.size()) break;
+    if (!size || *size > unchecked.size()) {
+      if (size) awaited_size_ = checked_size_ + *size;
+      break;
+    }
     const postgres::FrontendMessage message = postgres::take_frontend_message(unchecked);
     check_body(message);
 

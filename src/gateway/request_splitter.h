@@ -19,9 +19,12 @@ class RequestSplitter {
   // Removes the next request from `input` and returns it, or nothing if it is incomplete; the next
   // call must then pass an extension of the same input. Throws SqlException at an invalid message.
   std::optional<RequestBatch> take_batch(std::string_view& input);
+  // Returns the size of the input up to the end of its incomplete message, or 0 if that is unknown.
+  [[nodiscard]] std::size_t get_awaited_size() const { return awaited_size_; }
 
  private:
   std::size_t checked_size_ = 0;
+  std::size_t awaited_size_ = 0;
 };
 
 // Returns whether `input`, which starts at a message, has only valid messages up to a Terminate.

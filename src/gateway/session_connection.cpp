@@ -22,17 +22,22 @@ constexpr std::string_view kIdleReadyForQuery("Z\0\0\0\5I", postgres::kHeaderSiz
 
 SessionConnection::SessionConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket,
                                      PairClient& client, const SessionHandle& handle)
-    : ApplicationConnection(owner, std::move(socket)), session_(client, *this) {
+    : ApplicationConnection(owner, std::move(socket), PollPriority::kNormal),
+      session_(client, *this) {
   session_.resume_session(handle);
 }
 
 void SessionConnection::process_input(std::string_view& input) {
   const bool is_output_blocked = get_unsent_size() > (has_partial_reply_ ? 0 : kChunkSize);
   if (!session_.has_request() && !is_output_blocked) send_next_request(input);
-  // With no request and no blocked output, the input is an incomplete request of bounded size.
-  set_reading_paused(session_.has_request()
-                         ? input.size() >= kReadAheadSize
-                         : is_output_blocked && input.size() >= kBlockedReadAheadSize);
+  const std::size_t awaited_size = splitter_.get_awaited_size();
+  if (session_.has_request()) {
+    set_reading_paused(input.size() >= kReadAheadSize);
+  } else if (is_output_blocked) {
+    set_reading_paused(input.size() >= kBlockedReadAheadSize);
+  } else {
+    set_reading_paused(awaited_size > kReadAheadSize && !admit_request(awaited_size));
+  }
 }
 
 void SessionConnection::send_next_request(std::string_view& input) {
@@ -59,6 +64,7 @@ bool SessionConnection::outlives_socket(std::string_view input) {
 void SessionConnection::handle_open_reply(const OpenReply& /*reply*/) { HOLDFAST_UNREACHABLE(); }
 
 void SessionConnection::handle_reply(ReplyStatus status, std::string_view payload) {
+  finish_admitted_request();
   send_bytes(payload);
   has_partial_reply_ = status == ReplyStatus::kPartial;
   is_in_transaction_ = has_partial_reply_ || !payload.ends_with(kIdleReadyForQuery);

@@ -13,11 +13,21 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   SessionConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket, PairClient& client,
                     const SessionHandle& handle);
 
+  [[nodiscard]] bool uses_client(const PairClient& client) const override {
+    return &session_.get_client() == &client;
+  }
+
  private:
   void process_input(std::string_view& input) override;
   bool outlives_socket(std::string_view input) override;
   [[nodiscard]] bool is_idle() const override {
     return !is_in_transaction_ && !session_.has_request();
+  }
+  [[nodiscard]] bool has_been_used() const override {
+    return session_.get_handle().answered_number > SequenceNumber{};
+  }
+  [[nodiscard]] std::optional<std::size_t> find_request_size() const override {
+    return session_.has_request() ? std::optional(session_.get_request_size()) : std::nullopt;
   }
   void handle_open_reply(const OpenReply& reply) override;
   void handle_reply(ReplyStatus status, std::string_view payload) override;

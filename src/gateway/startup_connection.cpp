@@ -47,7 +47,7 @@ std::string take_parameter(StartupParameters& parameters, const std::string& nam
 StartupConnection::StartupConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket,
                                      PairClients& clients, Random& random,
                                      const StartupOptions& options)
-    : ApplicationConnection(owner, std::move(socket)),
+    : ApplicationConnection(owner, std::move(socket), PollPriority::kBackground),
       clients_(clients),
       random_(random),
       options_(options) {
@@ -56,6 +56,10 @@ StartupConnection::StartupConnection(ConnectionSet& owner, std::unique_ptr<TcpSo
 
 StartupConnection::~StartupConnection() {
   for (const PendingCall& call : calls_) call.client->abandon_call(call.call_id);
+}
+
+bool StartupConnection::uses_client(const PairClient& client) const {
+  return client_ == &client || std::ranges::count(calls_, &client, &PendingCall::client) > 0;
 }
 
 void StartupConnection::process_input(std::string_view& input) {

@@ -19,12 +19,15 @@ struct StartupOptions {
   bool is_tls_required = false;           // For a login. A CancelRequest may be plaintext.
 };
 
-// A new connection, until it has logged in or delivered a CancelRequest.
+// A new connection, until it has logged in or delivered a CancelRequest. Its socket has the
+// background priority, so that TLS handshakes do not delay sessions and heartbeats.
 class StartupConnection final : public ApplicationConnection, private SessionObserver {
  public:
   StartupConnection(ConnectionSet& owner, std::unique_ptr<TcpSocket> socket, PairClients& clients,
                     Random& random, const StartupOptions& options);
   ~StartupConnection() override;
+
+  [[nodiscard]] bool uses_client(const PairClient& client) const override;
 
  private:
   // What the connection waits for.

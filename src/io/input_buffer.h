@@ -32,13 +32,28 @@ class InputBuffer {
       if (!storage_.empty()) std::string().swap(storage_);
     } else if (storage_.empty()) {
       unconsumed_ = storage_.assign(unconsumed_);
+    } else if (storage_.size() > 4 * unconsumed_.size()) {
+      move_to_new_storage(0);
     }
   }
+
+  // Avoids copying while the input grows to `size` bytes. Precondition: no bytes are borrowed.
+  void reserve_size(std::size_t size) {
+    if (!unconsumed_.empty() && size > storage_.capacity()) move_to_new_storage(size);
+  }
+  [[nodiscard]] std::size_t get_retained_size() const { return storage_.size(); }
 
   // Callers consume input by removing a prefix of the result.
   std::string_view& get_bytes() { return unconsumed_; }
 
  private:
+  void move_to_new_storage(std::size_t capacity) {
+    std::string storage;
+    storage.reserve(capacity);
+    storage.append(unconsumed_).swap(storage_);
+    unconsumed_ = storage_;
+  }
+
   std::string storage_;
   std::string_view unconsumed_;  // A suffix of `storage_`, unless that is empty.
 };

@@ -36,34 +36,50 @@ FileDescriptor open_listening_socket(const std::string& address, PortSharing por
   return descriptor;
 }
 
+std::unique_ptr<TcpSocket> adopt_accepted_socket(SystemEventLoop& loop,
+                                                 FileDescriptor descriptor) try {
+  return std::make_unique<TcpSocket>(loop, std::move(descriptor));
+} catch (const std::system_error& error) {
+  spdlog::warn("{}", error.what());
+  return nullptr;
+}
+
 TcpAcceptor::TcpAcceptor(SystemEventLoop& loop, const std::string& address,
                          PortSharing port_sharing, AcceptHandler on_accept)
+    : TcpAcceptor(loop, address, open_listening_socket(address, port_sharing),
+                  [&loop, on_accept = std::move(on_accept)](FileDescriptor descriptor) {
+                    if (auto socket = adopt_accepted_socket(loop, std::move(descriptor))) {
+                      on_accept(std::move(socket));
+                    }
+                  }) {}
+
+TcpAcceptor::TcpAcceptor(SystemEventLoop& loop, std::string address, FileDescriptor listener,
+                         DescriptorHandler on_accept)
     : PolledDescriptor(loop),
-      address_(address),
-      on_accept_(std::make_shared<const AcceptHandler>(std::move(on_accept))),
+      address_(std::move(address)),
+      on_accept_(std::make_shared<const DescriptorHandler>(std::move(on_accept))),
       retry_timer_(loop, [this] { set_polled_events(EPOLLIN); }) {
-  start_polling(open_listening_socket(address, port_sharing), EPOLLIN);
+  start_polling(std::move(listener), EPOLLIN);
 }
 
 void TcpAcceptor::handle_events(std::uint32_t /*events*/) {
+  accept_connections(kMaxAcceptsPerEvent);
+}
+
+void TcpAcceptor::accept_connections(int max_count) {
   const auto on_accept = on_accept_;
   // A use count of 1 means that the handler destroyed the acceptor.
-  for (int count = 0; count < kMaxAcceptsPerEvent && on_accept.use_count() > 1; ++count) {
-    std::unique_ptr<TcpSocket> socket;
-    try {
-      FileDescriptor descriptor(
-          accept4(get_descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      if (!descriptor.is_valid()) {
-        if (errno == EAGAIN || errno == ECONNABORTED || errno == EINTR) return;
-        throw_system_error("cannot accept a connection on " + address_);
+  for (int count = 0; count < max_count && on_accept.use_count() > 1; ++count) {
+    FileDescriptor descriptor(
+        accept4(get_descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!descriptor.is_valid()) {
+      if (errno != EAGAIN && errno != ECONNABORTED && errno != EINTR) {
+        back_off({errno, std::generic_category(), "cannot accept a connection on " + address_});
       }
-      socket = std::make_unique<TcpSocket>(get_loop(), std::move(descriptor));
-    } catch (const std::system_error& error) {
-      back_off(error);
       return;
     }
     is_failing_ = false;
-    (*on_accept)(std::move(socket));
+    (*on_accept)(std::move(descriptor));
   }
 }
 

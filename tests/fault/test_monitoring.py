@@ -71,6 +71,15 @@ def test_status_shows_roles_locks_and_a_paused_node(cluster):
     deletion.result(timeout=10)
 
 
+def test_status_fails_while_a_pair_cannot_commit(create_cluster):
+    cluster = create_cluster(pairs=2, spares=0)
+    cluster.kill_node("standby", pair_index=1)
+    wait_until(lambda: not cluster.fetch_pair(1).in_sync)
+    result = run_holdfast("status", "--data-dir", cluster.directory)
+    assert (result.returncode, result.stderr) == (1, "holdfast: these pairs cannot commit: pair2\n")
+    assert result.stdout.endswith("1 of 2 pairs in sync\n")
+
+
 def test_status_reaches_the_pair_and_the_pool_through_tls(create_cluster):
     cluster = create_cluster(spares=0, pool_nodes=1, has_tls=True)
     fleet = json.loads(run_status(cluster, "--json"))

@@ -6,7 +6,6 @@ import select
 import signal
 import time
 
-import psycopg
 import pytest
 from holdfast_tools.cluster import run_holdfast, wait_until
 from node_tools import fetch_role, wait_until_settled
@@ -135,8 +134,7 @@ def test_gateway_closes_each_session_when_its_transaction_ends(cluster):
     idle_connection, connection = cluster.open_connection(), open_transaction(cluster)
     send_sigterm_to_gateway(cluster)
     assert read_final_sqlstate(idle_connection) == "57P01"
-    with pytest.raises(psycopg.OperationalError, match="refused"):
-        cluster.open_connection()
+    assert query_value(cluster.open_connection(), "SELECT 1") == 1
     assert query_value(connection, "SELECT sale_id FROM sales") == 7
     connection.execute("COMMIT")
     wait_for_gateway_exit(cluster)

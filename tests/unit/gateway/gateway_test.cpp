@@ -19,6 +19,7 @@ std::string make_query(std::string_view text) {
   return output;
 }
 
+constexpr std::size_t kMemoryLimit = std::size_t{24} << 20;
 const std::string kTerminate("X\0\0\0\4", 5);
 
 GatewayOptions make_options(Duration startup_timeout = 60s) {
@@ -49,7 +50,8 @@ class GatewayTest : public ::testing::Test {
   SimulatedNetwork fabric{loop, 1, {0us, 0us}};
   FakePair pair{loop, fabric};
   std::unique_ptr<Network> network = fabric.attach_process("gateway", loop);
-  GatewayWorker worker{loop, *network, random, make_options()};
+  BufferBudget budget{kMemoryLimit};
+  GatewayWorker worker{loop, *network, random, budget, make_options()};
   TestApplication application{loop, worker};
 };
 
@@ -101,7 +103,7 @@ TEST_F(GatewayTest, RefusesInvalidStartupPackets) {
 }
 
 TEST_F(GatewayTest, ClosesAConnectionThatDoesNotLogIn) {
-  GatewayWorker strict_worker(loop, *network, random, make_options(1ms));
+  GatewayWorker strict_worker(loop, *network, random, budget, make_options(1ms));
   strict_worker.update_pairs(make_pairs());
   EXPECT_TRUE(TestApplication(loop, strict_worker).read_end_of_stream());
 }
@@ -118,7 +120,7 @@ TEST_F(GatewayTest, CancelsThroughAnotherWorkerDuringATakeover) {
   const postgres::BackendKeyData key = application.log_in();
   pair.crash_node(0);
   application.send_bytes(make_query("wait"));
-  GatewayWorker other_worker(loop, *network, random, make_options());
+  GatewayWorker other_worker(loop, *network, random, budget, make_options());
   other_worker.update_pairs(make_pairs());
   TestApplication canceller(loop, other_worker);
   canceller.send_packet(key);
@@ -205,6 +207,71 @@ TEST_F(GatewayTest, ShutdownClosesSessions) {
   run_until(loop, [&] { return is_stopped; });
   EXPECT_TRUE(pair.sessions.empty());
   EXPECT_EQ(application.read_error(), "FATAL 57P01");
+}
+
+TEST_F(GatewayTest, DrainServesLaterConnectionsUntilTheShutdown) {
+  application.log_in();
+  application.send_bytes(make_query("wait"));
+  wait_for_requests(1);
+  bool is_drained = false;
+  worker.start_drain(1ms, [&] { is_drained = true; });
+  run_until(loop, [&] { return is_drained; });
+  EXPECT_EQ(application.read_error(), "FATAL 57P01");
+  TestApplication later(loop, worker);
+  later.log_in();
+  later.send_bytes(make_query("first"));
+  EXPECT_EQ(later.read_message().body, make_query("first"));
+  worker.start_shutdown(0s, [] {});
+  EXPECT_EQ(later.read_error(), "FATAL 57P01");
+}
+
+TEST_F(GatewayTest, LargeRequestInALockWaitDoesNotBlockAnother) {
+  const std::string padding(std::size_t{9} << 20, ' ');
+  application.log_in();
+  application.send_bytes(make_query("wait" + padding));
+  TestApplication other(loop, worker);
+  other.log_in();
+  other.send_bytes(make_query(padding));
+  EXPECT_TRUE(other.read_message().body == make_query(padding));
+  EXPECT_EQ(pair.sessions.size(), 2);
+}
+
+TEST_F(GatewayTest, EvictsTheOldestLargeBufferAtTheMemoryLimit) {
+  // Neither application reads, so the gateway holds its pipeline.
+  const std::string pipeline =
+      make_query("large") + make_query(std::string(kMemoryLimit * 2 / 3, ' '));
+  TestApplication small(loop, worker);
+  TestApplication newer(loop, worker);
+  small.log_in();
+  for (TestApplication* sender : {&application, &newer}) {
+    sender->log_in();
+    sender->send_bytes(pipeline);
+  }
+  run_until(loop, [&] { return pair.sessions.size() == 2; });
+  EXPECT_LT(application.read_bytes(4 * kChunkSize).size(), 4 * kChunkSize);
+  for (int index = 0; index < FakePair::kLargeChunkCount; ++index) {
+    ASSERT_EQ(newer.read_message().body.size(), kChunkSize);
+  }
+  small.send_bytes(make_query("first"));
+  EXPECT_EQ(small.read_message().body, make_query("first"));
+}
+
+TEST(BufferBudgetTest, AdmitsLargeRequestsInArrivalOrder) {
+  SystemEventLoop loop;
+  BufferBudget budget(std::size_t{1} << 30);
+  std::deque<BufferAccount> accounts;
+  for (const std::size_t size : {30 << 20, 30 << 20, 1 << 20, 1 << 20}) {
+    accounts.emplace_back(budget, loop, [] {}).request_admission(size);
+  }
+  const auto count_waiters = [&] {
+    return std::ranges::count_if(accounts, &BufferAccount::is_waiting);
+  };
+  EXPECT_EQ(count_waiters(), 3);
+  accounts[0].finish_request();
+  EXPECT_FALSE(accounts[1].is_waiting());
+  EXPECT_EQ(count_waiters(), 2);
+  accounts[1].finish_request();
+  EXPECT_EQ(count_waiters(), 0);
 }
 
 TEST(GatewayOptionsTest, RefusesInvalidOptionsBeforeListening) {

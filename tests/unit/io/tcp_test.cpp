@@ -227,5 +227,34 @@ TEST_F(TcpTest, SharesAPortOnlyOnRequest) {
                                                 port.get_address() + ": Address already in use")));
 }
 
+TEST_F(TcpTest, BackgroundSocketsDoNotDelayOtherSocketsOrTimers) {
+  constexpr std::size_t kBackgroundCount = 100;
+  std::list<TcpSocket> sockets;
+  std::vector<FileDescriptor> peers;
+  const auto add_readable_socket = [&](PollPriority priority,
+                                       const std::function<void()>& on_data) {
+    std::array<int, 2> descriptors{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+    ASSERT_EQ(write(peers.emplace_back(descriptors[0]).get_value(), "x", 1), 1);
+    TcpSocket& socket = sockets.emplace_back(loop, FileDescriptor(descriptors[1]));
+    socket.set_handlers({.on_data = [=](std::string_view) { on_data(); }});
+    socket.set_priority(priority);
+  };
+  std::size_t handled_count = 0;
+  while (sockets.size() < kBackgroundCount) {
+    add_readable_socket(PollPriority::kBackground, [&] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      ++handled_count;
+    });
+  }
+  std::vector<std::size_t> observed_counts;
+  const auto observe_count = [&] { observed_counts.push_back(handled_count); };
+  add_readable_socket(PollPriority::kNormal, observe_count);
+  Timer timer(loop, observe_count);
+  timer.start_at(loop.get_time());
+  run_until([&] { return handled_count == kBackgroundCount; });
+  EXPECT_THAT(observed_counts, ElementsAre(testing::Le(1), testing::Le(1)));
+}
+
 }  // namespace
 }  // namespace holdfast

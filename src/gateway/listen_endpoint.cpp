@@ -1,0 +1,160 @@
+#include "gateway/listen_endpoint.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/filter.h>
+#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <bit>
+#include <filesystem>
+#include <fstream>
+#include <limits>
+
+#include "io/tcp_acceptor.h"
+
+namespace holdfast {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The session of a vanished host, with its locks, ends after one minute.
+void enable_keepalive(int descriptor) {
+  const auto set_option = [&](int level, int name, int value) {
+    if (setsockopt(descriptor, level, name, &value, sizeof(value)) != 0) {
+      throw_system_error("cannot enable TCP keepalive");
+    }
+  };
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, 6);
+}
+
+// Returns `address` as the column local_address of /proc/net/tcp or tcp6 shows it.
+std::string format_kernel_address(const SocketAddress& address) {
+  const sockaddr* native = address.get_native_address();
+  if (address.get_family() == AF_INET) {
+    return fmt::format("{:08X}:{:04X}",
+                       reinterpret_cast<const sockaddr_in*>(native)->sin_addr.s_addr,
+                       address.get_port());
+  }
+  const auto words = std::bit_cast<std::array<std::uint32_t, 4>>(
+      reinterpret_cast<const sockaddr_in6*>(native)->sin6_addr);
+  return fmt::format("{:08X}:{:04X}", fmt::join(words, ""), address.get_port());
+}
+
+// Gateways share the port through SO_REUSEPORT.
+class TcpEndpoint final : public ListenEndpoint {
+ public:
+  using ListenEndpoint::ListenEndpoint;
+
+  FileDescriptor open_socket(FileDescriptor inherited) override {
+    FileDescriptor listener = inherited.is_valid()
+                                  ? std::move(inherited)
+                                  : open_listening_socket(get_address(), PortSharing::kShared);
+    enable_keepalive(listener.get_value());  // Accepted sockets inherit it.
+    return listener;
+  }
+
+  [[nodiscard]] bool has_successor() const override {
+    constexpr std::string_view kListenState = "0A";
+    const SocketAddress address(get_address());
+    const std::string expected_address = format_kernel_address(address);
+    std::ifstream table(address.get_family() == AF_INET ? "/proc/net/tcp" : "/proc/net/tcp6");
+    int listener_count = 0;
+    std::string ignored;
+    std::string local_address;
+    std::string state;
+    // The listening sockets precede all others.
+    while (std::getline(table, ignored) >> ignored >> local_address >> ignored >> state &&
+           state == kListenState) {
+      if (local_address == expected_address) ++listener_count;
+    }
+    return listener_count > 1;
+  }
+
+  // Closing a listener resets its unaccepted connections, and it cannot leave its group otherwise.
+  // So it first drops each SYN, whose retransmission then reaches the successor.
+  void divert_connections(int listener) override {
+    constexpr std::uint32_t kFlagsOffset = 13;  // In the TCP header.
+    std::array<sock_filter, 5> program{{
+        BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kFlagsOffset),
+        BPF_STMT(BPF_ALU | BPF_AND | BPF_K, TH_SYN | TH_ACK),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, TH_SYN, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, 0),
+        BPF_STMT(BPF_RET | BPF_K, std::numeric_limits<std::uint32_t>::max()),
+    }};
+    const sock_fprog filter{program.size(), program.data()};
+    if (setsockopt(listener, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)) != 0) {
+      spdlog::debug("cannot filter new connections to {}: error {}", get_address(), errno);
+    }
+  }
+};
+
+// The path belongs to the gateway that started last.
+class UnixEndpoint final : public ListenEndpoint {
+ public:
+  using ListenEndpoint::ListenEndpoint;
+
+  FileDescriptor open_socket(FileDescriptor inherited) override {
+    if (get_address().size() >= sizeof(sockaddr_un::sun_path)) {
+      spdlog::warn("socket path {} is too long for applications; choose a shorter socket_directory",
+                   get_address());
+    }
+    FileDescriptor listener =
+        inherited.is_valid() && read_inode() != 0 ? std::move(inherited) : bind_socket();
+    inode_ = read_inode();
+    return listener;
+  }
+
+  [[nodiscard]] bool has_successor() const override { return read_inode() != inode_; }
+
+  void divert_connections(int /*listener*/) override {
+    if (!has_successor()) unlink(get_address().c_str());
+  }
+
+ private:
+  // The rename replaces a predecessor's socket with no moment at which the path refuses.
+  [[nodiscard]] FileDescriptor bind_socket() const {
+    const fs::path directory_path = fs::path(get_address()).parent_path();
+    fs::create_directories(directory_path);
+    const FileDescriptor directory(open(directory_path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    // This form fits into a socket address however long the directory's path is.
+    const std::string temporary_path =
+        fmt::format("/proc/self/fd/{}/.holdfast.{}", directory.get_value(), getpid());
+    unlink(temporary_path.c_str());
+    const SocketAddress address = SocketAddress::from_path(temporary_path);
+    FileDescriptor listener(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    // As on TCP, every login needs a password. The directory's mode can restrict access further.
+    if (bind(listener.get_value(), address.get_native_address(), address.get_native_size()) != 0 ||
+        chmod(temporary_path.c_str(), ACCESSPERMS) != 0 ||
+        listen(listener.get_value(), std::numeric_limits<int>::max()) != 0 ||
+        rename(temporary_path.c_str(), get_address().c_str()) != 0) {
+      throw_system_error("cannot listen on " + get_address());
+    }
+    return listener;
+  }
+
+  // Returns 0 if the path does not exist.
+  [[nodiscard]] ino_t read_inode() const {
+    struct stat status{};
+    return stat(get_address().c_str(), &status) == 0 ? status.st_ino : 0;
+  }
+
+  ino_t inode_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<ListenEndpoint> make_tcp_endpoint(const std::string& address) {
+  return std::make_unique<TcpEndpoint>(address);
+}
+
+std::unique_ptr<ListenEndpoint> make_unix_endpoint(const std::string& path) {
+  return std::make_unique<UnixEndpoint>(path);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "gateway/listen_endpoint.h"
+#include "io/tcp_acceptor.h"
+
+namespace holdfast {
+
+// The listening sockets of a gateway, which it gives up without refusing a connection: to a
+// successor that is already running, or through systemd to the next process of its service.
+class ListenerSet {
+ public:
+  ListenerSet(SystemEventLoop& loop, std::vector<std::unique_ptr<ListenEndpoint>> endpoints,
+              const TcpAcceptor::DescriptorHandler& on_accept);
+
+  // Diverts new connections from each listener that has a successor, and closes those that the
+  // previous call diverted. Returns whether one awaits the next call.
+  bool yield_to_successors();
+  void close_listeners();
+
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+
+ private:
+  struct Entry {
+    void divert_connections();
+    void accept_remaining_connections() const;
+
+    std::unique_ptr<ListenEndpoint> endpoint;
+    std::unique_ptr<TcpAcceptor> acceptor;
+    bool is_stored = false;  // In systemd.
+    bool is_diverted = false;
+  };
+
+  std::list<Entry> entries_;
+};
+
+}  // namespace holdfast
