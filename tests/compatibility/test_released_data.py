@@ -1,0 +1,138 @@
+"""Opens the data directories, etcd records and backups that released versions wrote."""
+
+import json
+import lzma
+import shutil
+import tarfile
+
+import psycopg
+import pytest
+from node_tools import kill_and_restart, kill_nodes
+from released_data import (
+    COMPATIBILITY_DIRECTORY,
+    DIRECTORY_KEY,
+    PAIR_KEY,
+    fetch_query_results,
+    read_etcd_value,
+    write_etcd_value,
+)
+
+RELEASE_DIRECTORIES = sorted((COMPATIBILITY_DIRECTORY / "releases").iterdir())
+CLUSTER_OPTIONS = {"spares": 0, "buffer_pool": "16MB"}
+INDEXED_EXPRESSIONS = [
+    ("customers", "lower(email)"),
+    ("customers", "upper(name)"),
+    ("subscribers", "lower(email)"),
+    ("stations", "lower(name)"),
+]
+SQLSTATES_BY_STATEMENT = {
+    "INSERT INTO customers (email) VALUES ('MÜLLER@EXAMPLE.COM')": "23505",
+    "INSERT INTO customers (email) VALUES ('ÉMILE@EXAMPLE.COM')": "23505",
+    "INSERT INTO subscribers VALUES (3, 'MÜLLER@example.com')": "23505",
+    "INSERT INTO customers (email) VALUES ('invalid')": "23514",
+    "INSERT INTO customers (email) VALUES (NULL)": "23502",
+    "INSERT INTO tickets (train, seat) VALUES (1, 1)": "23505",
+    "INSERT INTO tickets (customer_id) VALUES (999)": "23503",
+    "ALTER TABLE tickets VALIDATE CONSTRAINT tickets_price_check": "23514",
+    "DROP VIEW sales": "2BP01",
+    "SELECT * FROM uncommitted": "42P01",
+    "SELECT * FROM dropped": "42P01",
+}
+
+
+def open_data_directories(create_cluster, release_directory, tmp_path):
+    cluster = create_cluster(**CLUSTER_OPTIONS)
+    nodes = cluster.fetch_pair().nodes
+    kill_nodes(cluster, nodes)
+    for node in nodes:
+        shutil.rmtree(node.data_directory)
+    with tarfile.open(release_directory / "data.tar.xz") as archive:
+        archive.extractall(cluster.directory / "data")
+
+    records = json.loads((release_directory / "etcd.json").read_text())
+    directory = json.loads(records[DIRECTORY_KEY])
+    for name, node in json.loads(read_etcd_value(cluster, DIRECTORY_KEY))["nodes"].items():
+        directory["nodes"][name] |= {key: node[key] for key in node if key.endswith("_address")}
+    write_etcd_value(cluster, DIRECTORY_KEY, json.dumps(directory))
+    write_etcd_value(cluster, PAIR_KEY, records[PAIR_KEY])
+    cluster.stop_processes()
+    cluster.start_processes()
+    return cluster
+
+
+def restore_backup(create_cluster, release_directory, tmp_path):
+    path = tmp_path / "backup"
+    path.write_bytes(lzma.decompress((release_directory / "backup.xz").read_bytes()))
+    return create_cluster(**CLUSTER_OPTIONS, backups=[path])
+
+
+def check_expression_indexes(connection):
+    """A lookup that can use an index finds the same rows as a scan of the table."""
+    for table, expression in INDEXED_EXPRESSIONS:
+        keys = [key for (key,) in connection.execute(f"SELECT {expression} FROM {table}")]
+        query = f"SELECT count(*) FROM {table} WHERE {expression} = %s"
+        for key in keys:
+            assert connection.execute(query, [key]).fetchone() == (keys.count(key),), (table, key)
+    rows = connection.execute("SELECT id, name ILIKE 'ö%' FROM customers ORDER BY id").fetchall()
+    query = "SELECT id FROM customers WHERE name ILIKE 'ö%' ORDER BY id"
+    assert connection.execute(query).fetchall() == [row[:1] for row in rows if row[1]]
+
+
+def check_constraints(connection):
+    for statement, expected_sqlstate in SQLSTATES_BY_STATEMENT.items():
+        with pytest.raises(psycopg.Error) as error:
+            connection.execute(statement)
+        assert error.value.sqlstate == expected_sqlstate, statement
+
+
+def check_writes(connection):
+    def fetch_row(statement):
+        return connection.execute(statement).fetchone()
+
+    assert fetch_row("SELECT nextval('descending_sequence')") == (1,)
+    assert fetch_row("SELECT nextval('pending_sequence'), nextval('unused_sequence')") == (77, 42)
+    assert fetch_row("INSERT INTO events (body) VALUES ('new') RETURNING number") == (4,)
+    assert fetch_row("SELECT count(*) FROM events") == (4,)
+    connection.execute("UPDATE tickets SET price = abs(price)")
+    connection.execute("ALTER TABLE tickets VALIDATE CONSTRAINT tickets_price_check")
+    # The transactions that were open hold no locks.
+    assert connection.execute("UPDATE seats SET train = train + 10").rowcount == 1760
+    assert fetch_row("SELECT min(train) FROM tickets") == (11,)
+    # A delete finds each stored index entry, so that the key becomes free.
+    connection.execute("DELETE FROM all_types; DELETE FROM customers; DELETE FROM subscribers")
+    connection.execute("INSERT INTO customers (email) VALUES ('MÜLLER@example.com')")
+    connection.execute("INSERT INTO subscribers VALUES (3, 'MÜLLER@example.com')")
+    assert fetch_row("SELECT count(customer_id) FROM tickets") == (0,)
+
+
+def check_roles(cluster):
+    with cluster.open_connection(user="app", password="app-password") as connection:
+        assert connection.execute("SELECT ticket_count FROM sales_total").fetchone() == (2,)
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("SELECT * FROM customers")
+    with cluster.open_connection(user="migrations", password="migrations-password") as connection:
+        connection.execute("CREATE TABLE uncommitted (id int)")
+
+
+@pytest.mark.parametrize("release_directory", RELEASE_DIRECTORIES, ids=lambda path: path.name)
+@pytest.mark.parametrize("open_cluster", [open_data_directories, restore_backup])
+def test_released_data_is_complete(create_cluster, tmp_path, open_cluster, release_directory):
+    expected_results = json.loads((release_directory / "expected.json").read_text())
+    cluster = open_cluster(create_cluster, release_directory, tmp_path)
+
+    def check_content():
+        with cluster.open_connection() as connection:
+            assert fetch_query_results(connection, expected_results) == expected_results
+            check_expression_indexes(connection)
+            check_constraints(connection)
+
+    check_content()
+    kill_and_restart(cluster, "primary")
+    check_content()
+    cluster.stop_processes()
+    cluster.start_processes()
+    check_content()
+    check_roles(cluster)
+    with cluster.open_connection() as connection:
+        check_writes(connection)
+        check_expression_indexes(connection)
