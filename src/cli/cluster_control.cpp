@@ -185,10 +185,10 @@ Process start_process(const ClusterLayout& cluster, const ProcessLayout& layout)
   }
 }
 
-// Stops the gateways first, so that they close their sessions, and then etcd, so that the nodes
-// exit without a change of roles. Unlike SIGTERM, SIGINT starts no drain and no handover.
+// Stops the gateways first, so that they close their sessions, and etcd last, so that the primaries
+// record their last commits. Unlike SIGTERM, SIGINT starts no drain and no handover.
 void stop_processes(const std::vector<ClusterProcess>& processes) {
-  for (const ProcessKind kind : {ProcessKind::kGateway, ProcessKind::kEtcd, ProcessKind::kNode}) {
+  for (const ProcessKind kind : {ProcessKind::kGateway, ProcessKind::kNode, ProcessKind::kEtcd}) {
     auto group = processes | std::views::filter([kind](const ClusterProcess& entry) {
                    return entry.layout->kind == kind;
                  });

@@ -8,16 +8,21 @@
 #include "cli/admin_command.h"
 #include "cli/progress_printer.h"
 #include "common/check.h"
+#include "fleet/placement.h"
 #include "node/admin_client.h"
+#include "node/log_survey.h"
 
 namespace holdfast::cli {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(2);
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+// A node that has just been reinstated starts to listen when it next reads the fleet directory.
+constexpr Duration kAssignmentTimeout = std::chrono::seconds(10);
 
 struct PromoteCommand {
   std::string pair_name;
+  std::optional<std::string> node_name;
   bool is_forced = false;
 };
 
@@ -44,6 +49,7 @@ std::string describe_node(const NodeInspection& inspection) {
   if (log.condition == DataCondition::kEmpty) return "no data";
   if (log.condition != DataCondition::kIntact) return "corrupt data";
   std::string text = "the log ends at " + format_position(log.end_position);
+  text += ", published up to " + format_position(log.get_published_position());
   if (inspection.last_frame_time)
     text += ", received " + format_wall_time(*inspection.last_frame_time);
   return text;
@@ -51,6 +57,11 @@ std::string describe_node(const NodeInspection& inspection) {
 
 std::string describe_loss(const PromotionPlan& plan, const std::optional<Configuration>& record) {
   const std::string end = format_position(plan.record.start_position);
+  if (plan.lost_commit) {
+    return fmt::format(
+        "Commits ARE LOST: that log ends at {2} without the commit at {0}, which {1} has seen.",
+        format_position(plan.lost_commit->position), plan.lost_commit->witness, end);
+  }
   switch (plan.loss_risk) {
     case LossRisk::kNone:
       return "No acknowledged commit is lost.";
@@ -74,10 +85,41 @@ std::string describe_loss(const PromotionPlan& plan, const std::optional<Configu
   HOLDFAST_UNREACHABLE();
 }
 
-// A retired node runs no replica, and so could not be promoted.
-Survey inspect_nodes(AdminClient& client, const FleetDirectory& directory,
-                     const std::string& pair_name) {
-  const std::vector<DirectoryNode> nodes = directory.list_pair_nodes(pair_name);
+void add_inspection(Survey& survey, NodeInspection inspection) {
+  fmt::print("  {}: {}\n", inspection.status.member.node_name, describe_node(inspection));
+  survey.inspections.push_back(std::move(inspection));
+}
+
+// Adds the nodes that hold the pair's data but run no replica of it: retired nodes, and those of
+// `silent_nodes` that have not yet learned that they are in the pair.
+void inspect_other_nodes(Survey& survey, FleetClient& fleet, const std::string& pair_name,
+                         const std::optional<Configuration>& record,
+                         const std::vector<DirectoryNode>& silent_nodes) {
+  std::set<DataId> data_ids;
+  if (record) data_ids.insert(record->data_id);
+  for (const NodeInspection& inspection : survey.inspections)
+    data_ids.insert(inspection.status.log.data_id);
+  data_ids.erase(DataId{});
+  for (const NodeLog& other : survey_logs(fleet, silent_nodes)) {
+    const DirectoryNode& node = other.node;
+    if (other.log.condition == DataCondition::kClosed) {
+      if (!node.pair_name.empty() && node.pair_name != pair_name) continue;
+      ++survey.absent_node_count;
+      if (node.state == NodeState::kAssigned) continue;
+      fmt::print("  {}: {}, and has not reported its log\n", node.name,
+                 format_node_state(node.state));
+    } else if (data_ids.contains(other.log.data_id) || node.state == NodeState::kAssigned) {
+      add_inspection(
+          survey,
+          {.status = {.member = {node.name}, .is_primary = other.is_primary, .log = other.log},
+           .stored_record = other.stored_record});
+    }
+  }
+}
+
+Survey inspect_nodes(AdminClient& client, FleetClient& fleet, const std::string& pair_name,
+                     const std::optional<Configuration>& record) {
+  const std::vector<DirectoryNode> nodes = fleet.get_directory().list_pair_nodes(pair_name);
   std::vector<AdminCall> calls;
   calls.reserve(nodes.size());
   for (const DirectoryNode& node : nodes) {
@@ -85,25 +127,26 @@ Survey inspect_nodes(AdminClient& client, const FleetDirectory& directory,
   }
   const std::vector<AdminReply> replies = client.send_requests(calls, kRequestTimeout);
   Survey survey;
+  std::vector<DirectoryNode> silent_nodes;
   for (std::size_t index = 0; index < replies.size(); ++index) {
     if (const auto* error = std::get_if<AdminError>(&replies[index])) {
       fmt::print("  {}: {}\n", nodes[index].name, error->message);
-      ++survey.absent_node_count;
-      continue;
+      silent_nodes.push_back(nodes[index]);
+    } else {
+      add_inspection(survey, std::get<NodeInspection>(replies[index]));
     }
-    const auto& inspection =
-        survey.inspections.emplace_back(std::get<NodeInspection>(replies[index]));
-    const std::string& name = inspection.status.member.node_name;
-    fmt::print("  {}: {}\n", name, describe_node(inspection));
   }
+  inspect_other_nodes(survey, fleet, pair_name, record, silent_nodes);
   return survey;
 }
 
 // The node first replays its WAL, which has no time limit.
 void wait_until_primary(AdminClient& client, const AdminCall& call) {
+  const auto assignment_deadline = std::chrono::steady_clock::now() + kAssignmentTimeout;
   for (std::string activity;; std::this_thread::sleep_for(kPollInterval)) {
     const AdminReply reply = client.send_request(call, 5 * kRequestTimeout);
     if (const auto* error = std::get_if<AdminError>(&reply)) {
+      if (std::chrono::steady_clock::now() < assignment_deadline) continue;
       throw std::runtime_error(
           fmt::format("the record is written, and the node becomes primary when it runs, but: {}",
                       error->message));
@@ -124,12 +167,14 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
   const auto record = stored ? std::optional(stored->configuration) : std::nullopt;
   fmt::print("{}\n", describe_record(record));
   AdminClient client(options.cluster_secret, options.tls_directory);
-  const Survey survey = inspect_nodes(client, directory, command.pair_name);
+  const Survey survey = inspect_nodes(client, fleet, command.pair_name, record);
   std::fflush(stdout);
 
-  PromotionPlan plan = plan_forced_promotion(record, survey.inspections, survey.absent_node_count);
+  PromotionPlan plan = plan_forced_promotion(record, survey.inspections, survey.absent_node_count,
+                                             command.node_name);
   const std::string& node_name = plan.record.primary.node_name;
-  fmt::print("Node {} has the longest log, and {} the primary. Sessions end.\n{}\n", node_name,
+  fmt::print("Node {} {}{} the primary. Sessions end.\n{}\n", node_name,
+             command.node_name ? "" : "has the longest log, and ",
              command.is_forced ? "becomes" : "would become", describe_loss(plan, record));
   if (survey.absent_node_count > 0) {
     fmt::print("Make sure that the nodes that do not answer are stopped or powered off.\n");
@@ -139,6 +184,10 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
     return;
   }
   std::fflush(stdout);
+  fleet.update_directory([&](FleetDirectory& changed_directory) {
+    const DirectoryNode node = changed_directory.get_node(node_name);
+    reinstate_node(changed_directory, node, command.pair_name);
+  });
   plan.record.write_time =
       std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
   if (!fleet.write_record(command.pair_name, stored ? stored->revision : 0, plan.record)) {
@@ -154,11 +203,14 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
 
 void add_promote_command(CLI::App& parent) {
   const auto command = std::make_shared<PromoteCommand>();
-  add_admin_command(parent, "promote",
-                    "Show, and with --force start, the recovery of a pair that has no primary",
-                    {define_pair_option(command->pair_name)},
-                    [command](const AdminOptions& options) { run_promotion(options, *command); })
-      .add_flag("--force", command->is_forced, "Promote the node, and accept the stated loss");
+  CLI::App& subcommand = add_admin_command(
+      parent, "promote", "Show, and with --force start, the recovery of a pair that has no primary",
+      {define_pair_option(command->pair_name)},
+      [command](const AdminOptions& options) { run_promotion(options, *command); });
+  subcommand.add_option("--node", command->node_name,
+                        "Promote this node instead of that with the longest log");
+  subcommand.add_flag("--force", command->is_forced,
+                      "Promote the node, and accept the stated loss");
 }
 
 }  // namespace holdfast::cli

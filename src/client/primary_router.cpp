@@ -35,6 +35,12 @@ class PrimaryRouter::NodeLink {
   // Precondition: the node has sent its status on the current connection.
   void send_envelope(std::string_view envelope) { connection_->send_message(envelope); }
 
+  // Precondition: the node has been sent ClientHello on the current connection.
+  void report_last_commit() {
+    if (std::exchange(reported_commit_, router_.last_commit_) == router_.last_commit_) return;
+    send_envelope(encode_value(ClientEnvelope{router_.last_commit_}));
+  }
+
   // Shortens a long reconnect delay, because this node may be the next primary.
   void handle_outage() {
     if (!connection_ && router_.get_slow_heartbeat_interval() > Duration::zero())
@@ -72,6 +78,8 @@ class PrimaryRouter::NodeLink {
   void send_hello() {
     send_envelope(
         encode_value(ClientEnvelope{ClientHello{router_.client_id_, ++router_.connection_count_}}));
+    reported_commit_.reset();
+    report_last_commit();
     set_heartbeat_interval({});
   }
 
@@ -106,6 +114,7 @@ class PrimaryRouter::NodeLink {
       drop_connection();
       return;
     }
+    if (router_.outage_start_) report_last_commit();
     send_envelope(encode_value(ClientEnvelope{ClientHeartbeat{}}));
     schedule_heartbeat();
   }
@@ -151,6 +160,7 @@ class PrimaryRouter::NodeLink {
   const ClientOptions& options_;
   std::string address_;
   std::unique_ptr<Connection> connection_;
+  std::optional<CommitNotice> reported_commit_;
   SilenceDetector silence_detector_;
   Duration announced_interval_{};  // See HeartbeatInterval.
   Duration reconnect_delay_ = kMinReconnectDelay;
@@ -205,6 +215,10 @@ Duration PrimaryRouter::get_slow_heartbeat_interval() const {
 void PrimaryRouter::handle_envelope(NodeLink& link, const NodeEnvelope& envelope) {
   if (const auto* stamped = std::get_if<StampedMessage>(&envelope)) {
     if (stamped->epoch >= highest_epoch_) handlers_.on_message(stamped->message);
+  } else if (const auto* commit = std::get_if<CommitNotice>(&envelope)) {
+    if (commit->data_id != last_commit_.data_id || commit->position > last_commit_.position) {
+      last_commit_ = *commit;
+    }
   } else {
     handle_status(link, std::get<NodeStatus>(envelope));
   }
@@ -231,6 +245,8 @@ void PrimaryRouter::handle_status(NodeLink& link, NodeStatus status) {
   if (is_new_route) {
     spdlog::debug("pair {} has primary {} in epoch {}", options_.pair_name, link.get_address(),
                   to_integer(status.epoch));
+    // A primary that lacks the commit closes the connection, and so runs no request.
+    link.report_last_commit();
     handlers_.on_new_route();
   }
 }

@@ -21,7 +21,8 @@ struct RouterHandlers {
 };
 
 // Keeps a connection to every node of a pair, and routes messages to the node that claims to be
-// primary in the highest epoch ever claimed.
+// primary in the highest epoch ever claimed. It tells each primary the last commit that it has
+// seen.
 class PrimaryRouter {
  public:
   // `options` must outlive the router.
@@ -58,6 +59,7 @@ class PrimaryRouter {
   ClientId client_id_;
   std::uint64_t connection_count_ = 0;
   Epoch highest_epoch_{};
+  CommitNotice last_commit_;
   NodeLink* primary_ = nullptr;
   std::optional<TimePoint> outage_start_;
   std::string encode_buffer_;

@@ -13,10 +13,18 @@ using Json = nlohmann::ordered_json;
 constexpr int kConfigurationFormatVersion = 1;
 
 Json format_member(const Member& member) {
-  return {{"node_name", member.node_name}, {"incarnation", member.incarnation}};
+  return {{"node_name", member.node_name},
+          {"incarnation", member.incarnation},
+          {"directory_id", member.resources.directory_id},
+          {"socket_id", member.resources.socket_id}};
 }
 
-Member parse_member(const Json& json) { return {json.at("node_name"), json.at("incarnation")}; }
+// Here and below, a field with a default value is absent from the records of the first release.
+Member parse_member(const Json& json) {
+  return {json.at("node_name"),
+          json.at("incarnation"),
+          {json.value("directory_id", std::uint64_t{}), json.value("socket_id", std::uint64_t{})}};
+}
 
 }  // namespace
 
@@ -29,6 +37,7 @@ std::string format_configuration(const Configuration& configuration) {
               {"start_epoch", configuration.start_position.epoch},
               {"start_lsn", configuration.start_position.lsn},
               {"published_lsn", configuration.published_lsn},
+              {"published_epoch", configuration.published_epoch},
               {"forced_epoch", configuration.forced_epoch},
               {"write_time", configuration.write_time.time_since_epoch() / std::chrono::seconds(1)}}
       .dump();
@@ -50,6 +59,7 @@ Configuration parse_configuration(std::string_view text) {
         .standby = standby.is_null() ? std::nullopt : std::optional(parse_member(standby)),
         .start_position = {json.at("start_epoch"), json.at("start_lsn")},
         .published_lsn = json.at("published_lsn"),
+        .published_epoch = json.value("published_epoch", Epoch{}),
         .forced_epoch = json.at("forced_epoch"),
         .write_time = WallTime(std::chrono::seconds(json.at("write_time").get<std::int64_t>()))};
   } catch (const Json::exception& error) {

@@ -58,12 +58,10 @@ bool ConfigurationTracker::write_configuration(Configuration next) {
   return latest_->configuration == next;
 }
 
-void ConfigurationTracker::advance_start_position(Position position) {
-  Configuration next = latest_->configuration;
-  next.start_position = position;
+bool ConfigurationTracker::amend_configuration(Configuration next, Duration timeout) {
   set_write_time(next);
-  handle_answer(store_.compare_and_swap(StoredValue(stored_), format_configuration(next),
-                                        context_.options.store_timeout));
+  return handle_answer(
+      store_.compare_and_swap(StoredValue(stored_), format_configuration(next), timeout));
 }
 
 void ConfigurationTracker::set_write_time(Configuration& configuration) const {

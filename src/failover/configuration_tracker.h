@@ -26,8 +26,9 @@ class ConfigurationTracker {
   // Suspends until that is certain, however long it takes: an unanswered write may land later.
   // Fails if the record is of other data, or a pair's start position has passed that of `next`.
   bool write_configuration(Configuration next);
-  // Makes one attempt to write the latest record with a later start position. Suspends.
-  void advance_start_position(Position position);
+  // Makes one attempt to replace the latest record with `next`, of the same epoch. Suspends, and
+  // returns whether the store answered within `timeout`.
+  bool amend_configuration(Configuration next, Duration timeout);
 
   // Returns whether the store has ever answered. Only then does an absent record mean anything.
   [[nodiscard]] bool has_answer() const { return answer_time_.has_value(); }

@@ -16,7 +16,9 @@ namespace holdfast {
 struct NodeInspection {
   PeerStatus status;
   bool hears_primary = false;
-  std::optional<WallTime> last_frame_time;  // When it last received a frame, since it started.
+  std::optional<WallTime> last_frame_time;     // When it last received a frame, since it started.
+  std::optional<Configuration> stored_record;  // See failover/record_file.h.
+  std::vector<WitnessedCommit> witnessed_commits;
 };
 
 // Which acknowledged commits the promoted log may lack.
@@ -31,12 +33,16 @@ enum class LossRisk : std::uint8_t {
 struct PromotionPlan {
   Configuration record;  // Its primary is the promoted node, and its start the end of that log.
   LossRisk loss_risk = LossRisk::kUnknown;
+  // The last commit that a witness has seen and the log lacks. It overrides `loss_risk`.
+  std::optional<WitnessedCommit> lost_commit;
 };
 
 // `inspections` come from the nodes that answered, and `absent_node_count` others did not. Throws
-// std::runtime_error if a primary is running or about to, or if no node can be promoted.
+// std::runtime_error if a primary is running or about to, or if no node can be promoted. If logs
+// have diverged, so that each has commits of its own, `node_name` must choose one.
 PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
                                     const std::vector<NodeInspection>& inspections,
-                                    std::size_t absent_node_count);
+                                    std::size_t absent_node_count,
+                                    const std::optional<std::string>& node_name = {});
 
 }  // namespace holdfast

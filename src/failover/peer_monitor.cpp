@@ -20,8 +20,12 @@ using WatchMessage = NoticeOrMessage<PeerStatus>;
 }  // namespace
 
 PeerMonitor::PeerMonitor(NodeContext& context, ConfigurationTracker& tracker,
-                         std::function<PeerStatus()> make_status)
-    : context_(context), tracker_(tracker), make_status_(std::move(make_status)) {
+                         std::function<PeerStatus()> make_status,
+                         std::function<void(const PeerStatus&)> on_status)
+    : context_(context),
+      tracker_(tracker),
+      make_status_(std::move(make_status)),
+      on_status_(std::move(on_status)) {
   update_peers();
 }
 
@@ -106,6 +110,7 @@ void PeerMonitor::handle_status(const std::string& node_name, Peer& peer, PeerSt
     }
   }
   if (status.configuration) tracker_.learn_from_peer(*status.configuration);
+  on_status_(status);
   peer.status = std::move(status);
   peer.has_refused = false;
   context_.role_event.notify_all();

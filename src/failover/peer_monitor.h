@@ -17,7 +17,8 @@ namespace holdfast {
 class PeerMonitor {
  public:
   PeerMonitor(NodeContext& context, ConfigurationTracker& tracker,
-              std::function<PeerStatus()> make_status);
+              std::function<PeerStatus()> make_status,
+              std::function<void(const PeerStatus&)> on_status);
 
   // Follows a change of ReplicaOptions::peers.
   void update_peers();
@@ -50,6 +51,7 @@ class PeerMonitor {
   NodeContext& context_;
   ConfigurationTracker& tracker_;
   std::function<PeerStatus()> make_status_;
+  std::function<void(const PeerStatus&)> on_status_;
   std::map<std::string, Peer> peers_;
   TimePoint broadcast_time_;
   std::optional<TimePoint> unknown_peer_time_;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "failover/configuration.h"
+#include "failover/witnessed_commits.h"
 #include "replication/log_description.h"
 
 namespace holdfast {
@@ -22,8 +23,10 @@ struct PeerStatus {
   bool is_primary = false;
   std::uint32_t heard_client_count = 0;  // Within failure_timeout.
   LogDescription log;
-  bool is_stopping = false;   // The node exits as soon as it is not a member.
-  bool is_resigning = false;  // The node wants to be a spare.
+  std::vector<WitnessedCommit> missing_commits;  // Those that it has heard of, and `log` lacks.
+  Lsn witnessed_lsn{};                           // The last commit that it has heard of.
+  bool is_stopping = false;                      // The node exits as soon as it is not a member.
+  bool is_resigning = false;                     // The node wants to be a spare.
   std::optional<HandoverOffer> handover;
 };
 

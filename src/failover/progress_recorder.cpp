@@ -1,28 +1,64 @@
 #include "failover/progress_recorder.h"
 
+#include <algorithm>
+
 namespace holdfast {
+namespace {
+
+// Longer than store_timeout, because a write needs the revision from the answer to the last one.
+constexpr Duration kMinWriteTimeout = std::chrono::seconds(2);
+constexpr Duration kMaxWriteTimeout = std::chrono::seconds(16);
+// An interrupted write of this node may land first.
+constexpr int kExitAttemptCount = 2;
+
+}  // namespace
 
 ProgressRecorder::ProgressRecorder(NodeContext& context, const ReplicaResources& resources,
                                    ConfigurationTracker& tracker)
     : context_(context),
       resources_(resources),
       tracker_(tracker),
-      task_(context.scheduler.start_task([this] {
-        while (true) {
-          context_.scheduler.sleep_for(context_.options.progress_interval);
-          record_progress();
-        }
-      })) {}
+      task_(context.scheduler.start_task([this] { record_periodically(); })) {}
 
-// A published commit is a WAL entry that both members have synced.
-void ProgressRecorder::record_progress() {
-  const PrimaryStream* primary = resources_.get_primary();
-  if (primary == nullptr || !primary->are_commits_enabled()) return;
-  const Configuration& configuration = tracker_.get_latest()->configuration;
-  const Lsn published_lsn = resources_.get_data()->get_state()->get_published_lsn();
-  if (configuration.primary == context_.self && published_lsn > configuration.start_position.lsn) {
-    tracker_.advance_start_position({configuration.start_position.epoch, published_lsn});
+void ProgressRecorder::record_periodically() {
+  Duration timeout = kMinWriteTimeout;
+  while (true) {
+    const TimePoint next_time = context_.loop.get_time() + context_.options.progress_interval;
+    const std::optional<Configuration> record = make_current_record();
+    if (record && *record != tracker_.get_latest()->configuration) {
+      timeout = tracker_.amend_configuration(*record, timeout)
+                    ? std::max(timeout * 3 / 4, kMinWriteTimeout)
+                    : std::min(2 * timeout, kMaxWriteTimeout);
+    }
+    context_.scheduler.sleep_for(std::max(next_time - context_.loop.get_time(), Duration{}));
   }
+}
+
+void ProgressRecorder::record_exit(TimePoint deadline) {
+  task_ = {};
+  for (int attempt = 0; attempt < kExitAttemptCount; ++attempt) {
+    std::optional<Configuration> record = make_current_record();
+    if (!record || (attempt > 0 && record->primary.resources == ExclusiveResources{})) return;
+    record->primary.resources = {};
+    if (!tracker_.amend_configuration(*record, deadline - context_.loop.get_time())) {
+      context_.logger.warn("the configuration store has not confirmed the last position, {}",
+                           format_position(record->start_position));
+      return;
+    }
+  }
+}
+
+// Returns nothing unless this node is the primary. A published commit is a WAL entry that both
+// members have synced.
+std::optional<Configuration> ProgressRecorder::make_current_record() const {
+  if (resources_.get_primary() == nullptr) return std::nullopt;
+  Configuration record = tracker_.get_latest()->configuration;
+  if (record.primary != context_.self) return std::nullopt;
+  if (record.standby) {
+    record.start_position.lsn = std::max(record.start_position.lsn,
+                                         resources_.get_data()->get_state()->get_published_lsn());
+  }
+  return record;
 }
 
 }  // namespace holdfast

@@ -13,8 +13,13 @@ class ProgressRecorder {
   ProgressRecorder(NodeContext& context, const ReplicaResources& resources,
                    ConfigurationTracker& tracker);
 
+  // Records the last commit, and that this incarnation has ended, unless the store does not answer.
+  // Suspends. Precondition: the node will never serve again.
+  void record_exit(TimePoint deadline);
+
  private:
-  void record_progress();
+  void record_periodically();
+  [[nodiscard]] std::optional<Configuration> make_current_record() const;
 
   NodeContext& context_;
   const ReplicaResources& resources_;

@@ -10,6 +10,11 @@ namespace {
 
 using namespace transition;
 
+// How many failure timeouts a recovery waits for a silent node, and for one that is opening its
+// log.
+constexpr int kSilentPeerTimeoutCount = 4;
+constexpr int kOpeningPeerTimeoutCount = 40;
+
 Remain wait_for(std::string activity) {
   return {.activity = std::move(activity), .needs_polling = true};
 }
@@ -18,19 +23,52 @@ Remain wait_for_operator(std::string activity) {
   return {.activity = std::move(activity), .needs_polling = true, .needs_operator = true};
 }
 
-const PeerStatus* find_live_peer(const Observation& observation, const std::string& node_name) {
-  const auto peer = std::ranges::find_if(observation.live_peers, [&](const PeerStatus& status) {
-    return status.member.node_name == node_name;
-  });
-  return peer == observation.live_peers.end() ? nullptr : &*peer;
-}
-
 bool is_corrupt(const LogDescription& log) {
   return log.condition == DataCondition::kCorrupt || log.condition == DataCondition::kLogOnly;
 }
 
-Lsn find_common_lsn(const LogDescription& log, const LogDescription& source_log) {
-  return log.history.find_common_lsn(log.end_position.lsn, source_log.history);
+Remain refuse_recovery(std::string_view cause) {
+  return wait_for_operator(fmt::format("cannot recover: {}; see `holdfast promote`", cause));
+}
+
+std::string describe_missing_commit(const PeerStatus& node) {
+  const WitnessedCommit commit =
+      std::ranges::max(node.missing_commits, {}, &WitnessedCommit::position);
+  return fmt::format("the log ends at {} without the commit at {}, which {} has seen",
+                     format_position(node.log.end_position), format_position(commit.position),
+                     commit.witness);
+}
+
+// Returns the evidence that the pair has had a later record, as after a restore of etcd. A log that
+// satisfies this record may then lack commits.
+std::optional<std::string> find_later_epoch(const Observation& observation,
+                                            const Configuration& configuration) {
+  const auto describe_evidence = [&](const std::string& evidence) {
+    return fmt::format("etcd has the record of epoch {}, which is older than {}",
+                       to_integer(configuration.epoch), evidence);
+  };
+  if (is_record_outdated(configuration, observation.self.log))
+    return describe_evidence("this node's log");
+  for (const PeerStatus& peer : observation.live_peers) {
+    if (is_record_outdated(configuration, peer.log)) {
+      return describe_evidence("the log of node " + peer.member.node_name);
+    }
+  }
+  if (!configuration.standby && observation.self.witnessed_lsn > configuration.published_lsn) {
+    return describe_evidence(
+        fmt::format("the commit at LSN {}", to_integer(observation.self.witnessed_lsn)));
+  }
+  return std::nullopt;
+}
+
+// Returns whether `node`, which has the name of `member`, proves that `member` no longer serves.
+// The empty root directories of two file systems may have the same id.
+bool has_succeeded_member(const PeerStatus& node, const Member& member) {
+  const ExclusiveResources& held = node.member.resources;
+  return member.resources == ExclusiveResources{} ||
+         (held.socket_id != 0 && held.socket_id == member.resources.socket_id) ||
+         (held.directory_id == member.resources.directory_id &&
+          node.log.condition != DataCondition::kEmpty);
 }
 
 struct CopyCause {
@@ -45,7 +83,7 @@ std::optional<CopyCause> find_copy_cause(const LogDescription& log,
   if (log.condition != DataCondition::kIntact) {
     return CopyCause{CoverageMark::kCopyToEmptyNode, "there is no data"};
   }
-  const Lsn common_lsn = find_common_lsn(log, source_log);
+  const Lsn common_lsn = log.find_common_lsn(source_log);
   if (common_lsn < log.checkpoint_lsn) {
     return CopyCause{CoverageMark::kCopyAfterDivergedCheckpoint,
                      "the checkpoint is not in that node's history"};
@@ -61,7 +99,7 @@ bool is_superseded(const LogDescription& log, const LogDescription& source_log,
                    Epoch forced_epoch) {
   if (log.condition == DataCondition::kEmpty || log.end_position.epoch >= forced_epoch)
     return false;
-  return is_corrupt(log) || find_common_lsn(log, source_log) < log.end_position.lsn;
+  return is_corrupt(log) || log.find_common_lsn(source_log) < log.end_position.lsn;
 }
 
 // Precondition: the log of `source` does not end in an older epoch than this node's.
@@ -71,7 +109,14 @@ Transition select_catch_up(const Observation& observation, const PeerStatus& sou
     return Remain{.activity = "following node " + source.member.node_name,
                   .needs_polling = !source.is_primary};
   }
-  if (is_superseded(log, source.log, observation.self.configuration->configuration.forced_epoch)) {
+  const Configuration& configuration = observation.self.configuration->configuration;
+  if (is_binding({log.data_id, log.get_published_position()}, configuration) &&
+      log.has_diverged_commits(source.log)) {
+    return wait_for_operator(
+        fmt::format("cannot follow node {}: it lacks the commit at {}; see `holdfast promote`",
+                    source.member.node_name, format_position(log.get_published_position())));
+  }
+  if (is_superseded(log, source.log, configuration.forced_epoch)) {
     return CopyData{
         source.member, CoverageMark::kCopyAfterForcedPromotion,
         is_corrupt(log) ? "the data is corrupt" : "a forced promotion has replaced its history",
@@ -80,7 +125,7 @@ Transition select_catch_up(const Observation& observation, const PeerStatus& sou
   if (auto cause = find_copy_cause(log, source.log)) {
     return CopyData{source.member, cause->mark, cause->description};
   }
-  return Follow{source.member, find_common_lsn(log, source.log)};
+  return Follow{source.member, log.find_common_lsn(source.log)};
 }
 
 // Returns whether a node with `log` would gain commits from the log of corrupt data.
@@ -90,25 +135,19 @@ bool can_salvage_log(const LogDescription& log, const LogDescription& source_log
 }
 
 Transition select_as_spare(const Observation& observation, const Configuration& configuration) {
-  const PeerStatus* primary = find_live_peer(observation, configuration.primary.node_name);
+  const PeerStatus* primary = find_node(observation.live_peers, configuration.primary.node_name);
   if (primary != nullptr && can_salvage_log(observation.self.log, primary->log)) {
     return select_catch_up(observation, *primary);
   }
   if (primary == nullptr || primary->member != configuration.primary || !primary->is_primary ||
       (observation.source != primary->member &&
        primary->log.end_position.epoch < observation.self.log.end_position.epoch)) {
+    if (is_record_outdated(configuration, observation.self.log)) {
+      return refuse_recovery(*find_later_epoch(observation, configuration));
+    }
     return wait_for("waiting for a primary");
   }
   return select_catch_up(observation, *primary);
-}
-
-// Nothing commits without a standby, so every acknowledged commit is at or before published_lsn. A
-// log that ends in the epoch of the start position is a prefix or an extension of the member's.
-bool covers_published_commits(const LogDescription& log, const Configuration& configuration) {
-  return log.data_id == configuration.data_id &&
-         (log.contains_position(configuration.start_position) ||
-          (log.end_position.epoch == configuration.start_position.epoch &&
-           log.end_position.lsn >= configuration.published_lsn));
 }
 
 bool has_published_commits(const LogDescription& log, const Configuration& configuration) {
@@ -127,6 +166,20 @@ bool has_examined_all_peers(const Observation& observation) {
         return !peer.is_primary && peer.log.condition != DataCondition::kClosed;
       });
   return std::cmp_greater_equal(examined_count, observation.configured_peer_count);
+}
+
+// Clients that are running reconnect within half a failure timeout.
+bool is_awaiting_witnesses(const Observation& observation, const Timeouts& timeouts) {
+  if (has_examined_all_peers(observation)) return observation.uptime < timeouts.failure_timeout / 2;
+  const bool is_any_opening = std::ranges::any_of(
+      observation.live_peers,
+      [](const PeerStatus& peer) { return peer.log.condition == DataCondition::kClosed; });
+  return observation.uptime < timeouts.failure_timeout * (is_any_opening ? kOpeningPeerTimeoutCount
+                                                                         : kSilentPeerTimeoutCount);
+}
+
+Remain wait_for_witnesses() {
+  return wait_for("waiting for nodes and clients that may have seen later commits");
 }
 
 // No node can repair this one yet. A node with intact pages may get the missing commits from here.
@@ -148,23 +201,33 @@ Transition select_with_corrupt_data(const Observation& observation,
   return Stop{"the data is corrupt, and no other node has every commit"};
 }
 
-Transition select_solo_recovery(const Observation& observation,
-                                const Configuration& configuration) {
+Transition select_solo_recovery(const Observation& observation, const Configuration& configuration,
+                                const Timeouts& timeouts) {
   const LogDescription& log = observation.self.log;
   if (observation.can_open_log) return OpenLog{};
-  // The record is stale. A peer that satisfies it may lack commits that only this log has.
-  if (log.end_position.epoch > configuration.epoch) {
-    return wait_for(fmt::format("waiting for a newer record: the log ends at {}, after epoch {}",
-                                format_position(log.end_position),
-                                to_integer(configuration.epoch)));
+  if (const auto cause = find_later_epoch(observation, configuration))
+    return refuse_recovery(*cause);
+  // With this start position the pair has never had a standby, and so has committed nothing.
+  const bool is_new_pair = configuration.start_position == Position{};
+  if (!is_new_pair && !has_succeeded_member(observation.self, configuration.primary)) {
+    return refuse_recovery(
+        "the only member had this node's name but another data directory, and may still be "
+        "running");
   }
-  if (has_published_commits(log, configuration)) return Recover{configuration.published_lsn};
+  if (has_published_commits(log, configuration)) {
+    if (!observation.self.missing_commits.empty())
+      return refuse_recovery(describe_missing_commit(observation.self));
+    // A forced promotion has already examined the nodes.
+    if (configuration.epoch != configuration.forced_epoch &&
+        is_awaiting_witnesses(observation, timeouts))
+      return wait_for_witnesses();
+    return Recover{configuration.published_lsn};
+  }
   for (const PeerStatus& peer : observation.live_peers) {
     if (can_repair_member(peer, configuration)) return select_catch_up(observation, peer);
   }
   if (is_corrupt(log)) return select_with_corrupt_data(observation, configuration);
-  // With this start position the pair has never had a standby, and so has committed nothing.
-  if (configuration.start_position == Position{}) return CreateData{};
+  if (is_new_pair) return CreateData{};
   return wait_for_operator(fmt::format(
       "cannot recover: this node is the only member, and its log ends at {} without position {}",
       format_position(log.end_position), format_position(configuration.start_position)));
@@ -190,9 +253,11 @@ const PeerStatus* find_longest_log(const Observation& observation,
 // former primary then recovers, whichever log it had.
 Transition select_pair_recovery(const Observation& observation, const Configuration& configuration,
                                 const Timeouts& timeouts) {
+  if (const auto cause = find_later_epoch(observation, configuration))
+    return refuse_recovery(*cause);
   const bool was_primary = configuration.primary.node_name == observation.self.member.node_name;
   const Member& partner = was_primary ? *configuration.standby : configuration.primary;
-  const PeerStatus* peer = find_live_peer(observation, partner.node_name);
+  const PeerStatus* peer = find_node(observation.live_peers, partner.node_name);
   if (peer == nullptr || peer->member == partner || !peer->configuration ||
       peer->configuration->configuration != configuration ||
       peer->log.condition == DataCondition::kClosed) {
@@ -215,9 +280,16 @@ Transition select_pair_recovery(const Observation& observation, const Configurat
     return select_catch_up(observation, *spare);
   }
   if (is_behind) return select_catch_up(observation, *peer);
-  if (!has_examined_all_peers(observation) && observation.uptime < 4 * timeouts.failure_timeout) {
-    return wait_for("waiting for the spares, whose logs may be longer");
+  if (!observation.self.missing_commits.empty()) {
+    return refuse_recovery(describe_missing_commit(observation.self));
   }
+  // One member that has ended fences the other.
+  if (!has_succeeded_member(*peer, partner) &&
+      !has_succeeded_member(observation.self,
+                            was_primary ? configuration.primary : *configuration.standby)) {
+    return refuse_recovery("both members had other data directories, and may still be running");
+  }
+  if (is_awaiting_witnesses(observation, timeouts)) return wait_for_witnesses();
   if (was_primary && peer->log.end_position == log.end_position &&
       peer->log.durable_lsn >= log.end_position.lsn) {
     return Recover{log.end_position.lsn};
@@ -229,7 +301,13 @@ Transition select_pair_recovery(const Observation& observation, const Configurat
 
 }  // namespace
 
-Transition select_without_record(const Observation& observation, const Timeouts& timeouts) {
+const PeerStatus* find_node(const std::vector<PeerStatus>& nodes, const std::string& node_name) {
+  const auto node = std::ranges::find_if(
+      nodes, [&](const PeerStatus& status) { return status.member.node_name == node_name; });
+  return node == nodes.end() ? nullptr : &*node;
+}
+
+Transition select_without_record(const Observation& observation) {
   if (!observation.has_store_answered) return wait_for("waiting for the configuration store");
   // Beside restored data, only its node creates the pair.
   const auto is_new = [&own_log = observation.self.log](const PeerStatus& node) {
@@ -245,10 +323,10 @@ Transition select_without_record(const Observation& observation, const Timeouts&
   if (!std::ranges::all_of(observation.live_peers, is_new)) {
     return wait_for("waiting for the pair's record, because another node may have data");
   }
-  const bool has_heard_enough =
-      observation.live_peers.size() == observation.configured_peer_count ||
-      (!observation.live_peers.empty() && observation.uptime > 4 * timeouts.failure_timeout);
-  if (!has_heard_enough) return wait_for("waiting for the other nodes of a new pair");
+  // A silent node may have the pair's data.
+  if (observation.live_peers.size() < observation.configured_peer_count) {
+    return wait_for("waiting for every node of a new pair");
+  }
   return Bootstrap{};
 }
 
@@ -257,13 +335,47 @@ Transition select_without_role(const Observation& observation, const Configurati
   // A record that names this node but gives it no role refers to an earlier incarnation.
   const std::string& node_name = observation.self.member.node_name;
   if (configuration.primary.node_name == node_name && !configuration.standby) {
-    return select_solo_recovery(observation, configuration);
+    return select_solo_recovery(observation, configuration, timeouts);
   }
   if (configuration.standby && (configuration.primary.node_name == node_name ||
                                 configuration.standby->node_name == node_name)) {
     return select_pair_recovery(observation, configuration, timeouts);
   }
   return select_as_spare(observation, configuration);
+}
+
+std::optional<StopServing> check_member_log(const PeerStatus& self,
+                                            const Configuration& configuration) {
+  const bool has_role =
+      self.is_primary ? configuration.primary == self.member : configuration.standby == self.member;
+  if (!has_role || self.missing_commits.empty()) return std::nullopt;
+  return StopServing{describe_missing_commit(self)};
+}
+
+bool has_published_position(const LogDescription& log, const Configuration& configuration) {
+  return (configuration.published_epoch != Epoch{} || configuration.published_lsn == Lsn{}) &&
+         log.contains_position(configuration.get_published_position());
+}
+
+// Nothing commits without a standby, so every acknowledged commit is at or before published_lsn. A
+// log that ends in the epoch of the start position is a prefix or an extension of the member's. An
+// older log that has published more is one that a forced promotion gave up.
+bool covers_published_commits(const LogDescription& log, const Configuration& configuration) {
+  return log.data_id == configuration.data_id &&
+         (log.contains_position(configuration.start_position) ||
+          (log.end_position.epoch == configuration.start_position.epoch &&
+           log.end_position.lsn >= configuration.published_lsn) ||
+          (has_published_position(log, configuration) &&
+           log.published_lsn <= configuration.published_lsn));
+}
+
+// The history forgets old epochs, so an unchanged position is taken from `current`.
+void set_published_epoch(Configuration& next, const Configuration& current,
+                         const LogDescription& log) {
+  const bool is_known =
+      next.published_lsn == current.published_lsn && current.published_epoch != Epoch{};
+  next.published_epoch =
+      is_known ? current.published_epoch : log.history.get_position(next.published_lsn).epoch;
 }
 
 bool should_repair_only_member(const PeerStatus& self, const std::vector<PeerStatus>& live_peers) {

@@ -9,11 +9,28 @@
 
 namespace holdfast {
 
-Transition select_without_record(const Observation& observation, const Timeouts& timeouts);
+// Returns the status of any incarnation of `node_name`, or null.
+const PeerStatus* find_node(const std::vector<PeerStatus>& nodes, const std::string& node_name);
+
+Transition select_without_record(const Observation& observation);
 
 // Precondition: `configuration` does not name this incarnation as a serving primary or a standby.
 Transition select_without_role(const Observation& observation, const Configuration& configuration,
                                const Timeouts& timeouts);
+
+// Returns a step if `self` is the primary or the standby, and lacks a commit that a witness saw.
+std::optional<transition::StopServing> check_member_log(const PeerStatus& self,
+                                                        const Configuration& configuration);
+
+// Returns whether the published position of `configuration` is known, and `log` holds it.
+bool has_published_position(const LogDescription& log, const Configuration& configuration);
+// Returns whether `log` holds the last commit that was published under the record of an only
+// member.
+bool covers_published_commits(const LogDescription& log, const Configuration& configuration);
+
+// Completes `next`, which the node with `log` is about to write over `current`.
+void set_published_epoch(Configuration& next, const Configuration& current,
+                         const LogDescription& log);
 
 // Returns whether a serving only member with a damaged page should give up its sessions to be
 // repaired: no node can follow it without that page, but one has every published commit.

@@ -7,6 +7,7 @@
 #include "common/overloaded.h"
 #include "failover/admin_server.h"
 #include "failover/progress_recorder.h"
+#include "failover/record_file.h"
 #include "failover/recovery.h"
 #include "failover/role_controller.h"
 #include "storage/storage_error.h"
@@ -16,6 +17,8 @@ namespace {
 
 // Commits are refused after this time without a standby.
 constexpr Duration kMaxAdmissionWaitTime = std::chrono::seconds(5);
+// How long an exit waits for the configuration store.
+constexpr Duration kExitTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -26,22 +29,28 @@ class Replica::Implementation {
   void handle_task_failure(const std::exception_ptr& failure);
   void set_peers(std::vector<PeerAddress> peers);
   [[nodiscard]] ReplicaStatus get_status() const;
+  [[nodiscard]] NodeInspection inspect_node() const;
   [[nodiscard]] PeerActivity get_peer_activity() const {
     return peers_ ? peers_->get_activity() : PeerActivity{};
   }
   bool start_switchover();
   void start_shutdown(std::function<void()> on_finished);
+  void start_exit(std::function<void()> on_finished, Duration timeout = kExitTimeout);
+  void add_witnessed_commit(const WitnessedCommit& commit) {
+    witnessed_commits_.add_commit(commit);
+  }
   void start_resignation() { switchover_.start_resigning(); }
   [[nodiscard]] ReplicatedState* get_state() const;
 
  private:
   [[nodiscard]] ClientServerHandlers make_client_handlers();
   [[nodiscard]] PeerStatus make_peer_status() const;
+  void learn_commits(const PeerStatus& peer);
+  bool handle_commit_notice(const CommitNotice& notice);
   void handle_peer_request(const PeerRequest& request, std::unique_ptr<PeerChannel> channel);
   AdminReply handle_admin_request(const AdminRequest& request);
   AdminReply run_switchover();
   [[nodiscard]] bool must_wait_for_successor() const;
-  [[nodiscard]] NodeInspection inspect_node() const;
   void handle_tick();
   void extend_timeout_for_stalled_step();
   void handle_verification_failure();
@@ -61,27 +70,22 @@ class Replica::Implementation {
   ReplicaResources resources_;
   ConfigurationTracker tracker_;
   ProgressRecorder progress_recorder_{context_, resources_, tracker_};
+  RecordFile record_file_{context_, resources_, tracker_};
+  WitnessedCommits witnessed_commits_;
   // These are absent after a fatal error.
   std::optional<PeerMonitor> peers_;
   std::optional<PeerListener> listener_;
   std::optional<RoleController> controller_;
   std::optional<AdminServer> admin_server_;
   Task shutdown_task_;
+  Task exit_task_;
 };
 
 Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaOptions options)
     : options_(std::move(options)),
       on_fatal_error_(std::move(environment.on_fatal_error)),
-      context_{.options = options_,
-               .logger = *options_.logger,
-               .scheduler = environment.scheduler,
-               .loop = environment.scheduler.get_loop(),
-               .network = environment.network,
-               .random = environment.random,
-               .disk{environment.disk, environment.scheduler.get_loop()},
-               .clock{environment.scheduler.get_loop(), get_tick_interval(options_)},
-               .self{options_.node_name, environment.random.generate_value<Incarnation>()},
-               .role_event = Signal(environment.scheduler)},
+      context_(make_node_context(environment.scheduler, environment.network, environment.disk,
+                                 environment.random, options_)),
       tick_timer_(context_.loop, [this] { handle_tick(); }),
       clients_(context_.loop, context_.network, context_.random,
                {.listen_address = options_.client_address,
@@ -92,7 +96,9 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
                make_client_handlers()),
       resources_(context_, clients_, std::move(environment.create_state)),
       tracker_(context_, environment.configuration_store) {
-  peers_.emplace(context_, tracker_, [this] { return make_peer_status(); });
+  peers_.emplace(
+      context_, tracker_, [this] { return make_peer_status(); },
+      [this](const PeerStatus& peer) { learn_commits(peer); });
   listener_.emplace(context_,
                     [this](const PeerRequest& request, std::unique_ptr<PeerChannel> channel) {
                       handle_peer_request(request, std::move(channel));
@@ -111,18 +117,39 @@ ClientServerHandlers Replica::Implementation::make_client_handlers() {
     if (resources_.get_primary() != nullptr)
       get_state()->set_client_connected(client_id, is_connected);
   };
-  return {.on_message = handle_message, .on_connection_change = handle_connection_change};
+  return {.on_message = handle_message,
+          .on_connection_change = handle_connection_change,
+          .on_commit_notice = [this](const auto& notice) { return handle_commit_notice(notice); }};
 }
 
 PeerStatus Replica::Implementation::make_peer_status() const {
-  return {.member = context_.self,
-          .configuration = tracker_.get_latest(),
-          .is_primary = resources_.get_primary() != nullptr,
-          .heard_client_count = heard_client_count_,
-          .log = resources_.describe_log(),
-          .is_stopping = switchover_.is_stopping(),
-          .is_resigning = switchover_.is_resigning(),
-          .handover = switchover_.get_offer()};
+  PeerStatus status{.member = context_.self,
+                    .configuration = tracker_.get_latest(),
+                    .is_primary = resources_.get_primary() != nullptr,
+                    .heard_client_count = heard_client_count_,
+                    .log = resources_.describe_log(),
+                    .is_stopping = switchover_.is_stopping(),
+                    .is_resigning = switchover_.is_resigning(),
+                    .handover = switchover_.get_offer()};
+  if (status.configuration) {
+    const Configuration& record = status.configuration->configuration;
+    status.missing_commits = witnessed_commits_.list_missing_commits(status.log, record);
+    status.witnessed_lsn = witnessed_commits_.find_last_lsn(record);
+  }
+  return status;
+}
+
+void Replica::Implementation::learn_commits(const PeerStatus& peer) {
+  witnessed_commits_.add_log(peer.log, peer.member.node_name, resources_.describe_log());
+  for (const WitnessedCommit& commit : peer.missing_commits) witnessed_commits_.add_commit(commit);
+}
+
+bool Replica::Implementation::handle_commit_notice(const CommitNotice& notice) {
+  witnessed_commits_.add_commit({DataId{notice.data_id}, notice.position, "a client"});
+  if (resources_.get_primary() == nullptr || make_peer_status().missing_commits.empty())
+    return true;
+  context_.role_event.notify_all();
+  return false;
 }
 
 void Replica::Implementation::handle_peer_request(const PeerRequest& request,
@@ -162,7 +189,9 @@ NodeInspection Replica::Implementation::inspect_node() const {
   return {
       .status = make_peer_status(),
       .hears_primary = std::ranges::any_of(peers_->get_live_statuses(), &PeerStatus::is_primary),
-      .last_frame_time = resources_.get_last_frame_time()};
+      .last_frame_time = resources_.get_last_frame_time(),
+      .stored_record = record_file_.get_record(),
+      .witnessed_commits = witnessed_commits_.get_commits()};
 }
 
 AdminReply Replica::Implementation::run_switchover() {
@@ -201,6 +230,24 @@ void Replica::Implementation::start_shutdown(std::function<void()> on_finished) 
     if (role_log_.get_role() != Role::kSpare) {
       context_.logger.warn("stopping as {}, because no other node has taken that role",
                            get_role_name(role_log_.get_role()));
+    }
+    start_exit(on_finished, std::min(kExitTimeout, deadline - context_.loop.get_time()));
+  });
+}
+
+void Replica::Implementation::start_exit(std::function<void()> on_finished, Duration timeout) {
+  if (!controller_) return;
+  exit_task_ = context_.scheduler.start_task([this, timeout, on_finished = std::move(on_finished)] {
+    if (role_log_.get_role() != Role::kSpare && timeout > Duration{}) {
+      tick_timer_.cancel();
+      controller_.reset();
+      if (PrimaryStream* primary = resources_.get_primary()) primary->stop_serving();
+      // The log then shows the publication of its last commits.
+      if (resources_.describe_log().condition == DataCondition::kIntact)
+        resources_.get_data()->get_log().request_sync();
+      progress_recorder_.record_exit(context_.loop.get_time() + timeout);
+      // A partner that is stopped at the same time must not take this exit for a failure.
+      context_.scheduler.sleep_for(2 * get_tick_interval(options_));
     }
     on_finished();
   });
@@ -312,6 +359,8 @@ ReplicaStatus Replica::Implementation::get_status() const {
                        .needs_operator = controller_->needs_operator(),
                        .epoch = tracker_.get_epoch(),
                        .role_change_count = role_log_.get_change_count()};
+  status.log = resources_.describe_log();
+  status.stored_record = record_file_.get_record();
   std::optional<Member> standby;
   if (const auto& latest = tracker_.get_latest()) {
     standby = latest->configuration.standby;
@@ -358,7 +407,8 @@ ReplicaStatus Replica::Implementation::get_status() const {
 }
 
 bool Replica::Implementation::start_switchover() {
-  if (resources_.get_primary() == nullptr || !controller_->is_in_sync()) return false;
+  if (resources_.get_primary() == nullptr || !controller_ || !controller_->is_in_sync())
+    return false;
   switchover_.request_switchover(tracker_.get_epoch());
   return true;
 }
@@ -386,10 +436,20 @@ PeerActivity Replica::get_peer_activity() const { return implementation_->get_pe
 
 ReplicaStatus Replica::get_status() const { return implementation_->get_status(); }
 
+NodeInspection Replica::inspect_node() const { return implementation_->inspect_node(); }
+
 bool Replica::start_switchover() { return implementation_->start_switchover(); }
 
 void Replica::start_shutdown(std::function<void()> on_finished) {
   implementation_->start_shutdown(std::move(on_finished));
+}
+
+void Replica::start_exit(std::function<void()> on_finished) {
+  implementation_->start_exit(std::move(on_finished));
+}
+
+void Replica::add_witnessed_commit(const WitnessedCommit& commit) {
+  implementation_->add_witnessed_commit(commit);
 }
 
 void Replica::start_resignation() { implementation_->start_resignation(); }

@@ -11,6 +11,7 @@
 #include "common/scheduler.h"
 #include "engine/replicated_state.h"
 #include "failover/configuration_store.h"
+#include "failover/forced_promotion.h"
 #include "failover/replica_status.h"
 #include "replication/replica_options.h"
 
@@ -47,9 +48,13 @@ class Replica {
 
   // Replaces ReplicaOptions::peers. The list decides only whom the node talks to, and never a role.
   void set_peers(std::vector<PeerAddress> peers);
+  // Reports a commit that a node other than the peers has seen.
+  void add_witnessed_commit(const WitnessedCommit& commit);
 
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] PeerActivity get_peer_activity() const;
+  // Precondition: there has been no fatal error.
+  [[nodiscard]] NodeInspection inspect_node() const;
 
   // Starts handing the primary role to the standby. Returns false, and does nothing, unless this
   // node is a primary that is in sync. get_status() shows when the role has changed.
@@ -62,6 +67,10 @@ class Replica {
   // Gives up the role in the same way, but keeps running as a spare. If no other node takes the
   // role within a few failure timeouts, this one may have it again.
   void start_resignation();
+
+  // Stops serving without a change of roles, and records the last commit in the configuration
+  // store. `on_finished` is called as for start_shutdown(), which ends with this step.
+  void start_exit(std::function<void()> on_finished);
 
   // Returns the state machine, or null while the data is closed. For diagnostics and tests.
   [[nodiscard]] ReplicatedState* get_state();

@@ -114,6 +114,10 @@ void ReplicaResources::handle_tick(Lsn needed_lsn) {
 LogDescription ReplicaResources::describe_log() const {
   LogDescription description = has_log() ? data_->get_log().get_description() : LogDescription{};
   description.condition = condition_;
+  if (has_log() && data_->get_state() != nullptr) {
+    description.published_lsn =
+        std::max(description.published_lsn, data_->get_state()->get_published_lsn());
+  }
   return description;
 }
 

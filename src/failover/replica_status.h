@@ -9,6 +9,8 @@
 
 #include "common/ids.h"
 #include "engine/replicated_state.h"
+#include "failover/configuration.h"
+#include "replication/log_description.h"
 #include "storage/page_store.h"
 
 namespace holdfast {
@@ -54,7 +56,9 @@ struct ReplicaStatus {
   std::optional<std::string> primary_name;
   std::optional<std::string> standby_name;
 
-  Position end_position;  // Last frame sealed or received.
+  LogDescription log;
+  std::optional<Configuration> stored_record;  // See failover/record_file.h.
+  Position end_position;                       // Last frame sealed or received.
   Lsn applied_lsn{};
   Lsn durable_lsn{};  // Every durable record up to this LSN is synced.
   Lsn published_lsn{};

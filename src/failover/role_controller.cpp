@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include "failover/recovery.h"
 
 namespace holdfast {
 
@@ -227,8 +228,9 @@ bool RoleController::confirm_transition() {
 
 // Returns false if another node changed the record first.
 bool RoleController::serve_alone(Position start_position, Lsn published_lsn, EpochKind kind) {
-  const Configuration next =
+  Configuration next =
       make_solo_configuration(configuration_, context_.self, start_position, published_lsn);
+  set_published_epoch(next, configuration_, resources_.describe_log());
   if (!tracker_.write_configuration(next)) {
     context_.record_mark(CoverageMark::kCompareAndSwapLost);
     context_.logger.info("the record changed before this node wrote epoch {}",

@@ -44,6 +44,7 @@ class RoleController {
   void execute_transition(const transition::Admit&);
   void execute_transition(const transition::HandOver& hand_over);
   void execute_transition(const transition::StepDown&);
+  void execute_transition(const transition::StopServing& stop);
   void execute_transition(const transition::Follow& follow);
   void execute_transition(const transition::CopyData& copy);
   [[noreturn]] static void execute_transition(const transition::Stop& stop);

@@ -17,8 +17,8 @@ void RoleController::execute_transition(const transition::Bootstrap&) {
   const Configuration origin{
       .epoch = start.position.epoch,
       .data_id = log.restore_point ? log.data_id : context_.random.generate_value<DataId>()};
-  tracker_.write_configuration(
-      make_solo_configuration(origin, context_.self, start.position, start.published_lsn));
+  tracker_.write_configuration(make_solo_configuration(
+      origin, context_.self, start.position, std::max(start.published_lsn, log.published_lsn)));
 }
 
 void RoleController::execute_transition(const transition::CreateData&) {
@@ -43,6 +43,19 @@ void RoleController::execute_transition(const transition::Recover& recover) {
   role_log_.record_role(Role::kPrimary, tracker_.get_epoch(),
                         fmt::format("recovered at {} in {:.1f} ms, because no member was running",
                                     format_position(start_position), get_elapsed_milliseconds()));
+}
+
+void RoleController::execute_transition(const transition::StopServing& stop) {
+  role_log_.record_role(Role::kSpare, configuration_.epoch,
+                        "stopped serving, because " + stop.cause);
+  is_standby_ = false;
+  if (PrimaryStream* primary = resources_.get_primary()) {
+    primary->disable_commits();
+    primary->stop_serving();
+  }
+  // The log must show an operator the commits that this history has acknowledged.
+  resources_.get_data()->get_log().sync_entries();
+  discard_state();
 }
 
 void RoleController::execute_transition(const transition::Follow& follow) {

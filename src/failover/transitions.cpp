@@ -84,13 +84,14 @@ Transition select_as_standby(const Observation& observation, const Configuration
 
 Transition select_transition(const Observation& observation, const Timeouts& timeouts) {
   const PeerStatus& self = observation.self;
-  if (!self.configuration) return select_without_record(observation, timeouts);
+  if (!self.configuration) return select_without_record(observation);
   const Configuration& configuration = self.configuration->configuration;
   if (self.log.condition == DataCondition::kIntact && self.log.data_id != configuration.data_id) {
     return Stop{fmt::format(
         "the data directory belongs to another cluster: its data id is {}, but the pair's is {}",
         to_integer(self.log.data_id), to_integer(configuration.data_id))};
   }
+  if (auto step = check_member_log(self, configuration)) return std::move(*step);
   if (self.is_primary) return select_as_primary(observation, configuration, timeouts);
   if (configuration.standby == self.member) {
     return select_as_standby(observation, configuration, timeouts);

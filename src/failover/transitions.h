@@ -3,7 +3,7 @@
 // The epoch state machine without I/O: which step a node takes next, given what it observes.
 // RoleController executes the steps. With P the primary, S the standby and F a follower:
 //
-//   Bootstrap   no record   -> (P, none)   every node that answers is empty or newly restored
+//   Bootstrap   no record   -> (P, none)   every node answers, and is empty or newly restored
 //   Admit       (P, none)   -> (P, F)      by P, once F has the volatile state and has caught up
 //   Evict       (P, S)      -> (P, none)   by P, once S has failed or is stopping
 //   TakeOver    (P, S)      -> (S, none)   by S, once P has failed or has offered a handover
@@ -81,6 +81,10 @@ struct HandOver {
 };
 // Ends this incarnation, because another node is primary.
 struct StepDown {};
+// Ends this incarnation, because its log lacks a commit that a witness has seen.
+struct StopServing {
+  std::string cause;
+};
 // Truncates the log after `common_lsn`, and follows `source`.
 struct Follow {
   Member source;
@@ -99,11 +103,11 @@ struct Stop {
 
 }  // namespace transition
 
-using Transition =
-    std::variant<transition::Remain, transition::Bootstrap, transition::CreateData,
-                 transition::OpenLog, transition::Recover, transition::TakeOver, transition::Evict,
-                 transition::Admit, transition::HandOver, transition::StepDown, transition::Follow,
-                 transition::CopyData, transition::Stop>;
+using Transition = std::variant<transition::Remain, transition::Bootstrap, transition::CreateData,
+                                transition::OpenLog, transition::Recover, transition::TakeOver,
+                                transition::Evict, transition::Admit, transition::HandOver,
+                                transition::StepDown, transition::StopServing, transition::Follow,
+                                transition::CopyData, transition::Stop>;
 
 // Precondition: the node has examined its data.
 Transition select_transition(const Observation& observation, const Timeouts& timeouts);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include "node/log_survey.h"
 
 namespace holdfast {
 namespace {
@@ -43,6 +44,11 @@ FleetAgent::FleetAgent(FleetAgentOptions options, FleetAgentHandlers handlers)
 void FleetAgent::set_report(ReplicaReport report) {
   const std::scoped_lock lock(report_mutex_);
   report_ = std::move(report);
+}
+
+void FleetAgent::set_stored_log(StoredLog stored_log) {
+  const std::scoped_lock lock(report_mutex_);
+  stored_log_ = std::move(stored_log);
 }
 
 Duration FleetAgent::run_step() {
@@ -120,10 +126,71 @@ void FleetAgent::follow_directory() {
     } else if (!is_listed || !has_node_data(options_.data_directory)) {
       register_self();
     }
+  } else if (entry->second.state == NodeState::kUnassigned &&
+             has_node_data(options_.data_directory)) {
+    // A directory from a snapshot has returned the node to the pool.
+    register_self();
   }
   const FleetDirectory& directory = fleet_.get_directory();
-  const Assignment assignment = make_assignment(directory, directory.get_node(get_name()));
+  const bool is_data_redundant =
+      directory.get_node(get_name()).state == NodeState::kRetired && check_stored_log();
+  Assignment assignment = make_assignment(directory, directory.get_node(get_name()));
+  assignment.is_data_redundant = is_data_redundant;
+  if (!assignment.pair_name.empty() &&
+      (!assignment_ || assignment_->pair_name != assignment.pair_name)) {
+    survey_other_nodes(assignment.pair_name);
+  }
   if (std::exchange(assignment_, assignment) != assignment) handlers_.on_assignment(assignment);
+}
+
+// Returns whether the primary of this retired node's former pair has all of its commits. The node
+// returns to a pair that lacks them, which then waits for an operator.
+bool FleetAgent::check_stored_log() {
+  const StoredLog stored = [&] {
+    const std::scoped_lock lock(report_mutex_);
+    return stored_log_;
+  }();
+  const FleetDirectory& directory = fleet_.get_directory();
+  if (!directory.pairs.contains(stored.pair_name)) return false;
+  const std::optional<VersionedConfiguration> versioned = fleet_.fetch_record(stored.pair_name);
+  if (!versioned || versioned->configuration.data_id != stored.log.data_id) return false;
+  const Configuration& record = versioned->configuration;
+  bool is_needed = is_record_outdated(record, stored.log);
+  if (const auto entry = directory.nodes.find(record.primary.node_name);
+      entry != directory.nodes.end()) {
+    if (const NodeLog primary = fetch_node_log(fleet_, entry->second); primary.is_primary) {
+      is_needed = has_commits_beyond(stored.log, primary.log, record);
+      // The log may hold commits that a forced promotion gave up.
+      if (!is_needed) return !stored.log.has_diverged_commits(primary.log);
+    }
+  }
+  if (is_needed) {
+    spdlog::warn(
+        "returning to pair {}, whose record or primary is older than this node's log at {}",
+        stored.pair_name, format_position(stored.log.end_position));
+    fleet_.update_directory([&](FleetDirectory& changed_directory) {
+      reinstate_node(changed_directory, options_.registration, stored.pair_name);
+    });
+  }
+  return false;
+}
+
+// A member that is about to start may recover the pair, and must know of every later commit.
+void FleetAgent::survey_other_nodes(const std::string& pair_name) {
+  const std::optional<VersionedConfiguration> record = fleet_.fetch_record(pair_name);
+  if (!is_member(record, get_name())) return;
+  std::vector<WitnessedCommit> commits;
+  for (const NodeLog& other : survey_logs(fleet_)) {
+    if (other.log.data_id != record->configuration.data_id) continue;
+    WitnessedCommit commit = get_last_commit(other.log, other.node.name);
+    commits.push_back(commit);
+    // A later epoch counts even without a commit, because its primary may still be serving.
+    if (other.log.end_position.epoch > record->configuration.epoch) {
+      commit.position = other.log.history.epoch_starts.back();
+      commits.push_back(commit);
+    }
+  }
+  handlers_.on_witnessed_commits(std::move(commits));
 }
 
 void FleetAgent::repair_pair(const PairView& view) {

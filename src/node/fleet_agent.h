@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "failover/replica_status.h"
+#include "failover/stored_log.h"
+#include "failover/witnessed_commits.h"
 #include "fleet/replacement.h"
 #include "node/fleet_client.h"
 #include "node/periodic_thread.h"
@@ -27,6 +29,7 @@ struct FleetAgentOptions {
 struct Assignment {
   std::string pair_name;  // Empty: wait, in the pool or retired.
   bool is_retired = false;
+  bool is_data_redundant = false;  // Retired, and a primary has shown that it has every commit.
   std::vector<PeerAddress> peers;
 
   friend bool operator==(const Assignment&, const Assignment&) = default;
@@ -44,6 +47,8 @@ struct ReplicaReport {
 // All are called on the agent's thread.
 struct FleetAgentHandlers {
   std::function<void(Assignment)> on_assignment;
+  // What the nodes outside the pair have seen. Precedes the first assignment of a member.
+  std::function<void(std::vector<WitnessedCommit>)> on_witnessed_commits;
   // The node should give up the role that it has in this epoch; see list_preferred_members().
   std::function<void(Epoch)> on_resignation_due;
   // The directory refuses the node.
@@ -63,12 +68,16 @@ class FleetAgent {
 
   // Call at least once per second, on any thread.
   void set_report(ReplicaReport report);
+  // Call, on any thread, when a node without a pair has read its data directory.
+  void set_stored_log(StoredLog stored_log);
 
  private:
   Duration run_step();
   void register_self();
   void check_name_is_unused();
   void follow_directory();
+  bool check_stored_log();
+  void survey_other_nodes(const std::string& pair_name);
   [[nodiscard]] bool is_refresh_due(const std::optional<ReplicaReport>& report) const;
   void repair_pair(const PairView& view);
   void check_resignation(const ReplicaReport& report);
@@ -84,6 +93,7 @@ class FleetAgent {
   std::string last_warning_;
   std::mutex report_mutex_;
   std::optional<ReplicaReport> report_;
+  StoredLog stored_log_;  // Also guarded by report_mutex_.
   PeriodicThread thread_{"fleet-agent", [this] { return run_step(); }};
 };
 

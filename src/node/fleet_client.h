@@ -36,6 +36,7 @@ class FleetClient {
 
   // Makes the current and all later calls give up within a second. May be called on any thread.
   void cancel_retries() { is_cancelled_ = true; }
+  [[nodiscard]] bool is_cancelled() const { return is_cancelled_; }
 
   // Transfers the directory only if it has changed. Never returns an older one than before. The
   // reference is valid until the next call.

@@ -21,6 +21,7 @@
 #include "io/tcp_network.h"
 #include "io/termination_signals.h"
 #include "node/etcd_configuration_store.h"
+#include "node/exclusive_resources.h"
 #include "node/fleet_agent.h"
 #include "node/metrics_format.h"
 #include "node/status_format.h"
@@ -69,6 +70,14 @@ NodeRegistration make_registration(const NodeOptions& options) {
           .is_spare_host = options.is_spare_host};
 }
 
+const char* describe_wait(const Assignment& assignment) {
+  if (!assignment.is_retired) return "waiting in the pool";
+  return assignment.is_data_redundant
+             ? "retired; empty the data directory to return this node to the pool"
+             : "retired; keep the data directory, because no running primary has shown that it has "
+               "these commits";
+}
+
 // Runs a replica for as long as the fleet directory gives the node a pair.
 class Node {
  public:
@@ -79,15 +88,19 @@ class Node {
  private:
   [[nodiscard]] FleetAgentHandlers make_agent_handlers();
   void apply_assignment(const Assignment& assignment);
+  void start_reading_stored_log();
   void start_replica();
   void report_to_agent();
   void handle_signal(StopMode mode);
   [[nodiscard]] ReplicaStatus get_status() const {
-    return replica_ ? replica_->get_status() : ReplicaStatus{.activity = activity_};
+    if (replica_) return replica_->get_status();
+    return {.activity = activity_, .log = stored_log_.log, .stored_record = stored_log_.record};
   }
 
   NodeOptions options_;
-  std::string activity_ = kRegisteringActivity;  // While there is no replica.
+  std::string activity_ = kRegisteringActivity;     // While there is no replica.
+  StoredLog stored_log_;                            // Likewise.
+  std::vector<WitnessedCommit> witnessed_commits_;  // For the next replica.
   bool is_stopping_ = false;
   SystemEventLoop loop_{options_.polling_mode};
   TerminationSignals signals_{loop_, [this](StopMode mode) { handle_signal(mode); }};
@@ -108,10 +121,13 @@ class Node {
                      format_node_metrics}};
   Timer report_timer_{loop_, [this] { report_to_agent(); }};
   std::optional<FleetAgent> agent_;
+  Task stored_log_task_;
 };
 
 Node::Node(NodeOptions options) : options_(std::move(options)) {
   options_.replica.logger = spdlog::default_logger();
+  options_.replica.resources =
+      identify_resources(make_registration(options_), options_.data_directory);
   options_.replica.prefault_memory = [this](std::span<std::byte> memory) {
     prefaulter_.prefault_memory(memory);
   };
@@ -140,12 +156,16 @@ FleetAgentHandlers Node::make_agent_handlers() {
   const auto post_assignment = [this](const Assignment& assignment) {
     loop_.post_callback([this, assignment] { apply_assignment(assignment); });
   };
+  const auto post_commits = [this](const std::vector<WitnessedCommit>& commits) {
+    loop_.post_callback([this, commits] { witnessed_commits_ = commits; });
+  };
   const auto post_resignation = [this](Epoch epoch) {
     loop_.post_callback([this, epoch] {
       if (replica_ && replica_->get_status().epoch == epoch) replica_->start_resignation();
     });
   };
   return {.on_assignment = post_assignment,
+          .on_witnessed_commits = post_commits,
           .on_resignation_due = post_resignation,
           .on_fatal_error = [this](const std::string& message) {
             loop_.post_callback([message] { throw std::runtime_error(message); });
@@ -161,10 +181,11 @@ void Node::apply_assignment(const Assignment& assignment) {
   options_.replica.pair_name = assignment.pair_name;
   options_.replica.peers = assignment.peers;
   if (assignment.pair_name.empty()) {
-    activity_ = assignment.is_retired
-                    ? "retired; empty the data directory to return this node to the pool"
-                    : "waiting in the pool";
+    activity_ = describe_wait(assignment);
     spdlog::info("{}", activity_);
+    if (!assignment.is_retired || stored_log_.log.condition != DataCondition::kIntact) {
+      start_reading_stored_log();
+    }
     return;
   }
   spdlog::info("in pair {} with nodes {}", assignment.pair_name,
@@ -176,7 +197,17 @@ void Node::apply_assignment(const Assignment& assignment) {
   }
 }
 
+void Node::start_reading_stored_log() {
+  stored_log_task_ = scheduler_.start_task([this] {
+    stored_log_ = read_stored_log(scheduler_, network_, disk_, random_, options_.replica);
+    agent_->set_stored_log(stored_log_);
+  });
+}
+
 void Node::start_replica() {
+  stored_log_task_ = {};
+  stored_log_ = {};
+  agent_->set_stored_log({});
   configuration_store_.emplace(loop_, scheduler_, options_.etcd,
                                make_record_key(options_.replica.pair_name));
   replica_.emplace(ReplicaEnvironment{.scheduler = scheduler_,
@@ -188,6 +219,7 @@ void Node::start_replica() {
                                           scheduler_, random_, make_engine_options(options_)),
                                       .on_fatal_error = exit_with_error},
                    options_.replica);
+  for (const WitnessedCommit& commit : witnessed_commits_) replica_->add_witnessed_commit(commit);
   watchdog_.emplace(loop_, get_tick_interval(options_.replica), kMaxStepCpuTime);
   report_timer_.start_after(kReportInterval);
 }
@@ -207,10 +239,13 @@ void Node::report_to_agent() {
 
 void Node::handle_signal(StopMode mode) {
   is_stopping_ = true;
-  if (mode == StopMode::kGraceful && replica_) {
-    replica_->start_shutdown([this] { loop_.request_stop(); });
+  const auto stop_loop = [this] { loop_.request_stop(); };
+  if (!replica_) {
+    stop_loop();
+  } else if (mode == StopMode::kGraceful) {
+    replica_->start_shutdown(stop_loop);
   } else {
-    loop_.request_stop();
+    replica_->start_exit(stop_loop);
   }
 }
 

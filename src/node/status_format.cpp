@@ -1,6 +1,7 @@
 #include "node/status_format.h"
 
 #include <nlohmann/json.hpp>
+#include "node/log_survey.h"
 
 namespace holdfast {
 namespace {
@@ -58,6 +59,7 @@ json format_status(const ReplicaOptions& options, const ReplicaStatus& status) {
         {"published_lsn", status.published_lsn},
         {"checkpoint_lsn", status.checkpoint_lsn},
         {"byte_count", status.stream_byte_count}}},
+      {"log", format_log(status.log, status.stored_record)},
       {"verification_count", status.verification_count},
       {"engine",
        {{"session_count", status.engine.session_count},

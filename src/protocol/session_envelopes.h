@@ -28,6 +28,16 @@ struct ClientHello {
 
 struct ClientHeartbeat {};
 
+// The last published commit. A primary sends it ahead of the first message that may depend on it,
+// to the clients that have sent one. A client passes the highest on to the other nodes, so that a
+// node which has lost that commit does not serve.
+struct CommitNotice {
+  std::uint64_t data_id = 0;  // Tells pairs of the same name apart.
+  Position position;
+
+  friend bool operator==(const CommitNotice&, const CommitNotice&) = default;
+};
+
 enum class ServingState : std::uint8_t {
   kNotPrimary,  // Client messages are dropped.
   kServing,
@@ -78,8 +88,8 @@ struct StampedMessage {
   EngineMessageView message;
 };
 
-using ClientEnvelope = std::variant<ClientMessage, ClientHello, ClientHeartbeat>;
-using NodeEnvelope = std::variant<StampedMessage, NodeStatus, HeartbeatInterval>;
+using ClientEnvelope = std::variant<ClientMessage, ClientHello, ClientHeartbeat, CommitNotice>;
+using NodeEnvelope = std::variant<StampedMessage, NodeStatus, HeartbeatInterval, CommitNotice>;
 
 // Append the encoding of the ClientEnvelope or NodeEnvelope that would hold `message`.
 void append_client_envelope(std::string& output, const ClientMessageView& message);

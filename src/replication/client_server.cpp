@@ -45,8 +45,15 @@ void ClientServer::set_status(NodeStatus status) {
 void ClientServer::send_message(ClientId client_id, const EngineMessage& message) {
   const auto entry = peers_by_client_id_.find(client_id);
   if (entry == peers_by_client_id_.end() || status_.state == ServingState::kNotPrimary) return;
+  Peer& peer = *entry->second;
+  if (peer.sent_commit && *peer.sent_commit != last_commit_) {
+    peer.sent_commit = last_commit_;
+    append_encoded(encode_buffer_, NodeEnvelope{last_commit_});
+    peer.connection->send_message(encode_buffer_);
+    encode_buffer_.clear();
+  }
   append_node_envelope(encode_buffer_, status_.epoch, message);
-  entry->second->connection->send_message(encode_buffer_);
+  peer.connection->send_message(encode_buffer_);
   clear_encode_buffer(encode_buffer_);
 }
 
@@ -97,6 +104,12 @@ void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
     }
   } else if (const auto* hello = std::get_if<ClientHello>(&envelope)) {
     identify_peer(peer, *hello);
+  } else if (const auto* notice = std::get_if<CommitNotice>(&envelope)) {
+    peer.sent_commit.emplace();
+    if (handlers_.on_commit_notice && !handlers_.on_commit_notice(*notice)) {
+      log_rejection("the log lacks a commit that a client or a node has seen");
+      remove_peer(peer);
+    }
   }
 }
 

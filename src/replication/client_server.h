@@ -38,6 +38,8 @@ struct ClientServerHandlers {
   std::function<void(ClientId client_id, ClientMessage message)> on_message;
   // Called in every state. A connection that replaces an older one of its client causes no call.
   std::function<void(ClientId client_id, bool is_connected)> on_connection_change;
+  // Called in every state. Returns false if the node must not serve the client. Optional.
+  std::function<bool(const CommitNotice& notice)> on_commit_notice;
 };
 
 // The node's end of client connections: authentication, identification, heartbeats and encoding.
@@ -54,6 +56,9 @@ class ClientServer {
   // Tells every client if `status` differs from the current one; otherwise costs nothing.
   void set_status(NodeStatus status);
   [[nodiscard]] NodeStatus get_status() const { return status_; }
+
+  // Call before sending any message that may depend on the commit.
+  void set_last_commit(const CommitNotice& commit) { last_commit_ = commit; }
 
   // Stamps `message` with the current epoch. Drops it if the client is not connected or the state
   // is kNotPrimary.
@@ -74,6 +79,7 @@ class ClientServer {
     std::uint64_t accept_number = 0;
     std::unique_ptr<Connection> connection;
     std::optional<ClientHello> hello;
+    std::optional<CommitNotice> sent_commit;  // Absent until the client has sent a CommitNotice.
     SilenceDetector silence_detector;
   };
   using PeerList = boost::intrusive::list<Peer, boost::intrusive::constant_time_size<false>>;
@@ -96,6 +102,7 @@ class ClientServer {
   HandshakeOptions handshake_options_;
   ClientServerHandlers handlers_;
   NodeStatus status_;
+  CommitNotice last_commit_;
   std::uint64_t accept_count_ = 0;
   std::uint64_t interval_count_ = 0;
   absl::btree_map<std::uint64_t, std::unique_ptr<Peer>> peers_by_accept_number_;

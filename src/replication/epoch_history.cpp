@@ -27,6 +27,11 @@ Position EpochHistory::get_position(Lsn lsn) const {
   return {next == epoch_starts.begin() ? Epoch{} : std::prev(next)->epoch, lsn};
 }
 
+bool EpochHistory::has_forgotten(Position position) const {
+  return !epoch_starts.empty() && position.epoch < epoch_starts.front().epoch &&
+         position.lsn < epoch_starts.front().lsn;
+}
+
 Lsn EpochHistory::find_common_lsn(Lsn end_lsn, const EpochHistory& other) const {
   for (std::size_t count = epoch_starts.size(); count > 0; --count) {
     const Position start = epoch_starts[count - 1];

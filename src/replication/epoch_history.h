@@ -16,6 +16,8 @@ struct EpochHistory {
 
   // Returns the position of frame `lsn`, with epoch 0 if it precedes the history.
   [[nodiscard]] Position get_position(Lsn lsn) const;
+  // Returns whether `position` precedes the oldest epoch of the history.
+  [[nodiscard]] bool has_forgotten(Position position) const;
   // Returns the last LSN, at most `end_lsn`, up to which this log agrees with `other`, or 0 if they
   // share no epoch. The last epoch of `other` counts as unbounded, because it may still be growing.
   [[nodiscard]] Lsn find_common_lsn(Lsn end_lsn, const EpochHistory& other) const;

@@ -6,11 +6,26 @@
 
 #include "storage/storage_error.h"
 #include "stream/record_writer.h"
+#include "txn/version_store.h"
 
 namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxUnwrittenSize = std::size_t{16} << 20;
+
+// Returns the LSN up to which the records of `entry` publish commits, or 0.
+Lsn find_published_lsn(const WalEntry& entry) {
+  Lsn published_lsn{};
+  for (Decoder decoder(entry.payload); !decoder.is_at_end();) {
+    const auto record = decode_value<DataRecord>(decoder.read_value<Record>().body);
+    if (const auto* publication = std::get_if<PublishRecord>(&record)) {
+      published_lsn = std::max(published_lsn, publication->lsn);
+    } else if (const auto* epoch_start = std::get_if<EpochStartRecord>(&record)) {
+      published_lsn = std::max(published_lsn, epoch_start->published_lsn);
+    }
+  }
+  return published_lsn;
+}
 
 }  // namespace
 
@@ -20,6 +35,7 @@ LocalLog::LocalLog(NodeContext& context, const CheckpointMetadata& checkpoint)
                    .data_id = checkpoint.data_id,
                    .history = checkpoint.history,
                    .checkpoint_lsn = checkpoint.position.lsn,
+                   .published_lsn = VersionStore::read_published_lsn(checkpoint.state),
                    .restore_point = checkpoint.restore_point},
       frames_(context.options.frame_buffer_size) {
   open_wal();
@@ -62,6 +78,7 @@ bool LocalLog::scan_entries(Position checkpoint_position) {
   if (!first || first->position != checkpoint_position) return false;
   while (const std::optional<WalEntry> entry = reader.read_entry()) {
     description_.history.record_frame(entry->position);
+    description_.published_lsn = std::max(description_.published_lsn, find_published_lsn(*entry));
     context_.scheduler.yield_if_due();
   }
   return true;
@@ -93,7 +110,10 @@ std::optional<std::size_t> LocalLog::append_frame(FramePointer frame) {
   }
   description_.history.record_frame(header.position);
   description_.end_position = header.position;
-  flush_marker_ = header.flushed_lsn;
+  // The epoch start has settled all earlier commit records. A takeover that recorded an earlier
+  // marker as published would revive voided ones in a log that lacks the epoch start.
+  const bool is_settled = header.flushed_lsn < description_.history.epoch_starts.back().lsn;
+  flush_marker_ = is_settled ? Lsn{} : header.flushed_lsn;
   update_durable_lsn();
   return entry_size;
 }

@@ -43,10 +43,10 @@ class LocalLog {
   [[nodiscard]] Position get_end_position() const { return description_.end_position; }
   [[nodiscard]] Lsn get_end_lsn() const { return description_.end_position.lsn; }
   [[nodiscard]] Lsn get_durable_lsn() const { return description_.durable_lsn; }
-  // Returns the flush marker of the last frame.
   // Returns the last synced WAL entry, which unlike a volatile frame is in the log after a restart.
   // Publication uses it, so that the logs of both members provably reach the published LSN.
   [[nodiscard]] Lsn get_durable_entry_lsn() const { return wal_->get_durable_position().lsn; }
+  // Returns the flush marker of the last frame, or 0 if it precedes that frame's epoch.
   [[nodiscard]] Lsn get_flush_marker() const { return flush_marker_; }
   [[nodiscard]] const FrameBuffer& get_frames() const { return frames_; }
   [[nodiscard]] WriteAheadLog& get_wal() const { return *wal_; }

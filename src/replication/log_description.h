@@ -29,6 +29,27 @@ struct LogDescription {
     return position.lsn <= end_position.lsn && history.get_position(position.lsn) == position;
   }
 
+  // Returns the position of published_lsn, with epoch 0 if the history does not reach back to it.
+  [[nodiscard]] Position get_published_position() const {
+    return history.get_position(published_lsn);
+  }
+
+  // Returns whether the log provably lacks the frame at `position`.
+  [[nodiscard]] bool lacks_position(Position position) const {
+    return !contains_position(position) && !history.has_forgotten(position);
+  }
+
+  // Returns the last LSN up to which the log agrees with `other`, or with what `other` may append.
+  [[nodiscard]] Lsn find_common_lsn(const LogDescription& other) const {
+    return history.find_common_lsn(end_position.lsn, other.history);
+  }
+
+  // Returns whether the log has published commits after the point at which `other` diverges.
+  [[nodiscard]] bool has_diverged_commits(const LogDescription& other) const {
+    return find_common_lsn(other) < published_lsn &&
+           !other.history.has_forgotten(get_published_position());
+  }
+
   [[nodiscard]] bool is_newly_restored() const {
     return restore_point && restore_point->position == end_position;
   }
@@ -40,6 +61,7 @@ struct LogDescription {
   Lsn checkpoint_lsn{};
   Lsn durable_lsn{};  // Every durable record up to this LSN is synced.
   Position end_position;
+  Lsn published_lsn{};  // The log shows that the commits up to this LSN were published.
   std::optional<RestorePoint> restore_point;
 };
 

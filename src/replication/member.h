@@ -10,12 +10,24 @@ enum class Incarnation : std::uint64_t {};
 // Random, and chosen when a pair is created. It tells the data of different clusters apart.
 enum class DataId : std::uint64_t {};
 
+// Hashes of two things that only one process at a time can hold. A node that holds one of a
+// member's therefore knows that the member's process has ended. Zero means unknown.
+struct ExclusiveResources {
+  std::uint64_t directory_id = 0;  // The locked data directory. A copy of it has another id.
+  std::uint64_t socket_id = 0;     // The bound peer address. A reboot changes the id.
+
+  friend bool operator==(const ExclusiveResources&, const ExclusiveResources&) = default;
+};
+
 // One incarnation of a node.
 struct Member {
   std::string node_name;
   Incarnation incarnation{};
+  ExclusiveResources resources;
 
-  friend bool operator==(const Member&, const Member&) = default;
+  friend bool operator==(const Member& left, const Member& right) {
+    return left.incarnation == right.incarnation && left.node_name == right.node_name;
+  }
 };
 
 }  // namespace holdfast

@@ -46,4 +46,19 @@ struct NodeContext {
   std::map<std::string, std::string> peer_addresses;
 };
 
+// Starts a new incarnation. The arguments must outlive the result.
+inline NodeContext make_node_context(Scheduler& scheduler, Network& network, Disk& disk,
+                                     Random& random, const ReplicaOptions& options) {
+  return {.options = options,
+          .logger = *options.logger,
+          .scheduler = scheduler,
+          .loop = scheduler.get_loop(),
+          .network = network,
+          .random = random,
+          .disk{disk, scheduler.get_loop()},
+          .clock{scheduler.get_loop(), get_tick_interval(options)},
+          .self{options.node_name, random.generate_value<Incarnation>(), options.resources},
+          .role_event = Signal(scheduler)};
+}
+
 }  // namespace holdfast

@@ -56,6 +56,7 @@ void PrimaryStream::start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn) 
   seal_frame();
   epoch_start_ = {epoch, writer_.get_lsn()};
   clients_.set_status({ServingState::kServing, epoch});
+  announce_commit(published_lsn);
   remove_mirror();
   state_.start_epoch(*this, kind, published_lsn);
   seal_sync_frame();
@@ -276,7 +277,14 @@ void PrimaryStream::publish_commits() {
   publication_.apply_acknowledgement(mirror_->progress);
   const Lsn publishable_lsn = publication_.get_publishable_lsn();
   const std::optional<Lsn> oldest_lsn = state_.get_oldest_pending_commit();
-  if (oldest_lsn && *oldest_lsn <= publishable_lsn) state_.publish_commits(publishable_lsn);
+  if (!oldest_lsn || *oldest_lsn > publishable_lsn) return;
+  announce_commit(publishable_lsn);
+  state_.publish_commits(publishable_lsn);
+}
+
+void PrimaryStream::announce_commit(Lsn published_lsn) {
+  const LogDescription& log = log_.get_description();
+  clients_.set_last_commit({to_integer(log.data_id), log.history.get_position(published_lsn)});
 }
 
 void PrimaryStream::update_stable_lsn() {

@@ -71,6 +71,7 @@ class PrimaryStream final : public PrimaryHost {
   // Returns the least lag, in bytes, among the followers that need images, if there are any.
   [[nodiscard]] std::optional<std::uint64_t> find_image_lag_size() const;
   void publish_commits();
+  void announce_commit(Lsn published_lsn);
   void update_stable_lsn();
   void release_messages();
   void resume_throttled_tasks();

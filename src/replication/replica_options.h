@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "replication/member.h"
 
 namespace holdfast {
 
@@ -31,6 +32,7 @@ struct ReplicaOptions {
   std::string peer_address;        // Listen address for the other nodes of the pair.
   std::vector<PeerAddress> peers;  // The other nodes; see Replica::set_peers().
   std::string cluster_secret;
+  ExclusiveResources resources;
 
   // A member that is silent for this long is replaced.
   Duration failure_timeout = std::chrono::milliseconds(250);
@@ -39,7 +41,7 @@ struct ReplicaOptions {
   // Limit for one request to the configuration store.
   Duration store_timeout = std::chrono::milliseconds(250);
   // How often the primary records the last published commit in the configuration store.
-  Duration progress_interval = std::chrono::minutes(1);
+  Duration progress_interval = std::chrono::seconds(1);
   // A member that is asked to stop waits at most this long for another node to take its role.
   Duration shutdown_timeout = std::chrono::seconds(10);
 

@@ -66,6 +66,8 @@ class VersionStore {
 
   // See ReplicatedState for both. Implemented in version_store_checkpoint.cpp.
   [[nodiscard]] std::function<std::string()> capture_checkpoint() const;
+  // Returns the published LSN of a result of capture_checkpoint(), or 0 if it is empty.
+  [[nodiscard]] static Lsn read_published_lsn(std::string_view checkpoint);
   void add_to_digest(Digest& digest);
 
  private:

@@ -46,6 +46,10 @@ std::function<std::string()> VersionStore::capture_checkpoint() const {
   };
 }
 
+Lsn VersionStore::read_published_lsn(std::string_view checkpoint) {
+  return checkpoint.empty() ? Lsn{} : Decoder(checkpoint).read_value<ScalarState>().published_lsn;
+}
+
 void VersionStore::restore_checkpoint(std::string_view checkpoint) {
   Decoder decoder(checkpoint);
   decoder.read_into(state_);

@@ -109,7 +109,20 @@ MUTATIONS = {
         (RECOVERY, "(log.contains_position(configuration.start_position)", "(true"),
     ],
     "the only member acts on no record older than its log": [
-        (RECOVERY, "log.end_position.epoch > configuration.epoch", "false")
+        ("failover/witnessed_commits.cpp", "log.end_position.epoch > record.epoch", "false")
+    ],
+    "a member serves only with every witnessed commit": [
+        (RECOVERY, "!has_role || self.missing_commits.empty()", "has_role || true")
+    ],
+    "a recovery needs proof that a member has ended": [
+        (RECOVERY, "member.resources == ExclusiveResources{}", "true")
+    ],
+    "a slow etcd still gets the position": [
+        (
+            "failover/progress_recorder.cpp",
+            "(*record, timeout)",
+            "(*record, context_.options.store_timeout)",
+        )
     ],
     "recovery catches up from a spare": [
         (RECOVERY, "peer.log.end_position > end_position", "peer.log.end_position < Position{}")

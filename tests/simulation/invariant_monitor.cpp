@@ -10,7 +10,9 @@ void InvariantMonitor::check_invariants() {
   const std::optional<Configuration> previous =
       std::exchange(configuration_, world_.etcd.get_configuration());
   if (!configuration_) return;
-  if (previous && configuration_->epoch == get_successor(previous->epoch)) {
+  check_published_commits(*configuration_);
+  if (previous && configuration_->epoch == get_successor(previous->epoch) &&
+      configuration_->epoch != configuration_->forced_epoch) {
     check_transition(*previous, *configuration_);
   }
   for (const auto& node : pair_.nodes) {
@@ -20,6 +22,22 @@ void InvariantMonitor::check_invariants() {
     if (!configuration_->standby && status->epoch == configuration_->epoch) {
       check_solo_primary(*status, *configuration_);
     }
+  }
+}
+
+// Compares within one process, because the disk may be replaced between two.
+void InvariantMonitor::check_published_commits(const Configuration& configuration) {
+  for (const auto& node : pair_.nodes) {
+    const std::optional<ReplicaStatus> status = node->get_status();
+    if (!status || status->log.condition == DataCondition::kClosed) continue;
+    auto& [start_count, commit] = last_commits_by_node_[node->get_name()];
+    if (std::exchange(start_count, node->get_start_count()) == node->get_start_count() &&
+        status->log.condition == DataCondition::kIntact && is_binding(commit, configuration) &&
+        status->log.end_position > commit.position && status->log.lacks_position(commit.position)) {
+      world_.report_violation(fmt::format("{} has discarded the published commit at {}",
+                                          node->get_name(), format_position(commit.position)));
+    }
+    commit = get_last_commit(status->log, node->get_name());
   }
 }
 
@@ -49,10 +67,9 @@ void InvariantMonitor::check_solo_primary(const ReplicaStatus& primary,
 
 void InvariantMonitor::check_transition(const Configuration& previous, const Configuration& next) {
   // The only member may recover from a log that lacks only frames after the published LSN.
-  const Position min_position =
-      previous.standby || next.standby
-          ? previous.start_position
-          : Position{previous.start_position.epoch, previous.published_lsn};
+  const Position min_position = previous.standby || next.standby
+                                    ? previous.start_position
+                                    : previous.get_published_position();
   if (next.start_position < min_position) {
     world_.report_violation(fmt::format(
         "epoch {} starts at {}, but its predecessor requires {}", to_integer(next.epoch),

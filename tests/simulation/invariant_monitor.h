@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include <map>
 #include "simulation/simulated_node.h"
 
 namespace holdfast::testing {
@@ -15,6 +16,7 @@ class InvariantMonitor {
   void check_invariants();
 
  private:
+  void check_published_commits(const Configuration& configuration);
   void check_durability(const ReplicaStatus& primary);
   void check_solo_primary(const ReplicaStatus& primary, const Configuration& configuration);
   void check_transition(const Configuration& previous, const Configuration& next);
@@ -22,6 +24,8 @@ class InvariantMonitor {
   SimulatedWorld& world_;
   const SimulatedPair& pair_;
   std::optional<Configuration> configuration_;
+  // With the start count of the process that had the commit.
+  std::map<std::string, std::pair<std::uint64_t, WitnessedCommit>> last_commits_by_node_;
 };
 
 }  // namespace holdfast::testing

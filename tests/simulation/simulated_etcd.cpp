@@ -65,10 +65,11 @@ void SimulatedEtcd::start_call(const std::string& host, const std::shared_ptr<Ca
   clock_.start_timer(clock_.get_time() + delay, [this, call, is_answered] {
     const StoredValue answer = execute_call(*call, is_answered);
     if (!is_answered) return;
-    clock_.start_timer(clock_.get_time() + generate_latency(), [call, answer] {
-      call->answer = answer;
-      if (call->answered != nullptr) call->answered->notify_all();
-    });
+    clock_.start_timer(clock_.get_time() + generate_latency() + faults.answer_delay,
+                       [call, answer] {
+                         call->answer = answer;
+                         if (call->answered != nullptr) call->answered->notify_all();
+                       });
   });
 }
 

@@ -22,6 +22,7 @@ struct EtcdFaults {
   std::optional<Epoch> lagging_epoch;  // Every read returns the first record of this epoch.
   bool is_dropping_writes = false;     // They get no answer, and never land.
   Duration max_write_latency{};        // In addition to the usual latency.
+  Duration answer_delay{};             // Likewise, for every request.
 };
 
 // One key of etcd, on the simulation's loop.
@@ -39,6 +40,14 @@ class SimulatedEtcd {
   }
   // Returns the number of writes that took effect although their sender got no answer.
   [[nodiscard]] std::uint64_t get_unanswered_write_count() const { return unanswered_write_count_; }
+
+  using Snapshot = std::vector<StoredValue>;
+  [[nodiscard]] Snapshot take_snapshot() const { return history_; }
+  void restore_snapshot(Snapshot snapshot) { history_ = std::move(snapshot); }
+  // Writes the record as an operator's command does.
+  void write_configuration(const Configuration& configuration) {
+    history_.push_back({format_configuration(configuration), history_.back().revision + 1});
+  }
 
   EtcdFaults faults;
 

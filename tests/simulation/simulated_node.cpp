@@ -21,7 +21,6 @@ ReplicaOptions generate_pair_options(SimulatedWorld& world) {
   constexpr std::uint64_t kKibibyte = 1024;
   return {.pair_name = kPairName,
           .cluster_secret = kClusterSecret,
-          .progress_interval = std::chrono::seconds(1),
           .buffer_pool_size = world.generate_magnitude(256 * kKibibyte, 4096 * kKibibyte),
           .wal_segment_size = 64 * kKibibyte << world.random.generate_below(3),
           .checkpoint_wal_size = world.generate_magnitude(8 * kKibibyte, 1024 * kKibibyte),
@@ -56,13 +55,16 @@ struct SimulatedNode::Process : SimulatedProcess {
 SimulatedNode::SimulatedNode(SimulatedWorld& world, ReplicaOptions options)
     : world_(world),
       options_(std::move(options)),
-      exit_timer_(world.clock, [this] { kill_process(); }) {}
+      exit_timer_(world.clock, [this] { kill_process(); }) {
+  options_.resources = {.directory_id = 1, .socket_id = 1};
+}
 
 SimulatedNode::~SimulatedNode() = default;
 
 void SimulatedNode::start_process() {
   if (process_) return;
   world_.write_log(get_name(), "process starts");
+  ++start_count_;
   world_.network.power_on_host(get_name());
   process_ = std::make_unique<Process>(*this, [this](const std::string& message) {
     world_.write_log(get_name(), "fatal error: " + message);
@@ -83,6 +85,12 @@ void SimulatedNode::cut_power() {
   world_.network.power_off_host(get_name());
   process_.reset();
   disk_content.lose_power(world_.random);
+  ++options_.resources.socket_id;
+}
+
+void SimulatedNode::replace_machine() {
+  cut_power();
+  ++options_.resources.directory_id;
 }
 
 void SimulatedNode::set_paused(bool is_paused) {
@@ -126,6 +134,8 @@ std::optional<ReplicaStatus> SimulatedNode::get_status() const {
   if (!process_) return std::nullopt;
   return process_->replica.get_status();
 }
+
+NodeInspection SimulatedNode::inspect_node() const { return process_->replica.inspect_node(); }
 
 SimulatedPair::SimulatedPair(SimulatedWorld& world, std::size_t node_count) : world_(world) {
   std::vector<PeerAddress> addresses;
@@ -176,6 +186,21 @@ bool SimulatedPair::is_healthy() const {
     log_epochs.push_back(status->end_position.epoch);
   }
   return member_count == 2 && std::ranges::min(log_epochs) == std::ranges::max(log_epochs);
+}
+
+bool SimulatedPair::has_primary() const {
+  return std::ranges::any_of(nodes, [](const auto& node) {
+    return node->is_running() && node->get_status()->role == Role::kPrimary;
+  });
+}
+
+PromotionPlan SimulatedPair::plan_promotion(const std::optional<std::string>& node_name) const {
+  std::vector<NodeInspection> inspections;
+  for (const auto& node : nodes) {
+    if (node->is_running()) inspections.push_back(node->inspect_node());
+  }
+  return plan_forced_promotion(world_.etcd.get_configuration(), inspections,
+                               nodes.size() - inspections.size(), node_name);
 }
 
 }  // namespace holdfast::testing

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "failover/forced_promotion.h"
 #include "failover/replica.h"
 #include "simulation/simulated_world.h"
 #include "support/simulated_disk.h"
@@ -21,6 +22,8 @@ class SimulatedNode {
   void start_process();
   void kill_process();
   void cut_power();
+  // Cuts the power. The next process runs on another machine, with a copy of disk_content.
+  void replace_machine();
 
   // These act on the current process, and have no effect without one.
   void set_paused(bool is_paused);
@@ -37,8 +40,12 @@ class SimulatedNode {
 
   [[nodiscard]] const std::string& get_name() const { return options_.node_name; }
   [[nodiscard]] const std::string& get_client_address() const { return options_.client_address; }
+  [[nodiscard]] std::uint64_t get_start_count() const { return start_count_; }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] std::optional<ReplicaStatus> get_status() const;
+
+  // Precondition: the process is running.
+  [[nodiscard]] NodeInspection inspect_node() const;
 
   DiskContent disk_content;
   // The messages with which the process has exited by itself.
@@ -49,6 +56,7 @@ class SimulatedNode {
 
   SimulatedWorld& world_;
   ReplicaOptions options_;
+  std::uint64_t start_count_ = 0;
   Timer exit_timer_;
   std::unique_ptr<Process> process_;
 };
@@ -63,6 +71,11 @@ class SimulatedPair {
   [[nodiscard]] SimulatedNode* find_node(Role role) const;
   // Returns whether the members are in sync and every node has the volatile state.
   [[nodiscard]] bool is_healthy() const;
+  // Returns whether any running node is a primary.
+  [[nodiscard]] bool has_primary() const;
+  // Returns what `holdfast promote` would do.
+  [[nodiscard]] PromotionPlan plan_promotion(
+      const std::optional<std::string>& node_name = {}) const;
 
   std::vector<std::unique_ptr<SimulatedNode>> nodes;
 

@@ -8,6 +8,7 @@
 #include "common/digest.h"
 #include "simulation/fault_injector.h"
 #include "simulation/invariant_monitor.h"
+#include "simulation/restore_injector.h"
 #include "simulation/workload.h"
 
 namespace holdfast::testing {
@@ -74,7 +75,8 @@ class Simulation {
 
  private:
   std::size_t choose_node_count() {
-    if (scenario_ == Scenario::kOverlappingFaults || scenario_ == Scenario::kSwitchovers) {
+    if (scenario_ == Scenario::kOverlappingFaults || scenario_ == Scenario::kSwitchovers ||
+        scenario_ == Scenario::kRestores) {
       return world_.random.generate_between(2, 3);
     }
     return scenario_ == Scenario::kNoStandby ? 2 : 3;
@@ -110,6 +112,9 @@ class Simulation {
         break;
       case Scenario::kSwitchovers:
         run_switchovers();
+        break;
+      case Scenario::kRestores:
+        run_restores();
         break;
     }
     if (!wait_until_healthy() || !check_digests()) return;
@@ -160,6 +165,25 @@ class Simulation {
     run_overlapping_faults(seconds(8));
     task = {};
     world_.scheduler.sleep_for(seconds(3));
+  }
+
+  void run_restores() {
+    constexpr std::array kFaults = {Fault::kKill, Fault::kPause, Fault::kSwitchover,
+                                    Fault::kEtcdOutage};
+    RestoreInjector restores(world_, pair_);
+    for (auto count = world_.random.generate_between(1, 4); count > 0; --count) {
+      enabled_faults_ = {kFaults.at(world_.random.generate_below(kFaults.size()))};
+      start_fault(choose_node(), Duration{});
+      world_.scheduler.sleep_for(world_.generate_duration(milliseconds(1), seconds(1)));
+      restores.take_snapshot();
+      while (fault_tasks_.back().is_active()) world_.scheduler.sleep_for(kPollInterval);
+      if (!wait_until_healthy()) return;
+    }
+    world_.scheduler.sleep_for(world_.generate_duration(milliseconds(1), seconds(2)));
+    restores.restore_snapshots();
+    if (!wait_until_healthy()) return;
+    world_.scheduler.sleep_for(world_.generate_duration(milliseconds(1), seconds(1)));
+    restores.lose_only_member();
   }
 
   void run_without_standby() {

@@ -25,6 +25,9 @@ enum class Scenario : std::uint8_t {
   // Three switchovers stall no commit for 100 ms and rebuild no state. Many more then overlap with
   // faults of every kind.
   kSwitchovers,
+  // Disks and etcd return to snapshots, and the only member loses its disk. No client sees a lost
+  // commit, and a forced promotion loses none unless it says so.
+  kRestores,
 };
 
 struct SimulationOptions {

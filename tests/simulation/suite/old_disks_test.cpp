@@ -35,6 +35,16 @@ class OldDisksTest : public SalesFixture {
     cluster.world.etcd.faults.is_dropping_writes = false;
   }
 
+  // The members resume without sale 2, whose only witness is the stopped spare.
+  void recover_without_spare() {
+    commit_without_etcd();
+    spare->cut_power();
+    primary->start_process();
+    standby->start_process();
+    run_monitored(seconds(3));
+    ASSERT_TRUE(cluster.pair.has_primary());
+  }
+
   DiskContent old_primary_disk;
   DiskContent old_standby_disk;
 };
@@ -80,6 +90,95 @@ TEST_P(OldDisksTest, SpareDoesNotReviveARefusedCommit) {
   cluster.start_nodes();
   ASSERT_TRUE(cluster.wait_until_healthy());
   EXPECT_THAT(list_sales(), ElementsAre(1));
+}
+
+TEST_P(OldDisksTest, ShutdownRecordsTheLastCommit) {
+  spare->kill_process();
+  commit_sale(2);
+  primary->start_shutdown();
+  standby->start_shutdown();
+  run_monitored(milliseconds(200));
+  const DiskContent current_disk = standby->disk_content;
+  restore_member_disks();
+  primary = cluster.pair.find_node(Role::kPrimary);
+  expect_wait_for_disk(*standby, current_disk);
+}
+
+TEST_P(OldDisksTest, RecordAdvancesWhileEtcdIsSlow) {
+  cluster.world.etcd.faults.answer_delay = milliseconds(300) * GetParam();
+  for (int id = 2; id < 6; ++id) {
+    commit_sale(id);
+    run_monitored(milliseconds(1100) + 2 * cluster.world.etcd.faults.answer_delay);
+    EXPECT_EQ(get_configuration().start_position.lsn, primary->get_status()->published_lsn);
+  }
+}
+
+TEST_P(OldDisksTest, ClientThatSawALostCommitPreventsTheRecovery) {
+  spare->kill_process();
+  cluster.world.etcd.faults.is_dropping_writes = true;
+  BlockingClient witness(cluster, "witness");
+  ASSERT_EQ(witness.run_query("INSERT INTO sales VALUES (2)").command_tag, "INSERT 0 1");
+  const DiskContent current_disk = standby->disk_content;
+  restore_member_disks();
+  cluster.world.etcd.faults.is_dropping_writes = false;
+  expect_wait_for_disk(*standby, current_disk);
+}
+
+TEST_P(OldDisksTest, LateClientIsNotServedAndStopsThePrimary) {
+  spare->kill_process();
+  BlockingClient witness(cluster, "witness");
+  cluster.world.etcd.faults.is_dropping_writes = true;
+  commit_sale(2);
+  ASSERT_EQ(witness.run_query("SELECT id FROM sales").command_tag, "SELECT 2");
+  for (const auto& node : cluster.pair.nodes) {
+    cluster.world.network.cut_one_way("witness", node->get_name(), CutMode::kLoss);
+  }
+  restore_member_disks();
+  cluster.world.etcd.faults.is_dropping_writes = false;
+  cluster.start_nodes();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  for (int id = 3; id < 10; ++id) commit_sale(id);
+
+  for (const auto& node : cluster.pair.nodes)
+    cluster.world.network.heal_link("witness", node->get_name());
+  EXPECT_EQ(witness.run_query("SELECT id FROM sales").command_tag, "");
+  expect_wait_for_operator("which a client has seen");
+  EXPECT_EQ(force_promotion().lost_commit.value().witness, "a client");
+  commit_sale(2);
+}
+
+TEST_P(OldDisksTest, LateSpareKeepsItsCommitsAndStopsThePrimary) {
+  recover_without_spare();
+  spare->start_process();
+  expect_wait_for_operator(spare->get_name() + " has seen");
+  EXPECT_FALSE(force_promotion().lost_commit);
+  EXPECT_THAT(list_sales(), ElementsAre(1, 2));
+}
+
+TEST_P(OldDisksTest, OperatorChoosesBetweenTwoHistoriesWithCommits) {
+  recover_without_spare();
+  commit_sale(3);
+  spare->start_process();
+  expect_wait_for_operator(spare->get_name() + " has seen");
+  EXPECT_THAT([&] { return cluster.pair.plan_promotion(); },
+              ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("--node")));
+  EXPECT_TRUE(force_promotion(primary->get_name()).lost_commit);
+  EXPECT_THAT(list_sales(), ElementsAre(1, 3));
+  EXPECT_THAT(spare->disk_content.list_files(),
+              ::testing::Contains(::testing::StartsWith("superseded-")));
+}
+
+TEST_P(OldDisksTest, MembersMoveToOtherMachinesOnlyAfterAShutdown) {
+  for (const auto& node : cluster.pair.nodes) node->start_shutdown();
+  run_monitored(seconds(1));
+  for (const auto& node : cluster.pair.nodes) node->replace_machine();
+  cluster.start_nodes();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+
+  primary = cluster.pair.find_node(Role::kPrimary);
+  for (const auto& node : cluster.pair.nodes) node->replace_machine();
+  cluster.start_nodes();
+  expect_wait_for_operator("other data directories");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OldDisksTest, ::testing::Range<std::uint64_t>(1, 9));

@@ -74,6 +74,35 @@ TEST_P(OnlyMemberTest, KeepsItsCommitsWhenEtcdServesTheRecordFromBeforeARepair) 
   EXPECT_THAT(list_sales(), ElementsAre(1, 2));
 }
 
+TEST_P(OnlyMemberTest, IsRepairedAfterRestartsWithItsDisk) {
+  std::vector<std::int64_t> expected_ids{1};
+  if (kill_standby_during_commit(Duration(20 * GetParam() * GetParam())))
+    expected_ids.push_back(100);
+  for (int count = 0; count < 2; ++count) {
+    primary->kill_process();
+    primary->start_process();
+    run_monitored(seconds(2));
+    ASSERT_TRUE(cluster.pair.has_primary());
+  }
+  remove_primary_disk();
+
+  cluster.start_nodes();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_EQ(list_sales(), expected_ids);
+}
+
+TEST_P(OnlyMemberTest, AnotherMachineWithItsNameNeedsAForcedPromotion) {
+  standby->kill_process();
+  run_monitored(seconds(1));
+  primary->replace_machine();
+  if (GetParam() % 2 == 0) primary->disk_content = {};
+
+  cluster.start_nodes();
+  expect_wait_for_operator("another data directory");
+  EXPECT_EQ(force_promotion().loss_risk, LossRisk::kNone);
+  EXPECT_THAT(list_sales(), ElementsAre(1));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OnlyMemberTest, ::testing::Range<std::uint64_t>(1, 25));
 
 }  // namespace

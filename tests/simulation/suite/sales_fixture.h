@@ -88,6 +88,20 @@ class SalesFixture : public ::testing::TestWithParam<std::uint64_t> {
     EXPECT_THAT(list_sales(), ::testing::ElementsAre(1, 2));
   }
 
+  void expect_wait_for_operator(const std::string& expected_cause) {
+    run_monitored(std::chrono::seconds(3));
+    EXPECT_FALSE(cluster.pair.has_primary());
+    EXPECT_TRUE(primary->get_status()->needs_operator);
+    EXPECT_THAT(primary->get_status()->activity, ::testing::HasSubstr(expected_cause));
+  }
+
+  PromotionPlan force_promotion(const std::optional<std::string>& node_name = {}) {
+    PromotionPlan plan = cluster.pair.plan_promotion(node_name);
+    cluster.world.etcd.write_configuration(plan.record);
+    EXPECT_TRUE(cluster.wait_until_healthy());
+    return plan;
+  }
+
   [[nodiscard]] Configuration get_configuration() const {
     return cluster.world.etcd.get_configuration().value();
   }

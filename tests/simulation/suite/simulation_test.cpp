@@ -35,6 +35,10 @@ TEST(SimulationTest, SwitchoversKeepTheStateAndSurviveFaults) {
   expect_no_violations(Scenario::kSwitchovers, 20);
 }
 
+TEST(SimulationTest, RestoresLoseNoCommitThatHasAWitness) {
+  expect_no_violations(Scenario::kRestores, 20);
+}
+
 TEST(SimulationTest, SeedDeterminesTheRun) {
   const std::uint64_t log_hash = run_simulation({.seed = 1}).log_hash;
   EXPECT_EQ(run_simulation({.seed = 1}).log_hash, log_hash);

@@ -67,6 +67,16 @@ TEST(ForcedPromotionTest, PrefersTheLaterEpochAndSkipsCorruptData) {
   EXPECT_EQ(plan_forced_promotion(make_record(true), nodes, 0).record.primary.node_name, "c");
 }
 
+TEST(ForcedPromotionTest, PublishesTheEndOfTheLogIfItsLastMembersAnswer) {
+  std::vector nodes{make_node("a", 4, 90), make_node("b", 4, 88)};
+  nodes[0].status.log.published_lsn = Lsn{80};
+  EXPECT_EQ(plan_forced_promotion(std::nullopt, nodes, 3).record.published_lsn, Lsn{80});
+  nodes[1].stored_record = make_record(true);
+  EXPECT_EQ(plan_forced_promotion(std::nullopt, nodes, 3).record.published_lsn, Lsn{90});
+  nodes[1].status.member.node_name = "c";
+  EXPECT_EQ(plan_forced_promotion(std::nullopt, nodes, 3).record.published_lsn, Lsn{80});
+}
+
 TEST(ForcedPromotionTest, RefusesWhileThePairCanStillAct) {
   const auto expect_refusal = [](const auto& change_node, const std::string& expected_text) {
     NodeInspection node = make_node("b", 4, 90);

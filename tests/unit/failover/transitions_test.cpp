@@ -48,7 +48,8 @@ class TransitionsTest : public ::testing::Test {
                               .standby = make_member("b"),
                               .start_position = {Epoch{2}, Lsn{50}},
                               .published_lsn = Lsn{40}};
-  Observation observation{.has_store_answered = true, .configured_peer_count = 2};
+  Observation observation{
+      .has_store_answered = true, .configured_peer_count = 2, .uptime = milliseconds(1000)};
   const LogDescription empty_log{.condition = DataCondition::kEmpty};
 };
 
@@ -156,14 +157,16 @@ TEST_F(TransitionsTest, CorruptOnlyMemberOffersItsLogUntilAPeerHasSyncedEveryCom
 TEST_F(TransitionsTest, RestartedPairUsesASpareOnlyToExtendTheSharedStream) {
   observation.self = make_status(make_restarted("a"));
   observation.live_peers = {make_status(make_restarted("b"))};
-  EXPECT_TRUE(select_step<Remain>());
   // An absent spare delays the recovery by four failure timeouts.
   observation.uptime = milliseconds(999);
   EXPECT_TRUE(select_step<Remain>());
   observation.uptime = milliseconds(1000);
   EXPECT_TRUE(select_step<Recover>());
-  observation.uptime = {};
+  // Clients get half of one to reconnect.
+  observation.uptime = milliseconds(124);
   observation.live_peers.push_back(make_status(make_member("c"), make_log(120, Epoch{1})));
+  EXPECT_TRUE(select_step<Remain>());
+  observation.uptime = milliseconds(125);
   EXPECT_TRUE(select_step<Recover>());
   observation.live_peers[1].log = make_log(120);
   EXPECT_EQ(select_step<Follow>().value().source, make_member("c"));
@@ -228,14 +231,16 @@ TEST_F(TransitionsTest, DataOfAnotherClusterStopsTheNode) {
   EXPECT_TRUE(select_step<Stop>());
 }
 
-TEST_F(TransitionsTest, BootstrapNeedsEveryAnsweringNodeToBeEmpty) {
+TEST_F(TransitionsTest, BootstrapNeedsEveryNodeToAnswerAndBeEmpty) {
   observation.self = {.member = make_member("a"), .log = empty_log};
   observation.uptime = milliseconds(5000);
   EXPECT_TRUE(select_step<Remain>());
   observation.live_peers = {{.member = make_member("b"), .log = empty_log}};
-  EXPECT_TRUE(select_step<Bootstrap>());
+  EXPECT_TRUE(select_step<Remain>());
   observation.live_peers.push_back({.member = make_member("c"), .log = make_log(100)});
   EXPECT_TRUE(select_step<Remain>());
+  observation.live_peers.back().log = empty_log;
+  EXPECT_TRUE(select_step<Bootstrap>());
 }
 
 TEST_F(TransitionsTest, PublishedLsnNeverExceedsTheWal) {
@@ -244,8 +249,23 @@ TEST_F(TransitionsTest, PublishedLsnNeverExceedsTheWal) {
   EXPECT_EQ(next.published_lsn, Lsn{90});
 }
 
+TEST_F(TransitionsTest, OnlyMemberRecoversWithARecordOfTheFirstRelease) {
+  configuration = parse_configuration(
+      R"({"format_version":1,"epoch":3,"data_id":77,"primary":{"node_name":"a","incarnation":1},)"
+      R"("standby":null,"start_epoch":2,"start_lsn":50,"published_lsn":40,"forced_epoch":0,)"
+      R"("write_time":1799380000})");
+  observation.self = make_status({"a", Incarnation{2}, {5, 6}});
+  EXPECT_EQ(select_step<Recover>().value().published_lsn, Lsn{40});
+  observation.self.log = make_log(100, Epoch{1});
+  EXPECT_TRUE(select_step<Remain>().value().needs_operator);
+}
+
 TEST_F(TransitionsTest, ConfigurationSurvivesItsStoredForm) {
   configuration.primary.incarnation = Incarnation{~std::uint64_t{0}};
+  configuration.primary.resources = {~std::uint64_t{0}, 7};
+  configuration.published_epoch = Epoch{2};
+  EXPECT_EQ(parse_configuration(format_configuration(configuration)).primary.resources,
+            configuration.primary.resources);
   EXPECT_EQ(parse_configuration(format_configuration(configuration)), configuration);
   configuration.standby.reset();
   EXPECT_EQ(parse_configuration(format_configuration(configuration)), configuration);

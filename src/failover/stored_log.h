@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "failover/configuration.h"
+#include "replication/log_description.h"
+#include "replication/node_context.h"
+
+namespace holdfast {
+
+// What the data directory of a node without a pair holds.
+struct StoredLog {
+  std::string pair_name;  // Empty unless the data is intact.
+  LogDescription log;
+  std::optional<Configuration> record;  // See failover/record_file.h.
+};
+
+// Suspends. Data that cannot be read for any reason counts as corrupt. No replica may use `disk`.
+StoredLog read_stored_log(Scheduler& scheduler, Network& network, Disk& disk, Random& random,
+                          const ReplicaOptions& options);
+
+}  // namespace holdfast

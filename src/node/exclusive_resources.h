@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+#include "fleet/directory.h"
+#include "replication/member.h"
+
+namespace holdfast {
+
+// Identifies `data_directory` and the peer address of `node`, which this process runs. Throws
+// std::system_error if the directory cannot be examined.
+ExclusiveResources identify_resources(const NodeRegistration& node,
+                                      const std::filesystem::path& data_directory);
+
+}  // namespace holdfast

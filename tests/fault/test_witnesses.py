@@ -1,0 +1,282 @@
+"""A pair does not serve without a commit that etcd, a node or a gateway has seen."""
+
+import os
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import ExitStack, contextmanager
+
+import psycopg
+import pytest
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, Node, run_holdfast, wait_until
+from holdfast_tools.ports import HOST, reserve_ports
+from node_tools import kill_nodes, start_without_waiting, wait_until_settled
+from recovery_tools import (
+    commit_sale,
+    find_nodes,
+    list_sales,
+    run_promote,
+    wait_for_last_commit,
+    wait_for_promotion,
+)
+
+
+@contextmanager
+def run_nodes(cluster, nodes, *options):
+    """Run `nodes`, unlike `cluster start`, without the other processes that are down."""
+    with ExitStack() as stack:
+        for node in nodes:
+            config_path = cluster.directory / f"config/{node.name}.toml"
+            log = stack.enter_context(cluster.get_log_path(node).open("a"))
+            arguments = [
+                HOLDFAST_PROGRAM,
+                "node",
+                "--config",
+                config_path,
+                "--buffer-pool=16MB",
+                *options,
+            ]
+            stack.callback(stack.enter_context(subprocess.Popen(arguments, stderr=log)).kill)
+        yield
+
+
+def wait_for_activity(node, *texts):
+    """Wait until the activity of `node` contains one of `texts`, and return its status."""
+
+    def fetch_matching_status():
+        try:
+            status = node.fetch_status()
+        except OSError:
+            return None
+        return status if any(text in status["activity"] for text in texts) else None
+
+    return wait_until(fetch_matching_status)
+
+
+def expect_refusal(node):
+    status = wait_for_activity(node, "cannot recover", "serving", "mirroring")
+    assert status["needs_operator"], status["activity"]
+
+
+def take_snapshots(directories_by_process_id):
+    for process_id in directories_by_process_id:
+        os.kill(process_id, signal.SIGSTOP)
+    for directory in directories_by_process_id.values():
+        shutil.copytree(directory, f"{directory}.snapshot")
+    for process_id in directories_by_process_id:
+        os.kill(process_id, signal.SIGCONT)
+
+
+def take_etcd_snapshot(cluster):
+    take_snapshots({cluster.fetch_status()["etcd"]["pid"]: cluster.directory / "data/etcd"})
+
+
+def take_disk_snapshots(nodes):
+    take_snapshots({node.pid: node.data_directory for node in nodes})
+
+
+def restore_snapshots(cluster):
+    for path in cluster.directory.glob("data/*.snapshot"):
+        shutil.rmtree(path.with_suffix(""))
+        path.rename(path.with_suffix(""))
+
+
+def replace_members_after_snapshots(cluster):
+    """Commit sale 1, and sale 2 on two nodes of the pool. Return the old and the new members."""
+    cluster.restart_with_node_options(replacement_delay="1s")
+    commit_sale(cluster, 1)
+    old_nodes = [cluster.find_node(role) for role in ("primary", "standby")]
+    take_etcd_snapshot(cluster)
+    take_disk_snapshots(old_nodes)
+    for node in old_nodes:
+        node.send_signal(signal.SIGKILL)
+        wait_until(
+            lambda name=node.name: all(other.name != name for other in cluster.fetch_pair().nodes)
+        )
+        wait_until_settled(cluster)
+    commit_sale(cluster, 2)
+    new_nodes = cluster.fetch_pair().nodes
+    cluster.stop_processes()
+    return old_nodes, new_nodes
+
+
+@pytest.mark.parametrize("has_old_disks", [False, True])
+def test_restored_etcd_leads_to_the_nodes_that_it_has_in_the_pool(create_cluster, has_old_disks):
+    cluster = create_cluster(spares=0, pool_nodes=2)
+    old_nodes, new_nodes = replace_members_after_snapshots(cluster)
+    if not has_old_disks:
+        for node in old_nodes:
+            shutil.rmtree(f"{node.data_directory}.snapshot")
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        expect_refusal(old_nodes[0])
+        assert "No acknowledged commit is lost" in wait_for_promotion(cluster).stdout
+        assert list_sales(cluster) == [1, 2]
+        commit_sale(cluster, 3)
+    for node in new_nodes:
+        log_before_promotion = cluster.get_log_path(node).read_text().rsplit("in pair", 1)[0]
+        assert "empty the data directory" not in log_before_promotion
+
+
+def test_retired_node_stops_a_pair_that_resumed_without_its_commits(create_cluster, tmp_path):
+    cluster = create_cluster(spares=0, pool_nodes=2)
+    old_nodes, new_nodes = replace_members_after_snapshots(cluster)
+    restore_snapshots(cluster)
+    for node in new_nodes:
+        shutil.move(node.data_directory, tmp_path / node.name)
+    cluster.start_processes()
+    assert list_sales(cluster) == [1]
+
+    late_node = Node(**cluster.fetch_status()["pool"][0])
+    late_node.send_signal(signal.SIGKILL)
+    wait_until(lambda: cluster.fetch_status()["pool"][0]["role"] == "down")
+    shutil.rmtree(late_node.data_directory)
+    shutil.move(tmp_path / late_node.name, late_node.data_directory)
+    with run_nodes(cluster, [late_node]):
+        for node in old_nodes:
+            wait_for_activity(node, "cannot recover")
+        assert f"Node {late_node.name} has the longest log" in wait_for_promotion(cluster).stdout
+        assert list_sales(cluster) == [1, 2]
+
+
+def test_no_epoch_starts_on_a_log_of_a_later_epoch(create_cluster):
+    cluster = create_cluster(spares=0)
+    commit_sale(cluster, 1)
+    primary = cluster.find_node("primary")
+    take_etcd_snapshot(cluster)
+    for sale_id in 2, 3:
+        result = run_holdfast("switchover", "--data-dir", cluster.directory, "--all")
+        assert result.returncode == 0, result.stderr
+        commit_sale(cluster, sale_id)
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        expect_refusal(primary)
+        assert "No acknowledged commit is lost" in wait_for_promotion(cluster).stdout
+        assert list_sales(cluster) == [1, 2, 3]
+
+
+def leave_only_member(cluster):
+    """Commit sale 1 and kill the standby. Return the only member and the former one."""
+    primary, standby = (cluster.find_node(role) for role in ("primary", "standby"))
+    commit_sale(cluster, 1)
+    kill_nodes(cluster, [standby])
+    wait_for_activity(primary, "serving without a standby")
+    return primary, standby
+
+
+def test_only_member_restarts_and_then_loses_its_disk(create_cluster):
+    cluster = create_cluster(spares=0)
+    member, former_member = leave_only_member(cluster)
+    kill_nodes(cluster, [member])
+    with run_nodes(cluster, [member]):
+        wait_for_activity(member, "serving")
+    shutil.rmtree(member.data_directory)
+
+    with run_nodes(cluster, [former_member]):
+        wait_for_activity(former_member, "waiting for a primary")
+        assert "No acknowledged commit is lost." in run_promote(cluster).stdout
+        with run_nodes(cluster, [member]):
+            assert list_sales(cluster) == [1]
+
+
+def test_node_with_the_name_of_an_unreachable_only_member_needs_force(create_cluster, tmp_path):
+    cluster = create_cluster(spares=0)
+    member, former_member = leave_only_member(cluster)
+    with cluster.pause_node("primary"), reserve_ports(3) as port:
+        client, peer, status = (f"{HOST}:{port + index}" for index in range(3))
+        options = [
+            f"--client-address={client}",
+            f"--peer-address={peer}",
+            f"--status-address={status}",
+            f"--data-dir={tmp_path / 'data'}",
+        ]
+        with run_nodes(cluster, [member], *options), run_nodes(cluster, [former_member]):
+            successor = Node(member.name, "spare", None, "", client, status)
+            assert wait_for_activity(successor, "another data directory", "serving")[
+                "needs_operator"
+            ]
+            assert "No acknowledged commit is lost." in wait_for_promotion(cluster).stdout
+            assert list_sales(cluster) == [1]
+
+
+def test_orderly_stop_records_the_last_commit(create_cluster):
+    cluster = create_cluster(spares=0)
+    cluster.restart_with_node_options(progress_interval="60m")
+    commit_sale(cluster, 1)
+    nodes = cluster.fetch_pair().nodes
+    take_disk_snapshots(nodes)
+    commit_sale(cluster, 2)
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        expect_refusal(nodes[0])
+        assert "ARE LOST" in wait_for_promotion(cluster).stdout
+
+
+def test_gateway_refuses_a_primary_without_a_commit_that_it_saw(create_cluster):
+    cluster = create_cluster(spares=0)
+    cluster.restart_with_node_options(progress_interval="60m")
+    commit_sale(cluster, 1)
+    nodes = cluster.fetch_pair().nodes
+    take_disk_snapshots(nodes)
+    commit_sale(cluster, 2)
+    kill_nodes(cluster, nodes)
+    restore_snapshots(cluster)
+
+    gateway_process_id = cluster.fetch_status()["gateways"][0]["pid"]
+    os.kill(gateway_process_id, signal.SIGSTOP)
+    cluster.start_processes()
+    os.kill(gateway_process_id, signal.SIGCONT)
+    with pytest.raises(psycopg.OperationalError):
+        cluster.open_connection(connect_timeout=2)
+    assert "which a client has seen" in wait_for_promotion(cluster).stdout
+    assert list_sales(cluster) == [1]
+
+
+def test_late_spare_keeps_the_last_copy(cluster):
+    cluster.restart_with_node_options(progress_interval="60m")
+    commit_sale(cluster, 1)
+    *members, spare = find_nodes(cluster)
+    take_disk_snapshots(members)
+    commit_sale(cluster, 2)
+    wait_for_last_commit(cluster, spare)
+    end_lsn = spare.fetch_status()["stream"]["end_lsn"]
+    wait_until(lambda: spare.fetch_status()["stream"]["durable_lsn"] >= end_lsn)
+    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    kill_nodes(cluster, [*members, spare])
+    restore_snapshots(cluster)
+
+    with run_nodes(cluster, members):
+        wait_for_activity(members[0], "serving", "mirroring")
+        with run_nodes(cluster, [spare]):
+            wait_for_activity(members[0], "cannot recover")
+            assert f"Node {spare.name} has the longest log" in wait_for_promotion(cluster).stdout
+    cluster.start_processes()
+    assert list_sales(cluster) == [1, 2]
+
+
+def test_empty_nodes_create_no_pair_while_a_node_is_silent(cluster):
+    commit_sale(cluster, 1)
+    node_with_data, *empty_nodes = find_nodes(cluster)
+    cluster.stop_processes()
+    for directory in cluster.directory / "data/etcd", *(
+        node.data_directory for node in empty_nodes
+    ):
+        shutil.rmtree(directory)
+
+    with start_without_waiting(cluster):
+        wait_for_activity(node_with_data, "no record")
+        [silent_node] = [
+            node for node in cluster.fetch_pair().nodes if node.name == node_with_data.name
+        ]
+        silent_node.send_signal(signal.SIGSTOP)
+        time.sleep(2)
+        assert [node.fetch_status()["epoch"] for node in empty_nodes] == [0, 0]
+        silent_node.send_signal(signal.SIGCONT)
+        wait_for_promotion(cluster)
+        assert list_sales(cluster) == [1]
