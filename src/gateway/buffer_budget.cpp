@@ -1,5 +1,6 @@
 #include "gateway/buffer_budget.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace holdfast {
@@ -11,7 +12,7 @@ constexpr std::size_t kMaxAdmittedSize = std::size_t{16} << 20;
 constexpr Duration kAdmissionTimeout = std::chrono::seconds(1);
 // After this time without an admission, a waiter may evict idle holders.
 constexpr Duration kFullBudgetTimeout = std::chrono::seconds(5);
-constexpr Duration kCheckInterval = std::chrono::milliseconds(250);
+constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -53,6 +54,7 @@ void BufferAccount::finish_request() {
   if (admission_ == Admission::kNone) return;
   timer_.cancel();
   const std::scoped_lock lock(budget_.mutex_);
+  budget_.pause_after_request(*this, loop_.get_time());
   budget_.end_admission(*this, Admission::kNone);
   budget_.admit_waiters(loop_.get_time());
 }
@@ -90,8 +92,14 @@ void BufferBudget::end_admission(BufferAccount& account, BufferAccount::Admissio
   account.waiter_hook_.unlink();
 }
 
+// A queue of large requests gets about half of the primary's time.
+void BufferBudget::pause_after_request(const BufferAccount& account, TimePoint now) {
+  if (account.admission_ != BufferAccount::Admission::kAdmitted || waiters_.empty()) return;
+  pause_end_time_ = std::max(pause_end_time_, now + (now - account.admission_time_));
+}
+
 void BufferBudget::admit_waiters(TimePoint now) {
-  while (!waiters_.empty()) {
+  while (!waiters_.empty() && now >= pause_end_time_) {
     BufferAccount& account = waiters_.front();
     const std::size_t new_size = admitted_size_ + account.request_size_;
     if (admitted_size_ > 0 && new_size > kMaxAdmittedSize) return;

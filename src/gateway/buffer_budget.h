@@ -79,6 +79,7 @@ class BufferBudget {
   // The caller holds `mutex_`.
   void set_held_size(BufferAccount& account, std::size_t size);
   void end_admission(BufferAccount& account, BufferAccount::Admission new_state);
+  void pause_after_request(const BufferAccount& account, TimePoint now);
   void admit_waiters(TimePoint now);
 
   const std::size_t limit_;
@@ -86,6 +87,7 @@ class BufferBudget {
   std::size_t held_size_ = 0;
   std::size_t admitted_size_ = 0;
   TimePoint last_admission_time_;
+  TimePoint pause_end_time_;
   // Both are in arrival order.
   AccountList<&BufferAccount::holder_hook_> holders_;
   AccountList<&BufferAccount::waiter_hook_> waiters_;

@@ -268,9 +268,11 @@ TEST(BufferBudgetTest, AdmitsLargeRequestsInArrivalOrder) {
   };
   EXPECT_EQ(count_waiters(), 3);
   accounts[0].finish_request();
+  run_until(loop, [&] { return count_waiters() < 3; });
   EXPECT_FALSE(accounts[1].is_waiting());
   EXPECT_EQ(count_waiters(), 2);
   accounts[1].finish_request();
+  run_until(loop, [&] { return count_waiters() < 2; });
   EXPECT_EQ(count_waiters(), 0);
 }
 
