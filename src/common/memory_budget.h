@@ -25,6 +25,7 @@ class MemoryBudget {
   MemoryBudget& operator=(const MemoryBudget&) = delete;
 
   void set_limit(std::size_t limit) { limit_ = limit; }
+  [[nodiscard]] std::size_t get_limit() const { return limit_; }
   [[nodiscard]] std::size_t get_used_size() const { return charged_size_ + get_uncharged_size_(); }
   // Throws 53200 if the budget has no room for a consumer that has grown to `consumer_size`.
   // `consumer_name`, such as "transaction", appears in the error.

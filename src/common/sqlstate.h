@@ -125,7 +125,9 @@ inline constexpr SqlState kQueryCanceled{"57014"};
 inline constexpr SqlState kAdminShutdown{"57P01"};
 inline constexpr SqlState kCannotConnectNow{"57P03"};
 inline constexpr SqlState kIdleSessionTimeout{"57P05"};
+inline constexpr SqlState kSnapshotTooOld{"72000"};
 inline constexpr SqlState kInternalError{"XX000"};
+inline constexpr SqlState kIndexCorrupted{"XX002"};
 
 }  // namespace sqlstate
 }  // namespace holdfast

@@ -120,6 +120,7 @@ void SessionMirror::run_image_round(const std::function<void()>& pause_round) {
       pause_round();
     });
   }
+  transactions_.versions.append_undo_images(pause_round);
   writer_->append_record(RecordClass::kSession, SessionRecord(RoundEndRecord{}));
 }
 
@@ -150,6 +151,10 @@ void SessionMirror::become_follower() {
 void SessionMirror::apply_record(const Record& record) {
   if (record.record_class == RecordClass::kSession) {
     apply_session_record(record.body);
+    return;
+  }
+  if (record.record_class == RecordClass::kUndoImage) {
+    transactions_.versions.apply_undo_image(decode_value<UndoImageRecord>(record.body));
     return;
   }
   const auto lock_record = decode_value<LockRecord>(record.body);

@@ -18,6 +18,7 @@ enum class RecordClass : std::uint8_t {
   kLock = 1,
   kSession = 2,
   kResidency = 3,
+  kUndoImage = 4,
 };
 
 constexpr bool is_durable(RecordClass record_class) { return record_class == RecordClass::kData; }

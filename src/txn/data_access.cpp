@@ -12,6 +12,8 @@ constexpr std::size_t kMaxPayloadSize = std::size_t{64} << 20;
 // Backpressure and the transaction's memory limit are checked after this many bytes of records.
 constexpr std::size_t kRecordSizePerCheck = std::size_t{32} << 10;
 constexpr std::size_t kRecordOverhead = 16;
+constexpr std::size_t kVersionCountPerStep = 64;
+constexpr Lsn kNoSnapshotLsn{~std::uint64_t{0}};
 
 void check_entry_size(std::string_view key, std::string_view value) {
   if (key.size() > kMaxKeySize) {
@@ -47,6 +49,14 @@ LockRequest make_writer_lock(const WriteSet& write_set, TreeId tree_id, std::str
           write_set.savepoint_number};
 }
 
+// Returns whether a read that has skipped a version of `write_set` may continue below it after a
+// suspension. The predecessors of a rolled-back version may be forgotten, and so seem visible.
+bool can_resume_after(const WriteSet& write_set, ReadMode mode) {
+  return write_set.state != WriteState::kRolledBack &&
+         (mode == ReadMode::kSnapshot ||
+          (mode == ReadMode::kLatest && write_set.state != WriteState::kPublished));
+}
+
 }  // namespace
 
 DataAccess::DataAccess(TransactionManager& manager, SessionId session_id, Interrupts& interrupts,
@@ -54,26 +64,31 @@ DataAccess::DataAccess(TransactionManager& manager, SessionId session_id, Interr
     : manager_(manager),
       session_id_(session_id),
       interrupts_(interrupts),
-      snapshot_(manager.versions.restore_snapshot(
-          options.snapshot_lsn.value_or(manager.versions.get_published_lsn()))),
+      snapshot_lsn_(options.snapshot_lsn.value_or(manager.versions.get_published_lsn())),
+      snapshot_(manager.versions.restore_snapshot(snapshot_lsn_)),
       owns_snapshot_(!options.snapshot_lsn),
       write_id_limit_(options.write_id_limit.value_or(manager.versions.get_next_write_id())),
       lock_timeout_(options.lock_timeout),
       savepoint_number_(options.savepoint_number) {}
 
 DataAccess::Resolution DataAccess::resolve_version(TreeId tree_id, std::string_view stored_entry,
-                                                   ReadMode mode, Entry& entry) const {
+                                                   ReadMode mode, Entry& entry,
+                                                   std::unique_ptr<ChainPosition>& position) const {
   const TransactionTable& table = manager_.versions.get_table();
   entry.is_newer_than_snapshot = false;
   entry.is_from_current_command = false;
-  while (!stored_entry.empty()) {
+  if (position) {
+    stored_entry = resume_chain(tree_id, stored_entry, mode, entry.key, *position);
+    position.reset();
+  }
+  for (std::size_t version_count = 1; !stored_entry.empty(); ++version_count) {
     const Version version = decode_version(stored_entry);
     const WriteSet* write_set = table.find_write_set(version.write_id);
     bool is_visible = write_set == nullptr;
     if (is_visible || write_set->state == WriteState::kRolledBack) {
       // Decided already.
     } else if (write_set->state == WriteState::kPublished) {
-      const bool is_newer = write_set->commit_lsn > snapshot_.get_lsn();
+      const bool is_newer = write_set->commit_lsn > snapshot_lsn_;
       is_visible = !is_newer || mode != ReadMode::kSnapshot;
       entry.is_newer_than_snapshot = is_visible && is_newer;
     } else if (write_set->session_id == session_id_) {
@@ -87,20 +102,44 @@ DataAccess::Resolution DataAccess::resolve_version(TreeId tree_id, std::string_v
       entry.value = version.payload;
       return {version.is_tombstone ? Resolution::Kind::kAbsent : Resolution::Kind::kVisible, {}};
     }
+    if (version_count >= kVersionCountPerStep && can_resume_after(*write_set, mode)) {
+      position = std::make_unique<ChainPosition>(write_set->id, std::string(entry.key));
+      return {Resolution::Kind::kPaused, {}};
+    }
     stored_entry = write_set->find_previous_entry(tree_id, entry.key);
   }
   return {Resolution::Kind::kAbsent, {}};
 }
 
+std::string_view DataAccess::resume_chain(TreeId tree_id, std::string_view stored_entry,
+                                          ReadMode mode, std::string_view key,
+                                          const ChainPosition& position) const {
+  const WriteSet* write_set = manager_.versions.get_table().find_write_set(position.write_id);
+  return write_set != nullptr && position.key == key && can_resume_after(*write_set, mode)
+             ? write_set->find_previous_entry(tree_id, key)
+             : stored_entry;
+}
+
 std::optional<Entry> DataAccess::read_entry(TreeId tree_id, std::string_view key, ReadMode mode) {
+  Entry entry{.key = key};
+  TreeCursor& cursor = point_cursor_.emplace(manager_.versions.get_pages(), tree_id);
+  return find_entry(cursor, tree_id, mode, entry) ? std::optional(entry) : std::nullopt;
+}
+
+// Completes `entry`, whose key is set, and returns whether it is visible.
+bool DataAccess::find_entry(TreeCursor& cursor, TreeId tree_id, ReadMode mode, Entry& entry) {
+  const std::string_view key = entry.key;
+  std::unique_ptr<ChainPosition> position;
   while (true) {
     check_interrupts();
-    TreeCursor& cursor = point_cursor_.emplace(manager_.versions.get_pages(), tree_id);
-    if (key.size() > kMaxKeySize || !cursor.seek_exact(key)) return std::nullopt;
-    Entry entry{.key = key};
-    const Resolution resolution = resolve_version(tree_id, cursor.get_value(), mode, entry);
-    if (resolution.kind == Resolution::Kind::kVisible) return entry;
-    if (resolution.kind == Resolution::Kind::kAbsent) return std::nullopt;
+    const bool has_entry = key.size() <= kMaxKeySize && cursor.seek_exact(key);
+    check_snapshot(tree_id, mode);
+    if (!has_entry) return false;
+    const Resolution resolution =
+        resolve_version(tree_id, cursor.get_value(), mode, entry, position);
+    if (resolution.kind == Resolution::Kind::kVisible) return true;
+    if (resolution.kind == Resolution::Kind::kAbsent) return false;
+    if (resolution.kind == Resolution::Kind::kPaused) continue;
     if (mode == ReadMode::kCurrent) {
       wait_for_writer(tree_id, key, *resolution.blocking_write_set);
     } else {
@@ -111,10 +150,22 @@ std::optional<Entry> DataAccess::read_entry(TreeId tree_id, std::string_view key
 
 bool DataAccess::has_changed_since_snapshot(TreeId tree_id, std::string_view key) {
   TreeCursor cursor(manager_.versions.get_pages(), tree_id);
-  if (key.size() > kMaxKeySize || !cursor.seek_exact(key)) return false;
   Entry entry{.key = key};
-  resolve_version(tree_id, cursor.get_value(), ReadMode::kLatest, entry);
+  find_entry(cursor, tree_id, ReadMode::kLatest, entry);
+  check_snapshot(tree_id, ReadMode::kSnapshot);
   return entry.is_newer_than_snapshot;
+}
+
+bool DataAccess::has_written_key(TreeId tree_id, std::string_view key, WriteId first_write_id) {
+  const TransactionTable& table = manager_.versions.get_table();
+  if (!table.has_open_writes(session_id_, first_write_id)) return false;
+  TreeCursor cursor(manager_.versions.get_pages(), tree_id);
+  if (key.size() > kMaxKeySize || !cursor.seek_exact(key)) return false;
+  const std::string_view entry = table.skip_rolled_back_versions(tree_id, key, cursor.get_value());
+  const WriteSet* write_set =
+      entry.empty() ? nullptr : table.find_write_set(decode_version(entry).write_id);
+  return write_set != nullptr && write_set->session_id == session_id_ &&
+         write_set->id >= first_write_id;
 }
 
 bool DataAccess::insert_entry(TreeId tree_id, std::string_view key, std::string_view value) {
@@ -146,7 +197,9 @@ bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view ke
     TreeSlot slot(manager_.versions.get_pages(), tree_id, key, get_max_entry_size(record));
     const std::string_view stored_entry = slot.get_value().value_or(std::string_view());
     Entry entry{.key = key};
-    const Resolution resolution = resolve_version(tree_id, stored_entry, ReadMode::kCurrent, entry);
+    std::unique_ptr<ChainPosition> position;
+    const Resolution resolution =
+        resolve_version(tree_id, stored_entry, ReadMode::kCurrent, entry, position);
     if (resolution.kind == Resolution::Kind::kBlocked) {
       wait_for_writer(tree_id, key, *resolution.blocking_write_set);
       continue;
@@ -241,7 +294,8 @@ bool DataAccess::lock_key(TreeId space, std::string_view key, LockMode mode, Wai
                             scope == LockScope::kSession ? SavepointNumber{} : savepoint_number_};
   // Whoever has locked a key that this transaction inserted is waiting for the transaction.
   if (manager_.locks.get_state().get_waiter_count() > 0 &&
-      manager_.locks.is_contended(session_id_, request) && has_inserted_key(space, key)) {
+      manager_.locks.is_contended(session_id_, request) &&
+      !manager_.locks.get_state().is_held(session_id_, request) && has_inserted_key(space, key)) {
     return true;
   }
   return acquire_lock(request, policy);
@@ -297,11 +351,14 @@ bool DataAccess::can_meet_implicit_locks(const LockRequest& request, WaitPolicy 
 void DataAccess::make_lock_explicit(TreeId tree_id, const TreeCursor& cursor,
                                     std::set<SessionId>& writer_ids) {
   Entry entry{.key = cursor.get_key()};
+  std::unique_ptr<ChainPosition> position;
   const WriteSet* write_set =
-      resolve_version(tree_id, cursor.get_value(), ReadMode::kLocking, entry).blocking_write_set;
+      resolve_version(tree_id, cursor.get_value(), ReadMode::kLocking, entry, position)
+          .blocking_write_set;
   if (write_set == nullptr || writer_ids.contains(write_set->session_id)) return;
+  // A paused read gives the weaker mode, and a reader that it admits waits for the transaction.
   const bool is_insert =
-      resolve_version(tree_id, cursor.get_value(), ReadMode::kLatest, entry).kind ==
+      resolve_version(tree_id, cursor.get_value(), ReadMode::kLatest, entry, position).kind ==
       Resolution::Kind::kAbsent;
   const LockMode mode = is_insert ? LockMode::kForUpdate : LockMode::kForNoKeyUpdate;
   if (manager_.locks.grant_implicit_lock(write_set->session_id,
@@ -356,7 +413,20 @@ void DataAccess::account_for_record(std::size_t size) {
 }
 
 void DataAccess::refresh_snapshot() {
-  if (owns_snapshot_) snapshot_ = manager_.versions.take_snapshot();
+  if (!owns_snapshot_ || (snapshot_lsn_ == kNoSnapshotLsn && !keeps_snapshot_)) return;
+  snapshot_ = manager_.versions.take_snapshot();
+  snapshot_lsn_ = snapshot_.get_lsn();
+}
+
+void DataAccess::release_snapshot() {
+  if (keeps_snapshot_ || !owns_snapshot_) return;
+  snapshot_.release_versions();
+  snapshot_lsn_ = kNoSnapshotLsn;
+}
+
+void DataAccess::keep_snapshot() {
+  keeps_snapshot_ = true;
+  if (snapshot_lsn_ == kNoSnapshotLsn) refresh_snapshot();
 }
 
 TreeId DataAccess::allocate_id() { return manager_.versions.allocate_id(get_current_write_id()); }
@@ -378,6 +448,7 @@ std::uint64_t DataAccess::estimate_entry_count(TreeId tree_id) const {
 }
 
 std::optional<std::uint64_t> DataAccess::get_stable_catalog_version() const {
+  if (manager_.versions.is_snapshot_expired(snapshot_lsn_)) return std::nullopt;
   return manager_.versions.get_table().get_stable_catalog_version();
 }
 
@@ -433,13 +504,13 @@ bool Scanner::move_cursor() {
   return true;
 }
 
-// Completes `entry_` if it is visible. After a wait for its writer, the next move finds it again.
+// Completes `entry_` if it is visible. After a pause or a wait, the next move finds it again.
 bool Scanner::resolve_entry() {
+  using Kind = DataAccess::Resolution::Kind;
   const DataAccess::Resolution resolution =
-      access_.resolve_version(tree_id_, cursor_.get_value(), mode_, entry_);
-  if (resolution.kind != DataAccess::Resolution::Kind::kBlocked) {
-    return resolution.kind == DataAccess::Resolution::Kind::kVisible;
-  }
+      access_.resolve_version(tree_id_, cursor_.get_value(), mode_, entry_, chain_position_);
+  if (resolution.kind == Kind::kVisible) return true;
+  if (resolution.kind == Kind::kAbsent) return false;
   if (direction_ == ScanDirection::kForward) {
     range_.begin = entry_.key;
   } else {
@@ -447,7 +518,9 @@ bool Scanner::resolve_entry() {
   }
   is_positioned_ = false;
   cursor_.end_run();
-  access_.wait_for_transaction(resolution.blocking_write_set->transaction_id, mode_);
+  if (resolution.kind == Kind::kBlocked) {
+    access_.wait_for_transaction(resolution.blocking_write_set->transaction_id, mode_);
+  }
   return false;
 }
 

@@ -50,7 +50,7 @@ struct AccessOptions {
 
 // One statement's view of the transactional key-value store; everything that SQL stores or locks
 // goes through it. Any call may suspend the task, and may throw SqlException for a cancel, a
-// timeout, a deadlock or a limit. The caller never undoes anything.
+// timeout, a deadlock, an expired snapshot or a limit. The caller never undoes anything.
 class DataAccess {
  public:
   DataAccess(TransactionManager& manager, SessionId session_id, Interrupts& interrupts,
@@ -67,6 +67,9 @@ class DataAccess {
   // Returns whether another transaction has written or erased `key` and published that after the
   // statement's snapshot.
   bool has_changed_since_snapshot(TreeId tree_id, std::string_view key);
+  // Returns whether the transaction has written or erased `key` in the write set `first_write_id`
+  // or a later one. Never waits for a lock.
+  bool has_written_key(TreeId tree_id, std::string_view key, WriteId first_write_id);
 
   // The write functions first wait for other writers of the key and for locks that conflict with
   // the stated mode. Afterwards the entry is locked implicitly. They throw 54000 for an oversized
@@ -99,6 +102,12 @@ class DataAccess {
   // wait for a table lock under READ COMMITTED. Has no effect on a transaction's or a cursor's
   // snapshot.
   void refresh_snapshot();
+  // For two-phase locking, which reads the latest versions: the statement stops retaining undo,
+  // also while it waits, and no entry is newer than its snapshot. Has no effect after
+  // keep_snapshot().
+  void release_snapshot();
+  // Makes Entry::is_newer_than_snapshot report at least the commits from now on.
+  void keep_snapshot();
   [[nodiscard]] bool owns_snapshot() const { return owns_snapshot_; }
 
   // Returns a new id for a tree, a counter or a catalog object. A rollback drops its data.
@@ -147,14 +156,34 @@ class DataAccess {
   enum class WriteKind : std::uint8_t { kInsert, kPut, kErase };
 
   struct Resolution {
-    enum class Kind : std::uint8_t { kVisible, kAbsent, kBlocked };
+    // kPaused: the version chain is too long for one step. The caller yields and reads again.
+    enum class Kind : std::uint8_t { kVisible, kAbsent, kBlocked, kPaused };
     Kind kind;
     const WriteSet* blocking_write_set;
   };
 
+  // The last version that a paused read has skipped.
+  struct ChainPosition {
+    WriteId write_id{};
+    std::string key;
+  };
+
   // Sets the value and the flags of `entry`, whose key is set, from the tree entry `stored_entry`.
+  // Resumes at `position`, if it is set and still valid, and sets it with kPaused. Only kSnapshot
+  // and kLatest pause.
   Resolution resolve_version(TreeId tree_id, std::string_view stored_entry, ReadMode mode,
-                             Entry& entry) const;
+                             Entry& entry, std::unique_ptr<ChainPosition>& position) const;
+  [[nodiscard]] std::string_view resume_chain(TreeId tree_id, std::string_view stored_entry,
+                                              ReadMode mode, std::string_view key,
+                                              const ChainPosition& position) const;
+  bool find_entry(TreeCursor& cursor, TreeId tree_id, ReadMode mode, Entry& entry);
+  // Must follow the last suspension of a read, because a purge also removes keys and trees.
+  void check_snapshot(TreeId tree_id, ReadMode mode) const {
+    if (manager_.versions.is_snapshot_expired(snapshot_lsn_) &&
+        (mode != ReadMode::kLatest || tree_id >= kFirstUserTree)) {
+      throw_snapshot_too_old();
+    }
+  }
   bool write_entry(WriteKind kind, TreeId tree_id, std::string_view key, std::string_view value);
   WriteId get_current_write_id();
   void wait_for_writer(TreeId tree_id, std::string_view key, const WriteSet& write_set);
@@ -170,8 +199,10 @@ class DataAccess {
   TransactionManager& manager_;
   SessionId session_id_;
   Interrupts& interrupts_;
+  Lsn snapshot_lsn_;  // The maximum while `snapshot_` is released.
   Snapshot snapshot_;
   bool owns_snapshot_;
+  bool keeps_snapshot_ = false;
   WriteId write_id_limit_;
   Duration lock_timeout_;
   SavepointNumber savepoint_number_;
@@ -221,6 +252,7 @@ class Scanner {
   bool is_positioned_ = false;
   bool is_finished_ = false;
   Entry entry_;
+  std::unique_ptr<DataAccess::ChainPosition> chain_position_;
 };
 
 template <typename Filter>
@@ -237,8 +269,11 @@ inline const Entry* Scanner::read_next(const Filter& filter) {
                                };
   while (!is_finished_) {
     access_.check_interrupts();
+    access_.check_snapshot(tree_id_, mode_);
     if (!cursor_.has_run_entries()) {
-      if (!move_cursor()) break;
+      const bool has_entry = move_cursor();
+      access_.check_snapshot(tree_id_, mode_);
+      if (!has_entry) break;
     } else if (!cursor_.advance_in_run(key_suffix_hint_, is_selected)) {
       continue;
     }

@@ -36,6 +36,10 @@ TreeId get_table_id(const LockRequest& request) {
   return decode_value<TreeId>(request.target.begin);
 }
 
+bool is_exclusive_table_request(const LockRequest& request) {
+  return request.space == kTableLockSpace && request.mode == LockMode::kAccessExclusive;
+}
+
 std::size_t get_memory_size(const LockGroup& group) {
   return group.requests.get_memory_size() + group.requests.get_record_count() * kIndexBytesPerLock;
 }
@@ -118,6 +122,7 @@ void LockState::insert_group_lock(SessionLocks& locks, LockGroup& group,
       request, request.target.begin.size() + request.target.end.size() + kMaxRequestOverhead);
   if (request.space == kTableLockSpace) {
     const TreeId table_id = get_table_id(request);
+    if (is_exclusive_table_request(request)) ++exclusive_table_request_count_;
     locks.table_locks.push_back(
         {table_id, request.mode, request.savepoint_number,
          table_index_.insert_holder(table_id, request.mode, group.owner.session_id)});
@@ -141,11 +146,13 @@ void LockState::apply_enqueue(SessionId session_id, SessionLocks& locks,
   index_.insert_waiter(session_id, locks.waiter->request, record.ticket);
   next_ticket_ = std::max(next_ticket_, get_successor(record.ticket));
   ++waiter_count_;
+  if (is_exclusive_table_request(locks.waiter->request)) ++exclusive_table_request_count_;
 }
 
 void LockState::apply_dequeue(SessionLocks& locks) {
   if (!locks.waiter) return;
   index_.erase_waiter(locks.waiter->request, locks.waiter->ticket);
+  if (is_exclusive_table_request(locks.waiter->request)) --exclusive_table_request_count_;
   locks.waiter.reset();
   --waiter_count_;
 }
@@ -171,6 +178,7 @@ void LockState::apply_transaction_release(SessionLocks& locks, SavepointNumber f
   const auto released_tables =
       std::ranges::remove_if(locks.table_locks, [&](const HeldTableLock& lock) {
         if (lock.savepoint_number < first_number) return false;
+        if (lock.mode == LockMode::kAccessExclusive) --exclusive_table_request_count_;
         table_index_.erase_holder(lock.table_id, lock.mode, lock.holder_index);
         return true;
       });
@@ -241,6 +249,7 @@ void LockState::clear_locks() {
   lock_count_ = 0;
   total_memory_size_ = 0;
   waiter_count_ = 0;
+  exclusive_table_request_count_ = 0;
 }
 
 void LockState::drop_primary_state() {

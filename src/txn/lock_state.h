@@ -106,6 +106,10 @@ class LockState {
   void produce_image(SessionId session_id,
                      absl::FunctionRef<void(const LockRecord&)> consume) const;
 
+  // Returns whether any session holds or awaits a table lock that conflicts with a plain SELECT's.
+  [[nodiscard]] bool has_exclusive_table_request() const {
+    return exclusive_table_request_count_ > 0;
+  }
   [[nodiscard]] Ticket get_next_ticket() const { return next_ticket_; }
   // Counts the transactions that hold a lock, which includes all that have written.
   [[nodiscard]] std::uint64_t get_transaction_count() const { return transaction_count_; }
@@ -144,6 +148,7 @@ class LockState {
   std::uint64_t transaction_count_ = 0;
   std::uint64_t lock_count_ = 0;
   std::uint64_t waiter_count_ = 0;
+  std::uint64_t exclusive_table_request_count_ = 0;
   std::size_t total_memory_size_ = 0;
   Signal released_;
   Task cleanup_task_;

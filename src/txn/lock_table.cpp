@@ -219,6 +219,14 @@ void LockTable::release_transaction_locks(SessionId session_id, SavepointNumber 
   }
 }
 
+void LockTable::release_advisory_lock(SessionId session_id, std::string_view key, LockMode mode) {
+  const LockRequest request{kAdvisoryLockSpace, mode, LockScope::kSession,
+                            LockTarget::make_key(key)};
+  if (state_.is_held(session_id, request)) {
+    emit_removal({session_id, ReleaseSessionLockRecord{request}});
+  }
+}
+
 void LockTable::release_advisory_locks_if(
     SessionId session_id, absl::FunctionRef<bool(const LockRequest&)> should_release) {
   const SessionLocks* locks = state_.find_session(session_id);

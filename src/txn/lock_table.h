@@ -49,7 +49,8 @@ class LockTable {
   void cancel_wait(SessionId session_id);
   void release_turn(SessionId session_id);
   void release_transaction_locks(SessionId session_id, SavepointNumber first_number = {});
-  // Applies to the advisory locks in session scope.
+  // These two apply to the advisory locks in session scope.
+  void release_advisory_lock(SessionId session_id, std::string_view key, LockMode mode);
   void release_advisory_locks_if(SessionId session_id,
                                  absl::FunctionRef<bool(const LockRequest&)> should_release);
   void release_all_locks(SessionId session_id);

@@ -13,9 +13,11 @@ namespace holdfast {
 // Counts the snapshots in use, by LSN.
 class SnapshotRegistry {
  public:
-  [[nodiscard]] std::optional<Lsn> get_oldest_lsn() const {
-    if (!older_counts_.empty()) return older_counts_.begin()->first;
-    return newest_count_ == 0 ? std::nullopt : std::optional(newest_lsn_);
+  // Returns the oldest snapshot from `min_lsn` on.
+  [[nodiscard]] std::optional<Lsn> find_oldest_lsn(Lsn min_lsn) const {
+    const auto count = older_counts_.lower_bound(min_lsn);
+    if (count != older_counts_.end()) return count->first;
+    return newest_count_ == 0 || newest_lsn_ < min_lsn ? std::nullopt : std::optional(newest_lsn_);
   }
 
  private:
@@ -43,20 +45,26 @@ class SnapshotRegistry {
   absl::btree_map<Lsn, std::uint32_t> older_counts_;
 };
 
-// Sees the commits published up to an LSN, and keeps the versions that it needs from being purged.
+// Sees the commits published up to an LSN, and keeps the versions that it needs from being purged,
+// unless it expires under memory pressure.
 class Snapshot {
  public:
   Snapshot(SnapshotRegistry& registry, Lsn lsn) : registry_(&registry), lsn_(lsn) {
     registry.add_snapshot(lsn);
   }
-  Snapshot(const Snapshot& other) : Snapshot(*other.registry_, other.lsn_) {}
+  Snapshot(const Snapshot& other) : registry_(other.registry_), lsn_(other.lsn_) {
+    if (registry_ != nullptr) registry_->add_snapshot(lsn_);
+  }
   Snapshot& operator=(Snapshot other) {
     std::swap(registry_, other.registry_);
     std::swap(lsn_, other.lsn_);
     return *this;
   }
-  ~Snapshot() { registry_->remove_snapshot(lsn_); }
+  ~Snapshot() { release_versions(); }
 
+  void release_versions() {
+    if (registry_ != nullptr) std::exchange(registry_, nullptr)->remove_snapshot(lsn_);
+  }
   [[nodiscard]] Lsn get_lsn() const { return lsn_; }
 
  private:

@@ -16,7 +16,9 @@ namespace holdfast {
 struct TransactionManager {
   // `checkpoint` is a result of VersionStore::capture_checkpoint(), or empty. Called from a task.
   TransactionManager(Scheduler& task_scheduler, PageStore& pages, std::string_view checkpoint)
-      : scheduler(task_scheduler), versions(scheduler, pages, checkpoint), locks(scheduler) {}
+      : scheduler(task_scheduler),
+        versions(scheduler, pages, memory_budget, checkpoint),
+        locks(scheduler) {}
 
   // Makes this node the one that produces records.
   void set_record_writer(RecordWriter& writer) {
@@ -48,11 +50,11 @@ struct TransactionManager {
   }
 
   Scheduler& scheduler;
-  VersionStore versions;
-  LockTable locks;
   MemoryBudget memory_budget{[this] {
     return versions.get_table().get_memory_size() + locks.get_state().get_total_memory_size();
   }};
+  VersionStore versions;
+  LockTable locks;
   // Bytes of undo and locks that one transaction may hold; beyond it, 53200.
   std::size_t transaction_memory_limit = std::size_t{4} << 30;
   // Suspends a statement that produces records faster than the stream accepts them.

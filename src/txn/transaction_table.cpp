@@ -9,6 +9,8 @@
 namespace holdfast {
 namespace {
 
+constexpr std::size_t kMaxPurgeSearchLength = 1024;
+
 std::uint64_t get_tree_bit(TreeId tree_id) {
   return std::uint64_t{1} << (to_integer(tree_id) % 64);
 }
@@ -45,6 +47,7 @@ void TransactionTable::open_write_set(WriteId write_id, SessionId session_id,
 }
 
 void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_set) {
+  write_set->capture_number_ = capture_number_;
   write_sets_.try_emplace(write_sets_.end(), write_set->id, write_set);
   recent_write_sets_[get_recent_index(write_set->id)] = {write_set->id, write_set.get()};
   memory_size_ += write_set->get_memory_size();
@@ -56,7 +59,8 @@ void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_
     return;
   }
   if (write_set->state == WriteState::kPublished) {
-    published_write_sets_.push_back(write_set);
+    restored_write_sets_.emplace(write_set->commit_lsn, write_set);
+    retained_size_ += write_set->get_memory_size();
     return;
   }
   Transaction& transaction = transactions_.get_or_create_value(write_set->session_id);
@@ -84,6 +88,7 @@ void TransactionTable::reserve_write_sets(SessionId session_id, WriteId first_wr
     Transaction& transaction = get_transaction(session_id);
     HOLDFAST_CHECK(!transaction.is_committing());
     WriteSetList& write_sets = transaction.write_sets;
+    capture_write_set(*write_sets.back());
     write_sets.back()->state = WriteState::kReserved;
     add_to_reservation(std::move(write_sets.back()));
     write_sets.pop_back();
@@ -106,7 +111,10 @@ WriteSetList TransactionTable::roll_back_write_sets(SessionId session_id, WriteI
   reserve_write_sets(session_id, first_write_id);
   WriteSetList write_sets = std::move(reservations_.at(session_id).write_sets);
   reservations_.erase(session_id);
-  for (const auto& write_set : write_sets) write_set->state = WriteState::kRolledBack;
+  for (const auto& write_set : write_sets) {
+    capture_write_set(*write_set);
+    write_set->state = WriteState::kRolledBack;
+  }
   return write_sets;
 }
 
@@ -124,6 +132,8 @@ std::set<SessionId> TransactionTable::list_writing_sessions() const {
 
 void TransactionTable::set_state(Transaction& transaction, WriteState state, Lsn commit_lsn) {
   for (const auto& write_set : transaction.write_sets) {
+    capture_write_set(*write_set);
+    if (state == WriteState::kPublished) retained_size_ += write_set->get_memory_size();
     write_set->state = state;
     write_set->commit_lsn = commit_lsn;
   }
@@ -154,17 +164,68 @@ void TransactionTable::void_pending_commits() {
   pending_commits_.clear();
 }
 
-WriteSetList TransactionTable::purge_write_sets(Lsn lsn) {
+WriteSetList TransactionTable::purge_write_sets(Lsn lsn, std::size_t max_count) {
   WriteSetList purged_sets;
-  while (!published_write_sets_.empty() && published_write_sets_.front()->commit_lsn <= lsn) {
-    purged_sets.push_back(std::move(published_write_sets_.front()));
-    published_write_sets_.pop_front();
+  while (purged_sets.size() < max_count) {
+    const std::optional<Lsn> commit_lsn = get_oldest_published_commit();
+    if (!commit_lsn || *commit_lsn > lsn) break;
+    if (restored_write_sets_.empty()) {
+      purged_sets.push_back(std::move(published_write_sets_.front()));
+      published_write_sets_.pop_front();
+    } else {
+      purged_sets.push_back(std::move(restored_write_sets_.begin()->second));
+      restored_write_sets_.erase(restored_write_sets_.begin());
+    }
+    retained_size_ -= purged_sets.back()->get_memory_size();
   }
   return purged_sets;
 }
 
+Lsn TransactionTable::find_purge_lsn(std::size_t size) const {
+  std::size_t freed_size = 0;
+  std::size_t write_set_count = 0;
+  const auto is_last = [&](const WriteSet& write_set) {
+    freed_size += write_set.get_memory_size();
+    return freed_size >= size || ++write_set_count == kMaxPurgeSearchLength;
+  };
+  for (const auto& [commit_lsn, write_set] : restored_write_sets_) {
+    if (is_last(*write_set)) return commit_lsn;
+  }
+  auto write_set = published_write_sets_.begin();
+  while (!is_last(**write_set)) ++write_set;
+  return (*write_set)->commit_lsn;
+}
+
+std::shared_ptr<WriteSetCapture> TransactionTable::start_capture() {
+  auto capture = std::make_shared<WriteSetCapture>();
+  capture_ = capture;
+  ++capture_number_;
+  return capture;
+}
+
+void TransactionTable::add_to_capture(WriteSet& write_set) {
+  write_set.capture_number_ = capture_number_;
+  // No snapshot survives a restart, so a published write set matters only for its cleanup.
+  const bool needs_records = write_set.state != WriteState::kPublished || write_set.has_tombstones;
+  if (!needs_records && write_set.dropped_ids.empty()) return;
+  if (const std::shared_ptr<WriteSetCapture> capture = capture_.lock()) {
+    capture->push_back({write_set, needs_records ? write_set.get_undo_log().get_record_count() : 0,
+                        write_sets_.at(write_set.id)});
+  }
+}
+
+void TransactionTable::visit_write_sets(
+    WriteId end_id, absl::FunctionRef<void(const std::shared_ptr<WriteSet>&)> visit) const {
+  for (auto entry = write_sets_.begin(); entry != write_sets_.end() && entry->first < end_id;) {
+    const std::shared_ptr<WriteSet> write_set = entry->second;
+    visit(write_set);
+    entry = write_sets_.upper_bound(write_set->id);
+  }
+}
+
 void TransactionTable::forget_write_set(WriteId write_id) {
   const auto entry = write_sets_.find(write_id);
+  capture_write_set(*entry->second);
   if (entry->second->has_written_system_tree(kCatalogTree)) {
     --catalog_writer_count_;
     ++catalog_version_;
@@ -177,9 +238,11 @@ void TransactionTable::forget_write_set(WriteId write_id) {
 }
 
 void TransactionTable::remember_write(WriteSet& write_set, const UndoRecord& record) {
-  memory_size_ -= write_set.get_memory_size();
+  const std::size_t previous_size = write_set.get_memory_size();
   write_set.remember_write(record);
-  memory_size_ += write_set.get_memory_size();
+  const std::size_t added_size = write_set.get_memory_size() - previous_size;
+  memory_size_ += added_size;
+  if (write_set.state == WriteState::kPublished) retained_size_ += added_size;
 }
 
 std::size_t TransactionTable::get_session_memory_size(SessionId session_id) const {
@@ -225,6 +288,7 @@ std::optional<Lsn> TransactionTable::get_oldest_pending_commit() const {
 }
 
 std::optional<Lsn> TransactionTable::get_oldest_published_commit() const {
+  if (!restored_write_sets_.empty()) return restored_write_sets_.begin()->first;
   if (published_write_sets_.empty()) return std::nullopt;
   return published_write_sets_.front()->commit_lsn;
 }

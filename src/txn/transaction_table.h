@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <deque>
@@ -30,6 +31,15 @@ struct Transaction {
   }
 };
 
+// A write set as it was when a capture started. Undo logs only grow, so a record count fixes their
+// content without a copy.
+struct CapturedWriteSet {
+  WriteSetHeader header;
+  std::size_t record_count;
+  std::shared_ptr<const WriteSet> source;
+};
+using WriteSetCapture = std::deque<CapturedWriteSet>;
+
 // The write sets that readers must still consult, and their progress from open to forgotten:
 //
 //   kOpen <-> kCommitting -> kPublished -> (purged) -> forgotten
@@ -58,8 +68,7 @@ class TransactionTable {
                                                            std::string_view entry) const;
 
   void open_write_set(WriteId write_id, SessionId session_id, SavepointNumber savepoint_number);
-  // Restores a write set from a checkpoint. Published ones must arrive in commit order, and others
-  // in id order.
+  // Restores a write set from a checkpoint or an image. Unpublished ones must arrive in id order.
   void restore_write_set(const std::shared_ptr<WriteSet>& write_set);
   void reserve_write_sets(SessionId session_id, WriteId first_write_id);
   [[nodiscard]] WriteSetList roll_back_write_sets(SessionId session_id, WriteId first_write_id);
@@ -67,13 +76,31 @@ class TransactionTable {
   // Publishes the oldest pending commit if its LSN is at most `lsn`, and returns its session.
   std::optional<SessionId> publish_next_commit(Lsn lsn);
   void void_pending_commits();
-  [[nodiscard]] WriteSetList purge_write_sets(Lsn lsn);
+  // Returns at most `max_count` of the oldest write sets that were published up to `lsn`.
+  [[nodiscard]] WriteSetList purge_write_sets(Lsn lsn, std::size_t max_count);
   void forget_write_set(WriteId write_id);
+
+  // Starts a copy-on-write capture of the write sets that a restart needs, in constant time. It is
+  // complete once capture_write_set() has been called for each write set that exists now and still
+  // does. Precondition: the previous capture is complete or destroyed.
+  [[nodiscard]] std::shared_ptr<WriteSetCapture> start_capture();
+  // Must precede every change to `write_set`.
+  void capture_write_set(WriteSet& write_set) {
+    if (write_set.capture_number_ != capture_number_) add_to_capture(write_set);
+  }
+  // Calls `visit` for each write set below `end_id`, in id order. `visit` may suspend.
+  void visit_write_sets(WriteId end_id,
+                        absl::FunctionRef<void(const std::shared_ptr<WriteSet>&)> visit) const;
 
   // Calls WriteSet::remember_write() and accounts for the memory.
   void remember_write(WriteSet& write_set, const UndoRecord& record);
   // Of all write sets, including published ones that a snapshot still needs.
   [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
+  // Of the published write sets that are not yet purged.
+  [[nodiscard]] std::size_t get_retained_size() const { return retained_size_; }
+  // Returns the LSN up to which a purge frees `size` bytes, or an earlier commit's if that takes
+  // too many write sets for one step. Precondition: 0 < `size` <= get_retained_size().
+  [[nodiscard]] Lsn find_purge_lsn(std::size_t size) const;
   // Of the session's unpublished write sets, including reserved ones.
   [[nodiscard]] std::size_t get_session_memory_size(SessionId session_id) const;
 
@@ -118,6 +145,7 @@ class TransactionTable {
 
   [[nodiscard]] Transaction& get_transaction(SessionId session_id);
   void add_key_changes(Transaction& transaction, std::uint64_t key_change_mask);
+  void add_to_capture(WriteSet& write_set);
   void erase_transaction(SessionId session_id);
   void add_to_reservation(std::shared_ptr<WriteSet> write_set);
   void set_state(Transaction& transaction, WriteState state, Lsn commit_lsn);
@@ -132,7 +160,12 @@ class TransactionTable {
   absl::btree_map<SessionId, Reservation> reservations_;
   std::deque<std::pair<Lsn, SessionId>> pending_commits_;       // In log order.
   std::deque<std::shared_ptr<WriteSet>> published_write_sets_;  // In commit order.
+  // The published write sets from a checkpoint or an image, which precede those above.
+  absl::btree_multimap<Lsn, std::shared_ptr<WriteSet>> restored_write_sets_;
+  std::weak_ptr<WriteSetCapture> capture_;
+  std::uint32_t capture_number_ = 0;
   std::size_t memory_size_ = 0;
+  std::size_t retained_size_ = 0;
   std::size_t catalog_writer_count_ = 0;
   std::uint64_t catalog_version_ = 0;
 };

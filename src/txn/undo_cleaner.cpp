@@ -7,6 +7,7 @@
 namespace holdfast {
 namespace {
 
+constexpr std::size_t kMaxPurgeBatchSize = 1024;
 constexpr std::size_t kMaxImmediateBatchSize = 64;
 constexpr std::size_t kMaxImmediateRecordCount = 64;
 
@@ -18,24 +19,36 @@ bool can_forget_immediately(const std::shared_ptr<WriteSet>& write_set) {
 
 }  // namespace
 
-UndoCleaner::UndoCleaner(Scheduler& scheduler, PageStore& store, TransactionTable& table)
+UndoCleaner::UndoCleaner(Scheduler& scheduler, PageStore& store, TransactionTable& table,
+                         std::function<void(TreeId)> drop_id)
     : scheduler_(scheduler),
       store_(store),
       table_(table),
+      drop_id_(std::move(drop_id)),
       changed_(scheduler),
       task_(scheduler.start_task([this] { run_batches(); })) {}
 
 void UndoCleaner::enqueue_batch(WriteSetList batch) {
   if (batch.empty()) return;
+  batches_.push_back(std::move(batch));
+  changed_.notify_all();
+}
+
+void UndoCleaner::start_purge(Lsn lsn) {
+  purged_lsn_ = lsn;
+  if (!is_purging_) enqueue_next_purge();
+}
+
+void UndoCleaner::enqueue_next_purge() {
+  WriteSetList batch = table_.purge_write_sets(purged_lsn_, kMaxPurgeBatchSize);
   // Most commits leave nothing to clean, and waking the task would cost a loop iteration.
   if (batches_.empty() && batch.size() <= kMaxImmediateBatchSize &&
       std::ranges::all_of(batch, can_forget_immediately)) {
-    purged_lsn_ = batch.back()->commit_lsn;
     for (const auto& write_set : batch) table_.forget_write_set(write_set->id);
-    return;
+    batch.clear();
   }
-  batches_.push_back(std::move(batch));
-  changed_.notify_all();
+  is_purging_ = !batch.empty();
+  enqueue_batch(std::move(batch));
 }
 
 void UndoCleaner::wait_until_idle() {
@@ -46,6 +59,7 @@ void UndoCleaner::run_batches() {
   while (true) {
     changed_.wait_until([this] { return !batches_.empty(); });
     WriteSetList& batch = batches_.front();
+    const bool is_purge = batch.front()->state == WriteState::kPublished;
     clean_batch(batch);
     for (std::shared_ptr<WriteSet>& write_set : batch) {
       table_.forget_write_set(write_set->id);
@@ -54,16 +68,16 @@ void UndoCleaner::run_batches() {
       scheduler_.yield_if_due();
     }
     batches_.pop_front();
+    if (is_purge) enqueue_next_purge();
     changed_.notify_all();
   }
 }
 
 void UndoCleaner::clean_batch(const WriteSetList& batch) {
   const bool is_rollback = batch.front()->state == WriteState::kRolledBack;
-  if (!is_rollback) purged_lsn_ = batch.back()->commit_lsn;
   for (const auto& write_set : batch) {
     for (const TreeId id : is_rollback ? write_set->allocated_ids : write_set->dropped_ids) {
-      store_.drop_tree(id);
+      drop_id_(id);
     }
   }
 

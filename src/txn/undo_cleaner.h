@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "common/scheduler.h"
 #include "storage/page_store.h"
@@ -15,14 +16,20 @@ namespace holdfast {
 // idempotent, so a checkpoint may be taken at any point.
 class UndoCleaner {
  public:
-  UndoCleaner(Scheduler& scheduler, PageStore& store, TransactionTable& table);
+  // `drop_id` removes the tree and the counter of an id.
+  UndoCleaner(Scheduler& scheduler, PageStore& store, TransactionTable& table,
+              std::function<void(TreeId)> drop_id);
 
-  // `batch` is either all rolled back or all purged.
-  void enqueue_batch(WriteSetList batch);
+  void enqueue_rollback(WriteSetList batch) { enqueue_batch(std::move(batch)); }
+  // Purges the write sets that were published up to `lsn`, a bounded batch at a time.
+  void start_purge(Lsn lsn);
+  [[nodiscard]] bool is_purging() const { return is_purging_; }
   // Suspends until every batch is finished.
   void wait_until_idle();
 
  private:
+  void enqueue_batch(WriteSetList batch);
+  void enqueue_next_purge();
   void run_batches();
   void clean_batch(const WriteSetList& batch);
   void clean_range(const InsertedRange& range, WriteId newest_write_id);
@@ -32,8 +39,10 @@ class UndoCleaner {
   Scheduler& scheduler_;
   PageStore& store_;
   TransactionTable& table_;
-  std::deque<WriteSetList> batches_;
+  std::function<void(TreeId)> drop_id_;
+  std::deque<WriteSetList> batches_;  // Each is either all rolled back or all purged.
   Lsn purged_lsn_{};
+  bool is_purging_ = false;  // `batches_` has a purged batch. It never has two.
   Signal changed_;
   Task task_;
 };

@@ -1,5 +1,7 @@
 #include "txn/version_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "common/check.h"
@@ -7,8 +9,15 @@
 
 namespace holdfast {
 
-VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages, std::string_view checkpoint)
-    : scheduler_(scheduler), pages_(pages), cleaner_(scheduler, pages, table_) {
+VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages,
+                           const MemoryBudget& memory_budget, std::string_view checkpoint)
+    : scheduler_(scheduler),
+      pages_(pages),
+      expiry_(scheduler.get_loop(), memory_budget),
+      cleaner_(scheduler, pages, table_, [this](TreeId id) {
+        state_.counters.erase(id);
+        pages_.drop_tree(id);
+      }) {
   if (!checkpoint.empty()) restore_checkpoint(checkpoint);
 }
 
@@ -24,11 +33,11 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
                    apply_write(slot, write);
                  },
                  [&](const AllocateIdRecord& allocation) {
-                   get_write_set(allocation.write_id).allocated_ids.push_back(allocation.id);
+                   edit_write_set(allocation.write_id).allocated_ids.push_back(allocation.id);
                    state_.next_id = get_successor(allocation.id);
                  },
                  [&](const DropIdRecord& drop) {
-                   get_write_set(drop.write_id).dropped_ids.push_back(drop.id);
+                   edit_write_set(drop.write_id).dropped_ids.push_back(drop.id);
                  },
                  [&](const CounterRecord& counter) { apply_counter(counter); },
                  [&](const RollbackRecord& rollback) { apply_rollback(rollback); },
@@ -48,7 +57,7 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
 }
 
 void VersionStore::apply_write(TreeSlot& slot, const WriteRecord& record) {
-  WriteSet& write_set = get_write_set(record.write_id);
+  WriteSet& write_set = edit_write_set(record.write_id);
   const std::string_view previous_entry = table_.skip_rolled_back_versions(
       record.tree_id, record.key, slot.get_value().value_or(std::string_view()));
   if (previous_entry.empty() || decode_version(previous_entry).write_id != record.write_id) {
@@ -75,11 +84,7 @@ void VersionStore::apply_counter(const CounterRecord& record) {
 }
 
 void VersionStore::apply_rollback(const RollbackRecord& record) {
-  WriteSetList write_sets = table_.roll_back_write_sets(record.session_id, record.first_write_id);
-  for (const auto& write_set : write_sets) {
-    for (const TreeId id : write_set->allocated_ids) state_.counters.erase(id);
-  }
-  cleaner_.enqueue_batch(std::move(write_sets));
+  cleaner_.enqueue_rollback(table_.roll_back_write_sets(record.session_id, record.first_write_id));
 }
 
 void VersionStore::apply_publication(Lsn lsn) {
@@ -91,11 +96,7 @@ void VersionStore::apply_publication(Lsn lsn) {
 
 void VersionStore::apply_purge(Lsn lsn) {
   state_.purged_lsn = lsn;
-  WriteSetList write_sets = table_.purge_write_sets(lsn);
-  for (const auto& write_set : write_sets) {
-    for (const TreeId id : write_set->dropped_ids) state_.counters.erase(id);
-  }
-  cleaner_.enqueue_batch(std::move(write_sets));
+  cleaner_.start_purge(lsn);
 }
 
 void VersionStore::apply_epoch_start(const EpochStartRecord& record, Lsn lsn) {
@@ -109,9 +110,10 @@ void VersionStore::apply_epoch_start(const EpochStartRecord& record, Lsn lsn) {
   }
 }
 
-WriteSet& VersionStore::get_write_set(WriteId write_id) const {
+WriteSet& VersionStore::edit_write_set(WriteId write_id) {
   WriteSet* write_set = table_.find_write_set(write_id);
   HOLDFAST_CHECK(write_set != nullptr && write_set->state == WriteState::kOpen);
+  table_.capture_write_set(*write_set);
   return *write_set;
 }
 
@@ -123,7 +125,7 @@ void VersionStore::emit_record(const DataRecord& record) {
 WriteSet& VersionStore::open_write_set(SessionId session_id, SavepointNumber savepoint_number) {
   const WriteId write_id = state_.next_write_id;
   emit_record(WriteSetRecord{write_id, session_id, savepoint_number});
-  return get_write_set(write_id);
+  return edit_write_set(write_id);
 }
 
 void VersionStore::write_entry(TreeSlot& slot, const WriteRecord& record) {
@@ -185,9 +187,32 @@ void VersionStore::finish_frame() {
   for (const TreeId id : changed_counters_) emit_record(CounterRecord{id, get_counter(id)});
   changed_counters_.clear();
 
-  const Lsn horizon = snapshots_.get_oldest_lsn().value_or(state_.published_lsn);
-  const std::optional<Lsn> oldest_commit = table_.get_oldest_published_commit();
-  if (oldest_commit && *oldest_commit <= horizon) emit_record(PurgeRecord{horizon});
+  const Lsn horizon = choose_purge_horizon();
+  // Followers may have write sets that this node's checkpoint omitted.
+  const std::optional<Lsn> oldest_commit =
+      state_.purged_lsn < restored_lsn_ ? state_.purged_lsn : table_.get_oldest_published_commit();
+  if (horizon > state_.purged_lsn && oldest_commit && *oldest_commit <= horizon) {
+    emit_record(PurgeRecord{horizon});
+  }
+}
+
+Lsn VersionStore::choose_purge_horizon() {
+  const auto find_horizon = [&](Lsn min_lsn) {
+    return snapshots_.find_oldest_lsn(min_lsn).value_or(state_.published_lsn);
+  };
+  const Lsn horizon = find_horizon(state_.purged_lsn);
+  const std::size_t excess_size = expiry_.compute_excess_size(table_.get_retained_size());
+  // Undo that no snapshot needs goes first.
+  if (excess_size == 0 || cleaner_.is_purging() ||
+      table_.get_oldest_published_commit() <= horizon) {
+    return horizon;
+  }
+  const Lsn forced_horizon = find_horizon(table_.find_purge_lsn(excess_size));
+  spdlog::warn(
+      "snapshots before LSN {} are too old and fail with SQLSTATE 72000: the oldest retains {} "
+      "bytes of undo, and over three quarters of total_memory_limit are in use",
+      to_integer(forced_horizon), table_.get_retained_size());
+  return forced_horizon;
 }
 
 bool VersionStore::has_written_system_tree(SessionId session_id, TreeId tree_id) const {

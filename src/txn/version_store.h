@@ -14,6 +14,7 @@
 #include "stream/record_writer.h"
 #include "txn/data_records.h"
 #include "txn/snapshot.h"
+#include "txn/snapshot_expiry.h"
 #include "txn/system_trees.h"
 #include "txn/transaction_table.h"
 #include "txn/undo_cleaner.h"
@@ -25,10 +26,13 @@ namespace holdfast {
 class VersionStore {
  public:
   // `checkpoint` is a result of capture_checkpoint(), or empty. Must be called from a task.
-  VersionStore(Scheduler& scheduler, PageStore& pages, std::string_view checkpoint);
+  VersionStore(Scheduler& scheduler, PageStore& pages, const MemoryBudget& memory_budget,
+               std::string_view checkpoint);
 
   // Applies a record of the frame `lsn`. Only WriteRecord and ExpireRecord can suspend.
   void apply_record(const DataRecord& record, Lsn lsn);
+  // Has no effect if this node has the undo already.
+  void apply_undo_image(const UndoImageRecord& image);
 
   // Primary: each of these appends a record to the stream and applies it, without suspending.
 
@@ -46,8 +50,11 @@ class VersionStore {
   void append_commit(SessionId session_id);
   void publish_commits(Lsn lsn);
   void start_epoch(const EpochStartRecord& record);
-  // Appends changed counters and the purge horizon.
+  // Appends changed counters and the purge horizon, which may expire snapshots.
   void finish_frame();
+  // Appends the undo that snapshots retain, for a follower that started from a checkpoint. Calls
+  // `pause_round` after each record, and yields.
+  void append_undo_images(const std::function<void()>& pause_round);
 
   // `observer` is called for each transaction that is published. It must not call the store.
   void set_publication_observer(std::function<void(SessionId)> observer) {
@@ -55,7 +62,12 @@ class VersionStore {
   }
 
   [[nodiscard]] Snapshot take_snapshot() { return {snapshots_, state_.published_lsn}; }
-  [[nodiscard]] Snapshot restore_snapshot(Lsn lsn) { return {snapshots_, lsn}; }
+  // Lsn{} stands for the oldest snapshot that has not expired.
+  [[nodiscard]] Snapshot restore_snapshot(Lsn lsn) {
+    return {snapshots_, lsn == Lsn{} ? state_.purged_lsn : lsn};
+  }
+  // An expired snapshot has lost versions, on every node, and retains none.
+  [[nodiscard]] bool is_snapshot_expired(Lsn lsn) const { return lsn < state_.purged_lsn; }
   [[nodiscard]] Lsn get_published_lsn() const { return state_.published_lsn; }
   // Every later write set has this id or a higher one.
   [[nodiscard]] WriteId get_next_write_id() const { return state_.next_write_id; }
@@ -65,7 +77,7 @@ class VersionStore {
   [[nodiscard]] PageStore& get_pages() const { return pages_; }
 
   // See ReplicatedState for both. Implemented in version_store_checkpoint.cpp.
-  [[nodiscard]] std::function<std::string()> capture_checkpoint() const;
+  [[nodiscard]] std::function<std::string()> capture_checkpoint();
   // Returns the published LSN of a result of capture_checkpoint(), or 0 if it is empty.
   [[nodiscard]] static Lsn read_published_lsn(std::string_view checkpoint);
   void add_to_digest(Digest& digest);
@@ -82,13 +94,14 @@ class VersionStore {
 
   void restore_checkpoint(std::string_view checkpoint);
   void emit_record(const DataRecord& record);
+  [[nodiscard]] Lsn choose_purge_horizon();
   void apply_write(TreeSlot& slot, const WriteRecord& record);
   void apply_counter(const CounterRecord& record);
   void apply_rollback(const RollbackRecord& record);
   void apply_publication(Lsn lsn);
   void apply_purge(Lsn lsn);
   void apply_epoch_start(const EpochStartRecord& record, Lsn lsn);
-  [[nodiscard]] WriteSet& get_write_set(WriteId write_id) const;
+  [[nodiscard]] WriteSet& edit_write_set(WriteId write_id);
 
   Scheduler& scheduler_;
   PageStore& pages_;
@@ -96,7 +109,9 @@ class VersionStore {
   std::function<void(SessionId)> on_published_;
   ScalarState state_;
   absl::btree_set<TreeId> changed_counters_;
+  Lsn restored_lsn_{};  // The checkpoint lacked the undo of the commits up to this LSN.
   SnapshotRegistry snapshots_;
+  SnapshotExpiry expiry_;
   TransactionTable table_;
   std::string entry_buffer_;
   UndoCleaner cleaner_;

@@ -1,46 +1,39 @@
 // Serializes, restores and hashes the state of VersionStore.
 
 #include <algorithm>
-#include <tuple>
 
 #include "txn/version_store.h"
 
 namespace holdfast {
-namespace {
-
-// Undo logs only grow, so a record count fixes their content without a copy.
-struct CapturedWriteSet {
-  WriteSetHeader header;
-  std::size_t record_count;
-  std::shared_ptr<const WriteSet> source;
-};
-
-}  // namespace
 
 // Format: ScalarState, then for each write set its header, its record count and its undo records.
-std::function<std::string()> VersionStore::capture_checkpoint() const {
-  std::vector<CapturedWriteSet> captured_sets;
-  captured_sets.reserve(table_.get_write_sets().size());
-  for (const auto& [write_id, write_set] : table_.get_write_sets()) {
-    captured_sets.push_back({*write_set, write_set->get_undo_log().get_record_count(), write_set});
-  }
-  return [&scheduler = scheduler_, prefix = encode_value(state_),
-          write_sets = std::move(captured_sets)] {
+// Those of a published write set only name the keys that may have a tombstone.
+std::function<std::string()> VersionStore::capture_checkpoint() {
+  return [this, prefix = encode_value(state_), end_id = state_.next_write_id,
+          capture = table_.start_capture()] {
+    table_.visit_write_sets(end_id, [&](const std::shared_ptr<WriteSet>& write_set) {
+      table_.capture_write_set(*write_set);
+      scheduler_.yield_if_due();
+    });
     std::string output = prefix;
     std::size_t size_bound = output.size();
-    for (const CapturedWriteSet& write_set : write_sets) {
+    for (const CapturedWriteSet& write_set : *capture) {
       size_bound += sizeof(WriteSetHeader) + write_set.source->get_undo_log().get_memory_size();
-      scheduler.yield_if_due();
+      scheduler_.yield_if_due();
     }
     output.reserve(size_bound);
-    for (const CapturedWriteSet& write_set : write_sets) {
+    for (; !capture->empty(); capture->pop_front()) {
+      const CapturedWriteSet& write_set = capture->front();
       append_encoded(output, write_set.header);
       append_encoded(output, write_set.record_count);
       RecordLog<UndoRecord>::Cursor cursor;
       for (std::size_t index = 0; index < write_set.record_count; ++index) {
-        append_encoded(output, *write_set.source->get_undo_log().read_record(cursor));
-        scheduler.yield_if_due();
+        UndoRecord record = *write_set.source->get_undo_log().read_record(cursor);
+        if (write_set.header.state == WriteState::kPublished) record.previous_entry = {};
+        append_encoded(output, record);
+        scheduler_.yield_if_due();
       }
+      scheduler_.yield_if_due();
     }
     return output;
   };
@@ -53,6 +46,7 @@ Lsn VersionStore::read_published_lsn(std::string_view checkpoint) {
 void VersionStore::restore_checkpoint(std::string_view checkpoint) {
   Decoder decoder(checkpoint);
   decoder.read_into(state_);
+  restored_lsn_ = state_.published_lsn;
   WriteSetList write_sets;
   while (!decoder.is_at_end()) {
     auto write_set = std::make_shared<WriteSet>(decoder.read_value<WriteSetHeader>());
@@ -60,18 +54,20 @@ void VersionStore::restore_checkpoint(std::string_view checkpoint) {
       write_set->add_undo_record(decoder.read_value<UndoRecord>());
       scheduler_.yield_if_due();
     }
-    write_sets.push_back(std::move(write_set));
+    if (write_set->state == WriteState::kPublished) {
+      table_.restore_write_set(write_set);
+    } else {
+      write_sets.push_back(std::move(write_set));
+    }
   }
 
-  std::ranges::sort(write_sets, {}, [](const auto& write_set) {
-    return std::tuple(write_set->commit_lsn, write_set->id);
-  });
+  std::ranges::sort(write_sets, {}, [](const auto& write_set) { return write_set->id; });
   WriteSetList rolled_back_sets;
   for (const auto& write_set : write_sets) {
     table_.restore_write_set(write_set);
     if (write_set->state == WriteState::kRolledBack) rolled_back_sets.push_back(write_set);
   }
-  cleaner_.enqueue_batch(std::move(rolled_back_sets));
+  cleaner_.enqueue_rollback(std::move(rolled_back_sets));
   apply_purge(state_.purged_lsn);
 }
 

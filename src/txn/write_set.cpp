@@ -60,7 +60,10 @@ std::string_view WriteSet::find_previous_entry(TreeId tree_id, std::string_view 
   }
   RecordLog<UndoRecord>::Cursor cursor;
   while (const auto record = undo_log_.read_record(cursor)) {
-    if (record->tree_id == tree_id && record->key == key) return record->previous_entry;
+    // A key from a checkpoint has no entry, which an image may have added later.
+    if (record->tree_id == tree_id && record->key == key && !record->previous_entry.empty()) {
+      return record->previous_entry;
+    }
   }
   return {};
 }

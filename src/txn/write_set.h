@@ -81,6 +81,12 @@ struct WriteSetHeader {
   std::vector<TreeId> dropped_ids;
 };
 
+// The record of RecordClass::kUndoImage: part of the undo of a published write set.
+struct UndoImageRecord {
+  WriteSetHeader header;
+  std::vector<UndoRecord> undo_records;
+};
+
 // The writes of one command, and what they replaced.
 class WriteSet : public WriteSetHeader {
  public:
@@ -111,12 +117,15 @@ class WriteSet : public WriteSetHeader {
   bool release_index_slice();
 
  private:
+  friend class TransactionTable;
+
   void index_record(const UndoRecord& stored_record);
 
   RecordLog<UndoRecord> undo_log_;
   // Built only when the log is too long to search linearly.
   absl::btree_map<std::pair<TreeId, std::string_view>, std::string_view> previous_entries_;
   bool continues_bulk_insert_ = false;
+  std::uint32_t capture_number_ = 0;  // Of the last capture that has it or precedes it.
 };
 
 }  // namespace holdfast

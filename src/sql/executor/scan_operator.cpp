@@ -141,6 +141,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
           node_.lock.value_or(node_.later_lock.value_or(RowLock{LockMode::kForShare}));
       if (lock.wait_action == WaitAction::kSkipLocked || runtime_.is_repetition()) {
         read_mode_ = ReadMode::kLatest;
+        // A row is read before it is locked, and the snapshot shows whether it changed in between.
+        runtime_.get_access().keep_snapshot();
       } else {
         read_mode_ =
             lock.wait_action == WaitAction::kWait ? ReadMode::kLocking : ReadMode::kLockingNoWait;

@@ -21,6 +21,8 @@ class StatementRuntime {
   void set_context(ExecutionContext& context, bool is_repetition) {
     context_ = &context;
     is_repetition_ = is_repetition;
+    if (get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking)
+      get_access().release_snapshot();
   }
 
   [[nodiscard]] ExecutionContext& get_context() const { return *context_; }

@@ -128,6 +128,11 @@ void EnginePair::take_over(EpochKind kind) {
   unapplied_frames_.assign(wal_.begin(), wal_.end());
   apply_task_ = scheduler.start_task([this] { apply_frames(); });
   wait_for_standby();
+  run_task([&] {
+    const std::string checkpoint = standby_->state->capture_checkpoint()();
+    standby_->state.reset();
+    standby_->state = create_state_(standby_->pages, checkpoint);
+  });
 
   start_epoch(kind);
   takeover_probability = probability;

@@ -133,6 +133,8 @@ TEST_F(TakeoverTest, KeepsTheOrderOfUpsertsWhenItFallsOnAHandover) {
     EXPECT_EQ(reader.run_query("SELECT owner FROM seats WHERE id = " + std::to_string(id)),
               make_owner_result("abcd"));
   }
+  // After a takeover, the commit that was answered last releases its locks in the background.
+  EXPECT_TRUE(pair.are_digests_equal());
   EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
 }
 

@@ -59,12 +59,17 @@ class DataAccessTest : public ::testing::Test, public testing::TaskRunner {
 
   void seal_frame() {
     get_versions().finish_frame();
-    const std::string records = extract_durable_records(writer.get_records());
+    const std::string records(writer.get_records());
     const Lsn lsn = writer.get_lsn();
     writer.start_frame(get_successor(lsn));
     for (Decoder decoder(records); !decoder.is_at_end();) {
-      follower->manager->versions.apply_record(
-          decode_value<DataRecord>(decoder.read_value<Record>().body), lsn);
+      const auto record = decoder.read_value<Record>();
+      VersionStore& versions = follower->manager->versions;
+      if (record.record_class == RecordClass::kData) {
+        versions.apply_record(decode_value<DataRecord>(record.body), lsn);
+      } else if (record.record_class == RecordClass::kUndoImage) {
+        versions.apply_undo_image(decode_value<UndoImageRecord>(record.body));
+      }
     }
   }
   void commit_transaction(SessionId session_id) {
@@ -83,6 +88,7 @@ class DataAccessTest : public ::testing::Test, public testing::TaskRunner {
     follower->pages->write_checkpoint(follower->manager->versions.capture_checkpoint()());
     follower->pages->commit_checkpoint();
     follower->open_store(scheduler);
+    get_versions().append_undo_images([this] { seal_frame(); });
   }
 
   static Rows scan_rows(DataAccess&& access, ReadMode mode = ReadMode::kSnapshot) {
@@ -267,6 +273,75 @@ TEST_F(DataAccessTest, CountsReservedWritesTowardTheTransactionMemoryLimit) {
     EXPECT_THROW(write_row(), SqlException);
     primary->manager->roll_back_transaction(kFirst);
     EXPECT_NO_THROW(write_row());
+  });
+}
+
+TEST_F(DataAccessTest, SuspendsAReadOfALongVersionChain) {
+  run_task([&] {
+    start_statement(kFirst).put_entry(kTree, "a", "old");
+    commit_transaction(kFirst);
+    const Snapshot snapshot = get_versions().take_snapshot();
+    for (int count = 0; count < 100'000; ++count) start_statement(kFirst).put_entry(kTree, "a", "");
+
+    int write_count = 0;
+    const Task updater = scheduler.start_task([&] {
+      for (;; ++write_count) {
+        start_statement(kFirst).put_entry(kTree, "a", "");
+        scheduler.yield_now();
+      }
+    });
+    for (const ReadMode mode : {ReadMode::kSnapshot, ReadMode::kLatest}) {
+      write_count = 0;
+      EXPECT_EQ(scan_rows(start_statement(kSecond), mode), (Rows{{"a", "old"}}));
+      EXPECT_GT(std::exchange(write_count, 0), 3);
+      EXPECT_EQ(start_statement(kSecond).read_entry(kTree, "a", mode).value().value, "old");
+      EXPECT_GT(write_count, 3);
+    }
+  });
+}
+
+TEST_F(DataAccessTest, ReturnsNoIntermediateVersionIfTheWriterEndsDuringALongRead) {
+  for (const bool commits : {false, true}) {
+    run_task([&] {
+      start_statement(kFirst).put_entry(kTree, "a", "old");
+      commit_transaction(kFirst);
+      for (int count = 0; count < 100'000; ++count) {
+        start_statement(kFirst).put_entry(kTree, "a", "intermediate");
+      }
+      start_statement(kFirst).put_entry(kTree, "a", "new");
+      DataAccess access = start_statement(kSecond);
+      const Task ending = scheduler.start_task([&] {
+        scheduler.yield_now();
+        commits ? commit_transaction(kFirst) : primary->manager->roll_back_transaction(kFirst);
+      });
+      EXPECT_EQ(access.read_entry(kTree, "a", ReadMode::kLatest).value().value,
+                commits ? "new" : "old");
+      EXPECT_EQ(access.read_entry(kTree, "a", ReadMode::kSnapshot).value().value, "old");
+      EXPECT_FALSE(ending.is_active());
+    });
+  }
+}
+
+TEST_F(DataAccessTest, SerializesACheckpointAsOfItsCapture) {
+  run_task([&] {
+    start_statement(kFirst).put_entry(kTree, "a", "1");
+    commit_transaction(kFirst);
+    std::optional<Snapshot> snapshot = get_versions().take_snapshot();
+    start_statement(kFirst).erase_entry(kTree, "a");
+    commit_transaction(kFirst);
+    start_statement(kSecond).put_entry(kTree, "b", "1");
+    DataAccess access = start_statement(kFirst);
+    access.put_entry(kTree, "c", "1");
+    const std::string expected_checkpoint = get_versions().capture_checkpoint()();
+
+    const auto serialize_checkpoint = get_versions().capture_checkpoint();
+    snapshot.reset();
+    seal_frame();
+    primary->compute_digest();  // Waits for the purge.
+    primary->manager->roll_back_transaction(kSecond);
+    access.put_entry(kTree, "d", "1");
+    commit_transaction(kFirst);
+    EXPECT_EQ(serialize_checkpoint(), expected_checkpoint);
   });
 }
 

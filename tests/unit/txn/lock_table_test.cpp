@@ -4,6 +4,7 @@
 
 #include "common/sql_error.h"
 #include "support/virtual_event_loop.h"
+#include "txn/system_trees.h"
 
 namespace holdfast {
 namespace {
@@ -116,6 +117,23 @@ TEST_F(LockTableTest, KeepsQueueOrderWhenWaitersReturnInReverseAfterTakeover) {
   EXPECT_EQ(acquire_lock(2, kExclusive, make_key("a")), kGranted);
   release_locks(2);
   EXPECT_THAT(get_waiters(), ElementsAre(4, 5));
+}
+
+TEST_F(LockTableTest, ReportsAnExclusiveTableRequestFromItsEnqueueToItsRelease) {
+  const std::string key = encode_value(kTree);
+  const auto lock_table = [&](std::uint32_t session, LockMode mode) {
+    return table->acquire_lock(SessionId{session},
+                               {kTableLockSpace, mode, LockScope::kTransaction, make_key(key)},
+                               WaitPolicy::kWait, signal);
+  };
+  EXPECT_EQ(lock_table(1, LockMode::kExclusive), kGranted);
+  EXPECT_FALSE(table->get_state().has_exclusive_table_request());
+  EXPECT_EQ(lock_table(2, LockMode::kAccessExclusive), kQueued);
+  for (const std::uint32_t session : {1, 2}) {
+    EXPECT_TRUE(table->get_state().has_exclusive_table_request());
+    release_locks(session);
+  }
+  EXPECT_FALSE(table->get_state().has_exclusive_table_request());
 }
 
 TEST_F(LockTableTest, ReleasesManyLocksAtOnce) {

@@ -1,0 +1,52 @@
+// Transfers the undo that only snapshots need, and that checkpoints therefore omit, to followers.
+
+#include "txn/version_store.h"
+
+namespace holdfast {
+namespace {
+
+constexpr std::size_t kImageRecordSize = std::size_t{8} << 10;
+
+}  // namespace
+
+void VersionStore::append_undo_images(const std::function<void()>& pause_round) {
+  // A follower that sees the start of the round has the undo of every later publication.
+  const Lsn published_lsn = state_.published_lsn;
+  table_.visit_write_sets(state_.next_write_id, [&](const std::shared_ptr<WriteSet>& write_set) {
+    RecordLog<UndoRecord>::Cursor cursor;
+    bool has_records =
+        write_set->state == WriteState::kPublished && write_set->commit_lsn <= published_lsn;
+    while (has_records && write_set->commit_lsn > state_.purged_lsn) {
+      UndoImageRecord image{*write_set, {}};
+      for (std::size_t size = 0; size < kImageRecordSize;) {
+        const std::optional<UndoRecord> record = write_set->get_undo_log().read_record(cursor);
+        has_records = record.has_value();
+        if (!record) break;
+        size += sizeof(UndoRecord) + record->key.size() + record->previous_entry.size();
+        if (!record->previous_entry.empty()) image.undo_records.push_back(*record);
+      }
+      writer_->append_record(RecordClass::kUndoImage, image);
+      pause_round();
+    }
+    scheduler_.yield_if_due();
+  });
+}
+
+void VersionStore::apply_undo_image(const UndoImageRecord& image) {
+  const WriteSetHeader& header = image.header;
+  if (header.commit_lsn > restored_lsn_ || header.commit_lsn <= state_.purged_lsn) return;
+  if (header.state != WriteState::kPublished) {
+    throw DecodeError("undo image of a write set that is not published");
+  }
+  if (table_.find_write_set(header.id) == nullptr) {
+    table_.restore_write_set(std::make_shared<WriteSet>(header));
+  }
+  WriteSet& write_set = *table_.find_write_set(header.id);
+  for (const UndoRecord& record : image.undo_records) {
+    if (write_set.find_previous_entry(record.tree_id, record.key).empty()) {
+      table_.remember_write(write_set, record);
+    }
+  }
+}
+
+}  // namespace holdfast
