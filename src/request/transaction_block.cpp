@@ -23,6 +23,8 @@ void TransactionBlock::start_if_idle() {
                                  .is_read_only = settings.is_read_only_by_default,
                                  .start_time = session_.progress->arrival_time,
                                  .first_savepoint_serial = session_.counters->savepoint_count};
+  // The step may wait for a lock, and the standby needs the transaction that owns the request.
+  environment_.mark_changed(session_);
 }
 
 void TransactionBlock::begin_block(const sql::TransactionModes& modes) {

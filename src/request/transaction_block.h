@@ -13,7 +13,7 @@ namespace holdfast {
 class TransactionBlock {
  public:
   TransactionBlock(SessionEnvironment& environment, Session& session)
-      : transactions_(environment.transactions), session_(session) {}
+      : environment_(environment), transactions_(environment.transactions), session_(session) {}
 
   // Starts an implicit transaction unless there is a transaction.
   void start_if_idle();
@@ -47,6 +47,7 @@ class TransactionBlock {
   void undo_since_savepoint(std::uint64_t serial);
   void end_transaction(bool is_chained);
 
+  SessionEnvironment& environment_;
   TransactionManager& transactions_;
   Session& session_;
 };
