@@ -37,6 +37,7 @@ enum class CoverageMark : std::uint8_t {
   kCopyAfterDivergedCheckpoint,
   kCopyAfterForcedPromotion,
   kCopyInterrupted,
+  kCopyFileInstalled,
   kCheckpointFinished,
   kCorruptDataDiscarded,
   kInvalidPeerMessage,

@@ -46,6 +46,7 @@ void LocalData::initialize_directory(NodeContext& context, DataId data_id) {
 // checkpoint or must be replaced.
 void LocalData::install_copy(NodeContext& context, CheckpointImporter& importer) {
   importer.install_file();
+  context.record_mark(CoverageMark::kCopyFileInstalled);
   const std::string metadata = open_store(context)->take_opened_metadata();
   WriteAheadLog::reset_log(context.disk, decode_checkpoint_metadata(metadata).position);
 }

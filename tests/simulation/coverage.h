@@ -49,6 +49,7 @@ inline constexpr auto kCoveragePoints = [] {
       {kCopyAfterDivergedCheckpoint, "copy after a diverged checkpoint", 1},
       {kCopyAfterForcedPromotion, "copy after a forced promotion", 1},
       {kCopyInterrupted, "copy interrupted"},
+      {kCopyFileInstalled, "copied file installed", 4},
       {kCheckpointFinished, "checkpoint finished", 0.1},
       {kCorruptDataDiscarded, "corrupt data discarded"},
       {kInvalidPeerMessage, "invalid peer message"},

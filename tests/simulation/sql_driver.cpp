@@ -161,12 +161,7 @@ void SqlDriver::execute_statement(const SqlStatement& statement,
   do {
     postgres::append_execute(request_, {portal_name, max_row_count});
     checker_->expect_reply({"Cs", "D", &statement, result_format, max_row_count});
-    if (max_row_count > 0 && portal_name.empty()) {
-      // Sync drops an unnamed portal that is suspended at its last row (docs/sql.md).
-      send_flush();
-    } else if (max_row_count > 0 || (may_split && random_.generate_bool(0.1))) {
-      send_intermediate_request();
-    }
+    if (max_row_count > 0 || (may_split && random_.generate_bool(0.1))) send_intermediate_request();
   } while (checker_->is_portal_suspended());
   if (!portal_name.empty() && !is_autocommit) append_close(ObjectKind::kPortal, portal_name);
 }
@@ -182,13 +177,11 @@ void SqlDriver::append_sync() {
 }
 
 void SqlDriver::send_intermediate_request() {
-  if (statement_count_ > 1 || random_.generate_bool(0.5)) return send_flush();
-  append_sync();
-  send_request();
-}
-
-void SqlDriver::send_flush() {
-  postgres::append_message(request_, postgres::FrontendType::kFlush);
+  if (statement_count_ == 1 && random_.generate_bool(0.5)) {
+    append_sync();
+  } else {
+    postgres::append_message(request_, postgres::FrontendType::kFlush);
+  }
   send_request();
 }
 

@@ -53,7 +53,6 @@ class SqlDriver {
   void append_sync();
   // Ends the request with Flush, or with Sync if that leaves the pipeline's meaning unchanged.
   void send_intermediate_request();
-  void send_flush();
   void send_request();
 
   SeededRandom& random_;
