@@ -1,13 +1,16 @@
 """A request that is resent with its token and sequence number has one effect and one reply."""
 
 import signal
+import time
 
 import pytest
+from node_tools import expect_log_text
 from postgres_tools import query_value
 from session_client import ReplyStatus, SessionClient
 
 INCREMENT = "UPDATE counter SET total = total + 1 RETURNING total, now()"
 READ_TOTAL = "SELECT total FROM counter"
+SILENCE_TIMEOUT_S = 1
 
 
 @pytest.fixture
@@ -48,6 +51,18 @@ def test_completed_request_gets_the_same_reply_before_and_after_a_takeover(
         assert client.run_query(token, sequence_number, statement) == reply
         cluster.start_processes()
     assert query_value(connection, READ_TOTAL) == 2
+
+
+def test_node_closes_a_connection_only_if_its_heartbeats_stop(cluster, connection, client):
+    token = client.open_session()
+    time.sleep(2 * SILENCE_TIMEOUT_S)
+    assert client.run_query(token, 1, READ_TOTAL).list_first_column() == ["0"]
+    with client.write_lock, expect_log_text(cluster, cluster.find_node("primary"), "no heartbeat"):
+        pass
+    with pytest.raises(ConnectionError):
+        client.run_query(token, 2, INCREMENT)
+    connect_to_primary(client, cluster)
+    assert client.run_query(token, 2, INCREMENT).list_first_column() == ["1"]
 
 
 def test_request_that_waits_for_a_lock_during_a_takeover_runs_once(cluster, connection, client):

@@ -11,6 +11,7 @@ import secrets
 import socket
 import ssl
 import struct
+import threading
 import time
 from contextlib import suppress
 from dataclasses import dataclass
@@ -21,6 +22,7 @@ from psycopg.conninfo import conninfo_to_dict
 
 PROTOCOL_VERSION = 1
 TIMEOUT_S = 20
+HEARTBEAT_INTERVAL_S = 0.1
 TOKEN_SIZE = 16
 SERVING_STATE = 1
 CLIENT_HELLO, CLIENT_HEARTBEAT, NODE_STATUS = b"\1", b"\2", b"\1"
@@ -88,6 +90,10 @@ class SessionClient:
         self.connection_numbers = itertools.count(1)
         self.call_ids = itertools.count(1)
         self.stream = None
+        self.write_lock = threading.RLock()
+        # The heartbeat thread also takes this lock, because TLS forbids a write during a read.
+        self.read_lock = threading.Lock()
+        self.closed_event = threading.Event()
 
     def connect_to_node(self, node):
         self.close_connection()
@@ -107,26 +113,39 @@ class SessionClient:
             raise PermissionError("the handshake failed")
         connection_number = next(self.connection_numbers)
         self.send_message(CLIENT_HELLO, encode_uint(self.client_id), encode_uint(connection_number))
+        self.closed_event = threading.Event()
+        threading.Thread(target=self.send_heartbeats, args=[self.closed_event], daemon=True).start()
+
+    def send_heartbeats(self, closed_event):
+        """Keep the connection open between calls. A call that reads sends its own heartbeats."""
+        with suppress(OSError):
+            while not closed_event.wait(HEARTBEAT_INTERVAL_S):
+                with self.read_lock, self.write_lock:
+                    if not closed_event.is_set():
+                        self.send_message(CLIENT_HEARTBEAT)
 
     def close_connection(self):
+        self.closed_event.set()
         if self.stream:
             # Closing repeats a write that has failed.
-            with suppress(ConnectionError, ssl.SSLEOFError):
+            with self.write_lock, suppress(ConnectionError, ssl.SSLEOFError):
                 self.stream.close()
 
     def send_message(self, *fields):
         message = b"".join(fields)
         try:
-            self.stream.write(struct.pack(">I", len(message)) + message)
-            self.stream.flush()
+            with self.write_lock:
+                self.stream.write(struct.pack(">I", len(message)) + message)
+                self.stream.flush()
         except ssl.SSLEOFError as error:
             raise ConnectionResetError("the node closed the connection") from error
 
     def read_message(self):
-        prefix = self.stream.read(4)
-        if not prefix:
-            raise ConnectionResetError("the node closed the connection")
-        return io.BytesIO(self.stream.read(*struct.unpack(">I", prefix)))
+        with self.read_lock:
+            prefix = self.stream.read(4)
+            if not prefix:
+                raise ConnectionResetError("the node closed the connection")
+            return io.BytesIO(self.stream.read(*struct.unpack(">I", prefix)))
 
     def wait_until_serving(self):
         while True:
