@@ -23,13 +23,15 @@
 namespace holdfast {
 namespace {
 
+// Planning takes about 6 KB for each of the 1,024 query levels that a statement may have. Only the
+// touched pages take memory.
 #ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
-constexpr std::size_t kStackSize = std::size_t{16} << 20;
+constexpr std::size_t kStackSize = std::size_t{64} << 20;
 #else
-constexpr std::size_t kStackSize = std::size_t{2} << 20;
+constexpr std::size_t kStackSize = std::size_t{8} << 20;
 #endif
 // Room for library calls and exception unwinding below the last check_stack_depth().
-constexpr std::size_t kStackReserve = kStackSize / 4;
+constexpr std::size_t kStackReserve = kStackSize / 16;
 constexpr std::size_t kGuardSize = std::size_t{64} << 10;
 // A guarded stack takes two of the process's 65,530 memory mappings; unguarded ones merge.
 constexpr std::size_t kMaxGuardedStackCount = 16384;

@@ -17,7 +17,7 @@ namespace holdfast::sql {
 
 // The maximum nesting of expressions, joins, set operations and subqueries. Lists, including chains
 // of AND or of OR, do not nest.
-inline constexpr int kMaxSyntaxDepth = 1000;
+inline constexpr int kMaxSyntaxDepth = 1024;
 
 struct ParsedStatement {
   ast::Statement statement;  // Its locations are relative to `text_offset`.

@@ -36,6 +36,38 @@ bool is_index_restricted(const ScanPath& scan, const SlotSet& input_slots) {
                              [&](Slot slot) { return input_slots.contains(slot); });
 }
 
+// Returns the UNION that `input` consists of, if the inputs of that can replace it in `parent`.
+const SetRelation* find_mergeable_union(const BoundQuery& input, const SetRelation& parent) {
+  const auto* node = std::get_if<SetRelation>(&input.from->node);
+  if (node == nullptr || node->kind != ast::SetOperation::Kind::kUnion ||
+      node->recursive_cte != nullptr || (parent.is_all && !node->is_all) || input.has_limit() ||
+      !input.order_by.empty() || !input.correlated_ctes.empty()) {
+    return nullptr;
+  }
+  const auto is_unchanged = [](const ExpressionPtr& output, const TypedSlot& column) {
+    return output->kind == ExpressionKind::kSlot && output->index == column.slot &&
+           output->type_id == column.type_id;
+  };
+  return std::ranges::equal(input.outputs, node->slots, is_unchanged) ? node : nullptr;
+}
+
+// Returns the inputs of `node` and of the UNIONs that can be merged into it, from left to right.
+std::vector<BoundQuery*> collect_union_inputs(const SetRelation& node) {
+  std::vector<BoundQuery*> inputs;
+  std::vector<BoundQuery*> pending_inputs = {node.right.get(), node.left.get()};
+  while (!pending_inputs.empty()) {
+    BoundQuery* input = pending_inputs.back();
+    pending_inputs.pop_back();
+    if (const SetRelation* nested = find_mergeable_union(*input, node)) {
+      pending_inputs.push_back(nested->right.get());
+      pending_inputs.push_back(nested->left.get());
+    } else {
+      inputs.push_back(input);
+    }
+  }
+  return inputs;
+}
+
 // Returns the cheapest plan of a relation that is not a stored table.
 class RelationPlanner {
  public:
@@ -135,12 +167,30 @@ class RelationPlanner {
     return source;
   }
 
+  Path plan_union(const SetRelation& node, const ExpressionList& conditions) {
+    Path path;
+    AppendNode append;
+    for (BoundQuery* input : collect_union_inputs(node)) {
+      append.inputs.push_back(plan_input(*input, node.slots, conditions, path));
+    }
+    ExpressionList keys;
+    for (const TypedSlot& column : node.slots) {
+      append.slots.push_back(column.slot);
+      keys.push_back(make_slot(column.slot, column.type_id));
+    }
+    path = attach_plan(path, std::move(append));
+    return node.is_all ? path : add_distinct(state_, path, keys, false);
+  }
+
   Path plan_node(const SetRelation& node) {
     ExpressionList input_conditions;
     ExpressionList output_conditions;
     for (const ExpressionPtr& condition : conditions_) {
       const bool can_push_down = node.recursive_cte == nullptr && !condition->is_volatile();
       (can_push_down ? input_conditions : output_conditions).push_back(condition);
+    }
+    if (node.kind == ast::SetOperation::Kind::kUnion && node.recursive_cte == nullptr) {
+      return add_filter(state_, plan_union(node, input_conditions), output_conditions);
     }
     Path path;
     RowSource left = plan_input(*node.left, node.slots, input_conditions, path);
@@ -150,20 +200,11 @@ class RelationPlanner {
       path.total_cost *= kAssumedRepetitionCount;
       path = attach_plan(path, RecursiveUnionNode{node.recursive_cte->index, node.is_all,
                                                   std::move(left), std::move(right), node.slots});
-    } else if (node.kind != ast::SetOperation::Kind::kUnion) {
+    } else {
       path.total_cost += get_hash_build_cost(path.rows);
       path = attach_plan(
           path, SetOperationNode{node.kind == ast::SetOperation::Kind::kIntersect, node.is_all,
                                  std::move(left), std::move(right), node.slots});
-    } else {
-      AppendNode append{.inputs = {std::move(left), std::move(right)}};
-      ExpressionList keys;
-      for (const TypedSlot& column : node.slots) {
-        append.slots.push_back(column.slot);
-        keys.push_back(make_slot(column.slot, column.type_id));
-      }
-      path = attach_plan(path, std::move(append));
-      if (!node.is_all) path = add_distinct(state_, path, keys, false);
     }
     return add_filter(state_, path, output_conditions);
   }

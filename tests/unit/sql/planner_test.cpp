@@ -167,6 +167,18 @@ TEST_F(PlannerTest, ChoosesExpectedOperators) {
   }
 }
 
+TEST_F(PlannerTest, RunsASetOperationOfAThousandBranches) {
+  const std::pair<std::string, std::string> test_cases[] = {
+      {"UNION", "500"}, {"UNION ALL", "1000"}, {"EXCEPT", "0"}, {"INTERSECT", "0"}};
+  for (const auto& [operation, expected_count] : test_cases) {
+    std::string query = "SELECT 0";
+    for (int index = 1; index < 1000; ++index) {
+      query += " " + operation + " SELECT " + std::to_string(index % 500);
+    }
+    EXPECT_EQ(run_sql("SELECT count(*) FROM (" + query + ") q"), expected_count) << operation;
+  }
+}
+
 TEST_F(PlannerTest, HashesTheSmallerInputAndDetectsGrowth) {
   const std::string query = "SELECT * FROM events JOIN seats USING (booking)";
   const StatementPlanPtr plan = make_plan(query);
