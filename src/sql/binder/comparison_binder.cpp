@@ -9,6 +9,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/query_binder.h"
+#include "sql/binder/record_fields.h"
 #include "sql/binder/subquery_matching.h"
 #include "sql/types/type_info.h"
 
@@ -160,6 +161,7 @@ ExpressionPtr extract_in_list_array(BinderState& state, const Expression& operan
 SubqueryKind get_subquery_kind(ast::Subquery::Kind kind) {
   switch (kind) {
     case ast::Subquery::Kind::kScalar:
+    case ast::Subquery::Kind::kRow:
       return SubqueryKind::kScalar;
     case ast::Subquery::Kind::kExists:
       return SubqueryKind::kExists;
@@ -363,6 +365,13 @@ ExpressionPtr bind_subquery(Scope& scope, const ast::Subquery& node, ast::Locati
   Scope boundary = scope.make_child(nullptr);
   boundary.subquery = &subquery;
   subquery.query = bind_query(boundary, *node.query);
+  if (node.kind == ast::Subquery::Kind::kRow) {
+    std::vector<ScopeColumn> fields;
+    for (const ExpressionPtr& output : subquery.query->outputs) fields.push_back({.value = output});
+    subquery.query->outputs = {make_record(scope.state, fields, location)};
+    subquery.query->columns = {{"row", TypeId::kRecord}};
+    result.record_fields = subquery.query->outputs[0]->record_fields;
+  }
   subquery.plan.kind = get_subquery_kind(node.kind);
   subquery.plan.is_correlated = !subquery.parameters.empty();
   result.volatility = subquery.query->is_volatile ? Volatility::kVolatile : Volatility::kStable;

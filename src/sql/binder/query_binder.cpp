@@ -104,18 +104,19 @@ void expose_columns(Scope& scope, std::vector<ScopeColumn> columns) {
 }
 
 void bind_values(Scope& scope, const ast::Values& node) {
-  check_values_lengths(node);
   const ScopedAssignment guard(scope.clause, {"VALUES"});
+  const std::vector<std::vector<RowItem>> rows = expand_values(scope, node);
   ValuesNode values;
-  for (const ast::ExpressionList& row : node.rows) {
-    values.rows.push_back(bind_expressions(scope, row));
+  for (const std::vector<RowItem>& row : rows) {
+    ExpressionList& bound_row = values.rows.emplace_back();
+    for (const RowItem& item : row) bound_row.push_back(item.bind_value(scope));
   }
   std::vector<ResultColumn> columns;
-  for (std::size_t index = 0; index < node.rows[0].size(); ++index) {
+  for (std::size_t index = 0; index < rows[0].size(); ++index) {
     ExpressionList column;
     for (const ExpressionList& row : values.rows) column.push_back(row[index]);
     const ResolvedType type = coerce_to_common_type(scope.state, column, "VALUES",
-                                                    get_start_location(*node.rows.back()[index]));
+                                                    get_start_location(*rows.back()[index].node));
     for (std::size_t row = 0; row < column.size(); ++row) values.rows[row][index] = column[row];
     columns.push_back({fmt::format("column{}", index + 1), type.type_id, type.type_modifier});
   }
@@ -229,12 +230,36 @@ BoundQueryPtr bind_query(Scope& parent, const ast::Query& node, UnknownOutputs u
   return bind_query_level(parent, node, unknown_outputs, {});
 }
 
-void check_values_lengths(const ast::Values& values) {
+ExpressionPtr RowItem::bind_value(Scope& scope) const {
+  return value != nullptr ? value : bind_expression(scope, *node);
+}
+
+std::vector<RowItem> expand_row(Scope& scope, const ast::ExpressionList& row) {
+  std::vector<RowItem> items;
+  items.reserve(row.size());
+  for (const ast::ExpressionPtr& node : row) {
+    const auto* reference = std::get_if<ast::ColumnReference>(&node->node);
+    if (reference == nullptr || !reference->is_star) {
+      items.push_back({node.get()});
+      continue;
+    }
+    for (const ScopeColumn& column : expand_star(scope, *reference, node->location)) {
+      items.push_back({node.get(), column.value});
+    }
+  }
+  return items;
+}
+
+std::vector<std::vector<RowItem>> expand_values(Scope& scope, const ast::Values& values) {
+  std::vector<std::vector<RowItem>> rows;
   for (const ast::ExpressionList& row : values.rows) {
-    if (row.size() == values.rows[0].size()) continue;
+    scope.state.context.execution.access.check_interrupts();
+    rows.push_back(expand_row(scope, row));
+    if (rows.back().size() == rows.front().size()) continue;
     throw_error_at(get_start_location(*row[0]), sqlstate::kSyntaxError,
                    "VALUES lists must all be the same length");
   }
+  return rows;
 }
 
 }  // namespace holdfast::sql

@@ -13,7 +13,17 @@ enum class UnknownOutputs : std::uint8_t {
 BoundQueryPtr bind_query(Scope& parent, const ast::Query& node,
                          UnknownOutputs unknown_outputs = UnknownOutputs::kResolveAsText);
 
-// Throws 42601 unless all rows have the same length.
-void check_values_lengths(const ast::Values& values);
+// One value of a row in VALUES or SET.
+struct RowItem {
+  const ast::Expression* node = nullptr;
+  ExpressionPtr value;  // Set if `node` stands for several values, as `t.*` does.
+
+  [[nodiscard]] ExpressionPtr bind_value(Scope& scope) const;
+};
+
+// Replaces each `t.*` with its columns, and leaves the other items unbound.
+std::vector<RowItem> expand_row(Scope& scope, const ast::ExpressionList& row);
+// Throws 42601 unless all expanded rows have the same length.
+std::vector<std::vector<RowItem>> expand_values(Scope& scope, const ast::Values& values);
 
 }  // namespace holdfast::sql

@@ -11,6 +11,7 @@
 #include "sql/binder/from_binder.h"
 #include "sql/binder/implication.h"
 #include "sql/binder/query_binder.h"
+#include "sql/binder/record_fields.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/stored_expressions.h"
 
@@ -55,11 +56,10 @@ bool is_default(const ast::Expression& expression) {
   return std::holds_alternative<ast::DefaultValue>(expression.node);
 }
 
-ExpressionPtr bind_column_value(Scope& scope, const ColumnDefinition& column,
-                                const ast::Expression& value) {
-  return coerce_to_column(scope.state, bind_expression(scope, value),
+ExpressionPtr bind_column_value(Scope& scope, const ColumnDefinition& column, const RowItem& item) {
+  return coerce_to_column(scope.state, item.bind_value(scope),
                           {column.type_id, column.type_modifier}, column.name,
-                          get_start_location(value));
+                          get_start_location(*item.node));
 }
 
 [[noreturn]] void throw_generated_always(const ColumnDefinition& column, std::string message,
@@ -72,23 +72,62 @@ ExpressionPtr bind_column_value(Scope& scope, const ColumnDefinition& column,
        .hint = std::move(hint)});
 }
 
+// The right side of one item of SET.
+struct AssignedRow {
+  std::vector<RowItem> items;
+  std::optional<SlotAssignment> record;  // The row of a subquery, whose fields `items` read.
+};
+
+AssignedRow expand_assigned_row(Scope& scope, const ast::Assignment& node) {
+  const ast::Expression& source = *node.value;
+  if (!node.is_row) return {.items = {{&source}}};
+  if (const auto* row = std::get_if<ast::RowConstructor>(&source.node)) {
+    return {.items = expand_row(scope, row->fields)};
+  }
+  const ExpressionPtr subquery = bind_expression(scope, source);
+  const Slot slot = scope.state.statement.allocate_slot();
+  const ExpressionPtr record = copy_record_fields(make_slot_like(slot, *subquery), *subquery);
+  AssignedRow row{.record = SlotAssignment{slot, subquery}};
+  for (const RecordField& field : *record->record_fields) {
+    row.items.push_back({&source, select_record_field(record, field.name, source.location)});
+  }
+  return row;
+}
+
+ColumnAssignment bind_assignment(Scope& scope, const ColumnDefinition& column,
+                                 const RowItem& item) {
+  if (is_default(*item.node)) return {column.number, bind_column_default(scope.state, column)};
+  if (column.identity == IdentityKind::kAlways) {
+    throw_generated_always(
+        column, fmt::format("column \"{}\" can only be updated to DEFAULT", column.name), {});
+  }
+  return {column.number, bind_column_value(scope, column, item)};
+}
+
 std::vector<ColumnAssignment> bind_assignments(Scope& scope, const TableDefinition& table,
                                                const std::vector<ast::Assignment>& nodes) {
   const ScopedAssignment guard(scope.clause, {"UPDATE"});
   std::vector<ColumnAssignment> assignments;
   for (const ast::Assignment& node : nodes) {
-    const ColumnDefinition& column = resolve_target_column(table, node.column);
-    if (std::ranges::count(assignments, column.number, &ColumnAssignment::column_number) > 0) {
-      throw_sql_error(sqlstate::kSyntaxError,
-                      fmt::format("multiple assignments to same column \"{}\"", column.name));
+    const AssignedRow row = expand_assigned_row(scope, node);
+    if (row.items.size() != node.columns.size()) {
+      throw_error_at(node.value->location, sqlstate::kSyntaxError,
+                     "number of columns does not match number of values");
     }
-    if (column.identity == IdentityKind::kAlways && !is_default(*node.value)) {
-      throw_generated_always(
-          column, fmt::format("column \"{}\" can only be updated to DEFAULT", column.name), {});
+    for (std::size_t index = 0; index < row.items.size(); ++index) {
+      const ColumnDefinition& column = resolve_target_column(table, node.columns[index]);
+      if (std::ranges::count(assignments, column.number, &ColumnAssignment::column_number) > 0) {
+        throw_sql_error(sqlstate::kSyntaxError,
+                        fmt::format("multiple assignments to same column \"{}\"", column.name));
+      }
+      assignments.push_back(bind_assignment(scope, column, row.items[index]));
     }
-    assignments.push_back({column.number, is_default(*node.value)
-                                              ? bind_column_default(scope.state, column)
-                                              : bind_column_value(scope, column, *node.value)});
+    if (!row.record) continue;
+    // Assignments are evaluated in column order, so the row's first column runs the subquery.
+    const auto first =
+        std::ranges::min_element(assignments.end() - std::ssize(row.items), assignments.end(), {},
+                                 &ColumnAssignment::column_number);
+    first->value = make_let(row.record->slot, row.record->value, first->value);
   }
   std::ranges::sort(assignments, {}, &ColumnAssignment::column_number);
   return assignments;
@@ -225,19 +264,19 @@ class InsertBinder {
   }
 
   ExpressionList bind_values(const ast::Values& node, const ExpressionList& defaults) {
-    check_values_lengths(node);
-    check_value_count(node.rows[0].size(),
-                      [&](std::size_t index) { return get_start_location(*node.rows[0][index]); });
+    const std::vector<std::vector<RowItem>> rows = expand_values(scope_, node);
+    check_value_count(rows[0].size(),
+                      [&](std::size_t index) { return get_start_location(*rows[0][index].node); });
     const ScopedAssignment guard(scope_.clause,
                                  {.name = "VALUES", .allows_generators = node.rows.size() == 1});
     ValuesNode values;
-    for (const ast::ExpressionList& row : node.rows) {
+    for (const std::vector<RowItem>& row : rows) {
       ExpressionList& bound_row = values.rows.emplace_back();
       for (std::size_t index = 0; index < row.size(); ++index) {
         const ColumnDefinition& column = *columns_[index];
-        if (!is_default(*row[index])) {
+        if (!is_default(*row[index].node)) {
           check_accepts_value(column);
-          bound_row.push_back(bind_column_value(scope_, column, *row[index]));
+          bound_row.push_back(bind_column_value(scope_, column, row[index]));
         } else {
           bound_row.push_back(is_overridden(column) ? make_constant({}, column.type_id)
                                                     : defaults[get_column_index(index)]);

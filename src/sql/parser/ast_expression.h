@@ -110,7 +110,8 @@ struct ArrayComparison {
 
 // IN (query) is kAny with "=", and NOT IN (query) is NOT around that.
 struct Subquery {
-  enum class Kind : std::uint8_t { kScalar, kExists, kAny, kAll, kArray };
+  // kRow is like kScalar, but yields a record of all columns.
+  enum class Kind : std::uint8_t { kScalar, kExists, kAny, kAll, kArray, kRow };
   Kind kind;
   std::string operator_name;  // For kAny and kAll.
   ExpressionPtr left;         // For kAny and kAll. May be a RowConstructor.

@@ -85,11 +85,12 @@ struct SetOperation {
   QueryPtr right;
 };
 
-// `column = value`. `(a, b) = (x, y)` becomes two assignments. `(a, b) = (SELECT x, y ...)` becomes
-// two assignments of scalar subqueries, each of which selects one column of that query.
+// `column = value`, or with `is_row`, `(columns) = value`, where the value is a RowConstructor or a
+// Subquery of kind kRow.
 struct Assignment {
-  ColumnName column;
+  std::vector<ColumnName> columns;
   ExpressionPtr value;
+  bool is_row = false;
 };
 
 struct OnConflict {

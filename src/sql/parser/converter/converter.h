@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <span>
 
@@ -69,7 +68,7 @@ class Converter {
   ast::Insert convert_insert(const InsertStmt& statement);
   ast::OnConflict convert_on_conflict(const OnConflictClause& clause);
   std::vector<ast::Assignment> convert_assignments(const List* list);
-  ast::ExpressionPtr convert_row_field(const MultiAssignRef& reference);
+  ast::ExpressionPtr convert_assigned_row(const Node* source);
   std::vector<ast::SelectItem> convert_select_items(const List* list);
   std::vector<ast::FromItemPtr> convert_from_items(const List* list);
   ast::FromItemPtr convert_from_item(const Node& node);
@@ -117,7 +116,6 @@ class Converter {
   bool has_write_or_lock_ = false;
   std::vector<const WindowDef*> named_windows_;  // Of the innermost SELECT.
   const IntoClause* select_into_target_ = nullptr;
-  std::map<const Node*, ast::QueryPtr> assigned_subqueries_;  // For lookup only.
 };
 
 }  // namespace holdfast::sql::converter

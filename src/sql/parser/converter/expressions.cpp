@@ -196,8 +196,6 @@ ast::ExpressionPtr Converter::convert_expression(const void* node) {
       return convert_indirection(cast_node<A_Indirection>(node));
     case T_SetToDefault:
       return make_node(ast::DefaultValue{}, cast_node<SetToDefault>(node).location);
-    case T_MultiAssignRef:
-      return convert_row_field(cast_node<MultiAssignRef>(node));
     case T_NamedArgExpr:
       throw_unsupported("a named function argument");
     case T_CurrentOfExpr:

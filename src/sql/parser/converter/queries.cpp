@@ -32,33 +32,6 @@ ast::LockingClause::WaitAction convert_wait_policy(LockWaitPolicy policy) {
   return policy == LockWaitError ? WaitAction::kNoWait : WaitAction::kWait;
 }
 
-// Returns the number of output columns, unless it depends on the expansion of `*`.
-std::optional<std::size_t> count_select_items(const ast::Query& query) {
-  const auto* select = std::get_if<ast::Select>(&query.body);
-  if (select == nullptr) return std::nullopt;
-  for (const ast::SelectItem& item : select->items) {
-    const auto* column = std::get_if<ast::ColumnReference>(&item.expression->node);
-    if (column != nullptr && column->is_star) return std::nullopt;
-  }
-  return select->items.size();
-}
-
-// Returns `(SELECT columnN FROM (query) AS source (column1, ...))`.
-ast::ExpressionPtr make_column_subquery(ast::QueryPtr query, int column_number, int column_count) {
-  ast::Alias alias{"source"};
-  for (int number = 1; number <= column_count; ++number) {
-    alias.column_names.push_back("column" + std::to_string(number));
-  }
-  ast::Select select;
-  select.items.push_back(
-      {ast::make_expression(ast::ColumnReference{{"column" + std::to_string(column_number)}})});
-  select.from.push_back(std::make_shared<const ast::FromItem>(
-      ast::FromItem{ast::DerivedTable{std::move(query)}, std::move(alias)}));
-  return ast::make_expression(
-      ast::Subquery{.kind = ast::Subquery::Kind::kScalar,
-                    .query = std::make_shared<const ast::Query>(ast::Query{.body = select})});
-}
-
 }  // namespace
 
 ast::QueryPtr Converter::convert_query(const Node& node) {
@@ -193,7 +166,7 @@ ast::Insert Converter::convert_insert(const InsertStmt& statement) {
                                                                   : Overriding::kNone,
       .returning = convert_select_items(statement.returningList)};
   for (ast::Assignment& target : convert_assignments(statement.cols)) {
-    insert.columns.push_back(std::move(target.column));
+    insert.columns.push_back(std::move(target.columns.front()));
   }
   if (statement.selectStmt != nullptr) insert.source = convert_query(*statement.selectStmt);
   if (statement.onConflictClause != nullptr) {
@@ -225,31 +198,25 @@ std::vector<ast::Assignment> Converter::convert_assignments(const List* list) {
   for (const ResTarget* target : get_elements<ResTarget>(list)) {
     reject_feature_if(target->indirection != nullptr,
                       "assignment to an array element or to a field of a column");
-    assignments.push_back(
-        {{target->name, convert_location(target->location)}, convert_expression(target->val)});
+    if (target->val == nullptr || target->val->type != T_MultiAssignRef) {
+      assignments.push_back({.value = convert_expression(target->val)});
+    } else if (const auto& field = cast_node<MultiAssignRef>(target->val); field.colno == 1) {
+      assignments.push_back({.value = convert_assigned_row(field.source), .is_row = true});
+    }
+    assignments.back().columns.push_back({target->name, convert_location(target->location)});
   }
   return assignments;
 }
 
-ast::ExpressionPtr Converter::convert_row_field(const MultiAssignRef& reference) {
-  const auto check_value_count = [&](std::optional<std::size_t> value_count) {
-    if (value_count && std::cmp_not_equal(*value_count, reference.ncolumns)) {
-      throw_sql_error(sqlstate::kSyntaxError, "number of columns does not match number of values");
-    }
-  };
-  if (reference.source->type == T_RowExpr) {
-    const std::vector<const Node*> fields = get_elements(cast_node<RowExpr>(reference.source).args);
-    check_value_count(fields.size());
-    return convert_expression(fields[static_cast<std::size_t>(reference.colno - 1)]);
-  }
-  reject_feature_if(reference.source->type != T_SubLink ||
-                        cast_node<SubLink>(reference.source).subLinkType != EXPR_SUBLINK,
-                    "a multiple-column assignment from anything but a row or a subquery");
-  // The columns share one tree, which keeps the conversion linear in the size of the input.
-  ast::QueryPtr& query = assigned_subqueries_[reference.source];
-  if (!query) query = convert_query(*cast_node<SubLink>(reference.source).subselect);
-  check_value_count(count_select_items(*query));
-  return make_column_subquery(query, reference.colno, reference.ncolumns);
+ast::ExpressionPtr Converter::convert_assigned_row(const Node* source) {
+  if (source->type == T_RowExpr) return convert_expression(source);
+  reject_feature_if(
+      source->type != T_SubLink || cast_node<SubLink>(source).subLinkType != EXPR_SUBLINK,
+      "a multiple-column assignment from anything but a row or a subquery");
+  const auto& link = cast_node<SubLink>(source);
+  return ast::make_expression(
+      ast::Subquery{.kind = ast::Subquery::Kind::kRow, .query = convert_query(*link.subselect)},
+      convert_location(link.location));
 }
 
 std::vector<ast::SelectItem> Converter::convert_select_items(const List* list) {
