@@ -46,6 +46,8 @@ QUERIES = {
         WHERE country = 3 AND id IN (SELECT referrer_id FROM orders)""",
     "Unindexed correlated subquery": """SELECT id, (SELECT count(*) FROM orders
         WHERE referrer_id = c.id) FROM customers c WHERE id <= 50 ORDER BY id""",
+    "`NOT IN` with 10,000 items": f"""SELECT count(*) FROM orders
+        WHERE referrer_id NOT IN {tuple(range(10_000))}""",
     "`count(*)`": "SELECT count(*) FROM orders",
     "Sum by day": "SELECT created::date, sum(total) FROM orders GROUP BY 1 ORDER BY 1",
     "Join and group": """SELECT country, sum(total) FROM orders JOIN customers c

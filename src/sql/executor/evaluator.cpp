@@ -188,9 +188,13 @@ Value Evaluator::evaluate_array_comparison(const Expression& expression) {
   const bool is_any = expression.kind == ExpressionKind::kAny;
   if (elements.empty()) return Value::from_bool(!is_any);
   if (arguments[0].is_null()) return {};
-  if (is_any && elements.size() >= kMinHashedArrayLength && expression.is_hashable_equality() &&
+  // `<> ALL` is the negation of `= ANY`.
+  if (elements.size() >= kMinHashedArrayLength && expression.function->has_shared_key_encoding &&
+      expression.function->comparison_kind ==
+          (is_any ? ComparisonKind::kEqual : ComparisonKind::kNotEqual) &&
       is_execution_constant(*expression.arguments[1])) {
-    return test_array_membership(expression, arguments[0], elements);
+    const Value is_member = test_array_membership(expression, arguments[0], elements);
+    return is_member.is_null() ? Value() : Value::from_bool(is_member.get_bool() == is_any);
   }
 
   const CallContext call_context = make_call_context(expression);
