@@ -186,10 +186,18 @@ class QueryPlanner {
     path_ = attach_plan(path_, std::move(node));
   }
 
+  [[nodiscard]] bool is_distinct_after_sort() const {
+    return query_.is_distinct_on && !query_.order_by.empty();
+  }
+
   // Then the rows of each call stay in the order in which it generates them, as in PostgreSQL.
   [[nodiscard]] bool can_generate_after_sort() const {
     const SlotSet slots = get_generator_slots(query_);
-    return query_.distinct_keys.empty() && query_.projections.empty() &&
+    return (query_.distinct_keys.empty() || is_distinct_after_sort()) &&
+           std::ranges::none_of(query_.projections,
+                                [&](const SlotAssignment& projection) {
+                                  return reads_any_slot(*projection.value, slots);
+                                }) &&
            std::ranges::none_of(query_.order_by, [&](const SortExpression& key) {
              return reads_any_slot(*key.expression, slots);
            });
@@ -206,8 +214,7 @@ class QueryPlanner {
   }
 
   void add_distinct_and_sort() {
-    const bool is_distinct_after_sort = query_.is_distinct_on && !query_.order_by.empty();
-    if (!query_.distinct_keys.empty() && !is_distinct_after_sort) {
+    if (!query_.distinct_keys.empty() && !is_distinct_after_sort()) {
       path_ = add_distinct(state_, path_, query_.distinct_keys, false);
     }
     // The join cannot provide an order by a projection, which it takes for an invariant.
@@ -217,13 +224,13 @@ class QueryPlanner {
         return count == nullptr || !count->is_volatile();
       };
       // These steps drop or add rows between the sort and the limit.
-      const bool is_top_n = !is_distinct_after_sort && join_.lock_targets.empty() &&
+      const bool is_top_n = !is_distinct_after_sort() && join_.lock_targets.empty() &&
                             query_.generator_levels.empty() && is_repeatable(query_.limit) &&
                             is_repeatable(query_.offset);
       add_sort(query_.order_by,
                is_top_n ? SortNode{.limit = query_.limit, .offset = query_.offset} : SortNode{});
     }
-    if (is_distinct_after_sort) path_ = add_distinct(state_, path_, query_.distinct_keys, true);
+    if (is_distinct_after_sort()) path_ = add_distinct(state_, path_, query_.distinct_keys, true);
   }
 
   void add_row_locks() {
