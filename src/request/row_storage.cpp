@@ -20,11 +20,12 @@ bool StoringSink::write_row(std::span<const sql::Value> row) {
   } else {
     is_consumer_full_ = !consumer_.add_row(row);
   }
+  locked_rows_ = {};
   return pausing_ == Pausing::kNever || !is_consumer_full_;
 }
 
 [[gnu::noinline]] void StoringSink::store_row(std::span<const sql::Value> row) {
-  // The value count comes first, so that a row without columns has a size.
+  append_encoded(chunk_, locked_rows_);
   append_varint(chunk_, row.size());
   for (const sql::Value& value : row) sql::append_stored_value(chunk_, value);
   if (chunk_.size() >= kChunkSize) {
@@ -70,10 +71,12 @@ StoredRows read_stored_rows(Session& session, StoredRows rows, RowConsumer& cons
     context.access.check_interrupts();
     const std::string_view chunk = *session.row_chunks.find(rows.first_chunk_id);
     Decoder decoder(chunk.substr(rows.offset));
+    const bool is_outdated =
+        sql::has_written_locked_row(decoder.read_value<std::string_view>(), context.access);
     row.resize(decoder.read_varint());
     std::string_view input = decoder.get_remaining_bytes();
     for (sql::Value& value : row) sql::read_stored_value(input, value);
-    consumer.add_row(row);
+    if (!is_outdated) consumer.add_row(row);
     rows.offset = input.empty() ? 0 : chunk.size() - input.size();
     if (input.empty()) ++rows.first_chunk_id;
   }

@@ -5,11 +5,12 @@
 
 #include "request/row_consumer.h"
 #include "session/session.h"
+#include "sql/executor/locked_rows.h"
 
 namespace holdfast {
 
 // Passes rows to a consumer until it is full, and stores the rest in the session's row chunks.
-class StoringSink final : public sql::RowSink {
+class StoringSink final : public sql::DeferringRowSink {
  public:
   enum class Pausing : std::uint8_t { kWhenFull, kNever };
 
@@ -25,6 +26,7 @@ class StoringSink final : public sql::RowSink {
   void expect_columns_of(const StatementSource& source) { source_ = &source; }
 
   void start_result(const DescriptionPointer& description) override;
+  void set_locked_rows(std::string_view locked_rows) override { locked_rows_ = locked_rows; }
   bool write_row(std::span<const sql::Value> row) override;
 
   [[nodiscard]] bool returns_rows() const {
@@ -46,6 +48,7 @@ class StoringSink final : public sql::RowSink {
   const StatementSource* source_ = nullptr;
   DescriptionPointer description_;
   bool is_consumer_full_ = false;
+  std::string_view locked_rows_;  // Of the next row.
   std::string chunk_;
   std::uint64_t chunk_count_ = 0;
   std::size_t stored_size_ = 0;

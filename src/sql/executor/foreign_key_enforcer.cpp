@@ -38,6 +38,18 @@ bool are_columns_equal(const TableDefinition& table, std::span<const ColumnNumbe
   });
 }
 
+// Unlike are_columns_equal, tells 5 from 5.00.
+bool are_columns_identical(std::span<const ColumnNumber> columns, std::span<const Value> left_row,
+                           std::span<const Value> right_row) {
+  return std::ranges::all_of(columns, [&](ColumnNumber number) {
+    std::string left_bytes;
+    std::string right_bytes;
+    append_stored_value(left_bytes, left_row[get_column_index(number)]);
+    append_stored_value(right_bytes, right_row[get_column_index(number)]);
+    return left_bytes == right_bytes;
+  });
+}
+
 Row read_key(std::string_view& subject, const ForeignKeyDefinition& foreign_key) {
   Row key(foreign_key.columns.size());
   for (Value& value : key) read_stored_value(subject, value);
@@ -113,17 +125,18 @@ void ForeignKeyEnforcer::record_write(const WritePlan& plan, std::string_view ol
     // A check names the row by its key, so a row that moves is checked again.
     if (old_key != new_key ||
         !are_columns_equal(*plan.table, foreign_key.definition->columns, old_row, new_row)) {
-      record_reference(foreign_key, new_key, new_row);
+      record_reference(foreign_key, new_key, new_row,
+                       old_row.empty() ? pending_actions_ : pending_checks_);
     }
   }
 }
 
 void ForeignKeyEnforcer::record_reference(const BoundForeignKey& foreign_key, std::string_view key,
-                                          std::span<const Value> row) {
+                                          std::span<const Value> row, RowBuffer& queue) {
   const ForeignKeyDefinition& definition = *foreign_key.definition;
   const Row referenced_key = extract_columns(row, definition.columns);
   if (!needs_referenced_row(definition, referenced_key)) return;
-  if (pending_checks_.get_row_count() >= kMaxQueuedCheckCount && count_nulls(referenced_key) == 0 &&
+  if (queue.get_row_count() >= kMaxQueuedCheckCount && count_nulls(referenced_key) == 0 &&
       !is_constraint_deferred(definition, runtime_.get_access())) {
     const std::shared_ptr<OpenTable> referenced =
         open_table(definition.referenced_table_id, LockMode::kRowShare);
@@ -132,11 +145,13 @@ void ForeignKeyEnforcer::record_reference(const BoundForeignKey& foreign_key, st
       return;
     }
   }
-  schedule_check(definition, {.table_id = foreign_key.referencing_table->id,
-                              .constraint_id = definition.id,
-                              .kind = ForeignKeyCheck::Kind::kReferencingRow,
-                              .tree_id = foreign_key.referencing_table->tree_id,
-                              .subject = std::string(key)});
+  schedule_check(definition,
+                 {.table_id = foreign_key.referencing_table->id,
+                  .constraint_id = definition.id,
+                  .kind = ForeignKeyCheck::Kind::kReferencingRow,
+                  .tree_id = foreign_key.referencing_table->tree_id,
+                  .subject = std::string(key)},
+                 queue);
 }
 
 void ForeignKeyEnforcer::record_removed_key(const BoundForeignKey& foreign_key,
@@ -144,10 +159,7 @@ void ForeignKeyEnforcer::record_removed_key(const BoundForeignKey& foreign_key,
                                             std::span<const Value> new_row) {
   const ForeignKeyDefinition& definition = *foreign_key.definition;
   const bool is_update = !new_row.empty();
-  if (is_update && are_columns_equal(*foreign_key.referenced_table, definition.referenced_columns,
-                                     old_row, new_row)) {
-    return;
-  }
+  if (is_update && are_columns_identical(definition.referenced_columns, old_row, new_row)) return;
   ForeignKeyCheck check{
       .table_id = foreign_key.referencing_table->id,
       .constraint_id = definition.id,
@@ -160,19 +172,19 @@ void ForeignKeyEnforcer::record_removed_key(const BoundForeignKey& foreign_key,
     if (is_update) append_stored_value(check.subject, new_row[get_column_index(number)]);
   }
   if ((is_update ? definition.on_update : definition.on_delete) == ReferentialAction::kNoAction) {
-    schedule_check(definition, check);
+    schedule_check(definition, check, pending_checks_);
   } else {
     pending_actions_.append_row(encode_value(check));
   }
 }
 
 void ForeignKeyEnforcer::schedule_check(const ForeignKeyDefinition& foreign_key,
-                                        const ForeignKeyCheck& check) {
+                                        const ForeignKeyCheck& check, RowBuffer& queue) {
   if (is_constraint_deferred(foreign_key, runtime_.get_access()) ||
       (defers_self_references_ && check.table_id == foreign_key.referenced_table_id)) {
     store_deferred_check(check, runtime_.get_access());
   } else {
-    pending_checks_.append_row(encode_value(check));
+    queue.append_row(encode_value(check));
   }
 }
 
@@ -239,6 +251,7 @@ TableWriter& ForeignKeyEnforcer::get_writer(OpenTable& table) {
 }
 
 void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
+  if (check.kind == ForeignKeyCheck::Kind::kReferencingRow) return run_check(check);
   std::optional<Constraint> constraint = open_constraint(check, LockMode::kRowShare);
   if (!constraint) return;
   const bool is_update = check.kind == ForeignKeyCheck::Kind::kUpdatedKey;

@@ -59,16 +59,18 @@ class ForeignKeyEnforcer {
   TableWriter& get_writer(OpenTable& table);
 
   void record_reference(const BoundForeignKey& foreign_key, std::string_view key,
-                        std::span<const Value> row);
+                        std::span<const Value> row, RowBuffer& queue);
   void record_removed_key(const BoundForeignKey& foreign_key, std::span<const Value> old_row,
                           std::span<const Value> new_row);
-  void schedule_check(const ForeignKeyDefinition& foreign_key, const ForeignKeyCheck& check);
+  void schedule_check(const ForeignKeyDefinition& foreign_key, const ForeignKeyCheck& check,
+                      RowBuffer& queue);
   void run_action(const ForeignKeyCheck& check);
   void check_referencing_row(const Constraint& constraint, const ForeignKeyCheck& check);
   void check_removed_key(const Constraint& constraint, const ForeignKeyCheck& check);
 
   StatementRuntime& runtime_;
-  // Both hold encoded ForeignKeyChecks. All actions run before the first check.
+  // Both hold encoded ForeignKeyChecks. Checks run after all actions, except that an inserted row
+  // is checked in order with them, so that the action for a later write cannot silently delete it.
   RowBuffer pending_actions_;
   RowBuffer pending_checks_;
   std::map<ObjectId, std::shared_ptr<OpenTable>> open_tables_;

@@ -1,6 +1,6 @@
 #include "sql/executor/key_range_iterator.h"
 
-#include <ranges>
+#include <numeric>
 
 #include "sql/executor/row_format.h"
 
@@ -15,6 +15,13 @@ KeyRangeIterator::KeyRangeIterator(const ScanNode& scan, Evaluator& evaluator)
     KeyColumn& column = equality_columns_.emplace_back(make_next_column());
     if (equality.kind == KeyEquality::Kind::kAnyOf) {
       column.sorted_values = std::make_unique<RowSorter>(evaluator.get_runtime());
+      std::vector<std::size_t> indexes;
+      if (equality.paired_equality_index) {
+        indexes = equality_columns_[*equality.paired_equality_index].tuple_column_indexes;
+      }
+      indexes.push_back(equality_columns_.size() - 1);
+      for (const std::size_t index : indexes)
+        equality_columns_[index].tuple_column_indexes = indexes;
     }
   }
   if (!scan.lower_bounds.empty() || !scan.upper_bounds.empty()) {
@@ -27,6 +34,9 @@ void KeyRangeIterator::start_ranges() {
   is_finished_ = true;
   for (std::size_t index = 0; index < equality_columns_.size(); ++index) {
     if (!evaluate_equality(scan_.equalities[index], equality_columns_[index])) return;
+  }
+  for (std::size_t index = 0; index < equality_columns_.size(); ++index) {
+    if (equality_columns_[index].sorted_values && !sort_array_elements(index)) return;
   }
   if (bounded_column_) {
     begin_suffix_.assign(1, static_cast<char>(kKeyNullFirst + 1));
@@ -45,21 +55,36 @@ bool KeyRangeIterator::evaluate_equality(const KeyEquality& equality, KeyColumn&
                            ? temporary
                            : evaluator_.evaluate_expression(*equality.value, temporary);
   if (value.is_null() && equality.kind != KeyEquality::Kind::kIsNull) return false;
-  if (column.sorted_values) return sort_array_elements(value, column);
+  if (column.sorted_values) {
+    column.array = value;
+    return true;
+  }
   column.single_value.clear();
   append_key_value(column.single_value, column.type, value, column.order);
   return true;
 }
 
-bool KeyRangeIterator::sort_array_elements(const Value& array, KeyColumn& column) {
-  column.value_index = 0;
+// Returns false if no element can match.
+bool KeyRangeIterator::sort_array_elements(std::size_t column_index) {
+  KeyColumn& column = equality_columns_[column_index];
   column.sorted_values->clear();
-  for (const Value& element : array.get_elements()) {
+  std::string& sort_key = column.single_value;
+  for (std::size_t element_index = 0; element_index < column.array.get_elements().size();
+       ++element_index) {
     evaluator_.get_runtime().check_interrupts();
-    if (element.is_null()) continue;
-    column.single_value.clear();
-    append_key_value(column.single_value, column.type, element, column.order);
-    column.sorted_values->add_row(column.single_value, column.single_value);
+    sort_key.clear();
+    std::size_t value_offset = 0;
+    bool has_null = false;
+    for (const std::size_t index : column.tuple_column_indexes) {
+      const KeyColumn& field = equality_columns_[index];
+      const Value& element = field.array.get_elements()[element_index];
+      has_null |= element.is_null();
+      if (index > column_index) continue;
+      value_offset = sort_key.size();
+      append_key_value(sort_key, field.type, element, field.order);
+    }
+    if (has_null) continue;
+    column.sorted_values->add_row(sort_key, std::string_view(sort_key).substr(value_offset));
   }
   column.sorted_values->sort_rows();
   return column.sorted_values->get_row_count() > 0;
@@ -89,35 +114,76 @@ bool KeyRangeIterator::apply_bounds(const std::vector<KeyBound>& bounds, bool is
   return true;
 }
 
-std::string_view KeyRangeIterator::get_current_value(const KeyColumn& column) const {
-  if (!column.sorted_values) return column.single_value;
-  return column.sorted_values->get_row(scan_.direction == ScanDirection::kForward
-                                           ? column.value_index
-                                           : column.sorted_values->get_row_count() - 1 -
-                                                 column.value_index);
+std::size_t KeyRangeIterator::get_sorted_index(const KeyColumn& column,
+                                               std::size_t value_index) const {
+  return scan_.direction == ScanDirection::kForward
+             ? value_index
+             : column.sorted_values->get_row_count() - 1 - value_index;
 }
 
-// Returns false if the column wraps around to its first value.
-bool KeyRangeIterator::advance_column(KeyColumn& column) const {
+std::string_view KeyRangeIterator::get_sort_key(const KeyColumn& column,
+                                                std::size_t value_index) const {
+  return column.sorted_values->get_key(get_sorted_index(column, value_index));
+}
+
+// Returns the prefix of the sort keys that may be combined with the earlier columns' current
+// values.
+std::string_view KeyRangeIterator::get_paired_sort_key(std::size_t column_index) const {
+  const std::optional<std::size_t> index = scan_.equalities[column_index].paired_equality_index;
+  if (!index) return {};
+  return get_sort_key(equality_columns_[*index], equality_columns_[*index].value_index);
+}
+
+// Moves a kAnyOf column to its first value for the earlier columns' current values.
+void KeyRangeIterator::rewind_column(std::size_t column_index) {
+  KeyColumn& column = equality_columns_[column_index];
+  const std::string_view prefix = get_paired_sort_key(column_index);
+  column.value_index = 0;
+  for (std::size_t end = prefix.empty() ? 0 : column.sorted_values->get_row_count();
+       column.value_index < end;) {
+    const std::size_t middle = std::midpoint(column.value_index, end);
+    const int order = get_sort_key(column, middle).compare(0, prefix.size(), prefix);
+    if (scan_.direction == ScanDirection::kForward ? order < 0 : order > 0) {
+      column.value_index = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+}
+
+// Returns false if the column has no further value for the earlier columns' current values.
+bool KeyRangeIterator::advance_column(std::size_t column_index) {
+  KeyColumn& column = equality_columns_[column_index];
   if (!column.sorted_values) return false;
-  const std::string_view previous_value = get_current_value(column);
+  const std::string_view previous_key = get_sort_key(column, column.value_index);
   while (++column.value_index < column.sorted_values->get_row_count()) {
-    if (get_current_value(column) != previous_value) return true;
+    const std::string_view key = get_sort_key(column, column.value_index);
+    if (key != previous_key) return key.starts_with(get_paired_sort_key(column_index));
     evaluator_.get_runtime().check_interrupts();
   }
-  column.value_index = 0;
   return false;
 }
 
 bool KeyRangeIterator::advance_range() {
   if (is_finished_) return false;
+  std::size_t first_rewound_index = 0;
   if (!std::exchange(is_before_first_, false)) {
-    is_finished_ = std::none_of(equality_columns_.rbegin(), equality_columns_.rend(),
-                                [this](KeyColumn& column) { return advance_column(column); });
+    first_rewound_index = equality_columns_.size();
+    while (first_rewound_index > 0 && !advance_column(first_rewound_index - 1))
+      --first_rewound_index;
+    is_finished_ = first_rewound_index == 0;
     if (is_finished_) return false;
   }
   prefix_.clear();
-  for (const KeyColumn& column : equality_columns_) prefix_ += get_current_value(column);
+  for (std::size_t index = 0; index < equality_columns_.size(); ++index) {
+    const KeyColumn& column = equality_columns_[index];
+    if (!column.sorted_values) {
+      prefix_ += column.single_value;
+      continue;
+    }
+    if (index >= first_rewound_index) rewind_column(index);
+    prefix_ += column.sorted_values->get_row(get_sorted_index(column, column.value_index));
+  }
   return true;
 }
 
@@ -129,6 +195,7 @@ KeyRange KeyRangeIterator::make_range() const {
 void KeyRangeIterator::clear_values() {
   for (KeyColumn& column : equality_columns_) {
     trim_scratch_string(column.single_value);
+    column.array.assign_null();
     if (column.sorted_values) column.sorted_values->clear();
   }
   trim_scratch_string(prefix_);

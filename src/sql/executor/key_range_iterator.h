@@ -31,18 +31,27 @@ class KeyRangeIterator {
   struct KeyColumn {
     TypeId type;
     KeyOrder order;
-    // For an equality: its distinct encoded values in scan order, and the current one. A kAnyOf
-    // keeps them in `sorted_values`, and the other kinds in `single_value`.
+    // The encoded value of an equality other than kAnyOf.
     std::string single_value;
+    // The rest is for kAnyOf. Each row of `sorted_values` is an encoded element of `array`. Its
+    // sort key starts with the corresponding elements of the earlier columns that it is paired
+    // with.
+    Value array;
+    std::vector<std::size_t> tuple_column_indexes;  // This column and all that are paired with it.
     std::unique_ptr<RowSorter> sorted_values;
-    std::size_t value_index = 0;
+    std::size_t value_index = 0;  // In scan order.
   };
 
   bool evaluate_equality(const KeyEquality& equality, KeyColumn& column);
-  bool sort_array_elements(const Value& array, KeyColumn& column);
+  bool sort_array_elements(std::size_t column_index);
   bool apply_bounds(const std::vector<KeyBound>& bounds, bool is_lower);
-  [[nodiscard]] std::string_view get_current_value(const KeyColumn& column) const;
-  bool advance_column(KeyColumn& column) const;
+  [[nodiscard]] std::size_t get_sorted_index(const KeyColumn& column,
+                                             std::size_t value_index) const;
+  [[nodiscard]] std::string_view get_sort_key(const KeyColumn& column,
+                                              std::size_t value_index) const;
+  [[nodiscard]] std::string_view get_paired_sort_key(std::size_t column_index) const;
+  void rewind_column(std::size_t column_index);
+  bool advance_column(std::size_t column_index);
 
   const ScanNode& scan_;
   Evaluator& evaluator_;

@@ -22,6 +22,9 @@ class Operator {
   virtual bool read_next() = 0;
   // Releases the operator's own scanners and buffers at the end of an execution.
   virtual void finish_execution() {}
+  // Appends the table rows that were locked for the current row, unless an operator has buffered
+  // the row since. See locked_rows.h.
+  virtual void append_locked_rows(std::string& /*locked_rows*/) const {}
 
   // Hints for prefetching, which an operator may pass to the input that drives it.
 

@@ -1,6 +1,7 @@
 #include "sql/executor/plan_executor.h"
 
 #include "common/fiber.h"
+#include "sql/executor/locked_rows.h"
 #include "sql/executor/run_plan.h"
 
 namespace holdfast::sql {
@@ -28,7 +29,13 @@ std::optional<std::string_view> CteBuffer::read_row(std::size_t index) {
 }
 
 void CteBuffer::drain_source() {
-  while (advance_source()) executor_.get_runtime().check_interrupts();
+  while (advance_source()) {
+    executor_.get_runtime().check_interrupts();
+    // An output may fail or have a side effect.
+    for (const ExpressionPtr& output : source_.outputs) {
+      executor_.get_evaluator().evaluate_expression(*output);
+    }
+  }
 }
 
 void CteBuffer::clear() {
@@ -105,6 +112,7 @@ std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosi
   root_->start_rows();
   while (root_->read_next()) {
     ++row_count;
+    if (!can_pause) report_locked_rows(sink);
     if (plan_->columns && !write_output_row(sink) && can_pause) {
       position_.tree_id = get_scanned_tree(*plan_->resumable_scan);
       position_.last_key = current_key_;
@@ -112,10 +120,19 @@ std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosi
       break;
     }
   }
-  for (std::size_t index = 0; index < ctes_.size(); ++index) {
+  // A CTE reads only earlier ones, so in reverse order the discarded rows have no reader left.
+  for (std::size_t index = ctes_.size(); index-- > 0;) {
     if (plan_->ctes[index].is_data_modifying) ctes_[index].drain_source();
   }
   return row_count;
+}
+
+void PlanExecutor::report_locked_rows(RowSink& sink) {
+  locked_rows_.clear();
+  root_->append_locked_rows(locked_rows_);
+  if (locked_rows_.empty()) return;
+  if (auto* deferring_sink = dynamic_cast<DeferringRowSink*>(&sink))
+    deferring_sink->set_locked_rows(locked_rows_);
 }
 
 inline bool PlanExecutor::write_output_row(RowSink& sink) {

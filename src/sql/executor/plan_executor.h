@@ -88,6 +88,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   Value evaluate_subquery(const Expression& expression) override;
   std::uint64_t run_execution(RowSink& sink, std::optional<ResumePosition>* position);
   std::uint64_t produce_rows(RowSink& sink, std::optional<ResumePosition>* position);
+  void report_locked_rows(RowSink& sink);
   bool write_output_row(RowSink& sink);
   void release_buffers();
 
@@ -102,6 +103,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   std::string_view current_key_;
   bool is_resuming_ = false;
   std::vector<Value> output_row_;
+  std::string locked_rows_;                  // Of `output_row_`.
   std::vector<const Value*> output_leaves_;  // Evaluator::find_leaf_value() of each output.
   std::vector<OperatorPtr> operators_;
   Operator* root_ = nullptr;

@@ -78,6 +78,12 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string_v
   return access.read_entry(table.tree_id, key, ReadMode::kLatest);
 }
 
+bool has_later_own_write(const TableDefinition& table, std::string_view key,
+                         StatementRuntime& runtime) {
+  DataAccess& access = runtime.get_access();
+  return access.has_written_key(table.tree_id, key, access.get_write_id_limit());
+}
+
 // The tombstone lasts exactly as long as a snapshot that precedes it.
 void mark_row_as_moved(TreeId tree_id, std::string_view old_key, DataAccess& access) {
   const std::string key = make_marker_key(tree_id, old_key);

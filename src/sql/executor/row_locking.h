@@ -40,6 +40,11 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string_v
                                      const RowLock& lock, bool is_key_required,
                                      StatementRuntime& runtime);
 
+// Returns whether the transaction has updated or deleted the row `key` since the statement or the
+// cursor began. A locking read omits such a row, because the version that it sees is outdated.
+bool has_later_own_write(const TableDefinition& table, std::string_view key,
+                         StatementRuntime& runtime);
+
 // Records that an update changes the primary key `old_key`, for statements with older snapshots.
 void mark_row_as_moved(TreeId tree_id, std::string_view old_key, DataAccess& access);
 

@@ -4,6 +4,7 @@
 
 #include "common/short_copy.h"
 #include "sql/executor/key_range_iterator.h"
+#include "sql/executor/locked_rows.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_filter.h"
 #include "sql/executor/row_locking.h"
@@ -95,6 +96,10 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       }
       throw;
     }
+  }
+
+  void append_locked_rows(std::string& locked_rows) const override {
+    if (node_.lock) append_locked_row(locked_rows, table_.tree_id, row_key_, runtime_.get_access());
   }
 
   void finish_execution() override {
@@ -232,7 +237,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   // Precondition: the entry's row is loaded.
   [[gnu::always_inline]] bool accept_table_entry(const Entry& entry) {
     if (position_ != nullptr) executor_.set_current_key(entry.key);
-    if (node_.target.key_slot || (node_.lock && !range_lock_)) copy_key(entry.key, row_key_);
+    if (node_.target.key_slot || node_.lock) copy_key(entry.key, row_key_);
     return accept_loaded_row();
   }
 
@@ -263,8 +268,12 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   [[gnu::always_inline]] bool accept_loaded_row() {
     if (node_.target.key_slot) slots_[*node_.target.key_slot].assign_string(row_key_);
     if (!filter_.test_loaded_row()) return false;
+    if (!node_.lock) return true;
+    if (node_.skips_own_writes && has_later_own_write(table_, row_key_, runtime_)) {
+      return false;
+    }
     // Under two-phase locking the row is locked already, unless only its index entry was read.
-    if (!node_.lock || (range_lock_ && !(is_secondary_ && node_.is_index_only))) return true;
+    if (range_lock_ && !(is_secondary_ && node_.is_index_only)) return true;
     return runtime_.is_repetition() || lock_loaded_row();
   }
 

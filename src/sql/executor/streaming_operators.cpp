@@ -94,6 +94,10 @@ class FilterOperator final : public NodeOperator<FilterNode> {
   FilterOperator(const FilterNode& node, PlanExecutor& executor)
       : NodeOperator(node, executor), input_(executor.build_operator(*node.input)) {}
 
+  void append_locked_rows(std::string& locked_rows) const override {
+    input_.append_locked_rows(locked_rows);
+  }
+
   void start_rows() override {
     is_enabled_ = !node_.is_one_time || evaluator_.test_condition(node_.condition);
     if (is_enabled_) input_.start_rows();
@@ -115,6 +119,10 @@ class ProjectOperator final : public NodeOperator<ProjectNode> {
  public:
   ProjectOperator(const ProjectNode& node, PlanExecutor& executor)
       : NodeOperator(node, executor), input_(executor.build_operator(*node.input)) {}
+
+  void append_locked_rows(std::string& locked_rows) const override {
+    input_.append_locked_rows(locked_rows);
+  }
 
   void expect_row_count(std::uint64_t row_count) override { input_.expect_row_count(row_count); }
   void start_rows() override { input_.start_rows(); }
@@ -139,6 +147,10 @@ class LimitOperator final : public NodeOperator<LimitNode> {
         remaining_row_count_(executor.get_plan().resumable_scan != nullptr
                                  ? executor.get_position().remaining_row_count
                                  : own_remaining_row_count_) {}
+
+  void append_locked_rows(std::string& locked_rows) const override {
+    input_.append_locked_rows(locked_rows);
+  }
 
   void start_rows() override {
     skipped_row_count_ = 0;

@@ -49,6 +49,8 @@ class TableWriter {
   [[nodiscard]] const RowFormat& get_row_format() const { return format_; }
 
   Value evaluate_default(ColumnNumber column_number);
+  // Tests NOT NULL and CHECK, as each write does.
+  void check_constraints(std::span<const Value> row);
 
   void insert_row(std::span<const Value> row);
   // Like insert_row, but if the row conflicts in one of `arbiter_indexes`, which are indexes of
@@ -73,7 +75,6 @@ class TableWriter {
   void clear_values();
 
  private:
-  void check_constraints(std::span<const Value> row);
   // Fills `new_entries_`. `key` is the row's current key, or empty for a new row.
   void encode_new_entries(std::string_view key, std::span<const Value> row);
   void encode_index_entry(std::size_t index, std::string_view row_key, std::span<const Value> row,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/executor/index_check.h"
+#include "sql/executor/locked_rows.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/table_writer.h"
@@ -27,6 +29,15 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
     return false;
   }
 
+  void append_locked_rows(std::string& locked_rows) const override {
+    for (const LockRowsNode::Target& target : node_.targets) {
+      const Value& key = slots_[*target.slots.key_slot];
+      if (key.is_null()) continue;
+      append_locked_row(locked_rows, target.slots.table->tree_id, key.get_string(),
+                        runtime_.get_access());
+    }
+  }
+
  private:
   bool lock_current_row() {
     bool has_changed = false;
@@ -34,6 +45,10 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
       const LockRowsNode::Target& target = node_.targets[index];
       const Value& key = slots_[*target.slots.key_slot];
       if (key.is_null()) continue;
+      if (node_.skips_own_writes &&
+          has_later_own_write(*target.slots.table, key.get_string(), runtime_)) {
+        return false;
+      }
       const std::optional<Entry> row = lock_latest_row(
           *target.slots.table, key.get_string(), target.lock, /*is_key_required=*/false, runtime_);
       if (!row) return false;
@@ -61,26 +76,25 @@ class WriteOperator : public NodeOperator<Node> {
         table_(*node.write_plan->table),
         writer_(node.write_plan, executor.get_runtime(), &executor.get_foreign_keys()),
         can_repeat_rows_(
-            !std::holds_alternative<ScanNode>(node.input->operation) ||
+            (!std::is_same_v<Node, InsertNode> &&
+             !std::holds_alternative<ScanNode>(node.input->operation)) ||
             std::ranges::any_of(executor.get_plan().ctes, &CtePlan::is_data_modifying)) {}
 
   [[nodiscard]] std::span<Value> get_row(Slot row_slot) const {
     return {this->slots_ + row_slot, table_.columns.size()};
   }
 
-  // Returns the key of the next input row that the statement has not written yet.
-  std::optional<std::string_view> read_unwritten_row(Slot key_slot) {
-    while (input_.read_next()) {
-      const std::string_view key = this->slots_[key_slot].get_string();
-      if (!can_repeat_rows_) return key;
-      const std::optional<Entry> row =
-          this->runtime_.get_access().read_entry(table_.tree_id, key, ReadMode::kCurrent);
-      if (row && !row->is_from_current_command) return key;
-    }
-    return std::nullopt;
+  // Returns whether the statement has updated or deleted the locked row `key` since it was read.
+  // Any expression may run a data-modifying CTE, so none is evaluated between this and the write.
+  bool is_row_written(std::string_view key) {
+    if (!can_repeat_rows_) return false;
+    const std::optional<Entry> row =
+        this->runtime_.get_access().read_entry(table_.tree_id, key, ReadMode::kCurrent);
+    return !row || row->is_from_current_command;
   }
 
-  void update_row(std::string_view key, Slot old_row_slot, Slot new_row_slot,
+  // Returns false, and writes nothing, if is_row_written(key).
+  bool update_row(std::string_view key, Slot old_row_slot, Slot new_row_slot,
                   const std::vector<ColumnAssignment>& assignments) {
     const std::span<Value> new_row = get_row(new_row_slot);
     std::ranges::copy(get_row(old_row_slot), new_row.begin());
@@ -88,7 +102,12 @@ class WriteOperator : public NodeOperator<Node> {
       new_row[get_column_index(assignment.column_number)] =
           this->evaluator_.evaluate_expression(*assignment.value);
     }
+    if (is_row_written(key)) {
+      writer_.check_constraints(new_row);  // As PostgreSQL does.
+      return false;
+    }
     writer_.update_row(key, get_row(old_row_slot), new_row);
+    return true;
   }
 
   Operator& input_;
@@ -148,7 +167,15 @@ class InsertOperator final : public WriteOperator<InsertNode> {
           access.read_entry(conflict.tree_id, conflict.entry_key, ReadMode::kCurrent);
       if (!entry || entry->value != conflict.row_key) return std::nullopt;
     }
-    return access.read_entry(table_.tree_id, conflict.row_key, ReadMode::kCurrent);
+    const std::optional<Entry> row =
+        access.read_entry(table_.tree_id, conflict.row_key, ReadMode::kCurrent);
+    if (!row && conflict.tree_id != table_.tree_id &&
+        !access.has_changed_since_snapshot(table_.tree_id, conflict.row_key)) {
+      throw_index_corrupted(
+          table_, *std::ranges::find(table_.indexes, conflict.tree_id, &IndexDefinition::tree_id),
+          "An entry refers to a row that does not exist.");
+    }
+    return row;
   }
 
   bool update_conflicting_row(const Entry& existing_row, std::span<const Value> proposed_row,
@@ -164,8 +191,7 @@ class InsertOperator final : public WriteOperator<InsertNode> {
     writer_.get_row_format().decode_row(key, existing_row.value, get_row(action.existing_row_slot));
     std::ranges::copy(proposed_row, get_row(action.excluded_row_slot).begin());
     if (!evaluator_.test_condition(action.condition)) return false;
-    update_row(key, action.existing_row_slot, node_.new_row_slot, action.assignments);
-    return true;
+    return update_row(key, action.existing_row_slot, node_.new_row_slot, action.assignments);
   }
 };
 
@@ -174,9 +200,11 @@ class UpdateOperator final : public WriteOperator<UpdateNode> {
   UpdateOperator(const UpdateNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {}
 
   bool read_next() override {
-    const std::optional<std::string_view> key = read_unwritten_row(node_.key_slot);
-    if (key) update_row(*key, node_.old_row_slot, node_.new_row_slot, node_.assignments);
-    return key.has_value();
+    while (input_.read_next()) {
+      const std::string_view key = slots_[node_.key_slot].get_string();
+      if (update_row(key, node_.old_row_slot, node_.new_row_slot, node_.assignments)) return true;
+    }
+    return false;
   }
 };
 
@@ -185,9 +213,13 @@ class DeleteOperator final : public WriteOperator<DeleteNode> {
   DeleteOperator(const DeleteNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {}
 
   bool read_next() override {
-    const std::optional<std::string_view> key = read_unwritten_row(node_.key_slot);
-    if (key) writer_.delete_row(*key, get_row(node_.old_row_slot));
-    return key.has_value();
+    while (input_.read_next()) {
+      const std::string_view key = slots_[node_.key_slot].get_string();
+      if (is_row_written(key)) continue;
+      writer_.delete_row(key, get_row(node_.old_row_slot));
+      return true;
+    }
+    return false;
   }
 };
 

@@ -122,6 +122,11 @@ class PlanDescriber {
         continue;
       }
       const std::string value = printer_.format_expression(*equality.value);
+      if (equality.paired_equality_index) {
+        conditions.push_back(fmt::format("({} = ANY ({}) paired with {})", column, value,
+                                         format_key_column(node, *equality.paired_equality_index)));
+        continue;
+      }
       conditions.push_back(equality.kind == KeyEquality::Kind::kAnyOf
                                ? fmt::format("({} = ANY ({}))", column, value)
                                : fmt::format("({} = {})", column, value));

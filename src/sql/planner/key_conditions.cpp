@@ -101,6 +101,16 @@ std::vector<KeyComparison> find_disjunction_bounds(const Expression& disjunction
   return result;
 }
 
+std::size_t count_max_conjuncts(const Expression& disjunction) {
+  std::size_t count = 0;
+  for (const ExpressionPtr& branch : disjunction.arguments) {
+    ExpressionList conjuncts;
+    append_conjuncts(branch, conjuncts);
+    count = std::max(count, conjuncts.size());
+  }
+  return count;
+}
+
 // Returns whether `test` is `coalesce(left <> right, true)` for the operands of `comparison`.
 bool is_tie_test(const Expression& test, const Expression& comparison) {
   if (test.kind != ExpressionKind::kCoalesce || test.arguments.size() != 2) return false;
@@ -155,7 +165,9 @@ std::vector<KeyCondition> find_key_conditions(const ExpressionList& conditions,
       for (KeyComparison& bound : find_time_cast_bounds(comparison)) {
         result.push_back({std::move(bound), index, false});
       }
-      result.push_back({std::move(comparison), index, is_exact});
+      const std::size_t tuple_size =
+          !is_exact && comparison.is_any ? count_max_conjuncts(*condition) : 0;
+      result.push_back({std::move(comparison), index, is_exact, {}, tuple_size});
     }
   }
   return result;

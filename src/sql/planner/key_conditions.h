@@ -17,6 +17,9 @@ struct KeyCondition {
   bool is_exact = true;  // Otherwise the condition only implies it, and must still be evaluated.
   // For a row comparison: the comparisons of the later fields, which break ties in this order.
   std::vector<KeyComparison> later_comparisons;
+  // Positive if the value is an array with one element for each branch of an OR: the most conjuncts
+  // in a branch. The arrays of one OR are parallel, and this many of them are equivalent to it.
+  std::size_t tuple_size = 0;
 };
 
 inline bool is_lower_bound(ComparisonKind kind) {

@@ -61,6 +61,9 @@ struct KeyEquality {
   };
   Kind kind = Kind::kValue;
   ExpressionPtr value;
+  // For kAnyOf: the last earlier equality whose array is parallel to `value`. Only their elements
+  // at equal indexes are combined, as in `(a, b) IN ((1, 2), (3, 4))`.
+  std::optional<std::size_t> paired_equality_index;
 };
 
 // In value order, not byte order: a lower bound of a descending column ends the key range.
@@ -76,7 +79,7 @@ struct KeyBound {
 //
 // The key columns of a secondary index that is not unique are its own keys followed by the primary
 // key's columns. Key conditions are evaluated at each start, and `filter` does not repeat them.
-// Several kAnyOf columns stand for their cross product, which is visited in scan order.
+// Unpaired kAnyOf columns stand for their cross product, which is visited in scan order.
 struct ScanNode {
   TableSlots target;
   // Null for the tree of a table without a primary key. Owned by the table.
@@ -95,6 +98,9 @@ struct ScanNode {
   // one that was read, that version is loaded and returned only if it passes `recheck`.
   std::optional<RowLock> lock;
   ExpressionPtr recheck;  // The key conditions and `filter` together. May be null.
+  // With `lock`: omits a row that the transaction has written since the statement or cursor began.
+  // Not set inside DML, where a restarted subquery with LIMIT must return the same rows.
+  bool skips_own_writes = false;
   // Set if a LockRowsNode above locks some of these rows. Two-phase locking can take this lock
   // instead of a shared one, which avoids upgrade deadlocks.
   std::optional<RowLock> later_lock;
@@ -300,7 +306,8 @@ struct LockRowsNode {
   };
   PlanPtr input;
   std::vector<Target> targets;
-  ExpressionPtr recheck;  // May be null.
+  ExpressionPtr recheck;          // May be null.
+  bool skips_own_writes = false;  // As in ScanNode.
 };
 
 // The value has the column's type and modifier.

@@ -44,7 +44,9 @@ class Finalizer {
     if (plan_.ctes[cte.index].source.plan != nullptr) return;
     const Position start = get_position();
     RowSource source = plan_source(*cte.query, kAllRows);
+    const bool was_in_write = std::exchange(is_in_write_, is_in_write_ || cte.query->has_write());
     finalize_source(source);
+    is_in_write_ = was_in_write;
     plan_.ctes[cte.index] = {cte.name, std::move(source), cte.query->has_write()};
     if (!cte.is_correlated) discard_accesses(start);
   }
@@ -196,6 +198,7 @@ class Finalizer {
     finalize_uncached(node.recheck);
     finalize_target(node.target);
     node.is_index_only = is_index_only(node);
+    node.skips_own_writes = !is_in_write_;
   }
 
   void finalize_node(VirtualScanNode& node) { finalize_target(node.target); }
@@ -352,6 +355,7 @@ class Finalizer {
   }
 
   void finalize_node(LockRowsNode& node) {
+    node.skips_own_writes = !is_in_write_;
     finalize_uncached(node.recheck);
     for (LockRowsNode::Target& target : node.targets) {
       record_read(*target.slots.key_slot);
@@ -390,6 +394,7 @@ class Finalizer {
   std::vector<Slot> reads_;
   std::vector<Slot> writes_;
   bool is_caching_ = true;
+  bool is_in_write_ = state_.statement.query->has_write();
 };
 
 }  // namespace

@@ -25,6 +25,12 @@ struct KeyColumn {
   bool is_fixed = false;  // It has one value throughout the scan.
 };
 
+// What a scan uses of a condition such as `(a, b) IN ((1, 2), (3, 4))`.
+struct TupleList {
+  std::set<ExpressionPtr> used_arrays;
+  std::optional<std::size_t> last_equality_index;
+};
+
 // The inputs that the scans of all indexes share.
 struct ScanRequest {
   PlannerState& state;
@@ -123,24 +129,42 @@ class ScanBuilder {
     }
   }
 
+  // A lower rank yields fewer key combinations.
+  [[nodiscard]] int rank_equality(const KeyCondition& condition) const {
+    if (!condition.comparison.is_any) return 0;
+    if (condition.tuple_size < 2) return 3;
+    return tuple_lists_.contains(condition.condition_index) ? 1 : 2;
+  }
+
+  // Records that the next equality uses `condition`, and returns the equality to pair it with.
+  std::optional<std::size_t> add_tuple_field(const KeyCondition& condition) {
+    if (condition.tuple_size < 2) return std::nullopt;
+    TupleList& list = tuple_lists_[condition.condition_index];
+    list.used_arrays.insert(condition.comparison.value);
+    if (list.used_arrays.size() == condition.tuple_size)
+      is_consumed_[condition.condition_index] = true;
+    return std::exchange(list.last_equality_index, node_.equalities.size());
+  }
+
   // Returns false if no equality restricts the column.
   bool add_equality(KeyColumn& column, const std::vector<KeyCondition>& conditions) {
     const KeyCondition* best = nullptr;
     for (const KeyCondition& condition : conditions) {
       if (condition.comparison.kind != ComparisonKind::kEqual) continue;
-      if (best == nullptr || (best->comparison.is_any && !condition.comparison.is_any)) {
-        best = &condition;
-      }
+      if (best == nullptr || rank_equality(condition) < rank_equality(*best)) best = &condition;
     }
     if (best == nullptr) return false;
     const KeyComparison& comparison = best->comparison;
     KeyEquality equality{.value = comparison.value};
     if (comparison.is_any) {
-      const double combination_count = seek_count_ * estimate_array_length(*comparison.value);
-      if (has_list_ && combination_count > kMaxKeyCombinationCount) return false;
+      const bool is_paired = best->tuple_size > 0 && tuple_lists_.contains(best->condition_index);
+      const double combination_count =
+          seek_count_ * (is_paired ? 1 : estimate_array_length(*comparison.value));
+      if (has_list_ && !is_paired && combination_count > kMaxKeyCombinationCount) return false;
       seek_count_ = combination_count;
       has_list_ = true;
       equality.kind = KeyEquality::Kind::kAnyOf;
+      equality.paired_equality_index = add_tuple_field(*best);
     } else if (comparison.value == nullptr) {
       equality.kind = KeyEquality::Kind::kIsNull;
     }
@@ -257,6 +281,7 @@ class ScanBuilder {
   ScanNode node_;
   std::vector<bool> is_consumed_;  // Parallel to the conditions.
   std::set<std::size_t> used_conditions_;
+  std::map<std::size_t, TupleList> tuple_lists_;  // By condition index.
   SlotSet key_input_slots_;
   double selectivity_ = 1;
   double seek_count_ = 1;

@@ -48,6 +48,23 @@ TEST_F(TwoPhaseLockingTest, ALookupLocksAnAbsentKey) {
   EXPECT_FALSE(is_blocked("INSERT INTO seats VALUES (2, 6)"));
 }
 
+TEST_F(TwoPhaseLockingTest, ARowListLocksOnlyItsOwnKeys) {
+  for (const int pair_count : {2, 33, 500}) {
+    SCOPED_TRACE(pair_count);
+    std::string pairs = "(1, 0)";
+    for (int index = 1; index < pair_count; ++index) {
+      pairs += ", (" + std::to_string(1 + index % 2) + ", " + std::to_string(index * 10) + ")";
+    }
+    const QueryResult result = session.run_script("SELECT * FROM seats WHERE (coach, seat) IN (" +
+                                                  pairs + ") ORDER BY coach, seat FOR UPDATE");
+    EXPECT_EQ(result.rows.size(), std::min(pair_count, 300));
+    EXPECT_TRUE(is_blocked("DELETE FROM seats WHERE coach = 2 AND seat = 10"));
+    EXPECT_FALSE(is_blocked("DELETE FROM seats WHERE coach = 1 AND seat = 10"));
+    EXPECT_FALSE(is_blocked("INSERT INTO seats VALUES (1, 5)"));
+    run_sql("ROLLBACK; BEGIN");
+  }
+}
+
 TEST_F(TwoPhaseLockingTest, AnIndexReadLocksTheIndexRangeAndItsRows) {
   EXPECT_EQ(run_sql("SELECT seat, note FROM seats WHERE owner = 7"), "70|NULL");
   EXPECT_TRUE(is_blocked("UPDATE seats SET note = 'x' WHERE coach = 1 AND seat = 70"));

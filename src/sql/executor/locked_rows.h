@@ -1,0 +1,27 @@
+#pragma once
+
+// A locking cursor that stores its result must still omit the rows that its transaction writes
+// before they are fetched. So each result row comes with the table rows that were locked for it.
+
+#include <string>
+#include <string_view>
+
+#include "sql/sql_processor.h"
+
+namespace holdfast::sql {
+
+// A sink that may deliver rows after later statements have run.
+class DeferringRowSink : public RowSink {
+ public:
+  // Precedes write_row() for a row of a locking query. `locked_rows` is valid until that returns.
+  virtual void set_locked_rows(std::string_view locked_rows) = 0;
+};
+
+// Adds the row `key`, as `access` sees it, to `locked_rows`.
+void append_locked_row(std::string& locked_rows, TreeId tree_id, std::string_view key,
+                       const DataAccess& access);
+
+// Returns whether the transaction has since updated or deleted one of `locked_rows`. May suspend.
+bool has_written_locked_row(std::string_view locked_rows, DataAccess& access);
+
+}  // namespace holdfast::sql
