@@ -6,7 +6,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, run_holdfast
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, SLOWDOWN_FACTOR, run_holdfast
 from holdfast_tools.ports import reserve_ports
 from postgres_server import run_postgres
 from postgres_tools import INVARIANT_COUNT, BookingWorkload, run_psql
@@ -167,7 +167,9 @@ def test_reports_statements_that_outlast_the_timeout(workload):
 
 def test_peak_script_survives_a_killed_primary(tmp_path, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(tmp_path))
-    arguments = "--rate-fraction=0.02 --duration-s=4 --think-ms=50 --fault=kill --sessions=200"
+    arguments = "--rate-fraction=0.02 --think-ms=50 --fault=kill --sessions=200"
+    # The script rejects a run whose load ends before the killed node has caught up.
+    arguments += f" --duration-s={4 * SLOWDOWN_FACTOR}"
     arguments += f" --services={SERVICE_COUNT} --gateways=2 --buffer-pool=64MB"
     with reserve_ports(12) as port:
         command = [REPOSITORY_ROOT / "bench/peak", f"--port={port}", *arguments.split()]

@@ -51,7 +51,12 @@ def pause_primary(cluster):
 @pytest.mark.parametrize(
     "cause_takeover", [kill_primary, make_case(pause_primary, is_default=False)]
 )
-def test_transaction_stays_open_through_consecutive_takeovers(create_cluster, cause_takeover):
+def test_transaction_stays_open_through_consecutive_takeovers(
+    create_cluster, monkeypatch, cause_takeover
+):
+    # By default ASan delays the reuse of freed memory and stack frames, which resembles a leak.
+    asan_options = ":quarantine_size_mb=1:detect_stack_use_after_return=0"
+    monkeypatch.setenv("ASAN_OPTIONS", os.environ.get("ASAN_OPTIONS", "") + asan_options)
     cluster = create_cluster(buffer_pool="8MB")
     connection, observer = cluster.open_connection(), cluster.open_connection()
     connection.execute("CREATE TABLE takeovers (number int PRIMARY KEY)")

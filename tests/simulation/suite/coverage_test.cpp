@@ -13,7 +13,7 @@ constexpr std::uint64_t kMaxSeedCount = 400;
 constexpr std::uint64_t kMaxSpecialSeedCount = 20;
 
 constexpr std::array kUnsimulatedMarks = {
-    // No scenario promotes by force, and only that truncates a log before its checkpoint.
+    // These need a node whose history a forced promotion has given up.
     CoverageMark::kCopyAfterForcedPromotion,
     CoverageMark::kCopyAfterDivergedCheckpoint,
     // A violation in every scenario.
