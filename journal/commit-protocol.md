@@ -56,3 +56,9 @@ rollback. Congestion suspends the engine's writers, and never the frames that ex
 
 A spare gets only frames that the standby has received, in batches of 5 ms, and syncs every 100 ms. It is therefore a
 prefix of whichever member survives, and continues from that member's frame buffer without an image round.
+
+## The reply rule as a value
+
+`ReplyPermit` is an epoch, an LSN and an expiry time, so that each thread can hold its own replies. Without a mirror
+the obvious LSN is infinity, but a thread with that copy would go on answering after an admission had begun. The
+permit therefore ends at the frame being built, which every later admission barrier includes.

@@ -24,6 +24,10 @@ def pytest_xdist_auto_num_workers():
     return max(2, len(os.sched_getaffinity(0)) // CORES_PER_WORKER)
 
 
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.get_closest_marker("long_running") is None)
+
+
 @pytest.fixture(autouse=True)
 def enforce_timeout():
     """Fail a test that hangs, so that its cluster is still stopped."""

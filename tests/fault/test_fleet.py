@@ -9,7 +9,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from holdfast_tools.cluster import Node, run_holdfast, wait_until
-from node_tools import FULL_SUITE_ONLY, expect_log_text, wait_until_settled
+from node_tools import FULL_SUITE_ONLY, FULL_SUITE_SCALE, expect_log_text, wait_until_settled
 from postgres_tools import query_value
 from recorded_workload import run_recorded_workload
 
@@ -116,7 +116,9 @@ def test_retired_node_with_the_last_copy_can_be_promoted(create_cluster):
 @FULL_SUITE_ONLY
 def test_commands_reach_hundreds_of_nodes_with_tls(create_cluster):
     """Together, the handshakes take longer than the timeout of one status request."""
-    cluster = create_cluster(has_tls=True, pool_nodes=192, buffer_pool="8MB")
+    cluster = create_cluster(
+        has_tls=True, pool_nodes=round(192 * FULL_SUITE_SCALE), buffer_pool="8MB"
+    )
     for command in [["status"], ["cluster", "status"]]:
         assert "unreachable" not in run_admin_command(cluster, *command)
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from holdfast_tools.cluster import wait_until
 from node_tools import (
+    FULL_SUITE_SCALE,
     IS_FULL_SUITE,
     kill_and_restart,
     make_case,
@@ -18,7 +19,8 @@ from node_tools import (
 from postgres_tools import query_column, start_call
 from recorded_workload import run_recorded_workload
 
-TAKEOVER_COUNT = 200 if IS_FULL_SUITE else 12
+TAKEOVERS_PER_QUARTER = round(50 * FULL_SUITE_SCALE) if IS_FULL_SUITE else 3
+TAKEOVER_COUNT = 4 * TAKEOVERS_PER_QUARTER
 # The workload's tables grow, and a node allocates memory in huge pages and WAL in 16 MiB segments.
 MAX_GROWTH_MIB = {"node memory": 24, "gateway memory": 4, "node disk": 32}
 
@@ -48,6 +50,7 @@ def pause_primary(cluster):
         wait_until(lambda: standby.fetch_status()["role"] == "primary")
 
 
+@pytest.mark.long_running
 @pytest.mark.parametrize(
     "cause_takeover", [kill_primary, make_case(pause_primary, is_default=False)]
 )
@@ -92,9 +95,9 @@ def test_transaction_stays_open_through_consecutive_takeovers(
     assert [delete.result(timeout=10).rowcount for delete in waiting_deletes] == [1, 1]
     assert query_column(observer, list_numbers) == list(range(1, TAKEOVER_COUNT + 1))
 
-    quarter_size = TAKEOVER_COUNT // 4
     quarters = [
-        usages[start : start + quarter_size] for start in range(0, len(usages), quarter_size)
+        usages[start : start + TAKEOVERS_PER_QUARTER]
+        for start in range(0, len(usages), TAKEOVERS_PER_QUARTER)
     ]
     peaks = {
         name: [max(usage[name] for usage in quarter) for quarter in quarters]

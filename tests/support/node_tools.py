@@ -8,9 +8,12 @@ from pathlib import Path
 
 import pytest
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
+from postgres_tools import CORE_COUNT
 
 IS_FULL_SUITE = os.environ.get("HOLDFAST_FULL_FAULT_SUITE") == "1"
 FULL_SUITE_ONLY = pytest.mark.skipif(not IS_FULL_SUITE, reason="needs HOLDFAST_FULL_FAULT_SUITE=1")
+# The largest cases of the full suite need 8 cores for their full size.
+FULL_SUITE_SCALE = min(CORE_COUNT, 8) / 8
 ROLES = ["primary", "standby", "spare"]
 
 
