@@ -63,6 +63,15 @@ void StatementBinder::store_statement(const std::string& name, StatementSource s
   if (description->columns && statement->get_kind() != sql::StatementKind::kSessionCommand) {
     source.promised_columns = description->columns;
   }
+  if (statement && statement->get_kind() != sql::StatementKind::kSessionCommand) {
+    StatementScope scope(environment_, session_, Purpose::kDescription);
+    sql::Statement resolved =
+        environment_.sql.resolve_literals(*statement, source.parameter_types, scope.get_context());
+    if (resolved.get_text() != statement->get_text()) {
+      source.text = resolved.get_text();
+      source.statement.value = std::move(resolved);
+    }
+  }
   session_.statements.edit(name) = environment_.statement_pool.intern_source(std::move(source));
 }
 

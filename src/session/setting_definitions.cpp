@@ -144,7 +144,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"IntervalStyle", kPostgres, require_value<kPostgres>, true},
     {"is_superuser", kOff, nullptr, true},
     {"lc_collate", "C", nullptr},
-    {"lc_ctype", "C", nullptr},
+    {"lc_ctype", "C.UTF-8", nullptr},
     {"lock_timeout", "0", normalize_duration},
     {"max_identifier_length", "63", nullptr},
     {"max_index_keys", "32", nullptr},

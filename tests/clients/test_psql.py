@@ -30,7 +30,9 @@ def test_script_prints_the_output_of_postgres(booking_uri, name, tmp_path):
 def test_database_list_has_the_current_database(uri):
     parts = urlsplit(uri)
     name = parts.path.lstrip("/")
-    assert run_psql(uri, f"--command=\\l {name}") == f"{name}|{parts.username}|UTF8|C|C||libc|\n"
+    assert (
+        run_psql(uri, f"--command=\\l {name}") == f"{name}|{parts.username}|UTF8|C|C.UTF-8||libc|\n"
+    )
     assert f"{name}|" in run_psql(uri, "--list")
 
 

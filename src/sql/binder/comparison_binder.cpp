@@ -387,6 +387,7 @@ ExpressionPtr bind_subquery(Scope& scope, const ast::Subquery& node, ast::Locati
     result.type_id = is_array ? get_array_type(outputs[0]->type_id) : outputs[0]->type_id;
     result.type_modifier = outputs[0]->type_modifier;
     result.collation = outputs[0]->collation;
+    scope.state.subquery_names[node.query.get()] = subquery.query->columns[0].name;
   }
   result.subquery_class = scope.matches_subqueries && subquery.plan.kind != SubqueryKind::kAny
                               ? classify_subquery(scope.state.statement, result.index, first_slot)

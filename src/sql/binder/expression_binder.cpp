@@ -168,14 +168,16 @@ class NodeBinder {
   }
 
   ExpressionPtr operator()(const ast::FieldSelection& node) {
-    return select_record_field(bind_expression(scope_, *node.operand), node.name, location_);
+    const ExpressionPtr record = bind_expression(scope_, *node.operand);
+    record_field_use(scope_, node.name);
+    return select_record_field(record, node.name, location_);
   }
 
   ExpressionPtr operator()(const ast::Subscript& node) {
     ExpressionPtr operand = bind_expression(scope_, *node.operand);
     if (operand->type_id == TypeId::kJsonb && !node.is_slice) {
-      return make_operator_call(state_, "->", operand, bind_expression(scope_, *node.upper),
-                                location_);
+      return make_function_call(state_, "jsonb_extract_path",
+                                {operand, bind_jsonb_subscript(*node.upper)}, location_);
     }
     if (!is_array_type(operand->type_id)) {
       throw_error_at(get_start_location(*node.operand), sqlstate::kDatatypeMismatch,
@@ -241,6 +243,20 @@ class NodeBinder {
       if (is_array_type(element->type_id)) throw_unsupported("a multidimensional array");
     }
     return elements;
+  }
+
+  // Returns text, which the container reads as a key or as an index.
+  ExpressionPtr bind_jsonb_subscript(const ast::Expression& node) {
+    const ExpressionPtr subscript = bind_expression(scope_, node);
+    for (const TypeId type : {TypeId::kText, TypeId::kInt4}) {
+      if (const ExpressionPtr step =
+              try_coerce(state_, subscript, {type}, CastContext::kImplicit)) {
+        return coerce_implicitly(state_, step, TypeId::kText);
+      }
+    }
+    throw_error_at(
+        get_start_location(node), sqlstate::kDatatypeMismatch,
+        fmt::format("subscript type {} is not supported", format_type_name(subscript->type_id)));
   }
 
   ExpressionPtr bind_array_index(const ast::ExpressionPtr& index, std::int32_t default_index) {

@@ -23,7 +23,8 @@ void bind_conjuncts(Scope& scope, const ast::ExpressionPtr& condition, Clause cl
                     ExpressionList& conjuncts);
 
 // Returns the name of the result column for a select item without an alias.
-std::string derive_column_name(const ast::Expression& expression);
+std::string derive_column_name(const ast::Expression& expression,
+                               const SubqueryNames& subquery_names = {});
 // Returns the location of the first token of `expression`.
 ast::Location get_start_location(const ast::Expression& expression);
 

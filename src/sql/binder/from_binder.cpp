@@ -122,9 +122,11 @@ void hide_newer_columns(const TableDefinition& view, const TableDefinition& tabl
   const auto dependency =
       std::ranges::find(view.view_dependencies, table.id, &ViewDependency::table_id);
   if (dependency == view.view_dependencies.end()) return;
-  std::erase_if(relation.columns, [&](const ScopeColumn& column) {
+  const auto first_newer = std::ranges::find_if(relation.columns, [&](const ScopeColumn& column) {
     return table.find_column(column.name)->number > dependency->column_count;
   });
+  relation.newer_columns.assign(first_newer, relation.columns.end());
+  relation.columns.erase(first_newer, relation.columns.end());
 }
 
 ScopeRelation bind_node(Scope& scope, const ast::TableReference& node, const ast::Alias& alias) {
@@ -319,6 +321,10 @@ ScopeRelations bind_from_item(Scope& scope, const ast::FromItem& item) {
       },
       item.node);
   apply_alias(relations.back(), item.alias);
+  // Column aliases are positional, so a view's text would change its meaning without the columns.
+  for (std::size_t index = 0; index < item.alias.column_names.size(); ++index) {
+    record_column_use(scope, *relations.back().columns[index].value);
+  }
   scope.from_names.push_back(relations.back().name);
   return relations;
 }

@@ -180,11 +180,14 @@ class CallBinder {
 
   // An aggregate of only outer columns belongs to the outer query.
   void reject_outer_aggregate(AggregateCall& aggregate) const {
-    if (scope_.parent->parent == nullptr) return;
+    if (scope_.parent == nullptr || scope_.parent->parent == nullptr) return;
     SlotSet slots;
     visit_expressions(aggregate, [&](ExpressionPtr& value) { collect_slots(*value, slots); });
     if (slots.empty()) return;
-    const SlotSet local_slots = get_assigned_slots(*scope_.query->from);
+    SlotSet local_slots;
+    for (const ScopeRelation& relation : scope_.relations) {
+      for (const ScopeColumn& column : relation.columns) collect_slots(*column.value, local_slots);
+    }
     if (std::ranges::any_of(slots, [&](Slot slot) { return local_slots.contains(slot); })) return;
     throw_error(sqlstate::kFeatureNotSupported,
                 "an aggregate of only outer-query columns is not supported");
@@ -192,21 +195,21 @@ class CallBinder {
 
   ExpressionPtr bind_aggregate() {
     constexpr std::string_view kArgumentClause = "aggregate function arguments";
-    if (scope_.clause.name == kArgumentClause) {
-      throw_error(sqlstate::kGroupingError, "aggregate function calls cannot be nested");
-    }
     const Clause clause = scope_.clause;
     const ScopedAssignment guard(scope_.clause, {kArgumentClause});
     AggregateCall aggregate{.call = bind_aggregate_function(),
                             .filter = bind_filter(),
                             .is_distinct = node_.is_distinct,
                             .order_by = bind_order(node_.order_by)};
+    reject_outer_aggregate(aggregate);
+    if (clause.name == kArgumentClause) {
+      throw_error(sqlstate::kGroupingError, "aggregate function calls cannot be nested");
+    }
     if (!clause.allows_aggregates) {
       throw_error(sqlstate::kGroupingError,
                   fmt::format("aggregate functions are not allowed in {}", clause.name));
     }
     if (aggregate.is_distinct) prepare_distinct_aggregate(aggregate);
-    reject_outer_aggregate(aggregate);
 
     for (const AggregateCall& other : scope_.query->aggregates) {
       if (other.is_distinct == aggregate.is_distinct &&

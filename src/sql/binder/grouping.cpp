@@ -82,7 +82,7 @@ void add_group_key(BoundStatement& statement, BoundQuery& query, const Expressio
   query.group_keys.push_back({allocate_group_slot(statement, *key), key});
 }
 
-void apply_grouping(BoundStatement& statement, BoundQuery& query) {
+void apply_grouping(BoundStatement& statement, BoundQuery& query, BindingRecord* record) {
   prepare_group_inputs(query);
   const SlotSet input_slots = get_assigned_slots(*query.from);
   SlotSet determined_slots;
@@ -100,6 +100,8 @@ void apply_grouping(BoundStatement& statement, BoundQuery& query) {
                                  "an aggregate function",
                                  statement.slots[node->index].name));
     }
+    if (record != nullptr)
+      record->grouped_table_ids.insert(ObjectId{statement.slots[node->index].table_oid});
     const SlotAssignment* value = find_assignment(query.dependent_values, node);
     if (value == nullptr) {
       value = &query.dependent_values.emplace_back(

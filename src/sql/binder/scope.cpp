@@ -126,7 +126,14 @@ ExpressionPtr bind_whole_row(Scope& scope, RelationMatch match, ast::Location lo
   if (relation->is_scalar)
     return import_column(scope, *owner, relation->columns[0].value, location);
   if (scope.query == nullptr) throw_unsupported("a whole-row reference in a stored expression");
+  // A view that uses a whole row does not depend on its columns.
+  std::vector<ViewDependency> named_relations =
+      std::exchange(scope.state.statement.named_relations, {});
   std::vector<ScopeColumn> fields = import_columns(scope, *owner, *relation, location);
+  for (const ScopeColumn& column : relation->newer_columns) {
+    fields.push_back({column.name, import_column(scope, *owner, column.value, location)});
+  }
+  scope.state.statement.named_relations = std::move(named_relations);
   // Column aliases do not rename the fields of a table's row.
   if (const auto* table =
           relation->relation ? std::get_if<TableRelation>(&relation->relation->node) : nullptr) {
@@ -156,6 +163,15 @@ void record_column_use(const Scope& scope, const Expression& value) {
     if (to_integer(relation.table_id) == slot.table_oid) {
       relation.referenced_columns.push_back(slot.column_number);
     }
+  }
+}
+
+void record_field_use(const Scope& scope, std::string_view name) {
+  if (scope.view != nullptr) return;
+  for (ViewDependency& relation : scope.state.statement.named_relations) {
+    const TablePtr table = scope.state.context.catalog.find_table(relation.table_id);
+    if (const ColumnDefinition* column = table->find_column(name))
+      relation.referenced_columns.push_back(column->number);
   }
 }
 

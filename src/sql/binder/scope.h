@@ -20,6 +20,8 @@ struct ScopeRelation {
   std::string name;         // Empty for a join without an alias.
   std::string_view schema;  // Empty unless `name` is that of a table or a view.
   std::vector<ScopeColumn> columns;
+  // Added after the view that is being bound was created. Only a whole-row reference has them.
+  std::vector<ScopeColumn> newer_columns;
   RelationPtr relation;
   // False for an input of a join, whose columns are found through the join unless qualified.
   bool has_visible_columns = true;
@@ -110,5 +112,7 @@ Slot allocate_row_slots(BoundStatement& statement, const TableDefinition& table,
 
 // If `value` is a column of one of BoundStatement::named_relations, lists it as referenced.
 void record_column_use(const Scope& scope, const Expression& value);
+// Lists each column `name` of those relations as referenced, because a record may be their row.
+void record_field_use(const Scope& scope, std::string_view name);
 
 }  // namespace holdfast::sql

@@ -110,10 +110,6 @@ void bind_limit(Scope& scope, const ast::Query& node) {
 void bind_group_by(Scope& scope, const ast::ExpressionList& keys) {
   BoundQuery& query = *scope.query;
   for (const ast::ExpressionPtr& node : keys) {
-    if (const auto* row = std::get_if<ast::RowConstructor>(&node->node)) {
-      bind_group_by(scope, row->fields);
-      continue;
-    }
     add_group_key(scope.state.statement, query,
                   bind_key(scope, *node, {.name = "GROUP BY", .allows_generators = true}));
   }
@@ -190,8 +186,11 @@ void bind_outputs(Scope& scope, const std::vector<ast::SelectItem>& items, Claus
         add_output(scope, std::move(column.name), std::move(column.value), true);
       }
     } else {
-      add_output(scope, item.alias.empty() ? derive_column_name(node) : item.alias,
-                 bind_in_clause(scope, node, clause), reference != nullptr);
+      ExpressionPtr value = bind_in_clause(scope, node, clause);
+      add_output(
+          scope,
+          item.alias.empty() ? derive_column_name(node, scope.state.subquery_names) : item.alias,
+          std::move(value), reference != nullptr);
     }
   }
 }
@@ -216,7 +215,9 @@ void bind_select(Scope& scope, const ast::Query& node, const ast::Select& select
   project_volatile_outputs(scope.state.statement, query);
   query.is_aggregated =
       !query.group_keys.empty() || !query.aggregates.empty() || select.having != nullptr;
-  if (query.is_aggregated) apply_grouping(scope.state.statement, query);
+  if (query.is_aggregated) {
+    apply_grouping(scope.state.statement, query, scope.state.context.record);
+  }
 }
 
 void bind_result_clauses(Scope& scope, const ast::Query& node) {

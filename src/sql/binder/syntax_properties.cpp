@@ -13,37 +13,31 @@ struct DerivedName {
   bool is_strong = false;  // A cast or a CASE keeps a strong name and replaces any other.
 };
 
-DerivedName derive_name(const ast::Expression& expression);
+DerivedName derive_name(const ast::Expression& expression, const SubqueryNames& subquery_names);
 
-DerivedName derive_query_name(const ast::Query& query) {
-  if (const auto* operation = std::get_if<ast::SetOperation>(&query.body)) {
-    return derive_query_name(*operation->left);
-  }
-  const auto* select = std::get_if<ast::Select>(&query.body);
-  if (select == nullptr || select->items.empty()) return {"column1", true};
-  const ast::SelectItem& item = select->items.front();
-  return {item.alias.empty() ? derive_name(*item.expression).name : item.alias, true};
-}
-
-DerivedName derive_subquery_name(const ast::Subquery& subquery) {
+DerivedName derive_subquery_name(const ast::Subquery& subquery,
+                                 const SubqueryNames& subquery_names) {
   switch (subquery.kind) {
     case ast::Subquery::Kind::kExists:
       return {"exists", true};
     case ast::Subquery::Kind::kArray:
       return {"array", true};
     case ast::Subquery::Kind::kScalar:
-      return derive_query_name(*subquery.query);
+      return subquery_names.contains(subquery.query.get())
+                 ? DerivedName{subquery_names.at(subquery.query.get()), true}
+                 : DerivedName{};
     default:
       return {};
   }
 }
 
-DerivedName derive_name_or_default(const ast::ExpressionPtr& operand, std::string default_name) {
-  DerivedName name = operand == nullptr ? DerivedName{} : derive_name(*operand);
+DerivedName derive_name_or_default(const ast::ExpressionPtr& operand, std::string default_name,
+                                   const SubqueryNames& subquery_names) {
+  DerivedName name = operand == nullptr ? DerivedName{} : derive_name(*operand, subquery_names);
   return name.is_strong ? name : DerivedName{std::move(default_name)};
 }
 
-DerivedName derive_name(const ast::Expression& expression) {
+DerivedName derive_name(const ast::Expression& expression, const SubqueryNames& subquery_names) {
   return std::visit(
       Overloaded{
           [](const ast::ColumnReference& node) {
@@ -55,14 +49,16 @@ DerivedName derive_name(const ast::Expression& expression) {
             constexpr std::array kNames = {"coalesce", "nullif", "greatest", "least"};
             return DerivedName{kNames.at(static_cast<std::size_t>(node.kind)), true};
           },
-          [](const ast::Case& node) { return derive_name_or_default(node.default_result, "case"); },
-          [](const ast::Cast& node) {
-            return derive_name_or_default(node.operand, node.type.name);
+          [&](const ast::Case& node) {
+            return derive_name_or_default(node.default_result, "case", subquery_names);
           },
-          [](const ast::Collate& node) { return derive_name(*node.operand); },
-          [](const ast::Subscript& node) { return derive_name(*node.operand); },
+          [&](const ast::Cast& node) {
+            return derive_name_or_default(node.operand, node.type.name, subquery_names);
+          },
+          [&](const ast::Collate& node) { return derive_name(*node.operand, subquery_names); },
+          [&](const ast::Subscript& node) { return derive_name(*node.operand, subquery_names); },
           [](const ast::FieldSelection& node) { return DerivedName{node.name, true}; },
-          [](const ast::Subquery& node) { return derive_subquery_name(node); },
+          [&](const ast::Subquery& node) { return derive_subquery_name(node, subquery_names); },
           [](const ast::ArrayConstructor&) { return DerivedName{"array", true}; },
           [](const ast::RowConstructor&) { return DerivedName{"row", true}; },
           [](const auto&) { return DerivedName{}; },
@@ -72,8 +68,9 @@ DerivedName derive_name(const ast::Expression& expression) {
 
 }  // namespace
 
-std::string derive_column_name(const ast::Expression& expression) {
-  return derive_name(expression).name;
+std::string derive_column_name(const ast::Expression& expression,
+                               const SubqueryNames& subquery_names) {
+  return derive_name(expression, subquery_names).name;
 }
 
 ast::Location get_start_location(const ast::Expression& expression) {

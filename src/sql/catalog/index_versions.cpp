@@ -21,7 +21,7 @@ constexpr int kFunctionRevision = 1;
 constexpr auto kVersionedNames = std::to_array<std::string_view>(
     {"lower", "upper", "initcap", "~~*", "!~~*", "~", "!~", "~*", "!~*", "regexp_like",
      "regexp_match", "regexp_replace", "regexp_split_to_array", "substring", "timezone",
-     "date_trunc"});
+     "date_trunc", "to_char"});
 
 bool is_versioned_name(std::string_view name) {
   return std::ranges::count(kVersionedNames, name) > 0;

@@ -279,7 +279,7 @@ void generate_pg_database(VirtualScan& scan) {
                  {"datallowconn", true},
                  {"datconnlimit", -1},
                  {"datcollate", "C"},
-                 {"datctype", "C"}});
+                 {"datctype", "C.UTF-8"}});
 }
 
 // Lists only the owners of sequences and the defaults that use them.

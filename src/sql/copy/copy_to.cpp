@@ -75,8 +75,9 @@ void CopyToSink::start_result(const std::shared_ptr<const StatementDescription>&
       .parameter_types = description->parameter_types,
       .copy_format = CopyFormat{is_binary, static_cast<std::uint16_t>(columns_.size())}}));
   has_oid_alias_ = std::ranges::any_of(columns_, [](const ResultColumn& column) {
-    return is_oid_alias_type(is_array_type(column.type_id) ? get_element_type(column.type_id)
-                                                           : column.type_id);
+    const TypeId type =
+        is_array_type(column.type_id) ? get_element_type(column.type_id) : column.type_id;
+    return type == TypeId::kRecord || is_oid_alias_type(type);
   });
   if (!is_resumed_) prepare_header();
 }

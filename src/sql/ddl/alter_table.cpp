@@ -13,6 +13,7 @@
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
+#include "sql/ddl/view_dependencies.h"
 #include "sql/executor/evaluator.h"
 #include "sql/parser/parser.h"
 #include "sql/types/type_info.h"
@@ -292,6 +293,9 @@ void rename_column(CatalogEditor& editor, TableDefinition& table, const std::str
 }
 
 void rename_relation(CatalogEditor& editor, const RelationEntry& entry, const std::string& name) {
+  for (const TablePtr& view : find_regclass_views(editor, entry.id, entry.name)) {
+    throw_rename_under_view(view->name);
+  }
   editor.rename_relation(entry, name);
   if (entry.kind == RelationKind::kSequence) {
     editor.edit_sequence(entry.id).name = name;

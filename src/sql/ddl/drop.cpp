@@ -12,6 +12,7 @@
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
+#include "sql/ddl/view_dependencies.h"
 #include "sql/parser/sql_text.h"
 
 namespace holdfast::sql {
@@ -55,8 +56,10 @@ class ObjectDropper {
     if (editor_.is_removed(id)) return;
     TableDefinition& table = editor_.edit_table(id);
     const std::string description = describe_relation(table.kind, table.name);
+    const std::vector<TablePtr> regclass_views = find_regclass_views(editor_, id, table.name);
     editor_.remove_definition(id);
     clear_view_dependencies(editor_, table);
+    drop_dependent_views(regclass_views, description);
     for (const ObjectId view_id : std::vector(table.dependent_view_ids)) {
       drop_dependent_view(view_id, description);
     }
@@ -84,6 +87,8 @@ class ObjectDropper {
         editor_.edit_table(table->id).get_column(column.number).default_expression.clear();
       }
     }
+    drop_dependent_views(find_regclass_views(editor_, id, sequence.name),
+                         describe_relation(RelationKind::kSequence, sequence.name));
     clear_sequence_owner(editor_, sequence);
     editor_.remove_definition(id);
     editor_.get_access().drop_id(sequence.counter_id);
@@ -93,6 +98,8 @@ class ObjectDropper {
   void drop_index(TableDefinition& table, ObjectId index_id) {
     const IndexDefinition index = *table.find_index(index_id);
     drop_referencing_keys(table, index_id, describe_relation(RelationKind::kIndex, index.name));
+    drop_dependent_views(find_regclass_views(editor_, index_id, index.name), target_);
+    if (index.is_primary) drop_dependent_views(find_primary_key_views(editor_, table), target_);
     const TableDefinition old_table = table;
     std::erase_if(table.indexes,
                   [&](const IndexDefinition& other) { return other.id == index_id; });
@@ -117,9 +124,7 @@ class ObjectDropper {
     const auto has_column = [&](const std::vector<ColumnNumber>& numbers) {
       return std::ranges::count(numbers, number) != 0;
     };
-    for (const TablePtr& view : find_column_views(editor_, table, number)) {
-      drop_dependent_view(view->id, target_);
-    }
+    drop_dependent_views(find_column_views(editor_, table, number), target_);
     std::erase_if(table.checks, [&](const CheckDefinition& check) {
       return has_column(check.referenced_columns);
     });
@@ -165,6 +170,10 @@ class ObjectDropper {
                       dependency);
     }
     drop_table(view_id);
+  }
+
+  void drop_dependent_views(const std::vector<TablePtr>& views, const std::string& dependency) {
+    for (const TablePtr& view : views) drop_dependent_view(view->id, dependency);
   }
 
   void drop_referencing_keys(TableDefinition& table, ObjectId index_id,
@@ -311,21 +320,6 @@ void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
       restart_sequence(editor.get_access(), sequence, sequence.start);
     }
   }
-}
-
-std::vector<TablePtr> find_column_views(CatalogEditor& editor, const TableDefinition& table,
-                                        ColumnNumber number) {
-  std::vector<TablePtr> views;
-  CatalogReader& catalog = editor.open_reader();
-  for (const ObjectId view_id : table.dependent_view_ids) {
-    TablePtr view = catalog.find_table(view_id);
-    const auto reads_column = [&](const ViewDependency& dependency) {
-      return dependency.table_id == table.id &&
-             std::ranges::count(dependency.referenced_columns, number) != 0;
-    };
-    if (view && std::ranges::any_of(view->view_dependencies, reads_column)) views.push_back(view);
-  }
-  return views;
 }
 
 }  // namespace holdfast::sql

@@ -15,8 +15,4 @@ void drop_sequence(CatalogEditor& editor, ObjectId sequence_id);
 
 void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement);
 
-// Returns the views that read a column of `table`.
-std::vector<TablePtr> find_column_views(CatalogEditor& editor, const TableDefinition& table,
-                                        ColumnNumber number);
-
 }  // namespace holdfast::sql

@@ -43,8 +43,9 @@ std::optional<int64_t> if_has_dimension(const Value& array, int64_t dimension, i
 
 // Returns how many elements of `probes` are in `array`. NULL equals nothing.
 std::size_t count_contained(const Value& array, const Value& probes, const CallContext& context) {
-  const auto is_less = [type = get_element_type(context.argument_types[0])](const Value& left,
-                                                                            const Value& right) {
+  const TypeId type = get_element_type(context.argument_types[0]);
+  const auto is_less = [&](const Value& left, const Value& right) {
+    context.check_interrupts();
     return compare_values(type, left, right) < 0;
   };
   std::vector<Value> sorted(array.get_elements().begin(), array.get_elements().end());
@@ -61,6 +62,7 @@ bool contains_all(const Value& array, const Value& probes, const CallContext& co
 Value find_element(const Value& array, const Value& element, const CallContext& context) {
   const Arguments elements = get_elements_or_empty(array);
   for (int64_t index = 0; index < std::ssize(elements); ++index) {
+    context.check_interrupts();
     if (compare_values(context.argument_types[1], elements[index], element) == 0)
       return Value::from_integer(index + 1);
   }
@@ -72,6 +74,7 @@ Value remove_elements(const Value& array, const Value& element, const CallContex
   std::vector<Value> elements;
   std::ranges::copy_if(array.get_elements(), std::back_inserter(elements),
                        [&](const Value& candidate) {
+                         context.check_interrupts();
                          return compare_values(context.argument_types[1], candidate, element) != 0;
                        });
   return Value::from_array(std::move(elements));
@@ -84,6 +87,7 @@ Value join_elements(Arguments arguments, const CallContext& context) {
   std::string text;
   bool has_part = false;
   for (const Value& element : arguments[0].get_elements()) {
+    context.check_interrupts();
     if (element.is_null() && null_text.is_null()) continue;
     if (std::exchange(has_part, true)) text += arguments[1].get_string();
     append_text_value(text, element.is_null() ? kText : get_element_type(context.argument_types[0]),

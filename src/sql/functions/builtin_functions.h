@@ -26,11 +26,16 @@ void add_series_functions(FunctionBuilder& builder);
 void add_session_functions(FunctionBuilder& builder);
 void add_string_functions(FunctionBuilder& builder);
 
+// The arguments are a pattern of SIMILAR TO and an optional escape character.
+Value convert_similar_to_regex(Arguments arguments, const CallContext& context);
+
 // Casts the only argument to the result type by text output and input.
 Value cast_via_text(Arguments arguments, const CallContext& context);
 // Casts each element of the only argument with a built-in cast.
 Value cast_array_elements(Arguments arguments, const CallContext& context);
 
+// Returns the argument at `index` with names in place of the reg* fields of its records.
+Value get_printable_argument(Arguments arguments, std::size_t index, const CallContext& context);
 // Returns the argument at `index`, which is not NULL, in its text output format.
 std::string format_argument(Arguments arguments, std::size_t index, const CallContext& context);
 // Like format_argument, but as a cast to text: a bool is a word and char(n) loses its padding.

@@ -2,6 +2,7 @@
 #include <cmath>
 #include <map>
 
+#include "sql/catalog/standard_functions.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/functions/function_registry.h"
@@ -177,8 +178,16 @@ Value cast_jsonb_scalar(std::string_view json, const CallContext& context) {
 
 }  // namespace
 
+Value get_printable_argument(Arguments arguments, std::size_t index, const CallContext& context) {
+  const TypeId type = context.argument_types[index];
+  if (context.execution == nullptr || (type != kRecord && get_element_type(type) != kRecord))
+    return arguments[index];
+  return get_function_registry().name_object_ids(type, arguments[index], *context.execution).second;
+}
+
 std::string format_argument(Arguments arguments, std::size_t index, const CallContext& context) {
-  return format_text_value(context.argument_types[index], arguments[index],
+  return format_text_value(context.argument_types[index],
+                           get_printable_argument(arguments, index, context),
                            context.get_format_settings());
 }
 

@@ -27,7 +27,8 @@ void add_comparison(FunctionBuilder& builder, std::string_view name, ComparisonK
         Function& function =
             builder.add_operator(name, {left_type, right_type}, kBool, implementation);
         function.comparison_kind = kind;
-        function.has_shared_key_encoding = true;
+        // A hash lookup would miss the error for records with different field types.
+        function.has_shared_key_encoding = left_type != kRecord;
       }
     }
   };

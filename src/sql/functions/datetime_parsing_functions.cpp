@@ -2,9 +2,11 @@
 #include <algorithm>
 
 #include "sql/functions/builtin_functions.h"
+#include "sql/functions/datetime_patterns.h"
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
 #include "sql/types/format_settings.h"
+#include "sql/types/utf8.h"
 #include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
@@ -12,66 +14,26 @@ namespace {
 
 using std::int64_t;
 using std::string_view;
+using Field = PatternField;
+using Pattern = DateTimePattern;
 
-enum class Field : std::uint8_t {
-  kYear,
-  kShortYear,
-  kMonth,
-  kMonthName,
-  kDay,
-  kDayOfYear,
-  kWeekdayName,
-  kHour,
-  kClockHour,
-  kMeridiem,
-  kMinute,
-  kSecond,
-  kFraction,
-  kZoneHour,
-  kZoneMinute,
-};
-
-struct Pattern {
-  string_view keyword;
-  Field field;
-  std::size_t width;  // The digits of a number, or the letters of an abbreviated name.
-
-  [[nodiscard]] bool is_number() const {
-    return field != Field::kMonthName && field != Field::kWeekdayName && field != Field::kMeridiem;
-  }
-};
-
-constexpr std::size_t kFullName = string_view::npos;
-
-// A keyword precedes its prefixes.
-constexpr auto kPatterns = std::to_array<Pattern>({
-    {"YYYY", Field::kYear, 4},      {"YY", Field::kShortYear, 2},
-    {"MM", Field::kMonth, 2},       {"MONTH", Field::kMonthName, kFullName},
-    {"MON", Field::kMonthName, 3},  {"DDD", Field::kDayOfYear, 3},
-    {"DD", Field::kDay, 2},         {"DAY", Field::kWeekdayName, kFullName},
-    {"DY", Field::kWeekdayName, 3}, {"HH24", Field::kHour, 2},
-    {"HH12", Field::kClockHour, 2}, {"HH", Field::kClockHour, 2},
-    {"AM", Field::kMeridiem, 2},    {"PM", Field::kMeridiem, 2},
-    {"MI", Field::kMinute, 2},      {"SS", Field::kSecond, 2},
-    {"MS", Field::kFraction, 3},    {"US", Field::kFraction, 6},
-    {"FF3", Field::kFraction, 3},   {"FF6", Field::kFraction, 6},
-    {"TZH", Field::kZoneHour, 2},   {"TZM", Field::kZoneMinute, 2},
-});
+constexpr std::array kSupportedFields = {
+    Field::kYear,        Field::kMonth,    Field::kMonthName, Field::kDay,       Field::kDayOfYear,
+    Field::kWeekdayName, Field::kHour,     Field::kClockHour, Field::kMeridiem,  Field::kMinute,
+    Field::kSecond,      Field::kFraction, Field::kZoneHour,  Field::kZoneMinute};
 
 bool starts_with_ignoring_case(string_view text, string_view prefix) {
   return ascii::equals_ignoring_case(text.substr(0, prefix.size()), prefix);
 }
 
-const Pattern* find_pattern(string_view format) {
-  // These start with a supported keyword, but mean something else.
-  if (starts_with_ignoring_case(format, "SSSS")) return nullptr;
-  const auto* pattern = std::ranges::find_if(kPatterns, [&](const Pattern& candidate) {
-    return starts_with_ignoring_case(format, candidate.keyword);
-  });
-  return pattern == kPatterns.end() ? nullptr : pattern;
+// Returns the year nearest to 2020 that ends with the digits of `year`.
+int64_t complete_year(int64_t year) {
+  if (year < 100) return year + (year < 70 ? 2000 : 1900);
+  return year + (year < 520 ? 2000 : 1000);
 }
 
 bool is_separator(char character) {
+  if (ascii::is_space(character)) return true;
   return character >= ' ' && character <= '~' && !ascii::is_letter(character) &&
          !ascii::is_digit(character);
 }
@@ -81,13 +43,28 @@ bool is_separator(char character) {
 class FormattedInputParser {
  public:
   FormattedInputParser(string_view text, string_view format, const CallContext& context)
-      : text_(text), input_(text), format_(format) {
-    ascii::skip_spaces(input_);
-    while (!format_.empty() && !input_.empty()) {
+      : text_(text), input_(text), reader_(format) {
+    for (bool is_first = true; const auto item = reader_.read_item(); is_first = false) {
       context.check_interrupts();
-      parse_item();
+      if (item->pattern != nullptr &&
+          std::ranges::count(kSupportedFields, item->pattern->field) == 0) {
+        throw_unsupported(fmt::format("the date/time input pattern {}", item->text));
+      }
+      if (reader_.is_fixed_format()) throw_unsupported("the date/time input pattern FX");
+      if (input_.empty()) continue;
+      if (is_first || item->pattern != nullptr) skip_spaces();
+      if (item->pattern == nullptr) {
+        skip_literal(*item);
+        continue;
+      }
+      parse_field(*item);
+      excess_skip_count_ = 0;
+      skip_spaces();
     }
   }
+
+  // Returns the number of fractional digits to which FF1 to FF6 round.
+  [[nodiscard]] int get_precision() const { return precision_; }
 
   [[nodiscard]] DateTimeFields get_fields() const {
     int64_t hour = find_value(Field::kHour).value_or(0);
@@ -99,8 +76,10 @@ class FormattedInputParser {
     const int64_t seconds = check_range(hour, 23) * 3600 +
                             get_bounded_value(Field::kMinute, 59) * 60 +
                             get_bounded_value(Field::kSecond, 59);
-    return {get_day(), seconds * kMicrosecondsPerSecond +
-                           get_bounded_value(Field::kFraction, kMicrosecondsPerSecond - 1)};
+    return {get_day(),
+            seconds * kMicrosecondsPerSecond +
+                check_range(find_value(Field::kFraction).value_or(0) + milliseconds_fraction_,
+                            kMicrosecondsPerSecond - 1)};
   }
 
   [[nodiscard]] std::optional<int64_t> get_offset_seconds() const {
@@ -138,72 +117,90 @@ class FormattedInputParser {
   [[nodiscard]] absl::CivilDay get_day() const {
     int64_t year = find_value(Field::kYear).value_or(0);
     if (year < 0) ++year;
-    const int64_t month = get_bounded_value(Field::kMonth, 12);
-    const int64_t day = get_bounded_value(Field::kDay, 31);
-    const int64_t day_of_year =
-        get_bounded_value(Field::kDayOfYear, absl::GetYearDay(absl::CivilDay(year, 12, 31)));
-    if (day_of_year != 0 && month == 0 && day == 0) return absl::CivilDay(year, 1, day_of_year);
-    return make_civil_day(year, std::max<int64_t>(month, 1), std::max<int64_t>(day, 1));
+    int64_t month = std::max<int64_t>(get_bounded_value(Field::kMonth, 12), 1);
+    int64_t day = std::max<int64_t>(get_bounded_value(Field::kDay, 31), 1);
+    if (find_value(Field::kDayOfYear).value_or(0) != 0 && (month == 1 || day == 1)) {
+      if (year == 0) throw_invalid_value("a day of the year without a year");
+      const absl::CivilDay numbered_day(
+          year, 1,
+          get_bounded_value(Field::kDayOfYear, absl::GetYearDay(absl::CivilDay(year, 12, 31))));
+      if (month == 1) month = numbered_day.month();
+      if (day == 1) day = numbered_day.day();
+    }
+    return make_civil_day(year, month, day);
   }
 
-  void parse_item() {
-    if (starts_with_ignoring_case(format_, "FM")) {
-      format_.remove_prefix(2);
-    } else if (const Pattern* pattern = find_pattern(format_)) {
-      format_.remove_prefix(pattern->keyword.size());
-      ascii::skip_spaces(input_);
-      parse_field(*pattern);
-      ascii::skip_spaces(input_);
-    } else if (ascii::consume_character(format_, '"')) {
-      const string_view literal =
-          ascii::consume_while(format_, [](char next) { return next != '"'; });
-      ascii::consume_character(format_, '"');
-      input_.remove_prefix(std::min(literal.size(), input_.size()));
-    } else if (is_separator(format_.front())) {
-      format_.remove_prefix(1);
-      const Pattern* next = find_pattern(format_);
-      const bool is_sign =
-          next != nullptr && next->field == Field::kZoneHour && input_.front() == '-';
-      if (is_separator(input_.front()) && !is_sign) input_.remove_prefix(1);
-    } else if (format_.front() == 'T' && !format_.starts_with("TZ") && !format_.starts_with("TH")) {
-      format_.remove_prefix(1);
-      input_.remove_prefix(1);
+  void skip_spaces() {
+    excess_skip_count_ += std::ssize(ascii::consume_while(input_, ascii::is_space));
+  }
+  void skip_characters(std::size_t count) {
+    input_.remove_prefix(get_character_prefix(input_, count).size());
+  }
+
+  // Any other character of the format matches any one of the input, such as a skipped space.
+  void skip_literal(const FormatItem& item) {
+    const bool skips_character = !item.is_quoted && is_separator(item.text.front())
+                                     ? !input_.empty() && is_separator(input_.front())
+                                     : excess_skip_count_ <= 0;
+    if (skips_character) {
+      skip_characters(1);
     } else {
-      throw_unsupported(fmt::format("the date/time input pattern at {}", quote_input(format_)));
+      --excess_skip_count_;
     }
   }
 
-  void parse_field(const Pattern& pattern) {
+  void parse_zone_sign() {
+    if (input_.starts_with('+') || input_.starts_with('-')) {
+      is_offset_negative_ = ascii::consume_sign(input_);
+      ascii::skip_spaces(input_);
+    } else {
+      // A separator of the format may have taken the sign.
+      is_offset_negative_ =
+          excess_skip_count_ > 0 && text_[text_.size() - input_.size() - 1] == '-';
+    }
+  }
+
+  void parse_field(const FormatItem& item) {
     constexpr auto kMeridiemNames = std::to_array<string_view>({"AM", "PM"});
+    constexpr auto kDottedMeridiemNames = std::to_array<string_view>({"A.M.", "P.M."});
+    const Pattern& pattern = *item.pattern;
     switch (pattern.field) {
       case Field::kMonthName:
         return set_value(pattern, Field::kMonth, read_name(pattern, kMonthNames) + 1);
       case Field::kWeekdayName:
-        return set_value(pattern, pattern.field, read_name(pattern, kWeekdayNames));
+        return set_value(pattern, pattern.field, read_name(pattern, kWeekdayNames) + 1);
       case Field::kMeridiem:
-        return set_value(pattern, pattern.field, read_name(pattern, kMeridiemNames));
+        return set_value(
+            pattern, pattern.field,
+            read_name(pattern, item.text.ends_with('.') ? kDottedMeridiemNames : kMeridiemNames));
       case Field::kZoneHour:
-        is_offset_negative_ = ascii::consume_sign(input_);
+        parse_zone_sign();
         break;
       default:
         break;
     }
     const std::size_t input_size = input_.size();
-    int64_t number = read_number(pattern);
+    int64_t number = read_number(item);
     const std::size_t digit_count = input_size - input_.size();
-    if (pattern.field == Field::kShortYear) {
-      if (digit_count < 4 && number < 100) number += number < 70 ? 2000 : 1900;
-      return set_value(pattern, Field::kYear, number);
-    }
+    if (pattern.field == Field::kYear && pattern.width < 4 && digit_count < 4)
+      number = complete_year(number);
     if (pattern.field == Field::kFraction) {
-      for (std::size_t scale = std::min(digit_count, pattern.width); scale < 6; ++scale)
-        number *= 10;
+      if (pattern.keyword.starts_with("FF")) precision_ = static_cast<int>(pattern.width);
+      std::size_t scale =
+          pattern.keyword == "MS" ? std::min(digit_count, pattern.width) : digit_count;
+      for (; scale < 6; ++scale) number *= 10;
     }
-    set_value(pattern, pattern.field, number);
+    if (pattern.keyword == "MS") {
+      milliseconds_fraction_ = number;
+    } else {
+      set_value(pattern, pattern.field, number);
+    }
+    if (pattern.field < Field::kZoneMinute) skip_characters(item.ordinal_suffix.size());
   }
 
   void set_value(const Pattern& pattern, Field field, int64_t value) {
-    if (find_value(field).value_or(value) != value) throw_invalid_value(pattern.keyword);
+    const int64_t old_value = find_value(field).value_or(0);
+    if (old_value != 0 && old_value != value) throw_invalid_value(pattern.keyword);
     values_.at(static_cast<std::size_t>(field)) = value;
   }
 
@@ -218,9 +215,12 @@ class FormattedInputParser {
   }
 
   // A number that another number follows directly has exactly the pattern's width.
-  int64_t read_number(const Pattern& pattern) {
-    const Pattern* next = find_pattern(format_);
-    const bool has_fixed_width = next != nullptr && next->is_number();
+  int64_t read_number(const FormatItem& item) {
+    const Pattern& pattern = *item.pattern;
+    const std::optional<FormatItem> next = FormatReader(reader_).read_item();
+    const bool has_fixed_width = !item.is_fill_mode && item.ordinal_suffix.empty() && next &&
+                                 (next->pattern != nullptr ? next->pattern->is_number()
+                                                           : ascii::is_digit(next->text.front()));
     string_view rest = input_.substr(0, has_fixed_width ? pattern.width : input_.size());
     const std::size_t available_size = rest.size();
     const bool is_negative = ascii::consume_sign(rest);
@@ -236,8 +236,12 @@ class FormattedInputParser {
 
   string_view text_;
   string_view input_;
-  string_view format_;
-  std::array<std::optional<int64_t>, static_cast<std::size_t>(Field::kZoneMinute) + 1> values_;
+  FormatReader reader_;
+  // Since the last field: the skipped characters of the input minus the literals of the format.
+  int64_t excess_skip_count_ = 0;
+  int64_t milliseconds_fraction_ = 0;  // MS in microseconds. It adds to Field::kFraction.
+  int precision_ = 6;
+  std::array<std::optional<int64_t>, static_cast<std::size_t>(Field::kEra) + 1> values_;
   bool is_offset_negative_ = false;
 };
 
@@ -251,8 +255,9 @@ int64_t parse_formatted_timestamp(string_view text, string_view format,
   const FormattedInputParser parser(text, format, context);
   const int64_t local = join_timestamp(parser.get_fields());
   const std::optional<int64_t> offset = parser.get_offset_seconds();
-  return convert_local_to_utc(
-      local, offset ? make_fixed_time_zone(*offset) : context.get_format_settings().time_zone);
+  const absl::TimeZone zone =
+      offset ? make_fixed_time_zone(*offset) : context.get_format_settings().time_zone;
+  return round_microseconds(convert_local_to_utc(local, zone), parser.get_precision());
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 // to_char for timestamps and numbers.
 #include <algorithm>
 
+#include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
+#include "sql/functions/datetime_patterns.h"
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
@@ -10,160 +12,192 @@
 namespace holdfast::sql {
 namespace {
 
+using enum PatternField;
 using enum TypeId;
 using std::string_view;
 
-bool consume_keyword(string_view& format, string_view keyword) {
-  return ascii::consume_prefix(format, keyword) ||
-         ascii::consume_prefix(format, ascii::convert_to_lower(keyword));
+// Abseil names a fixed offset after its value, and PostgreSQL after the start of the setting.
+std::string get_zone_abbreviation(const absl::TimeZone::CivilInfo& zone_info,
+                                  const CallContext& context) {
+  const std::string setting = context.execution == nullptr
+                                  ? ""
+                                  : context.execution->session.get_setting("timezone").value_or("");
+  if (setting.starts_with('<')) return setting.substr(1, setting.find('>') - 1);
+  const absl::TimeZone zone = context.get_format_settings().time_zone;
+  if (setting.empty() || zone != make_fixed_time_zone(zone_info.offset)) return zone_info.zone_abbr;
+  string_view name = setting;
+  return std::string(ascii::consume_while(name, ascii::is_letter));
 }
 
 class TimestampFormatter {
  public:
-  TimestampFormatter(std::int64_t timestamp, TypeId type, const absl::TimeZone& zone)
+  TimestampFormatter(std::int64_t timestamp, const absl::TimeZone& zone, const CallContext& context)
       : fields_(split_timestamp(convert_utc_to_local(timestamp, zone))),
         zone_info_(get_zone_info(timestamp, zone)),
-        has_zone_(type == kTimestampTz) {}
+        context_(context) {}
 
-  std::string format_timestamp(string_view format, const CallContext& context) {
-    for (format_ = format; !format_.empty(); context.check_interrupts()) {
-      is_fill_mode_ = consume_keyword(format_, "FM");
-      if (!append_name_field() && !append_zone_field() && !append_number_field()) append_literal();
+  std::string format_timestamp(string_view format) {
+    for (FormatReader reader(format); const auto item = reader.read_item();
+         context_.check_interrupts()) {
+      if (item->pattern == nullptr) {
+        output_ += item->text;
+      } else if (item->pattern->is_number()) {
+        append_number(*item);
+      } else {
+        append_name(*item);
+      }
       check_value_size(output_.size());
     }
     return std::move(output_);
   }
 
  private:
-  // `keyword` is capitalized. The case in which the format spells it applies to `name`.
-  bool append_name(string_view keyword, string_view name, std::size_t width) {
-    if (ascii::consume_prefix(format_, ascii::convert_to_upper(keyword))) {
-      output_ += ascii::convert_to_upper(name);
-    } else if (ascii::consume_prefix(format_, ascii::convert_to_lower(keyword))) {
-      output_ += ascii::convert_to_lower(name);
-    } else if (ascii::consume_prefix(format_, keyword)) {
-      output_ += name;
-    } else {
-      return false;
+  // The case in which the format spells the keyword applies to the name.
+  void append_name(const FormatItem& item) {
+    const DateTimePattern& pattern = *item.pattern;
+    std::string name = get_name(item);
+    if (item.text == pattern.keyword) {
+      name = ascii::convert_to_upper(name);
+    } else if (item.text.front() != pattern.keyword.front()) {
+      name = ascii::convert_to_lower(name);
     }
-    if (!is_fill_mode_ && width > name.size()) output_.append(width - name.size(), ' ');
-    return true;
+    const bool is_padded =
+        !item.is_fill_mode && (!item.is_translated || pattern.field == kRomanMonth);
+    if (is_padded && name.size() < pattern.width) name.resize(pattern.width, ' ');
+    output_ += name;
   }
 
-  bool append_name_field() {
-    const string_view month = kMonthNames.at(fields_.day.month() - 1);
-    const string_view weekday = kWeekdayNames.at(get_day_of_week(fields_.day));
-    const string_view meridiem = fields_.time < kMicrosecondsPerDay / 2 ? "AM" : "PM";
-    const string_view era = fields_.day.year() > 0 ? "AD" : "BC";
-    return append_name("Month", month, 9) || append_name("Mon", month.substr(0, 3), 0) ||
-           append_name("Day", weekday, 9) || append_name("Dy", weekday.substr(0, 3), 0) ||
-           append_name("AM", meridiem, 0) || append_name("PM", meridiem, 0) ||
-           append_name("AD", era, 0) || append_name("BC", era, 0);
-  }
-
-  bool append_zone_field() {
-    const int offset = zone_info_.offset;
-    if (consume_keyword(format_, "OF")) {
-      append_zone_offset(output_, offset / 60 * 60);
-    } else if (consume_keyword(format_, "TZH")) {
-      output_ += fmt::format("{}{:02}", offset < 0 ? '-' : '+', std::abs(offset) / 3600);
-    } else if (consume_keyword(format_, "TZM")) {
-      ascii::append_integer(output_, std::abs(offset) / 60 % 60, 2);
-    } else {
-      return append_name("TZ", has_zone_ ? zone_info_.zone_abbr : "", 0);
-    }
-    return true;
-  }
-
-  bool append_number_field() {
-    struct NumberField {
-      string_view keyword;
-      std::int64_t value;
-      int width;
+  [[nodiscard]] std::string get_name(const FormatItem& item) const {
+    constexpr std::array kRomanMonths = {"I",   "II",   "III", "IV", "V",  "VI",
+                                         "VII", "VIII", "IX",  "X",  "XI", "XII"};
+    const auto add_periods = [&](string_view name) {
+      return item.text.ends_with('.') ? fmt::format("{}.{}.", name[0], name[1]) : std::string(name);
     };
-    const absl::CivilDay day = fields_.day;
-    const absl::CivilDay thursday = get_iso_week_thursday(day);
-    const std::int64_t year = day.year() > 0 ? day.year() : 1 - day.year();
-    const std::int64_t seconds = fields_.time / kMicrosecondsPerSecond;
-    const std::int64_t fraction = fields_.time % kMicrosecondsPerSecond;
-    const std::int64_t clock_hour = (seconds / 3600 + 11) % 12 + 1;
-    // A keyword precedes its prefixes.
-    const auto fields =
-        std::to_array<NumberField>({{"YYYY", year, 4},
-                                    {"YYY", year % 1000, 3},
-                                    {"YY", year % 100, 2},
-                                    {"Y", year % 10, 1},
-                                    {"IYYY", thursday.year(), 4},
-                                    {"IW", (absl::GetYearDay(thursday) + 6) / 7, 2},
-                                    {"ID", (get_day_of_week(day) + 6) % 7 + 1, 1},
-                                    {"MM", day.month(), 2},
-                                    {"DDD", absl::GetYearDay(day), 3},
-                                    {"DD", day.day(), 2},
-                                    {"D", get_day_of_week(day) + 1, 1},
-                                    {"HH24", seconds / 3600, 2},
-                                    {"HH12", clock_hour, 2},
-                                    {"HH", clock_hour, 2},
-                                    {"MI", seconds / 60 % 60, 2},
-                                    {"SSSSS", seconds, 1},
-                                    {"SSSS", seconds, 1},
-                                    {"SS", seconds % 60, 2},
-                                    {"MS", fraction / 1000, 3},
-                                    {"US", fraction, 6},
-                                    {"FF3", fraction / 1000, 3},
-                                    {"FF6", fraction, 6},
-                                    {"Q", (day.month() + 2) / 3, 1},
-                                    {"WW", (absl::GetYearDay(day) + 6) / 7, 2},
-                                    {"W", (day.day() + 6) / 7, 1},
-                                    {"CC", (year + 99) / 100, 2},
-                                    {"J", convert_civil_day_to_date(day) + kJulianDayOfEpoch, 1}});
-    for (const auto& [keyword, value, width] : fields) {
-      if (!consume_keyword(format_, keyword)) continue;
-      const bool is_fraction = keyword == "MS" || keyword == "US" || keyword.starts_with("FF");
-      ascii::append_integer(output_, value, is_fill_mode_ && !is_fraction ? 0 : width);
-      constexpr auto kSuffixes = std::to_array<string_view>({"th", "st", "nd", "rd"});
-      append_name(
-          "TH", kSuffixes.at(value % 10 > 3 || value < 0 || value % 100 / 10 == 1 ? 0 : value % 10),
-          0);
-      return true;
+    switch (item.pattern->field) {
+      case kMonthName:
+        return std::string(kMonthNames.at(fields_.day.month() - 1).substr(0, item.pattern->width));
+      case kRomanMonth:
+        return kRomanMonths.at(fields_.day.month() - 1);
+      case kWeekdayName:
+        return std::string(
+            kWeekdayNames.at(get_day_of_week(fields_.day)).substr(0, item.pattern->width));
+      case kMeridiem:
+        return add_periods(fields_.time < kMicrosecondsPerDay / 2 ? "AM" : "PM");
+      case kEra:
+        return add_periods(fields_.day.year() > 0 ? "AD" : "BC");
+      case kZoneName:
+        return context_.argument_types[0] == kTimestampTz
+                   ? get_zone_abbreviation(zone_info_, context_)
+                   : "";
+      default:
+        return format_zone_offset(item);
     }
-    return false;
   }
 
-  void append_literal() {
-    for (const string_view keyword :
-         {"A.M.", "P.M.", "A.D.", "B.C.", "RM", "TM", "FF", "FX", "I"}) {
-      if (consume_keyword(format_, keyword))
-        throw_unsupported(fmt::format("to_char pattern {}", keyword));
+  [[nodiscard]] std::string format_zone_offset(const FormatItem& item) const {
+    const int minutes = std::abs(zone_info_.offset) / 60;
+    const bool is_whole_offset = item.pattern->field == kZoneOffset;
+    std::string text = zone_info_.offset < 0 ? "-" : "+";
+    ascii::append_integer(text, minutes / 60, is_whole_offset && item.is_fill_mode ? 0 : 2);
+    if (is_whole_offset && minutes % 60 != 0)
+      ascii::append_integer(text.append(":"), minutes % 60, 2);
+    return text;
+  }
+
+  void append_number(const FormatItem& item) {
+    const auto [keyword, field, width] = *item.pattern;
+    std::int64_t number = get_number(*item.pattern);
+    if (number < 0) output_ += '-';
+    number = std::abs(number);
+    if (field == kGroupedYear) {
+      output_ += fmt::format("{},", number / 1000);
+      number %= 1000;
     }
-    if (ascii::consume_character(format_, '"')) {
-      output_ += ascii::consume_while(format_, [](char character) { return character != '"'; });
-      ascii::consume_character(format_, '"');
-    } else if (!format_.empty()) {
-      if (format_.starts_with("\\\"")) format_.remove_prefix(1);
-      output_.push_back(format_.front());
-      format_.remove_prefix(1);
+    const bool is_padded =
+        !item.is_fill_mode || field == kFraction || field == kGroupedYear || field == kZoneMinute;
+    ascii::append_integer(output_, number, is_padded ? static_cast<int>(width) : 0);
+    if (item.ordinal_suffix.empty() || field == kZoneMinute) return;
+    constexpr auto kSuffixes = std::to_array<string_view>({"th", "st", "nd", "rd"});
+    const string_view suffix =
+        kSuffixes.at(number % 10 > 3 || number % 100 / 10 == 1 ? 0 : number % 10);
+    output_ += item.ordinal_suffix == "TH" ? ascii::convert_to_upper(suffix) : std::string(suffix);
+  }
+
+  [[nodiscard]] std::int64_t get_number(const DateTimePattern& pattern) const {
+    constexpr std::array kPowersOfTen = {1, 10, 100, 1'000, 10'000, 100'000};
+    const absl::CivilDay day = fields_.day;
+    const std::int64_t seconds = fields_.time / kMicrosecondsPerSecond;
+    const auto get_year_digits = [&](std::int64_t year) {
+      if (year <= 0) year = 1 - year;
+      return pattern.keyword.size() < 4 ? year % kPowersOfTen.at(pattern.width) : year;
+    };
+    const auto get_iso_week = [&] {
+      return (absl::GetYearDay(get_iso_week_thursday(day)) + 6) / 7;
+    };
+    const auto get_iso_weekday = [&] { return (get_day_of_week(day) + 6) % 7 + 1; };
+    switch (pattern.field) {
+      case kYear:
+      case kGroupedYear:
+        return get_year_digits(day.year());
+      case kIsoYear:
+        return get_year_digits(get_iso_week_thursday(day).year());
+      case kCentury:
+        return day.year() > 0 ? (day.year() + 99) / 100 : day.year() / 100 - 1;
+      case kQuarter:
+        return (day.month() + 2) / 3;
+      case kMonth:
+        return day.month();
+      case kWeekOfYear:
+        return (absl::GetYearDay(day) + 6) / 7;
+      case kWeekOfMonth:
+        return (day.day() + 6) / 7;
+      case kIsoWeek:
+        return get_iso_week();
+      case kDayOfYear:
+        return absl::GetYearDay(day);
+      case kIsoDayOfYear:
+        return (get_iso_week() - 1) * 7 + get_iso_weekday();
+      case kDay:
+        return day.day();
+      case kDayOfWeek:
+        return get_day_of_week(day) + 1;
+      case kIsoDayOfWeek:
+        return get_iso_weekday();
+      case kJulianDay:
+        return convert_civil_day_to_date(day) + kJulianDayOfEpoch;
+      case kHour:
+        return seconds / 3600;
+      case kClockHour:
+        return (seconds / 3600 + 11) % 12 + 1;
+      case kMinute:
+        return seconds / 60 % 60;
+      case kSecond:
+        return seconds % 60;
+      case kSecondOfDay:
+        return seconds;
+      case kFraction:
+        return fields_.time % kMicrosecondsPerSecond / kPowersOfTen.at(6 - pattern.width);
+      default:
+        return std::abs(zone_info_.offset) / 60 % 60;
     }
   }
 
   DateTimeFields fields_;
   absl::TimeZone::CivilInfo zone_info_;
-  bool has_zone_;
-  string_view format_;
+  const CallContext& context_;
   std::string output_;
-  bool is_fill_mode_ = false;
 };
 
 Value format_timestamp(std::int64_t timestamp, string_view format, const CallContext& context) {
   if (format.empty() || !is_finite_timestamp(timestamp)) return {};
-  const TypeId type = context.argument_types[0];
-  return Value::from_string(TimestampFormatter(timestamp, type, get_zone_of_type(type, context))
-                                .format_timestamp(format, context));
+  const absl::TimeZone zone = get_zone_of_type(context.argument_types[0], context);
+  return Value::from_string(TimestampFormatter(timestamp, zone, context).format_timestamp(format));
 }
 
 // Supports an optional FM, digits (9 and 0), group separators (, and G) and a point (. and D).
 std::string format_number(const Value& value, string_view format_text) {
   string_view rest = format_text;
-  const bool is_fill_mode = consume_keyword(rest, "FM");
+  const bool is_fill_mode = ascii::consume_prefix(rest, "FM") || ascii::consume_prefix(rest, "fm");
   std::string format = ascii::convert_to_upper(rest);
   std::ranges::replace(format, 'G', ',');
   std::ranges::replace(format, 'D', '.');
@@ -180,7 +214,7 @@ std::string format_number(const Value& value, string_view format_text) {
   string_view fraction = text;
   const bool is_negative = ascii::consume_sign(fraction);
   string_view integer = ascii::consume_digits(fraction);
-  if (integer == "0" && !fraction.empty()) integer = "";
+  if (integer == "0" && !fraction.empty() && point_index > 0) integer = "";
   if (is_fill_mode && !fraction.empty()) {
     fraction = fraction.substr(
         0, std::max(fraction.find_last_not_of('0'), fraction_format.rfind('0') + 1) + 1);

@@ -79,7 +79,7 @@ template <ScalarFunction kFunction>
 Value call_commuted(Arguments arguments, const CallContext& context) {
   const std::array types = {context.argument_types[1], context.argument_types[0]};
   return kFunction(std::array{arguments[1], arguments[0]},
-                   {types, context.result_type, context.execution});
+                   {types, context.result_type, context.execution, context.is_abandoned});
 }
 
 // Converts implicitly from a ScalarFunction or from a lambda without captures.

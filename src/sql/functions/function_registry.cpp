@@ -79,6 +79,11 @@ CommonTypeCandidate select_common_type(const FunctionRegistry& registry,
   return candidate;
 }
 
+bool may_contain_object_id(TypeId type) {
+  if (is_array_type(type)) type = get_element_type(type);
+  return type == kRecord || is_oid_alias_type(type);
+}
+
 }  // namespace
 
 FunctionRegistry::FunctionRegistry(const std::vector<FunctionTable>& extensions) {
@@ -244,20 +249,33 @@ Value FunctionRegistry::parse_object_name(TypeId type, std::string_view text,
 
 void FunctionRegistry::append_output_text(std::string& output, TypeId type, const Value& value,
                                           ExecutionContext& execution) const {
-  const bool is_list = value.get_kind() == Value::Kind::kList;
-  const TypeId scalar_type = is_list ? get_element_type(type) : type;
-  const CastEntry* entry =
-      is_oid_alias_type(scalar_type) ? find_cast_entry(scalar_type, kText) : nullptr;
-  if (entry == nullptr) return append_text_value(output, type, value, execution.format_settings);
-  const auto get_name = [&](const Value& oid) {
-    if (oid.is_null()) return oid;
-    return entry->function.evaluate({&oid, 1}, {{&scalar_type, 1}, kText, &execution});
-  };
-  if (!is_list) return append_text_value(output, kText, get_name(value), execution.format_settings);
-  std::vector<Value> names;
-  std::ranges::transform(value.get_elements(), std::back_inserter(names), get_name);
-  append_text_value(output, kTextArray, Value::from_array(std::move(names)),
-                    execution.format_settings);
+  if (!may_contain_object_id(type))
+    return append_text_value(output, type, value, execution.format_settings);
+  const auto [named_type, named_value] = name_object_ids(type, value, execution);
+  append_text_value(output, named_type, named_value, execution.format_settings);
+}
+
+std::pair<TypeId, Value> FunctionRegistry::name_object_ids(TypeId type, const Value& value,
+                                                           ExecutionContext& execution) const {
+  if (value.is_null() || !may_contain_object_id(type)) return {type, value};
+  if (is_oid_alias_type(type)) {
+    const CastEntry* entry = find_cast_entry(type, kText);
+    if (entry == nullptr) return {type, value};
+    return {kText, entry->function.evaluate({&value, 1}, {{&type, 1}, kText, &execution})};
+  }
+  const std::size_t count = value.get_elements().size();
+  std::vector<TypeId> types(count);
+  std::vector<Value> elements(count);
+  for (std::size_t index = 0; index < count; ++index) {
+    std::tie(types[index], elements[index]) =
+        name_object_ids(type == kRecord ? value.get_field_types()[index] : get_element_type(type),
+                        value.get_elements()[index], execution);
+  }
+  if (type == kRecord)
+    return {type,
+            Value::from_record(std::move(elements), std::move(types), value.get_field_names())};
+  return {std::ranges::count(types, kText) > 0 ? kTextArray : type,
+          Value::from_array(std::move(elements))};
 }
 
 }  // namespace holdfast::sql

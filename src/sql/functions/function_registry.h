@@ -79,6 +79,9 @@ class FunctionRegistry {
   // Like append_text_value, but prints the name of a value of a reg* type.
   void append_output_text(std::string& output, TypeId type, const Value& value,
                           ExecutionContext& execution) const;
+  // Replaces the reg* values in `value` with their names. Returns the result and its type.
+  [[nodiscard]] std::pair<TypeId, Value> name_object_ids(TypeId type, const Value& value,
+                                                         ExecutionContext& execution) const;
 
  private:
   using OverloadMap = std::map<std::string_view, std::vector<Function>>;

@@ -59,8 +59,8 @@ void append_as_json(std::string& output, TypeId type, const Value& value,
 
 void append_argument(std::string& output, Arguments arguments, std::size_t index,
                      const CallContext& context) {
-  append_as_json(output, context.argument_types[index], arguments[index],
-                 context.get_format_settings());
+  append_as_json(output, context.argument_types[index],
+                 get_printable_argument(arguments, index, context), context.get_format_settings());
 }
 
 std::string format_key(Arguments arguments, std::size_t index, const CallContext& context) {

@@ -17,15 +17,36 @@ Value parse_bytes(TypeId type, std::string_view bytes, InputFormat format,
                                         : parse_text_value(type, bytes, settings);
 }
 
+// A function that prints arguments of any type is stable only because of some of those types.
+bool prints_without_settings(const Function& function, const CallContext& context) {
+  using enum TypeId;
+  const auto is_polymorphic = [](TypeId type) {
+    return type == kAny || type == kAnyElement || type == kAnyArray;
+  };
+  return function.volatility == Volatility::kStable &&
+         (function.result_type == kText || function.result_type == kJson ||
+          function.result_type == kJsonb) &&
+         std::ranges::any_of(function.parameter_types, is_polymorphic) &&
+         std::ranges::none_of(context.argument_types, is_text_format_session_dependent);
+}
+
 }  // namespace
 
 Value call_with_large_argument(const Function& function, Arguments arguments,
                                const CallContext& context) {
   DataAccess& access = context.execution->access;
-  // A comparison mostly ends at the first bytes, and the elements of a list belong to this thread.
-  if (function.volatility != Volatility::kImmutable ||
-      function.comparison_kind != ComparisonKind::kNone ||
-      std::ranges::count(arguments, Value::Kind::kList, &Value::get_kind) > 0) {
+  const auto is_large = [](const Value& value) {
+    return value.get_heap_size() >= Value::kLargeSize;
+  };
+  const auto is_large_list = [&](const Value& value) {
+    return is_large(value) && value.get_kind() == Value::Kind::kList;
+  };
+  // A comparison mostly ends at the first bytes, and a job would need a copy of each list element.
+  const bool is_independent = function.volatility == Volatility::kImmutable &&
+                              function.comparison_kind == ComparisonKind::kNone &&
+                              std::ranges::none_of(arguments, is_large_list);
+  if (std::ranges::none_of(arguments, is_large) ||
+      (!is_independent && !prints_without_settings(function, context))) {
     access.check_interrupts();
     return function.evaluate(arguments, context);
   }

@@ -15,8 +15,9 @@ Value call_with_large_argument(const Function& function, Arguments arguments,
 // Returns function.evaluate(arguments, context). May suspend. Precondition: `context.execution`.
 inline Value call_scalar_function(const Function& function, Arguments arguments,
                                   const CallContext& context) {
+  constexpr std::size_t kMinSizeForInterruptCheck = 1024;
   for (const Value& argument : arguments) {
-    if (argument.get_heap_size() >= Value::kLargeSize) [[unlikely]] {
+    if (argument.get_heap_size() >= kMinSizeForInterruptCheck) [[unlikely]] {
       return call_with_large_argument(function, arguments, context);
     }
   }

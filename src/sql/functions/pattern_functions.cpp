@@ -85,6 +85,27 @@ void convert_bracket_expression(string_view& pattern, string_view escape, std::s
   }
 }
 
+template <Locale kLocale>
+bool match_like_ignoring_case(string_view text, string_view pattern, const CallContext& context) {
+  return match_like(map_to_lowercase(text, kLocale), map_to_lowercase(pattern, kLocale), context);
+}
+
+template <Locale kLocale>
+void add_ilike_operators(FunctionBuilder& builder) {
+  add_match_operators<match_like_ignoring_case<kLocale>>(builder, "~~*", "!~~*");
+}
+
+}  // namespace
+
+void add_pattern_functions(FunctionBuilder& builder) {
+  add_match_operators<match_like>(builder, "~~", "!~~");
+  builder.add_with_locales(add_ilike_operators<Locale::kUnicode>,
+                           add_ilike_operators<Locale::kAscii>);
+  builder.add_function("like_escape", {kText, kText}, kText, call_adapted<convert_like_escape>);
+  builder.add_with_optional_parameter("similar_to_escape", {kText, kText}, kText,
+                                      convert_similar_to_regex);
+}
+
 Value convert_similar_to_regex(Arguments arguments, const CallContext&) {
   // Two escaped quotes enclose the part that substring() returns.
   constexpr auto kSeparators = std::to_array<string_view>({"){1,1}?(", "){1,1}(?:"});
@@ -113,27 +134,6 @@ Value convert_similar_to_regex(Arguments arguments, const CallContext&) {
     }
   }
   return Value::from_string(regex + ")$");
-}
-
-template <Locale kLocale>
-bool match_like_ignoring_case(string_view text, string_view pattern, const CallContext& context) {
-  return match_like(map_to_lowercase(text, kLocale), map_to_lowercase(pattern, kLocale), context);
-}
-
-template <Locale kLocale>
-void add_ilike_operators(FunctionBuilder& builder) {
-  add_match_operators<match_like_ignoring_case<kLocale>>(builder, "~~*", "!~~*");
-}
-
-}  // namespace
-
-void add_pattern_functions(FunctionBuilder& builder) {
-  add_match_operators<match_like>(builder, "~~", "!~~");
-  builder.add_with_locales(add_ilike_operators<Locale::kUnicode>,
-                           add_ilike_operators<Locale::kAscii>);
-  builder.add_function("like_escape", {kText, kText}, kText, call_adapted<convert_like_escape>);
-  builder.add_with_optional_parameter("similar_to_escape", {kText, kText}, kText,
-                                      convert_similar_to_regex);
 }
 
 }  // namespace holdfast::sql

@@ -3,6 +3,7 @@
 
 #include "sql/functions/builtin_functions.h"
 #include "sql/regex/matcher.h"
+#include "sql/regex/transition_table.h"
 #include "sql/types/utf8.h"
 #include "sql/types/value_errors.h"
 
@@ -11,39 +12,49 @@ namespace {
 
 using enum TypeId;
 using std::string_view;
-using AutomatonPtr = std::shared_ptr<const regex::Automaton>;
 
-// Only memoizes compile_pattern, so it affects no result.
-class AutomatonCache {
+struct CompiledPattern {
+  CompiledPattern(string_view pattern, regex::Options options)
+      : automaton(regex::compile_pattern(pattern, options)) {}
+
+  regex::Automaton automaton;
+  regex::TransitionTable transition_table{automaton};
+};
+using PatternPtr = std::shared_ptr<CompiledPattern>;
+
+// Only memoizes, so it affects no result.
+class PatternCache {
  public:
-  AutomatonPtr get_automaton(string_view pattern, regex::Options options) {
-    const auto entry = automata_.find(std::tuple(pattern, options));
-    if (entry != automata_.end()) return entry->second;
-    auto automaton =
-        std::make_shared<const regex::Automaton>(regex::compile_pattern(pattern, options));
-    if (automata_.size() == kMaxEntryCount || state_count_ > kMaxStateCount) *this = {};
-    state_count_ += automaton->states.size() + automaton->sets.size();
-    automata_.emplace(std::tuple(std::string(pattern), options), automaton);
-    return automaton;
+  PatternPtr get_pattern(string_view pattern, regex::Options options) {
+    const auto entry = patterns_.find(std::tuple(pattern, options));
+    if (entry != patterns_.end()) return entry->second;
+    auto compiled = std::make_shared<CompiledPattern>(pattern, options);
+    if (patterns_.size() == kMaxEntryCount || state_count_ > kMaxStateCount) *this = {};
+    state_count_ += compiled->automaton.states.size() + compiled->automaton.sets.size();
+    patterns_.emplace(std::tuple(std::string(pattern), options), compiled);
+    return compiled;
   }
 
  private:
   static constexpr std::size_t kMaxEntryCount = 32;
   static constexpr std::size_t kMaxStateCount = 1 << 17;
 
-  std::map<std::tuple<std::string, regex::Options>, AutomatonPtr, std::less<>> automata_;
+  std::map<std::tuple<std::string, regex::Options>, PatternPtr, std::less<>> patterns_;
   std::size_t state_count_ = 0;  // A character set counts as a state.
 };
 
-AutomatonPtr get_automaton(string_view pattern, regex::Options options) {
-  thread_local AutomatonCache cache;
-  return cache.get_automaton(pattern, options);
+PatternPtr get_compiled_pattern(string_view pattern, regex::Options options) {
+  thread_local PatternCache cache;
+  return cache.get_pattern(pattern, options);
 }
 
 template <Locale kLocale, bool kIgnoresCase>
 bool match_regex(string_view text, string_view pattern, const CallContext& context) {
-  const AutomatonPtr automaton = get_automaton(pattern, {kLocale, kIgnoresCase});
-  return regex::Matcher(*automaton, text, context).has_match();
+  const PatternPtr compiled = get_compiled_pattern(pattern, {kLocale, kIgnoresCase});
+  if (text.size() < Value::kLargeSize) {
+    if (const auto is_match = compiled->transition_table.test_match(text)) return *is_match;
+  }
+  return regex::Matcher(compiled->automaton, text, context).has_match();
 }
 
 enum class MatchCount : std::uint8_t { kOne, kAll, kAllWithFlag };
@@ -56,11 +67,11 @@ class MatchIterator {
       : text_(arguments[0]),
         context_{.execution = context.execution, .is_abandoned = context.is_abandoned},
         count_(count),
-        automaton_(get_automaton(
+        pattern_(get_compiled_pattern(
             arguments[1].get_string(),
             parse_flags(arguments.size() > flags_index ? arguments[flags_index].get_string() : "",
                         locale))),
-        matcher_(*automaton_, text_.get_string(), context_) {}
+        matcher_(pattern_->automaton, text_.get_string(), context_) {}
   MatchIterator(const MatchIterator&) = delete;
   MatchIterator& operator=(const MatchIterator&) = delete;
 
@@ -92,7 +103,7 @@ class MatchIterator {
   Value get_captures() {
     std::vector<Value> captures;
     std::size_t heap_size = 0;
-    const std::size_t group_count = automaton_->group_count;
+    const std::size_t group_count = pattern_->automaton.group_count;
     for (std::size_t index = group_count > 0 ? 1 : 0; index <= group_count; ++index) {
       check_value_size(heap_size += captures.emplace_back(get_group(index)).get_heap_size());
     }
@@ -118,7 +129,7 @@ class MatchIterator {
   Value text_;
   CallContext context_;
   MatchCount count_;
-  AutomatonPtr automaton_;
+  PatternPtr pattern_;
   regex::Matcher matcher_;
   std::size_t offset_ = 0;
   regex::Span match_;
@@ -176,6 +187,12 @@ Value get_first_captures(Arguments arguments, const CallContext& context) {
   return matches.find_next_match() ? matches.get_captures() : Value();
 }
 
+template <Locale kLocale>
+Value get_first_capture(Arguments arguments, const CallContext& context) {
+  const Value captures = get_first_captures<kLocale>(arguments, context);
+  return captures.is_null() ? Value() : captures.get_elements().front();
+}
+
 // Finds all matches at once, because a RowGenerator cannot check for interrupts during a search.
 template <Locale kLocale>
 std::unique_ptr<RowGenerator> generate_captures(Arguments arguments, const CallContext& context) {
@@ -205,11 +222,14 @@ void add_locale_functions(FunctionBuilder& builder) {
         MatchIterator matches(arguments, 2, MatchCount::kOne, kLocale, context);
         return Value::from_bool(matches.find_next_match().has_value());
       });
-  builder.add_function("substring", {kText, kText}, kText,
-                       [](Arguments arguments, const CallContext& context) {
-                         const Value captures = get_first_captures<kLocale>(arguments, context);
-                         return captures.is_null() ? Value() : captures.get_elements().front();
-                       });
+  builder.add_function("substring", {kText, kText}, kText, get_first_capture<kLocale>);
+  builder.add_function(
+      "substring", {kText, kText, kText}, kText,
+      [](Arguments arguments, const CallContext& context) {
+        return get_first_capture<kLocale>(
+            std::array{arguments[0], convert_similar_to_regex(arguments.subspan(1), context)},
+            context);
+      });
   for (const std::size_t parameter_count : {2, 3}) {
     const FunctionBuilder::Types types(parameter_count, kText);
     builder.add_generator("regexp_matches", types, kTextArray, generate_captures<kLocale>);

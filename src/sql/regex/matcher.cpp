@@ -174,7 +174,14 @@ void Matcher::divide_match(const Subexpression& expression, Span span) {
       continue;
     }
     const Fragment suffix{child.fragment.end, expression.fragment.end};
-    const std::size_t boundary = find_boundary(child, span, 0, find_suffix_starts(suffix, span));
+    std::size_t boundary = 0;
+    int candidate_count = 0;
+    visit_match_ends(child.fragment, span.begin, span.end, kForward, [&](std::size_t end) {
+      boundary = end;
+      return ++candidate_count == 1;
+    });
+    if (candidate_count > 1)
+      boundary = find_boundary(child, span, 0, find_suffix_starts(suffix, span));
     divide_match(child, {span.begin, boundary});
     span.begin = boundary;
   }

@@ -1,14 +1,14 @@
 #pragma once
 
-#include <boost/multiprecision/cpp_int.hpp>
+#include <boost/multiprecision/gmp.hpp>
 
 #include "sql/types/numeric.h"
 
 // The general case of numeric arithmetic. Slow to compile, so only that arithmetic includes it.
 namespace holdfast::sql {
 
-using BigInteger = boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>,
-                                                 boost::multiprecision::et_off>;
+using BigInteger =
+    boost::multiprecision::number<boost::multiprecision::gmp_int, boost::multiprecision::et_off>;
 
 // A number equal to coefficient / 10^scale.
 struct BigDecimal {

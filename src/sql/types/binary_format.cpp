@@ -236,6 +236,7 @@ void append_binary_record(std::string& output, const Value& record) {
 }  // namespace
 
 Value parse_binary_value(TypeId type, std::string_view bytes) {
+  if (type == kRecord || get_element_type(type) == kRecord) throw_unsupported("input of a record");
   return BinaryReader(type, bytes).read_complete_value();
 }
 

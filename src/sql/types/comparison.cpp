@@ -11,6 +11,7 @@
 #include "sql/types/key_encoding.h"
 #include "sql/types/numeric.h"
 #include "sql/types/type_info.h"
+#include "sql/types/value_errors.h"
 
 namespace holdfast::sql {
 namespace {
@@ -26,6 +27,31 @@ int compare_arrays(TypeId element_type, std::span<const Value> left, std::span<c
     if (order != 0) return order;
   }
   return compare_numbers(left.size(), right.size());
+}
+
+// As in PostgreSQL, a mismatch is an error only if all earlier fields are equal.
+int compare_records(const Value& left, const Value& right) {
+  const std::span<const TypeId> left_types = left.get_field_types();
+  const std::span<const TypeId> right_types = right.get_field_types();
+  for (std::size_t index = 0; index < std::min(left_types.size(), right_types.size()); ++index) {
+    if (left_types[index] != right_types[index]) {
+      throw_formatted_error(sqlstate::kDatatypeMismatch,
+                            "cannot compare dissimilar column types {} and {} at record column {}",
+                            format_type_name(left_types[index]),
+                            format_type_name(right_types[index]), index + 1);
+    }
+    if (!is_comparable_type(left_types[index])) {
+      throw_formatted_error(sqlstate::kUndefinedFunction,
+                            "could not identify an equality operator for type {}",
+                            format_type_name(left_types[index]));
+    }
+    const int order =
+        compare_values(left_types[index], left.get_elements()[index], right.get_elements()[index]);
+    if (order != 0) return order;
+  }
+  if (left_types.size() == right_types.size()) return 0;
+  throw_sql_error(sqlstate::kDatatypeMismatch,
+                  "cannot compare record types with different numbers of columns");
 }
 
 std::string encode_key(TypeId type, const Value& value) {
@@ -64,8 +90,9 @@ int compare_values_by_family(TypeId type, const Value& left, const Value& right)
                              get_interval_span(right.get_interval()));
     case TypeFamily::kArray:
       return compare_arrays(info.element_type, left.get_elements(), right.get_elements());
-    case TypeFamily::kJsonb:
     case TypeFamily::kRecord:
+      return compare_records(left, right);
+    case TypeFamily::kJsonb:
       break;
   }
   return encode_key(type, left).compare(encode_key(type, right));

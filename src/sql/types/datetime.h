@@ -82,6 +82,8 @@ std::int64_t add_interval_to_timestamp(std::int64_t timestamp, const Interval& i
 // Text input and output for `type` date, time, timestamp or timestamptz. The inputs "now", "today",
 // "tomorrow" and "yesterday" need FormatSettings::transaction_time.
 std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatSettings& settings);
+// Returns the seconds east of UTC for an offset such as "+02", "-0330" or "+05:30", if it is valid.
+std::optional<std::int64_t> parse_iso_zone_offset(std::string_view text);
 enum class DateTimeStyle : std::uint8_t { kIso, kJson };
 void append_datetime(std::string& output, TypeId type, std::int64_t value,
                      const absl::TimeZone& zone, DateTimeStyle style = DateTimeStyle::kIso);

@@ -51,9 +51,16 @@ class DateTimeParser {
     if (type_ == TypeId::kDate) return check_date_range(convert_civil_day_to_date(get_day()));
     const std::int64_t local = join_timestamp({get_day(), time_.value_or(0)});
     if (type_ == TypeId::kTimestamp) return check_timestamp_range(local);
+    if (!zone_name_.empty()) zone_ = get_time_zone_or_abbreviation(zone_name_, local);
     if (!offset_seconds_) return convert_local_to_utc(local, zone_);
     return check_timestamp_range(
         subtract_checked(local, *offset_seconds_ * kMicrosecondsPerSecond, type_));
+  }
+
+  // Returns nothing unless the whole input is a numeric offset.
+  std::optional<std::int64_t> parse_whole_offset() {
+    parse_offset();
+    return input_.empty() ? offset_seconds_ : std::nullopt;
   }
 
  private:
@@ -117,6 +124,8 @@ class DateTimeParser {
     const std::string_view digits = ascii::consume_digits(input_);
     if (ascii::consume_character(input_, ':')) {
       const std::int64_t minute = read_number();
+      // Two fields with a fraction are minutes and seconds.
+      if (input_.starts_with('.')) return set_time(0, convert_digits(digits), minute);
       const std::int64_t second = ascii::consume_character(input_, ':') ? read_number() : 0;
       return set_time(convert_digits(digits), minute, second);
     }
@@ -208,9 +217,10 @@ class DateTimeParser {
         ascii::consume_while(input_, [](char next) { return !ascii::is_space(next); });
     require_syntax(!has_zone_);
     if (name.find('/') == std::string_view::npos) {
-      require_syntax(find_time_zone_or_abbreviation(name).has_value());
+      require_syntax(find_time_zone_or_abbreviation(name, 0).has_value());
     }
-    zone_ = get_time_zone_or_abbreviation(name);
+    get_time_zone_or_abbreviation(name, 0);  // Every type rejects an unknown name.
+    zone_name_ = name;
     has_zone_ = true;
   }
 
@@ -248,6 +258,7 @@ class DateTimeParser {
   std::optional<absl::CivilDay> relative_day_;
   std::optional<std::int64_t> time_;
   std::optional<std::int64_t> offset_seconds_;
+  std::string_view zone_name_;
   bool is_year_first_ = false;
   bool is_before_common_era_ = false;
   bool has_zone_ = false;
@@ -257,6 +268,14 @@ class DateTimeParser {
 
 std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatSettings& settings) {
   return DateTimeParser(type, text, settings).parse_value();
+}
+
+std::optional<std::int64_t> parse_iso_zone_offset(std::string_view text) {
+  try {
+    return DateTimeParser(TypeId::kTimestampTz, text, {}).parse_whole_offset();
+  } catch (const SqlException&) {
+    return std::nullopt;
+  }
 }
 
 }  // namespace holdfast::sql

@@ -115,7 +115,11 @@ std::optional<NamedTimeZone> find_time_zone(std::string_view name) {
                        fmt::format("<{}>{}{}", offset, seconds < 0 ? '+' : '-', offset.substr(1))};
 }
 
-std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view name) {
+std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view name,
+                                                             std::int64_t timestamp) {
+  // Only MSK has changed its offset. Since the end of 2010, it is Moscow's only abbreviation.
+  constexpr std::int64_t kStartOf2011 = 4018 * kMicrosecondsPerDay;
+  if (timestamp >= kStartOf2011 && ascii::equals_ignoring_case(name, "msk")) name = "Europe/Moscow";
   for (const Abbreviation& abbreviation : kAbbreviations) {
     if (ascii::equals_ignoring_case(name, abbreviation.name)) {
       return make_fixed_time_zone(abbreviation.minutes_east * 60);
@@ -125,8 +129,8 @@ std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view na
   return zone ? std::optional(zone->time_zone) : std::nullopt;
 }
 
-absl::TimeZone get_time_zone_or_abbreviation(std::string_view name) {
-  if (const auto zone = find_time_zone_or_abbreviation(name)) return *zone;
+absl::TimeZone get_time_zone_or_abbreviation(std::string_view name, std::int64_t timestamp) {
+  if (const auto zone = find_time_zone_or_abbreviation(name, timestamp)) return *zone;
   throw_formatted_error(sqlstate::kInvalidParameterValue, "time zone {} not recognized",
                         quote_input(name));
 }

@@ -38,10 +38,12 @@ struct NamedTimeZone {
 std::optional<NamedTimeZone> find_time_zone(std::string_view name);
 
 // Accepts what AT TIME ZONE and timestamp input do: a common abbreviation such as "PST", an IANA
-// name or a fixed POSIX offset.
-std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view name);
+// name or a fixed POSIX offset. An abbreviation has the meaning that it had around `timestamp`,
+// which may be local or UTC.
+std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view name,
+                                                             std::int64_t timestamp);
 // Like find_time_zone_or_abbreviation, but throws 22023.
-absl::TimeZone get_time_zone_or_abbreviation(std::string_view name);
+absl::TimeZone get_time_zone_or_abbreviation(std::string_view name, std::int64_t timestamp);
 // Throws 22023 for an offset of a day or more.
 absl::TimeZone make_fixed_time_zone(std::int64_t seconds_east);
 

@@ -20,6 +20,12 @@ bool is_json_space(char character) {
   return character == ' ' || character == '\t' || character == '\n' || character == '\r';
 }
 
+bool is_separator(char character) {
+  return character == ',' || character == ':' || is_json_space(character);
+}
+
+bool is_container_end(char character) { return character == ']' || character == '}'; }
+
 bool is_unescaped(char character) {
   return character != '"' && character != '\\' && static_cast<std::uint8_t>(character) >= 0x20;
 }
@@ -260,6 +266,36 @@ std::int64_t count_json_members(std::string_view container) {
   return member_count;
 }
 
+std::string_view read_json_token(std::string_view& json) {
+  ascii::consume_while(json, is_separator);
+  if (get_json_kind(json) != JsonKind::kString && !is_json_container(json) &&
+      !is_container_end(json.front())) {
+    return ascii::consume_while(
+        json, [](char next) { return !is_separator(next) && !is_container_end(next); });
+  }
+  const std::string_view token = json.substr(0, json.front() == '"' ? find_string_end(json, 0) : 1);
+  json.remove_prefix(token.size());
+  return token;
+}
+
+std::vector<std::uint32_t> count_nested_json_members(std::string_view json) {
+  std::vector<std::uint32_t> counts;
+  std::vector<std::size_t> open_indexes;
+  while (!json.empty()) {
+    const std::string_view token = read_json_token(json);
+    if (is_container_end(token.front())) {
+      if (token.front() == '}') counts[open_indexes.back()] /= 2;  // Keys were counted too.
+      open_indexes.pop_back();
+      continue;
+    }
+    if (!open_indexes.empty()) ++counts[open_indexes.back()];
+    if (!is_json_container(token)) continue;
+    open_indexes.push_back(counts.size());
+    counts.push_back(0);
+  }
+  return counts;
+}
+
 std::optional<JsonMember> JsonIterator::read_next() {
   JsonMember member{.value = read_value()};
   if (member.value.empty()) return std::nullopt;
@@ -269,14 +305,11 @@ std::optional<JsonMember> JsonIterator::read_next() {
 
 // Returns the next key or value, or an empty view at the end of the container.
 std::string_view JsonIterator::read_value() {
-  const auto is_separator = [](char character) {
-    return character == ',' || character == ':' || is_json_space(character);
-  };
   ascii::consume_while(input_, is_separator);
   std::size_t size = 0;
   for (int depth = 0;;) {
     const char character = input_[size];
-    const bool is_closing = character == ']' || character == '}';
+    const bool is_closing = is_container_end(character);
     if (depth == 0 && (is_closing || is_separator(character))) break;
     if (is_closing) --depth;
     if (character == '[' || character == '{') ++depth;

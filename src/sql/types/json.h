@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 // json and jsonb values are both text: json as it was written, jsonb in the normalized form that
 // PostgreSQL prints. Operators navigate the text in place, without building a tree.
@@ -30,6 +31,10 @@ inline bool is_json_container(std::string_view json) {
 std::string decode_json_string(std::string_view json);
 void append_json_string(std::string& output, std::string_view text);
 std::int64_t count_json_members(std::string_view container);
+// Removes and returns the next bracket, brace, key or scalar of the rest of a document.
+std::string_view read_json_token(std::string_view& json);
+// Returns the member count of each container in `json`, in the order in which they open.
+std::vector<std::uint32_t> count_nested_json_members(std::string_view json);
 
 struct JsonMember {
   std::string_view key;  // A JSON string, or empty for an array element.

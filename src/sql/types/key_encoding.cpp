@@ -91,18 +91,18 @@ void append_numeric_key(std::string& output, const Value& value) {
   if (number.is_negative) invert_suffix(output, offset);
 }
 
+// Each value is its kind, then its content or its member count. An object's key precedes its value.
 void append_jsonb_key(std::string& output, std::string_view json) {
-  check_stack_depth();
-  const JsonKind kind = get_json_kind(json);
-  append_integer(output, static_cast<int>(kind));
-  if (kind == JsonKind::kString) return append_string(output, decode_json_string(json));
-  if (kind == JsonKind::kNumber) return append_numeric_key(output, parse_numeric(json));
-  if (kind == JsonKind::kBoolean) return append_integer(output, json == "true" ? 1 : 0);
-  if (kind == JsonKind::kNull) return;
-  append_integer(output, count_json_members(json));
-  for (JsonIterator iterator(json); const auto member = iterator.read_next();) {
-    if (kind == JsonKind::kObject) append_string(output, decode_json_string(member->key));
-    append_jsonb_key(output, member->value);
+  const std::vector<std::uint32_t> member_counts = count_nested_json_members(json);
+  for (auto member_count = member_counts.begin(); !json.empty();) {
+    const std::string_view token = read_json_token(json);
+    if (token == "]" || token == "}") continue;
+    const JsonKind kind = get_json_kind(token);
+    if (!json.starts_with(':')) append_integer(output, static_cast<int>(kind));
+    if (kind == JsonKind::kString) append_string(output, decode_json_string(token));
+    if (kind == JsonKind::kNumber) append_numeric_key(output, parse_numeric(token));
+    if (kind == JsonKind::kBoolean) append_integer(output, token == "true" ? 1 : 0);
+    if (is_json_container(token)) append_integer(output, *member_count++);
   }
 }
 

@@ -136,10 +136,19 @@ int compare_numerics(const Value& left, const Value& right) {
     return static_cast<int>(classify_numeric(left)) - static_cast<int>(classify_numeric(right));
   }
   const int scale = std::max(get_numeric_scale(left), get_numeric_scale(right));
-  return apply_to_coefficients(
-      left, scale, right, scale, [](const auto& first, const auto& second) {
-        return static_cast<int>(first > second) - static_cast<int>(first < second);
-      });
+  const auto left_coefficient = find_wide_coefficient(left, scale);
+  const auto right_coefficient = find_wide_coefficient(right, scale);
+  const auto compare_operands = [](const auto& first, const auto& second) {
+    return static_cast<int>(first > second) - static_cast<int>(first < second);
+  };
+  if (left_coefficient && right_coefficient)
+    return compare_operands(*left_coefficient, *right_coefficient);
+  const int sign = get_numeric_sign(left);
+  if (sign != get_numeric_sign(right)) return sign - get_numeric_sign(right);
+  const NumericDigits first = get_numeric_digits(left);
+  const NumericDigits second = get_numeric_digits(right);
+  return sign * compare_operands(std::tie(first.exponent, first.digits),
+                                 std::tie(second.exponent, second.digits));
 }
 
 Value negate_numeric(const Value& value) { return subtract_numerics(make_numeric(0), value); }

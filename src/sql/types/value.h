@@ -142,7 +142,6 @@ class Value {
 
   // Returns whether another Value has the same payload. Precondition: get_heap_size() > 0.
   [[nodiscard]] bool is_shared() const;
-  // Precondition: the value is not a list.
   [[nodiscard]] Value copy_for_other_thread() const;
 
   // Equivalent to assigning Value(), without a temporary.

@@ -65,6 +65,7 @@ class Converter {
   void convert_with_clause(const WithClause* clause, ast::Query& query);
   void convert_select(const SelectStmt& statement, ast::Query& query);
   ast::Select convert_select_body(const SelectStmt& statement);
+  void append_group_keys(const List* list, ast::ExpressionList& keys);
   ast::Insert convert_insert(const InsertStmt& statement);
   ast::OnConflict convert_on_conflict(const OnConflictClause& clause);
   std::vector<ast::Assignment> convert_assignments(const List* list);

@@ -144,16 +144,20 @@ ast::Select Converter::convert_select_body(const SelectStmt& statement) {
                      .having = convert_expression(statement.havingClause)};
   // A plain DISTINCT is a list of one null pointer.
   std::erase(select.distinct_on, nullptr);
-  for (const Node* key : get_elements(statement.groupClause)) {
-    // GROUP BY (a, b) means GROUP BY a, b.
+  append_group_keys(statement.groupClause, select.group_by);
+  return select;
+}
+
+// GROUP BY (a, b) means GROUP BY a, b, unlike GROUP BY ROW(a, b).
+void Converter::append_group_keys(const List* list, ast::ExpressionList& keys) {
+  for (const Node* key : get_elements(list)) {
     if (key->type == T_RowExpr && cast_node<RowExpr>(key).row_format == COERCE_IMPLICIT_CAST) {
-      std::ranges::copy(convert_expressions(cast_node<RowExpr>(key).args),
-                        std::back_inserter(select.group_by));
+      const DepthGuard guard(*this);
+      append_group_keys(cast_node<RowExpr>(key).args, keys);
     } else {
-      select.group_by.push_back(convert_expression(key));
+      keys.push_back(convert_expression(key));
     }
   }
-  return select;
 }
 
 ast::Insert Converter::convert_insert(const InsertStmt& statement) {
