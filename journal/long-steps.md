@@ -131,3 +131,10 @@ primary's last checkpoint was about 110 s old against an interval of 30 s, and i
 failure, so commits were refused. That cause is inferred from the logs, but the arithmetic holds for any build: N long
 statements left a checkpoint or an image round one slice in N + 1. Requests and other tasks now have a queue each,
 and take turns.
+
+## Functions of large values
+
+Single runs on a loaded machine. Adding two numerics of 32,000 digits took 19 ms with Boost's `cpp_int`, and takes 3 ms with GMP;
+a sum of 200,000 numerics of 26 digits went from 0.32 to 0.40 s. Comparisons now read the digits without converting them. The key
+of a `jsonb` value rescanned each container at every level, which stalled a node for 9 s on 11 MB nested 250 deep; it now takes two
+passes, which still do not yield.

@@ -48,3 +48,10 @@ OIDs and back. libpg_query's deparser was not used, because it takes the protobu
 
 A view keeps its original text, because printing whole queries would need several times the code. The price is that
 renaming something that a view reads is refused.
+
+## Stack depth in libpg_query
+
+`(SELECT 1 LIMIT 1) LIMIT 1+1+…` crashed a node: to position its error, the grammar walks a left-nested tree recursively. The
+library's `stack_is_too_deep` always returns false, and `exprLocation` does not call it, so replacing that symbol is not enough.
+A limit on tokens would refuse long flat lists. A text above 4 KiB is therefore parsed on a stack of 128 more bytes for each of its
+bytes, of which only touched pages take memory.
