@@ -4,6 +4,7 @@
 #include <sanitizer/tsan_interface.h>
 #include <sys/mman.h>
 
+#include <atomic>
 #include <exception>
 #include <new>
 #include <string>
@@ -36,12 +37,27 @@ constexpr std::size_t kGuardSize = std::size_t{64} << 10;
 // A guarded stack takes two of the process's 65,530 memory mappings; unguarded ones merge.
 constexpr std::size_t kMaxGuardedStackCount = 16384;
 constexpr std::size_t kMaxIdleStackCount = 1024;
+// Under RLIMIT_AS or strict overcommit, stacks leave this much address space to the heap.
+constexpr std::size_t kHeapHeadroomSize = std::size_t{256} << 20;
+
+std::atomic<std::size_t> process_stack_count = 0;
+
+void* map_memory(std::size_t size) {
+  return mmap(nullptr, size, PROT_READ | PROT_WRITE,
+              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
+}
+
+bool has_heap_headroom() {
+  void* const address = map_memory(kHeapHeadroomSize);
+  return address != MAP_FAILED && munmap(address, kHeapHeadroomSize) == 0;
+}
 
 // Reuses stacks in LIFO order, so that a short request runs on memory that is in the CPU cache.
 class StackPool {
  public:
   ~StackPool() {
     for (std::byte* stack : idle_stacks_) munmap(stack, kStackSize);
+    process_stack_count -= idle_stacks_.size();
   }
 
   std::byte* allocate_stack(std::size_t size) {
@@ -50,12 +66,18 @@ class StackPool {
       idle_stacks_.pop_back();
       return stack;
     }
-    void* stack = mmap(nullptr, size, PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
-    if (stack == MAP_FAILED) throw std::bad_alloc();
-    madvise(stack, size, MADV_NOHUGEPAGE);
-    if (++stack_count_ <= kMaxGuardedStackCount) mprotect(stack, kGuardSize, PROT_NONE);
-    return static_cast<std::byte*>(stack);
+    std::byte* const stack = map_stack(size);
+    if (stack == nullptr) throw std::bad_alloc();
+    return stack;
+  }
+
+  std::size_t prepare_idle_stacks(std::size_t min_count) {
+    while (idle_stacks_.size() < min_count && (stack_count_ < min_count || has_heap_headroom())) {
+      std::byte* const stack = map_stack(kStackSize);
+      if (stack == nullptr) break;
+      idle_stacks_.push_back(stack);
+    }
+    return idle_stacks_.size();
   }
 
   void release_stack(std::byte* stack, std::size_t size) {
@@ -65,10 +87,20 @@ class StackPool {
     } else {
       munmap(stack, size);
       --stack_count_;
+      --process_stack_count;
     }
   }
 
  private:
+  std::byte* map_stack(std::size_t size) {
+    void* const stack = map_memory(size);
+    if (stack == MAP_FAILED) return nullptr;
+    madvise(stack, size, MADV_NOHUGEPAGE);
+    ++stack_count_;
+    if (++process_stack_count <= kMaxGuardedStackCount) mprotect(stack, kGuardSize, PROT_NONE);
+    return static_cast<std::byte*>(stack);
+  }
+
   std::vector<std::byte*> idle_stacks_;
   std::size_t stack_count_ = 0;
 };
@@ -152,6 +184,10 @@ void Fiber::announce_exit([[maybe_unused]] void** fake_stack) {
 #endif
 }
 
+std::size_t prepare_idle_stacks(std::size_t min_count) {
+  return stack_pool.prepare_idle_stacks(min_count);
+}
+
 void call_with_extra_stack(std::size_t extra_stack_size, const std::function<void()>& function) {
   std::exception_ptr exception;
   Fiber fiber(
@@ -166,8 +202,9 @@ void call_with_extra_stack(std::size_t extra_stack_size, const std::function<voi
   try {
     fiber.resume();
   } catch (const std::bad_alloc&) {
-    throw_sql_error(sqlstate::kOutOfMemory,
-                    "could not map a stack of " + std::to_string(extra_stack_size) + " bytes");
+    throw_sql_error(
+        sqlstate::kOutOfMemory,
+        "could not map a stack of " + std::to_string(kStackSize + extra_stack_size) + " bytes");
   }
   if (exception) std::rethrow_exception(exception);
 }

@@ -43,6 +43,10 @@ class Fiber {
   [[maybe_unused]] std::size_t caller_stack_size_ = 0;
 };
 
+// Maps stacks until the calling thread has `min_count` idle ones, as far as the process's limits
+// allow. Returns the number of idle stacks: that many fibers can start without std::bad_alloc.
+std::size_t prepare_idle_stacks(std::size_t min_count);
+
 // Calls `function`, which must not suspend, on a stack of its own. For a library that recurses
 // without checking its depth. Only the touched pages take memory. Throws 53200 if mapping fails.
 void call_with_extra_stack(std::size_t extra_stack_size, const std::function<void()>& function);

@@ -3,9 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "common/check.h"
+#include "common/sql_error.h"
 
 namespace holdfast {
 namespace {
@@ -18,6 +20,10 @@ constexpr Duration kMinSliceBudget{50};
 constexpr Duration kMinRoundBudget{200};
 constexpr Duration kMaxRoundBudget{1000};
 constexpr int kCallsPerClockCheck = 32;
+constexpr int kOpenTransactionTurnCount = 15;
+// Idle stacks that are kept for the time when no more can be mapped. Requests may take half.
+constexpr std::size_t kReserveStackCount = 16;
+constexpr Duration kStackRetryInterval = std::chrono::milliseconds(100);
 constexpr Duration kJobInterruptInterval = std::chrono::milliseconds(10);
 
 // Unwinds a cancelled task. Not a std::exception, so that ordinary handlers do not catch it.
@@ -66,19 +72,32 @@ TaskState::~TaskState() {
 Scheduler::Scheduler(EventLoop& loop, std::function<void(std::exception_ptr)> on_failure)
     : loop_(loop),
       on_failure_(std::move(on_failure)),
-      round_timer_(loop, [this] { run_round(); }) {}
+      round_timer_(loop, [this] { run_round(); }),
+      stack_retry_timer_(
+          loop, [this] { retry_stackless_tasks(std::numeric_limits<std::size_t>::max()); }) {}
 
-Task Scheduler::start_task(std::function<void()> body, TaskPriority priority) {
+Task Scheduler::start_task(std::function<void()> body, TaskClass task_class,
+                           TaskPriority priority) {
   Task task;
   task.state_ = std::make_unique<TaskState>(*this, std::move(body));
   task.state_->priority = priority;
+  task.state_->task_class = task_class;
   make_ready(*task.state_);
   return task;
 }
 
 void Scheduler::yield_now() {
   round_timer_.start_soon();
-  suspend_in(current_task_->label ? yielded_requests_ : yielded_tasks_);
+  suspend_in(current_task_->task_class == TaskClass::kMaintenance ? yielded_tasks_
+                                                                  : yielded_requests_);
+}
+
+void Scheduler::check_stack_for_long_wait() const {
+  if (!current_task_->has_reserve_stack) return;
+  throw SqlException({.sqlstate = sqlstate::kOutOfMemory,
+                      .message = "could not map a stack for another waiting statement",
+                      .hint = "Retry later, or raise the node's RLIMIT_AS, vm.max_map_count or "
+                              "overcommit limit."});
 }
 
 void Scheduler::sleep_for(Duration duration) {
@@ -99,13 +118,11 @@ void Scheduler::run_job(std::function<void(const std::atomic<bool>&)> job,
         if (state->is_abandoned) return;
         running_task_label = get_pointer(state->label);
         // On a fiber, check_stack_depth() has the same effect as in a task.
-        Fiber([&] {
-          try {
-            job(state->is_abandoned);
-          } catch (const std::exception&) {
-            state->failure = std::current_exception();
-          }
-        }).resume();
+        try {
+          call_with_extra_stack(0, [&] { job(state->is_abandoned); });
+        } catch (const std::exception&) {
+          state->failure = std::current_exception();
+        }
         running_task_label = nullptr;
       },
       [state] {
@@ -130,13 +147,17 @@ void Scheduler::suspend_in(TaskList& list) {
 }
 
 void Scheduler::make_ready(TaskState& task, TaskPriority priority) {
-  const bool is_first = std::max(priority, task.priority) == TaskPriority::kHigh;
   task.unlink();
-  ready_tasks_.insert(is_first ? ready_tasks_.begin() : ready_tasks_.end(), task);
+  if (std::max(priority, task.priority) == TaskPriority::kHigh) {
+    high_priority_tasks_.push_front(task);
+  } else {
+    get_ready_list(task.task_class).push_back(task);
+  }
   round_timer_.start_soon();
 }
 
 void Scheduler::yield_if_budget_is_used() {
+  scheduler_detail::clock_check_threshold.store(0, std::memory_order_relaxed);
   if (loop_.has_used_budget(slice_start_time_, slice_budget_)) {
     yield_now();
     // The calls of this task may be far apart, such as one per large value.
@@ -154,8 +175,28 @@ Scheduler::TaskList& Scheduler::select_yielded_list() {
   return is_request_slice ? yielded_requests_ : yielded_tasks_;
 }
 
+Scheduler::TaskList* Scheduler::select_ready_list(bool is_maintenance_first) {
+  if (!high_priority_tasks_.empty()) return &high_priority_tasks_;
+  TaskList& maintenance_tasks = get_ready_list(TaskClass::kMaintenance);
+  TaskList& open_requests = get_ready_list(TaskClass::kOpenTransaction);
+  TaskList& new_requests = get_ready_list(TaskClass::kNewTransaction);
+  const bool has_request = !open_requests.empty() || !new_requests.empty();
+  if (!maintenance_tasks.empty() && (is_maintenance_first || !has_request))
+    return &maintenance_tasks;
+  if (!has_request) return nullptr;
+  if (new_requests.empty()) return &open_requests;
+  if (!open_requests.empty() && ++open_transaction_turn_count_ <= kOpenTransactionTurnCount)
+    return &open_requests;
+  open_transaction_turn_count_ = 0;
+  return &new_requests;
+}
+
+bool Scheduler::has_ready_task() const {
+  return !high_priority_tasks_.empty() || !std::ranges::all_of(ready_tasks_, &TaskList::empty);
+}
+
 void Scheduler::run_round() {
-  if (has_yielded_task() && (is_slice_next_ || ready_tasks_.empty())) {
+  if (has_yielded_task() && (is_slice_next_ || !has_ready_task())) {
     // Yielded tasks get a third of a saturated thread, and delay a lightly loaded one little.
     const Duration share =
         std::exchange(is_slice_next_, false) ? ready_round_time_ / 2 : Duration{};
@@ -165,27 +206,60 @@ void Scheduler::run_round() {
   }
   // The next round follows the timers that this one has started.
   round_timer_.cancel();
-  if (!ready_tasks_.empty() || has_yielded_task()) round_timer_.start_soon();
+  if (has_ready_task() || has_yielded_task()) round_timer_.start_soon();
 }
 
 void Scheduler::run_ready_tasks() {
   const Duration budget = std::clamp(ready_round_time_ * 5 / 4, kMinRoundBudget, kMaxRoundBudget);
   const TimePoint start_time = loop_.get_time();
-  while (!ready_tasks_.empty()) {
-    run_first_task(ready_tasks_, kReadySliceBudget);
-    if (loop_.has_used_budget(start_time, budget)) break;
+  // High-priority tasks may use up a round, so the share of maintenance counts from its first task.
+  std::optional<TimePoint> maintenance_start_time;
+  bool has_maintenance_share = !std::exchange(has_maintenance_ended_round_, false);
+  while (TaskList* const list = select_ready_list(has_maintenance_share)) {
+    const bool is_maintenance = list == &get_ready_list(TaskClass::kMaintenance);
+    run_first_task(*list, kReadySliceBudget);
+    if (loop_.has_used_budget(start_time, budget)) {
+      has_maintenance_ended_round_ = is_maintenance;
+      break;
+    }
+    if (is_maintenance && has_maintenance_share) {
+      if (!maintenance_start_time) maintenance_start_time = slice_start_time_;
+      has_maintenance_share = !loop_.has_used_budget(*maintenance_start_time, budget / 3);
+    }
   }
   ready_round_time_ = loop_.get_time() - start_time;
   is_slice_next_ = true;
 }
 
+bool Scheduler::prepare_stack(TaskState& task) {
+  const bool is_request = task.task_class != TaskClass::kMaintenance;
+  const std::size_t idle_count = prepare_idle_stacks(kReserveStackCount + 1);
+  if (idle_count <= (is_request ? kReserveStackCount / 2 : 0)) {
+    stackless_tasks_[static_cast<std::size_t>(task.task_class)].push_back(task);
+    if (!stack_retry_timer_.is_pending()) stack_retry_timer_.start_after(kStackRetryInterval);
+    return false;
+  }
+  task.has_reserve_stack = idle_count <= kReserveStackCount;
+  return true;
+}
+
+void Scheduler::retry_stackless_tasks(std::size_t max_count_per_class) {
+  for (TaskList& list : stackless_tasks_) {
+    for (std::size_t count = 0; count < max_count_per_class && !list.empty(); ++count)
+      make_ready(list.front());
+  }
+}
+
 void Scheduler::run_first_task(TaskList& list, Duration slice_budget) {
   TaskState& task = list.front();
   list.pop_front();
+  if (!task.fiber.has_started() && !prepare_stack(task)) return;
+  if (task.task_class == TaskClass::kNewTransaction) task.task_class = TaskClass::kOpenTransaction;
   slice_start_time_ = loop_.get_time();
   slice_budget_ = slice_budget;
   calls_until_clock_check_ = calls_per_clock_check_ = kCallsPerClockCheck;
   resume_task(task);
+  if (stack_retry_timer_.is_pending() && task.fiber.has_finished()) retry_stackless_tasks(1);
   if (task.failure) on_failure_(std::exchange(task.failure, nullptr));
 }
 
@@ -197,6 +271,10 @@ void Scheduler::resume_task(TaskState& task) {
   running_task_label = caller_label;
   task.is_running = false;
   current_task_ = caller;
+}
+
+void request_clock_check() {
+  scheduler_detail::clock_check_threshold.store(kCallsPerClockCheck, std::memory_order_relaxed);
 }
 
 const TaskLabel* get_running_task_label() { return running_task_label; }

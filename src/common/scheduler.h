@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
@@ -22,7 +23,23 @@ enum class TaskPriority : std::uint8_t {
   kHigh,
 };
 
+// Decides a task's share of a saturated thread; see journal/task-classes.md.
+enum class TaskClass : std::uint8_t {
+  // Any task but a request. These get a third of each round, however many requests are ready.
+  kMaintenance,
+  // A request of an open transaction. Finishing those first releases locks, so they get 15 turns
+  // for each turn of kNewTransaction.
+  kOpenTransaction,
+  // Any other request. Once it has started, it counts as kOpenTransaction.
+  kNewTransaction,
+};
+
 namespace scheduler_detail {
+
+inline constexpr std::size_t kTaskClassCount = 3;
+
+// yield_if_due() reads the clock when its countdown reaches this value. A signal handler raises it.
+inline constinit thread_local std::atomic<int> clock_check_threshold = 0;
 
 // A suspended task is linked into exactly one list: a ready queue or a Signal.
 struct TaskState
@@ -36,6 +53,8 @@ struct TaskState
   std::exception_ptr failure;
   std::optional<TaskLabel> label;
   TaskPriority priority = TaskPriority::kNormal;
+  TaskClass task_class = TaskClass::kMaintenance;
+  bool has_reserve_stack = false;
   bool is_running = false;
   bool is_cancelled = false;
 };
@@ -74,19 +93,30 @@ class Scheduler {
   Scheduler(const Scheduler&) = delete;
   Scheduler& operator=(const Scheduler&) = delete;
 
-  // `body` starts in a later loop iteration, after the tasks that are ready now.
-  [[nodiscard]] Task start_task(std::function<void()> body,
+  // `body` starts in a later loop iteration, after the tasks of its class that are ready now. If no
+  // stack can be mapped for it, it starts when another task has finished.
+  [[nodiscard]] Task start_task(std::function<void()> body, TaskClass task_class,
                                 TaskPriority priority = TaskPriority::kNormal);
+  [[nodiscard]] Task start_task(std::function<void()> body,
+                                TaskPriority priority = TaskPriority::kNormal) {
+    return start_task(std::move(body), TaskClass::kMaintenance, priority);
+  }
 
-  // The next five functions must be called from a task.
+  // The next six functions must be called from a task.
 
   // Suspends until I/O and the ready tasks have had a turn.
   void yield_now();
   // Yields if the task has used its time slice, of 50 to 500 microseconds. Cheap enough to
-  // call for each row.
+  // call for each row. It reads the clock after 32 calls, or after request_clock_check().
   void yield_if_due() {
-    if (--calls_until_clock_check_ <= 0) yield_if_budget_is_used();
+    if (--calls_until_clock_check_ <=
+        scheduler_detail::clock_check_threshold.load(std::memory_order_relaxed)) {
+      yield_if_budget_is_used();
+    }
   }
+  // Throws SQLSTATE 53200 if the task has one of the last stacks, which the requests that could end
+  // its wait may need. A request calls it before a wait whose length a client controls.
+  void check_stack_for_long_wait() const;
   void sleep_for(Duration duration);
   // Sets what get_running_task_label() returns while this task or one of its jobs runs.
   void set_task_label(const std::optional<TaskLabel>& label);
@@ -109,18 +139,33 @@ class Scheduler {
     return !yielded_tasks_.empty() || !yielded_requests_.empty();
   }
   TaskList& select_yielded_list();
+  TaskList& get_ready_list(TaskClass task_class) {
+    return ready_tasks_[static_cast<std::size_t>(task_class)];
+  }
+  // Returns null if no task is ready.
+  TaskList* select_ready_list(bool is_maintenance_first);
+  [[nodiscard]] bool has_ready_task() const;
   void run_round();
   void run_ready_tasks();
+  // Returns false if `task` must wait for a stack.
+  bool prepare_stack(TaskState& task);
+  void retry_stackless_tasks(std::size_t max_count_per_class);
   void run_first_task(TaskList& list, Duration slice_budget);
   void resume_task(TaskState& task);
 
   EventLoop& loop_;
   std::function<void(std::exception_ptr)> on_failure_;
-  TaskList ready_tasks_;
+  TaskList high_priority_tasks_;
+  // Both are indexed by TaskClass.
+  std::array<TaskList, scheduler_detail::kTaskClassCount> ready_tasks_;
+  std::array<TaskList, scheduler_detail::kTaskClassCount> stackless_tasks_;
+  int open_transaction_turn_count_ = 0;  // Since the last turn of a waiting kNewTransaction.
+  // If so, requests go first in the next one, so that long maintenance steps cannot starve them.
+  bool has_maintenance_ended_round_ = false;
   // A round runs either the ready tasks or one slice of a yielded task, in turn. So the number of
   // long-running tasks does not affect latency, and the output of a round precedes the next slice.
-  // Requests, which have a label, take turns with the others, so that any number of long statements
-  // leaves checkpoints and the catch-up of a follower half of those slices.
+  // Requests take turns with maintenance, so that any number of long statements leaves checkpoints
+  // and the catch-up of a follower half of those slices.
   TaskList yielded_requests_;
   TaskList yielded_tasks_;
   bool is_request_slice_next_ = false;
@@ -132,7 +177,12 @@ class Scheduler {
   int calls_until_clock_check_ = 0;
   int calls_per_clock_check_ = 0;
   Timer round_timer_;
+  Timer stack_retry_timer_;  // Pending while a task waits for a stack.
 };
+
+// Makes the calling thread's next yield_if_due() read the clock. A real event loop calls it every
+// few milliseconds, which bounds a slice whose calls are far apart. Async-signal-safe.
+void request_clock_check();
 
 // Returns the label of the task or job that the calling thread runs, or null. Async-signal-safe.
 const TaskLabel* get_running_task_label();

@@ -255,7 +255,10 @@ void SessionServer::deliver_signal(const SignalMessage& message, bool is_own_tas
 
 void SessionServer::start_session_task(Session& session) {
   prefetcher_.enqueue_session(session);
-  session.task = scheduler_.start_task([this, &session] { run_requests(session); });
+  const bool is_open = session.transaction->block_state != BlockState::kIdle;
+  session.task =
+      scheduler_.start_task([this, &session] { run_requests(session); },
+                            is_open ? TaskClass::kOpenTransaction : TaskClass::kNewTransaction);
 }
 
 void SessionServer::run_requests(Session& session) {

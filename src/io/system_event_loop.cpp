@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/ids.h"
+#include "io/cpu_time_ticker.h"
 #include "io/crash_handler.h"
 
 namespace holdfast {
@@ -145,6 +146,7 @@ SystemEventLoop::SystemEventLoop(PollingMode polling_mode)
 SystemEventLoop::~SystemEventLoop() = default;
 
 void SystemEventLoop::run_until_stopped() {
+  const CpuTimeTicker ticker;
   is_stopping_ = false;
   flush_descriptors();
   while (!is_stopping_) run_iteration();

@@ -378,6 +378,7 @@ bool DataAccess::acquire_lock(const LockRequest& request, WaitPolicy policy) {
 void DataAccess::wait_for_grant() {
   while (const Waiter* waiter = manager_.locks.get_state().find_waiter(session_id_)) {
     interrupts_.throw_if_raised();
+    manager_.scheduler.check_stack_for_long_wait();
     const TimePoint deadline = waiter->enqueue_time + lock_timeout_;
     if (lock_timeout_ == Duration::zero()) {
       interrupts_.get_signal().wait_for_notification();
@@ -457,6 +458,7 @@ bool DataAccess::has_written_tree(TreeId tree_id) const {
 }
 
 void DataAccess::sleep_for(Duration duration) {
+  manager_.scheduler.check_stack_for_long_wait();
   const TimePoint deadline = manager_.scheduler.get_loop().get_time() + duration;
   do {
     interrupts_.throw_if_raised();

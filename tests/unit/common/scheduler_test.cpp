@@ -2,6 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
 
 #include "common/sql_error.h"
 #include "support/virtual_event_loop.h"
@@ -20,13 +24,14 @@ TEST_F(SchedulerTest, GivesMaintenanceHalfOfTheSlicesBesideManyLongRequests) {
   std::vector<Task> requests;
   requests.reserve(kRequestCount);
   for (int index = 0; index < kRequestCount; ++index) {
-    requests.push_back(scheduler.start_task([&] {
-      scheduler.set_task_label(TaskLabel{});
-      while (true) {
-        scheduler.yield_now();
-        ++request_slice_count;
-      }
-    }));
+    requests.push_back(scheduler.start_task(
+        [&] {
+          while (true) {
+            scheduler.yield_now();
+            ++request_slice_count;
+          }
+        },
+        TaskClass::kNewTransaction));
   }
   int concurrent_slice_count = 0;
   run_task([&] {
@@ -36,6 +41,99 @@ TEST_F(SchedulerTest, GivesMaintenanceHalfOfTheSlicesBesideManyLongRequests) {
     requests.clear();
   });
   EXPECT_NEAR(concurrent_slice_count, kMaintenanceSliceCount, 1);
+}
+
+TEST_F(SchedulerTest, RunsWokenMaintenanceBeforeABacklogOfRequests) {
+  constexpr int kRequestCount = 2000;
+  constexpr int kWaitCount = 20;
+  Signal io_completed(scheduler);
+  int finished_request_count = 0;
+  std::vector<Task> requests(kRequestCount);
+  run_task([&] {
+    for (Task& request : requests) {
+      request = scheduler.start_task(
+          [&] {
+            ++finished_request_count;
+            io_completed.notify_all();
+          },
+          TaskClass::kOpenTransaction);
+    }
+    for (int index = 0; index < kWaitCount; ++index) io_completed.wait_for_notification();
+    EXPECT_LT(finished_request_count, kRequestCount / 4);
+  });
+}
+
+TEST_F(SchedulerTest, RunsARequestBesideABacklogOfMaintenance) {
+  int finished_count = 0;
+  std::vector<Task> tasks(2000);
+  for (Task& task : tasks) task = scheduler.start_task([&] { ++finished_count; });
+  const Task request =
+      scheduler.start_task([&] { EXPECT_LT(finished_count, 100); }, TaskClass::kNewTransaction);
+  EXPECT_TRUE(loop.run_until([&] { return !request.is_active(); }));
+}
+
+TEST_F(SchedulerTest, PrefersOpenTransactionsWithoutStarvingNewOnes) {
+  std::string order;
+  std::vector<Task> new_requests(3);
+  std::vector<Task> open_requests(20);
+  for (Task& task : new_requests)
+    task = scheduler.start_task([&] { order += 'n'; }, TaskClass::kNewTransaction);
+  for (Task& task : open_requests)
+    task = scheduler.start_task([&] { order += 'o'; }, TaskClass::kOpenTransaction);
+  loop.run_for(1ms);
+  EXPECT_EQ(order, std::string(15, 'o') + "nooooonn");
+}
+
+TEST_F(SchedulerTest, ResumesAStartedRequestBeforeNewOnes) {
+  Signal lock_granted(scheduler);
+  std::string order;
+  const Task waiter = scheduler.start_task(
+      [&] {
+        lock_granted.wait_for_notification();
+        order += "waiter;";
+      },
+      TaskClass::kNewTransaction);
+  loop.run_for(1ms);
+  const Task request = scheduler.start_task([&] { order += "new;"; }, TaskClass::kNewTransaction);
+  lock_granted.notify_all();
+  loop.run_for(1ms);
+  EXPECT_EQ(order, "waiter;new;");
+}
+
+TEST_F(SchedulerTest, RefusesLongWaitsAndKeepsRunningWhenNoStackCanBeMapped) {
+  rlimit old_limit{};
+  getrlimit(RLIMIT_AS, &old_limit);
+  const absl::Cleanup restore_limit = [&] { setrlimit(RLIMIT_AS, &old_limit); };
+  std::size_t mapped_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count;
+  const rlimit limit{mapped_page_count * getpagesize() + (std::size_t{2} << 30),
+                     old_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
+
+  Signal lock_released(scheduler);
+  std::size_t waiter_count = 0;
+  std::size_t refusal_count = 0;
+  std::vector<Task> requests(4000);
+  const auto run_request = [&] {
+    scheduler.sleep_for(1ms);
+    try {
+      scheduler.check_stack_for_long_wait();
+    } catch (const SqlException&) {
+      ++refusal_count;
+      return;
+    }
+    ++waiter_count;
+    lock_released.wait_for_notification();
+    --waiter_count;
+  };
+  for (Task& task : requests) task = scheduler.start_task(run_request, TaskClass::kOpenTransaction);
+  ASSERT_TRUE(loop.run_until([&] { return waiter_count + refusal_count == requests.size(); }));
+  EXPECT_GT(waiter_count, 0U);
+  EXPECT_GT(refusal_count, 0U);
+
+  const Task commit =
+      scheduler.start_task([&] { lock_released.notify_all(); }, TaskClass::kOpenTransaction);
+  EXPECT_TRUE(loop.run_until([&] { return waiter_count == 0; }));
 }
 
 TEST_F(SchedulerTest, WakesWaitersInTheirOrder) {
