@@ -133,7 +133,7 @@ void StartupConnection::answer_encryption_request(postgres::EncryptionRequest re
 
 void StartupConnection::check_encryption() const {
   const TlsStream* tls = get_socket().get_tls_stream();
-  if (tls == nullptr && options_.is_tls_required) {
+  if (tls == nullptr && options_.is_tls_required && !get_socket().is_unix_socket()) {
     throw SqlException({.sqlstate = sqlstate::kInvalidAuthorizationSpecification,
                         .message = "this gateway accepts only TLS connections",
                         .hint = "Connect with sslmode=verify-full."});

@@ -16,7 +16,7 @@ using PairClients = std::map<std::string, PairClient>;
 struct StartupOptions {
   Duration timeout;
   std::optional<TlsContext> tls_context;  // Absent: SSLRequest is declined.
-  bool is_tls_required = false;           // For a login. A CancelRequest may be plaintext.
+  bool is_tls_required = false;           // For a TCP login. A CancelRequest may be plaintext.
 };
 
 // A new connection, until it has logged in or delivered a CancelRequest. Its socket has the

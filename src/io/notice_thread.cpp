@@ -71,7 +71,7 @@ NoticeSocket::NoticeSocket(SystemEventLoop& loop, std::unique_ptr<TcpSocket> soc
                            SocketHandlers handlers)
     : handlers_(std::make_shared<const SocketHandlers>(std::move(handlers))) {
   const auto post_call = [&loop, weak_handlers = std::weak_ptr(handlers_)](auto handler,
-                                                                           auto argument) {
+                                                                           const auto& argument) {
     loop.post_callback([=] {
       if (const auto live_handlers = weak_handlers.lock()) ((*live_handlers).*handler)(argument);
     });

@@ -92,6 +92,13 @@ void TcpSocket::send_bytes(std::string_view bytes) {
   tls_->queue_plaintext(bytes);
 }
 
+bool TcpSocket::is_unix_socket() const {
+  int domain = 0;
+  socklen_t size = sizeof(domain);
+  return getsockopt(get_descriptor(), SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 &&
+         domain == AF_UNIX;
+}
+
 void TcpSocket::start_tls(const TlsContext& context, std::string_view input) {
   if (!is_open()) return;
   tls_ = std::make_unique<TlsStream>(context, [this](auto bytes) { append_output(bytes); });

@@ -54,6 +54,7 @@ class TcpSocket final : private PolledDescriptor {
   // on_data has already delivered of the peer's handshake. A failure is logged, and reported
   // through on_closed as kFailed.
   void start_tls(const TlsContext& context, std::string_view input = {});
+  [[nodiscard]] bool is_unix_socket() const;
   // Returns null on a plaintext socket.
   [[nodiscard]] const TlsStream* get_tls_stream() const { return tls_.get(); }
 

@@ -74,6 +74,14 @@ TEST_F(GatewayTest, LoginAndEarlyInputSurviveATakeover) {
   EXPECT_EQ(application.read_message().body, make_query("first"));
 }
 
+TEST_F(GatewayTest, UnixSocketNeedsNoTlsBesideAPublicAddress) {
+  GatewayOptions options = make_options();
+  options.listen_address = "0.0.0.0:5432";  // A worker binds no address.
+  GatewayWorker public_worker(loop, *network, random, budget, options);
+  public_worker.update_pairs(make_pairs());
+  EXPECT_EQ(TestApplication(loop, public_worker).log_in().secret_key, FakePair::kSecretKey);
+}
+
 TEST_F(GatewayTest, RefusesAWrongPassword) {
   application.send_bytes(application.start_login("wrong"));
   EXPECT_EQ(application.read_error(), "FATAL 28P01");
