@@ -16,6 +16,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::chrono::seconds kCreationTimeout{60};
+// An undisturbed node reads the directory every 10 s.
+constexpr std::chrono::seconds kDepartureTimeout{30};
 constexpr std::chrono::seconds kRegistrationTimeout{5};
 
 struct FleetCommand {
@@ -23,6 +25,7 @@ struct FleetCommand {
   std::vector<std::string> node_names;
   std::optional<std::uint64_t> spare_count;
   bool is_json = false;
+  bool is_forced = false;
 };
 
 // Prints `nodes` with the role that each reports, or "unreachable".
@@ -80,7 +83,8 @@ void wait_until_in_sync(FleetClient& fleet, std::vector<std::string> pair_names)
   while (!pair_names.empty()) {
     if (std::chrono::steady_clock::now() > deadline) {
       throw std::runtime_error(
-          fmt::format("created, but not in sync after {} s: {}; see the logs of the nodes",
+          fmt::format("the directory was changed, but these pairs are not in sync after {} s: {}; "
+                      "see the logs of the nodes",
                       kCreationTimeout.count(), fmt::join(pair_names, ", ")));
     }
     std::this_thread::sleep_for(2 * kDirectoryPollInterval);
@@ -119,6 +123,59 @@ void create_pairs(const FleetCommand& command, FleetClient& fleet) {
   });
   wait_until_in_sync(fleet, command.names);
   print_pairs(fleet, command.names, command.is_json);
+}
+
+void check_pair_is_unused(FleetClient& fleet, const std::string& pair_name) {
+  for (const auto& status :
+       fleet.fetch_statuses(fleet.get_directory().list_pair_nodes(pair_name))) {
+    if (status.is_object() && status.at("role") == "primary" &&
+        status.at("engine").at("session_count") > 0) {
+      throw std::runtime_error(
+          fmt::format("pair \"{}\" has {} open sessions; close them, or end them with --force",
+                      pair_name, status.at("engine").at("session_count").dump()));
+    }
+  }
+}
+
+void wait_for_departure(FleetClient& fleet, const std::string& pair_name,
+                        std::vector<DirectoryNode> nodes) {
+  const auto has_left = [&](const DirectoryNode& node) {
+    const nlohmann::json status = fleet.fetch_statuses({node}).front();
+    if (status.is_object()) return status.at("pair") != pair_name;
+    if (!fleet.list_live_nodes({node}).empty()) return false;
+    fmt::print(stderr, "holdfast: node {} does not answer; it follows when it next reads etcd\n",
+               node.name);
+    return true;
+  };
+  const auto deadline = std::chrono::steady_clock::now() + kDepartureTimeout;
+  while (!nodes.empty()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw std::runtime_error(fmt::format(
+          R"(the directory was changed, but node "{}" still runs pair "{}" after {} s; check that it reaches etcd)",
+          nodes.front().name, pair_name, kDepartureTimeout.count()));
+    }
+    std::this_thread::sleep_for(2 * kDirectoryPollInterval);
+    std::erase_if(nodes, has_left);
+  }
+}
+
+// With one name it deletes the pair, and with two it renames it.
+void release_pair_name(const FleetCommand& command, FleetClient& fleet) {
+  const RecordMove move{command.names.front(),
+                        command.names.size() > 1 ? parse_name(command.names.back()) : ""};
+  std::vector<DirectoryNode> nodes;
+  const auto change_directory = [&](FleetDirectory& directory) {
+    nodes = directory.list_pair_nodes(move.pair_name);
+    if (move.new_name.empty()) {
+      delete_pair(directory, move.pair_name);
+    } else {
+      rename_pair(directory, move.pair_name, move.new_name);
+    }
+    if (!command.is_forced) check_pair_is_unused(fleet, move.pair_name);
+  };
+  fleet.update_directory(change_directory, move);
+  wait_for_departure(fleet, move.pair_name, nodes);
+  if (!move.new_name.empty()) wait_until_in_sync(fleet, {move.new_name});
 }
 
 void list_pairs(const FleetCommand& command, FleetClient& fleet) {
@@ -194,7 +251,7 @@ void add_fleet_commands(CLI::App& parent) {
       run_command(*command, fleet);
     };
   };
-  CLI::App& pair = *parent.add_subcommand("pair", "Create and list the pairs of a fleet");
+  CLI::App& pair = *parent.add_subcommand("pair", "Manage the pairs of a fleet");
   CLI::App& pool = *parent.add_subcommand("pool", "Manage the nodes outside pairs");
   pair.require_subcommand(1);
   pool.require_subcommand(1);
@@ -202,6 +259,21 @@ void add_fleet_commands(CLI::App& parent) {
   CLI::App& create = add_admin_command(pair, "create", "Create pairs from the nodes of the pool",
                                        define_create_options(*command), bind_command(create_pairs));
   create.add_option("NAME", command->names, "Name of each pair and of its database")->required();
+  CLI::App& deletion = add_admin_command(pair, "delete", "Delete a pair; its nodes keep their data",
+                                         {}, bind_command(release_pair_name));
+  deletion.add_option("NAME", command->names, "Name of the pair")
+      ->required()
+      ->expected(1)
+      ->allow_extra_args(false);
+  CLI::App& renaming = add_admin_command(pair, "rename", "Rename a pair and its database", {},
+                                         bind_command(release_pair_name));
+  renaming.add_option("NAME", command->names, "The present name and the new one")
+      ->required()
+      ->expected(2)
+      ->allow_extra_args(false);
+  for (CLI::App* change : {&deletion, &renaming}) {
+    change->add_flag("--force", command->is_forced, "End the pair's open sessions");
+  }
   for (CLI::App* listing :
        {&create,
         &add_admin_command(pair, "list", "List each pair's nodes", {}, bind_command(list_pairs)),

@@ -95,6 +95,7 @@ std::string format_directory(const FleetDirectory& directory) {
             {"nodes", Json::object()}};
   for (const auto& [name, pair] : directory.pairs) {
     json["pairs"][name] = {{"spare_count", pair.spare_count}};
+    if (!pair.former_names.empty()) json["pairs"][name]["former_names"] = pair.former_names;
   }
   for (const auto& [name, node] : directory.nodes) json["nodes"][name] = format_node(node);
   if (!directory.release_counts.empty()) json["release_counts"] = directory.release_counts;
@@ -110,7 +111,9 @@ FleetDirectory parse_directory(std::string_view text) {
     }
     FleetDirectory directory;
     for (const auto& [name, pair] : json.at("pairs").items()) {
-      directory.pairs[name] = {.spare_count = pair.at("spare_count")};
+      directory.pairs[name] = {
+          .spare_count = pair.at("spare_count"),
+          .former_names = pair.value("former_names", std::vector<std::string>())};
     }
     for (const auto& [name, node] : json.at("nodes").items()) {
       directory.nodes[name] = parse_node(name, node);

@@ -41,6 +41,7 @@ struct DirectoryNode : NodeRegistration {
 
 struct DirectoryPair {
   std::size_t spare_count = 1;  // The pair should have two members and this many other nodes.
+  std::vector<std::string> former_names;  // Its nodes' data may still have one of these.
 
   friend bool operator==(const DirectoryPair&, const DirectoryPair&) = default;
 };

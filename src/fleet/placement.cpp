@@ -64,6 +64,13 @@ void add_pair(FleetDirectory& directory, const std::string& pair_name,
   for (const DirectoryNode& node : nodes) assign_node(directory, node.name, pair_name);
 }
 
+DirectoryPair release_name(FleetDirectory& directory, const std::string& pair_name) {
+  DirectoryPair pair = directory.get_pair(pair_name);
+  directory.pairs.erase(pair_name);
+  ++directory.release_counts[pair_name];
+  return pair;
+}
+
 }  // namespace
 
 void register_node(FleetDirectory& directory, const NodeRegistration& registration, bool has_data) {
@@ -121,6 +128,26 @@ void create_pair_from_nodes(FleetDirectory& directory, const std::string& pair_n
     nodes.push_back(node);
   }
   add_pair(directory, pair_name, nodes);
+}
+
+void delete_pair(FleetDirectory& directory, const std::string& pair_name) {
+  release_name(directory, pair_name);
+  for (auto& [name, node] : directory.nodes) {
+    if (node.pair_name != pair_name) continue;
+    node.state = NodeState::kRetired;
+    node.pair_name.clear();
+  }
+}
+
+void rename_pair(FleetDirectory& directory, const std::string& pair_name,
+                 const std::string& new_name) {
+  check_name_is_free(directory, new_name);
+  DirectoryPair pair = release_name(directory, pair_name);
+  if (std::ranges::count(pair.former_names, pair_name) == 0) pair.former_names.push_back(pair_name);
+  directory.pairs[new_name] = std::move(pair);
+  for (auto& [name, node] : directory.nodes) {
+    if (node.pair_name == pair_name) node.pair_name = new_name;
+  }
 }
 
 std::vector<DirectoryNode> list_candidates(const FleetDirectory& directory,

@@ -31,6 +31,11 @@ void create_pair(FleetDirectory& directory, const std::string& pair_name, std::s
 void create_pair_from_nodes(FleetDirectory& directory, const std::string& pair_name,
                             const std::vector<std::string>& node_names);
 
+// The pair's nodes, former ones too, keep their data and become retired nodes of no pair.
+void delete_pair(FleetDirectory& directory, const std::string& pair_name);
+void rename_pair(FleetDirectory& directory, const std::string& pair_name,
+                 const std::string& new_name);
+
 // Returns the nodes that could join the pair in place of `lost_node`, or in addition to its nodes,
 // in order of preference: the kind of machine that the pair lacks, its own former nodes, and then
 // the zones and machines with the most capacity left.

@@ -35,6 +35,30 @@ StoredValue parse_range_response(const json& response) {
   return stored;
 }
 
+// etcd ignores unknown fields, so a misspelled comparison would write unconditionally.
+json make_revision_comparison(const std::string& key, std::int64_t revision) {
+  return {{"key", absl::Base64Escape(key)},
+          {"target", "MOD"},
+          {"result", "EQUAL"},
+          {"mod_revision", std::to_string(revision)}};
+}
+
+json make_put_request(const std::string& key, const std::string& value) {
+  return {
+      {"request_put", {{"key", absl::Base64Escape(key)}, {"value", absl::Base64Escape(value)}}}};
+}
+
+void add_key_move(json& transaction, const KeyMove& move) {
+  transaction["compare"].push_back(make_revision_comparison(move.source_key, move.source.revision));
+  transaction["success"].emplace_back()["request_delete_range"]["key"] =
+      absl::Base64Escape(move.source_key);
+  if (move.target_key.empty()) return;
+  transaction["compare"].push_back(make_revision_comparison(move.target_key, 0));
+  if (move.source.revision != 0) {
+    transaction["success"].push_back(make_put_request(move.target_key, move.source.value));
+  }
+}
+
 }  // namespace
 
 EtcdClient::EtcdClient(SystemEventLoop& loop, Scheduler& scheduler, EtcdOptions options)
@@ -59,21 +83,25 @@ std::optional<StoredValue> EtcdClient::compare_and_swap(const std::string& key,
                                                         const StoredValue& expected,
                                                         const std::string& value,
                                                         Duration timeout) {
+  return swap_and_move(key, expected, value, std::nullopt, timeout);
+}
+
+std::optional<StoredValue> EtcdClient::swap_and_move(const std::string& key,
+                                                     const StoredValue& expected,
+                                                     const std::string& value,
+                                                     const std::optional<KeyMove>& move,
+                                                     Duration timeout) {
   const std::string encoded_key = absl::Base64Escape(key);
-  // etcd ignores unknown fields, so a misspelled comparison would write unconditionally.
   json transaction;
-  transaction["compare"][0] = {{"key", encoded_key},
-                               {"target", "MOD"},
-                               {"result", "EQUAL"},
-                               {"mod_revision", std::to_string(expected.revision)}};
+  transaction["compare"][0] = make_revision_comparison(key, expected.revision);
   if (!expected.value.empty()) {
     transaction["compare"][1] = {{"key", encoded_key},
                                  {"target", "VALUE"},
                                  {"result", "EQUAL"},
                                  {"value", absl::Base64Escape(expected.value)}};
   }
-  transaction["success"][0]["request_put"] = {{"key", encoded_key},
-                                              {"value", absl::Base64Escape(value)}};
+  transaction["success"][0] = make_put_request(key, value);
+  if (move) add_key_move(transaction, *move);
   transaction["failure"][0]["request_range"] = {{"key", encoded_key}};
 
   return call_etcd("/v3/kv/txn", transaction, timeout, [&](const json& response) {

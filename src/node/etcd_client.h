@@ -20,6 +20,13 @@ struct EtcdOptions {
   std::filesystem::path tls_directory;  // Empty: plaintext.
 };
 
+// Deletes `source_key`, and stores its value under `target_key` unless that is empty.
+struct KeyMove {
+  std::string source_key;
+  StoredValue source;      // The move happens only at this revision.
+  std::string target_key;  // The move happens only if it is absent.
+};
+
 // A client of etcd's v3 JSON gateway. Requests go to one endpoint until it fails, and then to the
 // next, within the same timeout if any of it remains.
 //
@@ -33,6 +40,10 @@ class EtcdClient {
   std::optional<StoredValue> read_value(const std::string& key, Duration timeout);
   std::optional<StoredValue> compare_and_swap(const std::string& key, const StoredValue& expected,
                                               const std::string& value, Duration timeout);
+  // Like compare_and_swap, but makes both the swap and `move`, or neither.
+  std::optional<StoredValue> swap_and_move(const std::string& key, const StoredValue& expected,
+                                           const std::string& value,
+                                           const std::optional<KeyMove>& move, Duration timeout);
   // Like read_value, but leaves the value empty.
   std::optional<StoredValue> read_revision(const std::string& key, Duration timeout);
 

@@ -25,6 +25,9 @@ Assignment make_assignment(const FleetDirectory& directory, const DirectoryNode&
   for (const DirectoryNode& node : directory.list_pair_nodes(self.pair_name)) {
     if (node.name != self.name) assignment.peers.push_back({node.name, node.peer_address});
   }
+  if (const auto pair = directory.pairs.find(self.pair_name); pair != directory.pairs.end()) {
+    assignment.former_pair_names = pair->second.former_names;
+  }
   return assignment;
 }
 

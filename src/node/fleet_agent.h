@@ -31,6 +31,7 @@ struct Assignment {
   bool is_retired = false;
   bool is_data_redundant = false;  // Retired, and a primary has shown that it has every commit.
   std::vector<PeerAddress> peers;
+  std::vector<std::string> former_pair_names;
 
   friend bool operator==(const Assignment&, const Assignment&) = default;
 };

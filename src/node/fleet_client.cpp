@@ -38,22 +38,23 @@ const FleetDirectory& FleetClient::fetch_directory() {
     return etcd_.read_revision(kDirectoryKey, timeout);
   };
   if (call_etcd(read_revision).revision > directory_revision_) {
-    learn_directory(
-        call_etcd([&](Duration timeout) { return etcd_.read_value(kDirectoryKey, timeout); }));
+    learn_directory(read_value(kDirectoryKey));
   }
   return directory_;
 }
 
 const FleetDirectory& FleetClient::update_directory(
-    const std::function<void(FleetDirectory&)>& change) {
+    const std::function<void(FleetDirectory&)>& change,
+    const std::optional<RecordMove>& record_move) {
   for (Duration max_delay = kRetryDelay;; max_delay = std::min(4 * max_delay, kMaxConflictDelay)) {
     FleetDirectory changed_directory = fetch_directory();
     change(changed_directory);
     if (changed_directory == directory_) return directory_;
     const std::string value = format_directory(changed_directory);
+    const auto move = record_move ? std::optional(prepare_move(*record_move)) : std::nullopt;
     const StoredValue stored = call_etcd([&](Duration timeout) {
-      return etcd_.compare_and_swap(kDirectoryKey, {.revision = directory_revision_}, value,
-                                    timeout);
+      return etcd_.swap_and_move(kDirectoryKey, {.revision = directory_revision_}, value, move,
+                                 timeout);
     });
     if (stored.revision < directory_revision_) {
       throw std::runtime_error(
@@ -76,8 +77,7 @@ const FleetDirectory& FleetClient::update_directory(
 }
 
 std::optional<VersionedConfiguration> FleetClient::fetch_record(const std::string& pair_name) {
-  const StoredValue stored = call_etcd(
-      [&](Duration timeout) { return etcd_.read_value(make_record_key(pair_name), timeout); });
+  const StoredValue stored = read_value(make_record_key(pair_name));
   if (stored.revision == 0) return std::nullopt;
   return VersionedConfiguration{parse_configuration(stored.value), stored.revision};
 }
@@ -147,6 +147,20 @@ StoredValue FleetClient::call_etcd(
                     std::chrono::duration_cast<milliseconds>(timeout_).count()));
   }
   return std::move(*answer);
+}
+
+StoredValue FleetClient::read_value(const std::string& key) {
+  return call_etcd([&](Duration timeout) { return etcd_.read_value(key, timeout); });
+}
+
+KeyMove FleetClient::prepare_move(const RecordMove& move) {
+  const std::string source_key = make_record_key(move.pair_name);
+  const std::string target_key = move.new_name.empty() ? "" : make_record_key(move.new_name);
+  if (!target_key.empty() && read_value(target_key).revision != 0) {
+    throw std::runtime_error(
+        fmt::format("etcd already has the record {}; choose another name", target_key));
+  }
+  return {source_key, read_value(source_key), target_key};
 }
 
 void FleetClient::learn_directory(const StoredValue& stored) {

@@ -23,6 +23,12 @@ class EtcdUnavailableError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Gives a pair's record another name, or deletes it if `new_name` is empty.
+struct RecordMove {
+  std::string pair_name;
+  std::string new_name;
+};
+
 // Blocking access to the fleet directory, the pairs' records and the nodes' status endpoints, for
 // commands and background threads. The functions that use etcd throw EtcdUnavailableError after
 // `timeout`. One thread at a time may use the client.
@@ -45,8 +51,10 @@ class FleetClient {
   [[nodiscard]] const FleetDirectory& get_directory() const { return directory_; }
   [[nodiscard]] std::int64_t get_directory_revision() const { return directory_revision_; }
   // Applies `change` to the current directory and stores the result, unless it is equal. Repeats
-  // both if another process wrote first. `change` may throw to refuse.
-  const FleetDirectory& update_directory(const std::function<void(FleetDirectory&)>& change);
+  // both if another process wrote first. `change` may throw to refuse. `record_move` is part of the
+  // same etcd transaction.
+  const FleetDirectory& update_directory(const std::function<void(FleetDirectory&)>& change,
+                                         const std::optional<RecordMove>& record_move = {});
 
   // Returns nothing if the pair has no record yet.
   std::optional<VersionedConfiguration> fetch_record(const std::string& pair_name);
@@ -63,6 +71,8 @@ class FleetClient {
 
  private:
   StoredValue call_etcd(const std::function<std::optional<StoredValue>(Duration)>& send_request);
+  StoredValue read_value(const std::string& key);
+  KeyMove prepare_move(const RecordMove& move);
   void learn_directory(const StoredValue& stored);
 
   EtcdOptions options_;

@@ -179,6 +179,7 @@ void Node::apply_assignment(const Assignment& assignment) {
     watchdog_.reset();
   }
   options_.replica.pair_name = assignment.pair_name;
+  options_.replica.former_pair_names = assignment.former_pair_names;
   options_.replica.peers = assignment.peers;
   if (assignment.pair_name.empty()) {
     activity_ = describe_wait(assignment);
