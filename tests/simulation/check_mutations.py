@@ -38,7 +38,7 @@ MUTATIONS = {
         (STREAM, "(!mirror_) return make_solo", "(!are_commits_enabled()) return make_solo")
     ],
     "a permit without a mirror ends at the open frame": [
-        (PERMIT, "= open_frame_lsn", "= Lsn{~0ULL}")
+        (PERMIT, "= open_frame_lsn", "= get_successor(open_frame_lsn)")
     ],
     "publication waits for the standby's sync": [
         (PUBLICATION, "std::min(received_marker_, mirror_durable_lsn_)", "received_marker_")
@@ -171,7 +171,7 @@ MUTATIONS = {
         )
     ],
     "replies need a recent acknowledgement": [
-        (PERMIT, "mirror_progress.echoed_send_time + failure_timeout", "TimePoint::max()")
+        (PERMIT, "+ failure_timeout", "+ 1'000'000 * failure_timeout")
     ],
     "clients drop replies of superseded epochs": [
         ("client/primary_router.cpp", "stamped->epoch >= highest_epoch_", "true")
