@@ -6,6 +6,8 @@ from sql_oracle.comparison import ServerPair
 # PostgreSQL's index scans and merge joins assume that the cast from timestamp to timestamptz keeps
 # the order. They return wrong rows for the local times that daylight saving skips.
 POSTGRES_SETTINGS = [f"enable_{name}=off" for name in ("indexscan", "bitmapscan", "mergejoin")]
+# After an ANALYZE, a prepared statement would read its literals again, in the current time zone.
+POSTGRES_SETTINGS.append("autovacuum=off")
 
 
 @pytest.fixture(scope="module")
@@ -21,5 +23,8 @@ def server_uris(tmp_path_factory):
 def servers(server_uris):
     pair = ServerPair(*server_uris)
     yield pair
-    pair.close_connections()
+    try:
+        pair.check_indexes()
+    finally:
+        pair.close_connections()
     print(dict(pair.counts))

@@ -1,9 +1,13 @@
 """Sends each request to both servers and compares the outcomes."""
 
+import socket
+import struct
 from collections import Counter
 from dataclasses import dataclass, field, replace
 
 from psycopg import pq
+
+DEFAULT_SETTINGS = "SET TimeZone = 'Europe/Berlin'; SET DateStyle = 'ISO, MDY'"
 
 
 @dataclass(frozen=True)
@@ -56,6 +60,31 @@ def read_outcome(connection, result):
     )
 
 
+def encode_message(message_type, body):
+    return message_type + struct.pack("!i", len(body) + 4) + body
+
+
+def bind_portal(connection, query):
+    """Bind `query` to the portal `c`. libpq cannot name a portal, so this uses its socket."""
+    outcome = Outcome()
+    with socket.socket(fileno=socket.dup(connection.socket)) as stream:
+        stream.settimeout(60)
+        stream.sendall(
+            encode_message(b"P", b"\0" + query.encode() + bytes(3))
+            + encode_message(b"B", b"c" + bytes(8))
+            + encode_message(b"S", b"")
+        )
+        with stream.makefile("rb") as replies:
+            while True:
+                message_type, size = struct.unpack("!ci", replies.read(5))
+                body = replies.read(size - 4)
+                if message_type == b"E":
+                    fields = {item[:1]: item[1:] for item in body.decode().split("\0")}
+                    outcome = Outcome(sqlstate=fields["C"], message=fields["M"])
+                elif message_type == b"Z":
+                    return outcome
+
+
 def describe_difference(expected, actual):
     if replace(expected, rows=()) != replace(actual, rows=()):
         expected, actual = (replace(side, rows=side.rows[:3]) for side in (expected, actual))
@@ -78,11 +107,20 @@ class ServerPair:
         self.counts = Counter()
         for connection in self.connections:
             connection.notice_handler = lambda notice: None
-        self.compare_statement("SET statement_timeout = '60s'; SET TimeZone = 'Europe/Berlin'")
+        self.compare_statement(f"SET statement_timeout = '60s'; {DEFAULT_SETTINGS}")
 
     def close_connections(self):
         for connection in self.connections:
             connection.finish()
+
+    def check_indexes(self):
+        """Assert that each of Holdfast's tables matches its indexes."""
+        self.holdfast.exec_(b"ROLLBACK")
+        result = self.holdfast.exec_(
+            b"SELECT holdfast_check_table(quote_ident(tablename)::regclass)"
+            b" FROM pg_tables WHERE schemaname = 'public'"
+        )
+        assert result.status == pq.ExecStatus.TUPLES_OK, result.error_message
 
     def query_postgres(self, statement):
         outcome = read_outcome(self.postgres, self.postgres.exec_(statement.encode()))

@@ -68,6 +68,14 @@ class ExpressionGenerator:
 
         return "SELECT " + self.fill_template(self.random.choice(SCALAR_TEMPLATES), make_operand)
 
+    def make_row_list(self, columns, negation=""):
+        rows = [
+            ", ".join(self.make_literal(column.type_name) for column in columns)
+            for _ in range(self.random.randint(1, 8))
+        ]
+        names = ", ".join(column.name for column in columns)
+        return f"({names}) {negation}IN (({'), ('.join(rows)}))"
+
     def make_comparison(self, scope, depth=0, column=None):
         """Return a condition on one column, mostly of a form that an index can serve."""
         column = column or self.random.choice(scope)
@@ -83,9 +91,13 @@ class ExpressionGenerator:
             names = ", ".join(field.name for field in columns)
             return f"({names}) {operator} ({', '.join(make_value(c.type_name) for c in columns)})"
 
+        def make_row_list():
+            return self.make_row_list([column, *self.draw_subset(scope, 2)], negation)
+
         def make_list():
             return ", ".join(
-                self.make_literal(column.type_name, False) for _ in range(self.random.randint(1, 4))
+                self.make_literal(column.type_name, False)
+                for _ in range(self.random.choice([1, 2, 3, 4, 10]))
             )
 
         operator = self.random.choice(COMPARISON_OPERATORS)
@@ -98,6 +110,7 @@ class ExpressionGenerator:
             lambda: f"{column.name} {negation}BETWEEN {make_value()} AND {make_value()}",
             lambda: f"{column.name} {negation}IN ({make_list()})",
             make_row_comparison,
+            make_row_list,
         ]
         if column.type_name in TYPE_GROUPS["string"]:
             forms += [lambda: f"{column.name} LIKE {self.make_literal('pattern', False)}"] * 2

@@ -221,6 +221,7 @@ class QueryGenerator(ExpressionGenerator):
             f" AND {names[1]} > {values[1]})",
             f"({self.make_comparison(scope, 0, keys[prefix_size])} OR id = {values[-1]})",
             self.make_comparison(scope, 0, keys[prefix_size]),
+            self.make_row_list(keys[prefix_size : prefix_size + 2]),
         ]
         return conditions + self.draw_subset(forms, 2)
 

@@ -1,14 +1,16 @@
 """Runs the statements of one seed in each protocol."""
 
+from contextlib import contextmanager
 from random import Random
 
-from .comparison import ANY_ORDER, EXACT_ORDER, read_outcome
+from .comparison import ANY_ORDER, DEFAULT_SETTINGS, EXACT_ORDER, bind_portal, read_outcome
 from .expressions import Column
 from .statements import StatementGenerator
 from .values import draw_literals, get_domain_type, get_type_oid, insert_literals, insert_parameters
 
 TABLE_NAMES = ["t0", "t1", "t2"]
 ISOLATION_LEVELS = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"]
+CHANGED_SETTINGS = ["TimeZone = 'America/New_York'", "TimeZone = 'UTC'", "DateStyle = 'ISO, DMY'"]
 COLUMN_QUERY = """
     SELECT attname, replace(typname, '_int4', 'int4[]'), EXISTS (
         SELECT FROM pg_index WHERE indrelid = attrelid AND indisunique
@@ -71,11 +73,16 @@ class Scenario:
 
     def run_cursor(self, is_in_transaction):
         shape, tolerance = self.generator.make_statement_query()
-        if " FOR SHARE" in shape or " FOR UPDATE" in shape:
-            return  # Such a cursor skips the rows that its own transaction changes.
-        hold = "" if is_in_transaction else "WITH HOLD "
-        text = f"DECLARE c NO SCROLL CURSOR {hold}FOR {self.generator.fix_literals(shape)}"
-        if self.servers.compare_statement(text).sqlstate:
+        text = self.generator.fix_literals(shape)
+        if is_in_transaction and self.generator.draw_flag(0.5):
+            outcome = self.servers.compare_outcomes(
+                f"Bind {text}", lambda connection: bind_portal(connection, text)
+            )
+        else:
+            hold = "" if is_in_transaction else "WITH HOLD "
+            text = f"DECLARE c NO SCROLL CURSOR {hold}FOR {text}"
+            outcome = self.servers.compare_statement(text)
+        if outcome.sqlstate:
             return
         self.run_shape(*self.generator.make_write())
         self.servers.compare_cursor(text, self.random.choice([1, 3, 50]), tolerance)
@@ -85,17 +92,67 @@ class Scenario:
         if not self.servers.compare_statement(statement).sqlstate:
             self.ddl_statements.append(statement)
 
+    @contextmanager
+    def change_settings(self):
+        self.servers.compare_statement(f"SET {self.random.choice(CHANGED_SETTINGS)}")
+        yield
+        self.servers.compare_statement(DEFAULT_SETTINGS)
+
+    def run_view(self):
+        shape = self.generator.make_query(self.generator.draw_types(), [], 1)
+        text = f"CREATE VIEW v AS {self.generator.fix_literals(shape)}"
+        if self.servers.compare_statement(text).sqlstate:
+            return
+        with self.change_settings():
+            self.servers.compare_statement(f"SELECT * FROM v -- {text}")
+        self.servers.compare_statement("DROP VIEW v")
+
+    def run_named_statement(self):
+        """Execute a prepared statement before and after DDL or a change of settings."""
+        shape, tolerance = self.generator.make_statement_query()
+        if self.generator.draw_flag(0.4):
+            shape, tolerance = f"SELECT * FROM {self.random.choice(TABLE_NAMES)}", ANY_ORDER
+        text = self.generator.fix_literals(shape)
+        name = b"p%d" % next(self.generator.identifiers)
+        compare = self.servers.compare_request
+        if compare(text, lambda connection: connection.prepare(name, text.encode())).sqlstate:
+            return
+
+        def execute_statement():
+            compare(
+                f"{text} -- prepared",
+                lambda connection: connection.exec_prepared(name, []),
+                tolerance,
+            )
+
+        if self.generator.draw_flag(0.5):
+            execute_statement()
+        if self.generator.draw_flag(0.3):
+            with self.change_settings():
+                execute_statement()
+        else:
+            self.run_schema_change()
+            execute_statement()
+
+    def run_schema_change(self):
+        # PostgreSQL refuses DDL on a table with deferred checks, which Holdfast does not.
+        if not self.servers.compare_statement("SET CONSTRAINTS ALL IMMEDIATE").sqlstate:
+            self.run_ddl(self.generator.make_ddl())
+
     def run_step(self, is_in_transaction):
         choice = self.random.random()
-        if choice < 0.55:
+        if choice < 0.45:
             self.run_shape(*self.generator.make_statement_query())
+        elif choice < 0.5:
+            self.run_view()
+        elif choice < 0.55:
+            self.run_named_statement()
         elif choice < 0.65:
             self.run_cursor(is_in_transaction)
         elif choice < 0.95:
             self.run_shape(*self.generator.make_write())
-        # PostgreSQL refuses DDL on a table with deferred checks, which Holdfast does not.
-        elif not self.servers.compare_statement("SET CONSTRAINTS ALL IMMEDIATE").sqlstate:
-            self.run_ddl(self.generator.make_ddl())
+        else:
+            self.run_schema_change()
 
     def run_transaction(self):
         compare = self.servers.compare_statement
@@ -127,7 +184,7 @@ class Scenario:
         }
 
     def create_tables(self):
-        self.servers.compare_statement(f"DROP TABLE IF EXISTS {', '.join(TABLE_NAMES)}")
+        self.servers.compare_statement(f"DROP TABLE IF EXISTS {', '.join(TABLE_NAMES)} CASCADE")
         for index, name in enumerate(TABLE_NAMES):
             parent_name = self.random.choice(TABLE_NAMES[: index + 1])
             self.run_ddl(self.generator.make_create_table(name, parent_name))

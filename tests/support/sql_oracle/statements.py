@@ -95,6 +95,11 @@ class StatementGenerator(QueryGenerator):
         return f"INSERT INTO {name} AS t ({names}) VALUES ({'), ('.join(rows)})"
 
     def make_assignments(self, columns, scope):
+        if self.draw_flag(0.15):
+            targets = self.draw_subset(columns, 3)
+            query = self.make_select([column.type_name for column in targets], scope, 0)
+            names = ", ".join(column.name for column in targets)
+            return f"({names}) = ({query}{self.make_order(len(targets))} LIMIT 1)"
         return ", ".join(
             f"{column.name} = "
             + ("DEFAULT" if self.draw_flag(0.1) else self.make_expression(column.type_name, scope))
@@ -119,9 +124,8 @@ class StatementGenerator(QueryGenerator):
             f" {', '.join(values)} {source}{order} LIMIT 8 ON CONFLICT DO NOTHING"
         )
 
-    def make_write(self):
-        """Return a shape and its Tolerance."""
-        name, columns = self.draw_table()
+    def make_plain_write(self, name, columns):
+        """Return a shape without RETURNING, and its Tolerance."""
         scope = qualify_columns("t", columns)
         other_name, other_columns = self.draw_table()
         other_scope = qualify_columns("u", other_columns)
@@ -146,8 +150,53 @@ class StatementGenerator(QueryGenerator):
             text = f"UPDATE {name} t SET {assignments} FROM {other_name} u {where} AND u.id = t.c0"
         else:
             text = f"UPDATE {name} t SET {self.make_assignments(plain_columns, scope)} {where}"
+        return text, Tolerance(has_several_rows=form not in (0, 1, 2, 3, 5))
+
+    def make_dependent_write(self, name, columns, cte_name, cte_columns):
+        """Return a write that reads either all rows of the CTE before it writes, or none."""
+        scope = qualify_columns(cte_name, cte_columns)
+        column = self.random.choice(columns[1:])
+        aggregate = self.make_aggregate(column.type_name, scope)
+        assignment = f"{column.name} = (SELECT {aggregate} FROM {cte_name})"
+        condition = self.make_comparison(qualify_columns("t", columns))
+        if column.is_unique_key:
+            condition = f"t.id = {self.make_literal('id')}"
+        values = ", ".join(self.make_expression(c.type_name, scope, 0) for c in columns[1:])
+        return self.random.choice(
+            [
+                f"INSERT INTO {name} AS t SELECT id + {self.make_literal('count')}, {values}"
+                f" FROM {cte_name}{self.make_order(len(columns))} ON CONFLICT DO NOTHING",
+                f"{self.make_insert(name, columns, 1)} ON CONFLICT (id) DO UPDATE SET {assignment}",
+                f"UPDATE {name} t SET {assignment} WHERE {condition}",
+                f"DELETE FROM {name} t WHERE t.id = (SELECT max(id) FROM {cte_name})",
+            ]
+        )
+
+    def make_cte_chain(self):
+        """Return a statement whose writes each read the previous one, often of the same table."""
+        name, columns = self.draw_table()
+        text, _ = self.make_plain_write(name, columns)
+        ctes = []
+        for index in range(self.random.randint(1, 2)):
+            ctes.append(f"w{index} AS ({text} RETURNING t.*)")
+            cte_columns = columns
+            if self.draw_flag(0.5):
+                name, columns = self.draw_table()
+            text = self.make_dependent_write(name, columns, f"w{index}", cte_columns)
+        if self.draw_flag(0.5):
+            ctes.append(f"last_write AS ({text})")
+            text = self.random.choice(["SELECT 1", "SELECT count(*) FROM w0", f"TABLE {name}"])
+        return f"WITH {', '.join(ctes)} {text}"
+
+    def make_write(self):
+        """Return a shape and its Tolerance."""
+        if self.draw_flag(0.2):
+            return self.make_cte_chain(), Tolerance(has_several_rows=True)
+        name, columns = self.draw_table()
+        scope = qualify_columns("t", columns)
+        text, tolerance = self.make_plain_write(name, columns)
         if self.draw_flag(0.6):
             text += f" RETURNING t.*, {self.make_expression(self.draw_type(scope), scope)} AS value"
             if self.draw_flag(0.15):
                 text = f"WITH w AS ({text}) SELECT * FROM w LEFT JOIN {name} USING (id)"
-        return text, Tolerance(has_several_rows=form not in (0, 1, 2, 3, 5))
+        return text, tolerance
