@@ -1,15 +1,15 @@
 #include "txn/interval_tree.h"
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <boost/container/static_vector.hpp>
-#include <boost/endian/conversion.hpp>
 #include <iterator>
+#include <optional>
 #include <utility>
 
 #include "common/check.h"
 #include "common/prefetch.h"
+#include "txn/end_frontier.h"
+#include "txn/key_bound.h"
 
 namespace holdfast {
 namespace {
@@ -17,84 +17,45 @@ namespace {
 constexpr std::size_t kMaxEntryCount = 16;
 // Below kMaxEntryCount, so that the next insertion does not split a merged node again.
 constexpr std::size_t kMaxMergedEntryCount = 12;
-
-// A position between keys. A target covers the keys between its two bounds.
-class Bound {
- public:
-  enum class Side : std::uint8_t { kBeforeKey, kAfterKey, kAfterAllKeys };
-
-  Bound(std::string_view key, Side side)
-      : key_address_(std::bit_cast<std::uintptr_t>(key.data())),
-        key_size_(key.size()),
-        side_(to_integer(side)) {
-    std::array<unsigned char, kHeadSize> bytes{};
-    if (side == Side::kAfterAllKeys) bytes.fill(0xFF);
-    std::copy_n(key.begin(), std::min(key.size(), kHeadSize), bytes.begin());
-    head_ = {boost::endian::load_big_u64(bytes.data()), boost::endian::load_big_u64(&bytes[8])};
-  }
-
-  static Bound make_begin(const LockTarget& target) { return {target.begin, Side::kBeforeKey}; }
-  static Bound make_end(const LockTarget& target) {
-    if (target.kind == LockTarget::Kind::kKey) return {target.begin, Side::kAfterKey};
-    if (target.kind == LockTarget::Kind::kBoundedRange) return {target.end, Side::kBeforeKey};
-    return {{}, Side::kAfterAllKeys};
-  }
-
-  [[nodiscard]] std::string_view get_key() const {
-    return {std::bit_cast<const char*>(std::uintptr_t{key_address_}), key_size_};
-  }
-  [[nodiscard]] Side get_side() const { return static_cast<Side>(side_); }
-
-  std::strong_ordering operator<=>(const Bound& other) const {
-    if (head_.first != other.head_.first) return head_.first <=> other.head_.first;
-    if (head_.second != other.head_.second) return head_.second <=> other.head_.second;
-    return compare_tails(other);
-  }
-
- private:
-  static constexpr std::size_t kHeadSize = 16;
-
-  [[nodiscard]] std::strong_ordering compare_tails(const Bound& other) const {
-    if (get_side() != Side::kAfterAllKeys && other.get_side() != Side::kAfterAllKeys) {
-      const std::string_view key = get_key();
-      const std::string_view other_key = other.get_key();
-      const std::strong_ordering order = std::min(key.size(), other_key.size()) <= kHeadSize
-                                             ? key.size() <=> other_key.size()
-                                             : key <=> other_key;
-      if (std::is_neq(order)) return order;
-    }
-    return get_side() <=> other.get_side();
-  }
-
-  std::pair<std::uint64_t, std::uint64_t> head_;  // Big-endian, and padded with zeros.
-  std::uint64_t key_address_ : 48;
-  std::uint64_t key_size_ : 14;
-  std::uint64_t side_ : 2;
-};
+constexpr std::uint64_t kMinWastedNodeCount = 8;
 
 // In a leaf, an interval. In an inner node, the first interval of a child with the furthest end of
 // that child. One cache line.
 struct Entry {
-  Bound begin;
-  Bound end;
+  KeyBound begin;
+  KeyBound end;
   std::uint64_t sequence_number;
   LockOwner owner;
 
-  [[nodiscard]] bool is_after(const Bound& other_begin, std::uint64_t other_number) const {
+  [[nodiscard]] bool is_after(const KeyBound& other_begin, std::uint64_t other_number) const {
     const std::strong_ordering order = begin <=> other_begin;
     return std::is_eq(order) ? sequence_number > other_number : std::is_gt(order);
   }
 
   [[nodiscard]] IntervalTree::Interval get_interval() const {
-    const LockTarget::Kind kind = end.get_side() == Bound::Side::kAfterKey ? LockTarget::Kind::kKey
-                                  : end.get_side() == Bound::Side::kBeforeKey
-                                      ? LockTarget::Kind::kBoundedRange
-                                      : LockTarget::Kind::kUnboundedRange;
+    const LockTarget::Kind kind =
+        end.get_side() == KeyBound::Side::kAfterKey    ? LockTarget::Kind::kKey
+        : end.get_side() == KeyBound::Side::kBeforeKey ? LockTarget::Kind::kBoundedRange
+                                                       : LockTarget::Kind::kUnboundedRange;
     return {{kind, begin.get_key(),
              kind == LockTarget::Kind::kBoundedRange ? end.get_key() : std::string_view()},
             sequence_number,
             owner};
   }
+};
+
+struct EndFrontiers {
+  EndFrontier ascending;   // The rank is the sequence number.
+  EndFrontier descending;  // The rank is its complement.
+};
+
+struct NumberedQuery {
+  KeyBound begin;
+  KeyBound end;
+  IntervalTree::NumberRange numbers;
+  IntervalTree::Visitor visit;
+  std::uint64_t& node_count;
+  std::uint64_t match_count = 0;
 };
 
 template <typename Vector>
@@ -109,7 +70,8 @@ void move_tail(Vector& source, std::size_t first_index, Vector& target) {
 // A node is never empty. It has one entry too many between an insertion and its split.
 class IntervalTree::Node {
  public:
-  [[nodiscard]] bool find_overlapping(const Bound& begin, const Bound& end, Visitor visit) const {
+  [[nodiscard]] bool find_overlapping(const KeyBound& begin, const KeyBound& end,
+                                      Visitor visit) const {
     prefetch_memory(this, sizeof(Node));
     for (std::size_t index = 0; index < entries_.size() && entries_[index].begin < end; ++index) {
       if (entries_[index].end <= begin) continue;
@@ -121,7 +83,32 @@ class IntervalTree::Node {
     return false;
   }
 
+  [[nodiscard]] bool find_latest_overlapping(NumberedQuery& query) const {
+    if (frontiers_ && !(frontiers_->ascending.may_end_after(query.numbers.end - 1, query.begin) &&
+                        frontiers_->descending.may_end_after(~query.numbers.begin, query.begin))) {
+      return false;
+    }
+    const std::uint64_t initial_node_count = query.node_count++;
+    const std::uint64_t initial_match_count = query.match_count;
+    for (Candidates candidates = select_candidates(query); !candidates.empty();) {
+      const auto best = std::ranges::max_element(candidates);
+      const std::size_t index = best->second;
+      candidates.erase(best);
+      if (is_leaf()) ++query.match_count;
+      if (is_leaf() ? query.visit(entries_[index].get_interval())
+                    : children_[index]->find_latest_overlapping(query)) {
+        return true;
+      }
+    }
+    if (query.match_count == initial_match_count &&
+        query.node_count - initial_node_count >= kMinWastedNodeCount) {
+      build_frontiers();
+    }
+    return false;
+  }
+
   void insert_entry(const Entry& entry) {
+    clear_caches();
     const std::size_t count = count_entries_up_to(entry.begin, entry.sequence_number);
     if (is_leaf()) {
       entries_.insert(entries_.nth(count), entry);
@@ -134,7 +121,8 @@ class IntervalTree::Node {
     entries_[index] = child.summarize_entries();
   }
 
-  void erase_entry(const Bound& begin, std::uint64_t sequence_number) {
+  void erase_entry(const KeyBound& begin, std::uint64_t sequence_number) {
+    clear_caches();
     const std::size_t count = count_entries_up_to(begin, sequence_number);
     HOLDFAST_CHECK(count > 0);
     std::size_t index = count - 1;
@@ -175,9 +163,66 @@ class IntervalTree::Node {
   [[nodiscard]] bool is_overfull() const { return entries_.size() > kMaxEntryCount; }
 
  private:
+  // Entry indexes, each after the highest queried number that the entry is known to contain.
+  using Candidates =
+      boost::container::static_vector<std::pair<std::uint64_t, std::size_t>, kMaxEntryCount>;
+
   [[nodiscard]] bool is_leaf() const { return children_.empty(); }
 
-  [[nodiscard]] std::size_t count_entries_up_to(const Bound& begin,
+  [[nodiscard]] Candidates select_candidates(const NumberedQuery& query) const {
+    Candidates candidates;
+    for (std::size_t index = 0; index < entries_.size() && entries_[index].begin < query.end;
+         ++index) {
+      if (entries_[index].end <= query.begin) continue;
+      const NumberRange numbers = get_entry_numbers(index);
+      if (numbers.begin >= query.numbers.end || numbers.end <= query.numbers.begin) continue;
+      candidates.emplace_back(numbers.end <= query.numbers.end ? numbers.end - 1 : numbers.begin,
+                              index);
+    }
+    return candidates;
+  }
+
+  void build_frontiers() const {
+    if (frontiers_) return;
+    frontiers_ = std::make_unique<EndFrontiers>();
+    for (const std::unique_ptr<Node>& child : children_) {
+      child->build_frontiers();
+      frontiers_->ascending.add_frontier(child->frontiers_->ascending);
+      frontiers_->descending.add_frontier(child->frontiers_->descending);
+    }
+    if (is_leaf()) {
+      for (const Entry& entry : entries_) {
+        frontiers_->ascending.add_interval(entry.sequence_number, entry.end);
+        frontiers_->descending.add_interval(~entry.sequence_number, entry.end);
+      }
+    }
+    frontiers_->ascending.reduce_points();
+    frontiers_->descending.reduce_points();
+  }
+
+  void clear_caches() {
+    cached_numbers_ = std::nullopt;
+    frontiers_.reset();
+  }
+
+  [[nodiscard]] NumberRange get_entry_numbers(std::size_t index) const {
+    const std::uint64_t number = entries_[index].sequence_number;
+    return is_leaf() ? NumberRange{number, number + 1} : children_[index]->get_numbers();
+  }
+
+  [[nodiscard]] NumberRange get_numbers() const {
+    if (!cached_numbers_) {
+      NumberRange numbers = get_entry_numbers(0);
+      for (std::size_t index = 1; index < entries_.size(); ++index) {
+        const NumberRange contained = get_entry_numbers(index);
+        numbers = {std::min(numbers.begin, contained.begin), std::max(numbers.end, contained.end)};
+      }
+      cached_numbers_ = numbers;
+    }
+    return *cached_numbers_;
+  }
+
+  [[nodiscard]] std::size_t count_entries_up_to(const KeyBound& begin,
                                                 std::uint64_t sequence_number) const {
     prefetch_memory(this, sizeof(Node));
     return std::ranges::find_if(
@@ -212,12 +257,16 @@ class IntervalTree::Node {
   }
 
   void move_entries(std::size_t first_index, Node& target) {
+    target.clear_caches();
     if (!is_leaf()) move_tail(children_, first_index, target.children_);
     move_tail(entries_, first_index, target.entries_);
   }
 
   boost::container::static_vector<Entry, kMaxEntryCount + 1> entries_;
   boost::container::static_vector<std::unique_ptr<Node>, kMaxEntryCount + 1> children_;
+  // Of the subtree. Computed on demand, so that the trees of held locks do not pay for them.
+  mutable std::optional<NumberRange> cached_numbers_;
+  mutable std::unique_ptr<EndFrontiers> frontiers_;  // Only after a long search without a match.
 };
 
 IntervalTree::IntervalTree() = default;
@@ -227,7 +276,7 @@ IntervalTree::~IntervalTree() = default;
 
 void IntervalTree::insert_interval(const Interval& interval) {
   if (!root_) root_ = std::make_unique<Node>();
-  root_->insert_entry({Bound::make_begin(interval.target), Bound::make_end(interval.target),
+  root_->insert_entry({KeyBound::make_begin(interval.target), KeyBound::make_end(interval.target),
                        interval.sequence_number, interval.owner});
   if (!root_->is_overfull()) return;
   auto new_root = std::make_unique<Node>();
@@ -237,13 +286,20 @@ void IntervalTree::insert_interval(const Interval& interval) {
 }
 
 void IntervalTree::erase_interval(std::string_view begin, std::uint64_t sequence_number) {
-  root_->erase_entry({begin, Bound::Side::kBeforeKey}, sequence_number);
+  root_->erase_entry({begin, KeyBound::Side::kBeforeKey}, sequence_number);
   while (std::unique_ptr<Node> child = root_->take_only_child()) root_ = std::move(child);
   if (root_->is_empty()) root_.reset();
 }
 
+bool IntervalTree::find_latest_overlapping(const LockTarget& target, NumberRange numbers,
+                                           Visitor visit, std::uint64_t& node_count) const {
+  NumberedQuery query{KeyBound::make_begin(target), KeyBound::make_end(target), numbers, visit,
+                      node_count};
+  return root_ != nullptr && root_->find_latest_overlapping(query);
+}
+
 bool IntervalTree::search_tree(const LockTarget& target, Visitor visit) const {
-  return root_->find_overlapping(Bound::make_begin(target), Bound::make_end(target), visit);
+  return root_->find_overlapping(KeyBound::make_begin(target), KeyBound::make_end(target), visit);
 }
 
 }  // namespace holdfast

@@ -29,6 +29,11 @@ class IntervalTree {
     std::uint64_t sequence_number;
     LockOwner owner;
   };
+  // The sequence numbers in [begin, end).
+  struct NumberRange {
+    std::uint64_t begin;
+    std::uint64_t end;
+  };
   // Returns true to stop the search.
   using Visitor = absl::FunctionRef<bool(const Interval&)>;
 
@@ -45,6 +50,10 @@ class IntervalTree {
   bool find_overlapping(const LockTarget& target, Visitor visit) const {
     return root_ != nullptr && search_tree(target, visit);
   }
+  // Like find_overlapping(), for the intervals with a sequence number in `numbers`. It descends
+  // first where the highest of those is likely to be. Adds the visited nodes to `node_count`.
+  bool find_latest_overlapping(const LockTarget& target, NumberRange numbers, Visitor visit,
+                               std::uint64_t& node_count) const;
   [[nodiscard]] bool is_empty() const { return root_ == nullptr; }
 
  private:

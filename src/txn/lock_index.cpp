@@ -81,20 +81,11 @@ void LockIndex::erase_lock(LockOwner owner, const LockRequest& request, std::uin
   });
 }
 
-void LockIndex::insert_waiter(SessionId session_id, const LockRequest& request, Ticket ticket) {
-  add_entry(request).waiters.insert_interval({request.target, to_integer(ticket), {session_id, 0}});
-}
-
-void LockIndex::erase_waiter(const LockRequest& request, Ticket ticket) {
-  remove_entry(request, [&](ModeLocks& locks) {
-    locks.waiters.erase_interval(request.target.begin, to_integer(ticket));
-  });
-}
-
 bool LockIndex::find_covering_locks(SessionId session_id, const LockRequest& request,
-                                    unsigned mode_mask, HolderVisitor visit) const {
+                                    unsigned mode_mask, HolderVisitor visit,
+                                    std::size_t& skip_budget) const {
   const LockTarget& target = request.target;
-  return visit_modes(request.space, mode_mask, [&](const ModeLocks& locks) {
+  const bool is_stopped = visit_modes(request.space, mode_mask, [&](const ModeLocks& locks) {
     if (target.kind == LockTarget::Kind::kKey && !locks.points.empty()) {
       for (auto lock =
                locks.points.lower_bound(PointLock::make_lock(target.begin, {session_id, 0}));
@@ -106,10 +97,11 @@ bool LockIndex::find_covering_locks(SessionId session_id, const LockRequest& req
     }
     return locks.ranges.find_overlapping(
         LockTarget::make_key(target.begin), [&](const IntervalTree::Interval& interval) {
-          return interval.owner.session_id == session_id && interval.target.contains(target) &&
-                 visit(interval.owner);
+          if (interval.owner.session_id != session_id) return --skip_budget == 0;
+          return interval.target.contains(target) && visit(interval.owner);
         });
   });
+  return is_stopped && skip_budget > 0;
 }
 
 bool LockIndex::find_conflicting_holders(const LockRequest& request, HolderVisitor visit) const {
@@ -123,15 +115,6 @@ bool LockIndex::find_conflicting_holders(const LockRequest& request, HolderVisit
     }
     return locks.ranges.find_overlapping(
         target, [&](const IntervalTree::Interval& interval) { return visit(interval.owner); });
-  });
-}
-
-bool LockIndex::find_conflicting_waiters(const LockRequest& request, WaiterVisitor visit) const {
-  return visit_modes(request.space, get_conflict_mask(request.mode), [&](const ModeLocks& locks) {
-    return locks.waiters.find_overlapping(
-        request.target, [&](const IntervalTree::Interval& interval) {
-          return visit(interval.owner.session_id, Ticket{interval.sequence_number});
-        });
   });
 }
 

@@ -13,29 +13,26 @@
 
 namespace holdfast {
 
-// Finds held locks and queued requests by key. It has a separate structure for each space and mode,
+// Finds held locks by key. It has a separate structure for each space and mode,
 // so that a search never visits compatible locks, however many there are.
 //
 // It does not copy keys: the bytes of a request must stay in place until the request is erased.
 class LockIndex {
  public:
-  // Both return true to stop the search.
+  // Returns true to stop the search.
   using HolderVisitor = absl::FunctionRef<bool(LockOwner)>;
-  using WaiterVisitor = absl::FunctionRef<bool(SessionId, Ticket)>;
 
   // `ordinal` is unique among the ranges that `owner` holds.
   void insert_lock(LockOwner owner, const LockRequest& request, std::uint32_t ordinal);
   void erase_lock(LockOwner owner, const LockRequest& request, std::uint32_t ordinal);
-  void insert_waiter(SessionId session_id, const LockRequest& request, Ticket ticket);
-  void erase_waiter(const LockRequest& request, Ticket ticket);
 
   // Visits the locks of `session_id`, in a mode of `mode_mask`, that contain the target of
-  // `request`, and returns whether `visit` stopped.
+  // `request`, and returns whether `visit` stopped. Each range of another session that it passes
+  // decrements `skip_budget`, which is positive, and the search is abandoned at 0.
   bool find_covering_locks(SessionId session_id, const LockRequest& request, unsigned mode_mask,
-                           HolderVisitor visit) const;
-  // These visit what overlaps `request` in a conflicting mode, and return whether `visit` stopped.
+                           HolderVisitor visit, std::size_t& skip_budget) const;
+  // Visits what overlaps `request` in a conflicting mode, and returns whether `visit` stopped.
   bool find_conflicting_holders(const LockRequest& request, HolderVisitor visit) const;
-  bool find_conflicting_waiters(const LockRequest& request, WaiterVisitor visit) const;
 
  private:
   // 24 bytes. Most comparisons are decided without reading the key.
@@ -53,7 +50,6 @@ class LockIndex {
   struct ModeLocks {
     absl::btree_set<PointLock> points;
     IntervalTree ranges;
-    IntervalTree waiters;
   };
 
   struct Space {

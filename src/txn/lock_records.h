@@ -13,10 +13,12 @@ struct GrantRecord {
   LockRequest request;
 };
 
-// Replaces the session's queue entry, if any.
+// Replaces the session's queue entry, if any. With the same request and ticket, it sets the flags.
 struct EnqueueRecord {
   LockRequest request;
   Ticket ticket;
+  bool may_pass_queue = false;  // It waits only for holders.
+  bool is_cycle_free = false;   // Its search for a deadlock has ended, so a new primary needs none.
 };
 
 struct DequeueRecord {};

@@ -54,8 +54,9 @@ struct LockRequest {
   LockTarget target;
   SavepointNumber savepoint_number{};  // 0 in session scope.
 
-  [[nodiscard]] bool has_same_conflicts(const LockRequest& other) const {
-    return space == other.space && mode == other.mode && target == other.target;
+  [[nodiscard]] bool conflicts_with(const LockRequest& other) const {
+    return space == other.space && ((get_conflict_mask(mode) >> to_integer(other.mode)) & 1) != 0 &&
+           target.extends_to(other.target.begin) && other.target.extends_to(target.begin);
   }
 
   friend bool operator==(const LockRequest&, const LockRequest&) = default;

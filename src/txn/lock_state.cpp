@@ -17,6 +17,7 @@ constexpr std::size_t kMinLargeGroupLockCount = 4096;
 constexpr std::size_t kMaxLargeGroupCount = 8;
 // About 100 us of search.
 constexpr std::size_t kMaxSkippedLockCount = 2048;
+constexpr std::size_t kMinSkippedRangeCount = 16;
 constexpr Duration kCleanupPollInterval = std::chrono::milliseconds(1);
 constexpr std::size_t kMaxRequestOverhead = 24;
 constexpr std::size_t kIndexBytesPerLock = 36;
@@ -42,6 +43,21 @@ bool is_exclusive_table_request(const LockRequest& request) {
 
 std::size_t get_memory_size(const LockGroup& group) {
   return group.requests.get_memory_size() + group.requests.get_record_count() * kIndexBytesPerLock;
+}
+
+// Like LockIndex::find_covering_locks(), for the transaction's locks and without an index.
+bool scan_covering_locks(const SessionLocks& locks, const LockRequest& request, unsigned mode_mask,
+                         LockIndex::HolderVisitor visit) {
+  for (const auto& [savepoint_number, group] : locks.transaction_locks) {
+    RecordLog<LockRequest>::Cursor cursor;
+    while (const std::optional<LockRequest> lock = group.requests.read_record(cursor)) {
+      if (lock->space == request.space && ((mode_mask >> to_integer(lock->mode)) & 1) != 0 &&
+          lock->target.contains(request.target) && visit(group.owner)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -105,7 +121,7 @@ bool LockState::is_in_group(const SessionLocks& locks, const LockGroup& group,
              lock.savepoint_number == request.savepoint_number;
     });
   }
-  return find_covering_locks(group.owner.session_id, request, 1U << to_integer(request.mode),
+  return find_covering_locks(group.owner.session_id, locks, request, 1U << to_integer(request.mode),
                              [&](LockOwner owner) { return owner == group.owner; });
 }
 
@@ -134,24 +150,28 @@ void LockState::insert_group_lock(SessionLocks& locks, LockGroup& group,
 
 void LockState::apply_enqueue(SessionId session_id, SessionLocks& locks,
                               const EnqueueRecord& record) {
-  if (locks.waiter && locks.waiter->ticket == record.ticket &&
-      locks.waiter->request == record.request) {
-    return;
+  if (!locks.waiter || locks.waiter->ticket != record.ticket ||
+      locks.waiter->request != record.request) {
+    apply_dequeue(locks);
+    locks.waiter = std::make_unique<Waiter>();
+    Waiter& waiter = *locks.waiter;
+    waiter.session_id = session_id;
+    waiter.request_bytes = encode_value(record.request);
+    waiter.request = decode_value<LockRequest>(waiter.request_bytes);
+    waiter.ticket = record.ticket;
+    waiter.enqueue_time = scheduler_.get_loop().get_time();
+    waiter_index_.insert_waiter(waiter);
+    next_ticket_ = std::max(next_ticket_, get_successor(record.ticket));
+    ++waiter_count_;
+    if (is_exclusive_table_request(waiter.request)) ++exclusive_table_request_count_;
   }
-  apply_dequeue(locks);
-  locks.waiter = std::make_unique<Waiter>(Waiter{.request_bytes = encode_value(record.request),
-                                                 .ticket = record.ticket,
-                                                 .enqueue_time = scheduler_.get_loop().get_time()});
-  locks.waiter->request = decode_value<LockRequest>(locks.waiter->request_bytes);
-  index_.insert_waiter(session_id, locks.waiter->request, record.ticket);
-  next_ticket_ = std::max(next_ticket_, get_successor(record.ticket));
-  ++waiter_count_;
-  if (is_exclusive_table_request(locks.waiter->request)) ++exclusive_table_request_count_;
+  locks.waiter->may_pass_queue = record.may_pass_queue;
+  locks.waiter->is_cycle_free = record.is_cycle_free;
 }
 
 void LockState::apply_dequeue(SessionLocks& locks) {
   if (!locks.waiter) return;
-  index_.erase_waiter(locks.waiter->request, locks.waiter->ticket);
+  waiter_index_.erase_waiter(*locks.waiter);
   if (is_exclusive_table_request(locks.waiter->request)) --exclusive_table_request_count_;
   locks.waiter.reset();
   --waiter_count_;
@@ -237,14 +257,17 @@ void LockState::wait_for_cleanup(absl::FunctionRef<void(Duration)> pause) const 
 void LockState::clear_locks() {
   if (sessions_.get_size() == 0 && released_locks_.empty()) return;
   cleanup_task_ = scheduler_.start_task([this] { free_released_locks(); });
+  // Another thread must not unlink a waiter from a list of the LockTable.
+  if (waiter_count_ > 0) drop_primary_state();
   table_index_ = {};
   large_groups_.clear();
   savepoint_numbers_by_generation_.clear();
   freed_group_count_ += released_locks_.size();
   // Freeing millions of locks would be one long step.
-  destroy_in_background(scheduler_.get_loop(),
-                        std::tuple(std::exchange(index_, {}), std::exchange(sessions_, {}),
-                                   std::exchange(released_locks_, {})));
+  destroy_in_background(
+      scheduler_.get_loop(),
+      std::tuple(std::exchange(index_, {}), std::exchange(waiter_index_, {}),
+                 std::exchange(sessions_, {}), std::exchange(released_locks_, {})));
   transaction_count_ = 0;
   lock_count_ = 0;
   total_memory_size_ = 0;
@@ -255,12 +278,12 @@ void LockState::clear_locks() {
 void LockState::drop_primary_state() {
   for (const SessionId session_id : sessions_.list_ids()) {
     SessionLocks* locks = find_session(session_id);
-    locks->dependent_ids.clear();
+    locks->wake_ticket = {};
     if (!locks->waiter) continue;
+    locks->waiter->unlink();
     locks->waiter->grant_signal = nullptr;
-    locks->waiter->blocker_id.reset();
-    locks->waiter->may_pass_queue = false;
-    locks->waiter->awaits_cleanup = false;
+    locks->waiter->search_state = SearchState::kNone;
+    locks->waiter->deadlock.clear();
   }
 }
 
@@ -283,20 +306,30 @@ bool LockState::is_held(SessionId session_id, const LockRequest& request) const 
              lock.savepoint_number <= request.savepoint_number;
     });
   }
-  return find_covering_locks(
-      session_id, request, kCoveringModeMasks[to_integer(request.mode)], [&](LockOwner owner) {
-        const auto entry = savepoint_numbers_by_generation_.find(owner.generation);
-        return entry != savepoint_numbers_by_generation_.end() &&
-               entry->second <= request.savepoint_number;
-      });
+  return find_covering_locks(session_id, *locks, request,
+                             kCoveringModeMasks[to_integer(request.mode)], [&](LockOwner owner) {
+                               const auto entry =
+                                   savepoint_numbers_by_generation_.find(owner.generation);
+                               return entry != savepoint_numbers_by_generation_.end() &&
+                                      entry->second <= request.savepoint_number;
+                             });
 }
 
-bool LockState::find_covering_locks(SessionId session_id, const LockRequest& request,
-                                    unsigned mode_mask, LockIndex::HolderVisitor visit) const {
-  return index_.find_covering_locks(session_id, request, mode_mask, visit) ||
-         std::ranges::any_of(large_groups_, [&](const LockGroup* group) {
+bool LockState::find_covering_locks(SessionId session_id, const SessionLocks& locks,
+                                    const LockRequest& request, unsigned mode_mask,
+                                    LockIndex::HolderVisitor visit) const {
+  // If many sessions share the range, it is faster to read this session's own locks.
+  const std::size_t max_skipped_count =
+      kMinSkippedRangeCount + locks.transaction_memory_size / kIndexBytesPerLock;
+  std::size_t skip_budget = max_skipped_count;
+  const bool is_found =
+      index_.find_covering_locks(session_id, request, mode_mask, visit, skip_budget);
+  visit_count_ += max_skipped_count - skip_budget;
+  if (skip_budget == 0) return scan_covering_locks(locks, request, mode_mask, visit);
+  return is_found || std::ranges::any_of(large_groups_, [&](const LockGroup* group) {
            return group->owner.session_id == session_id &&
-                  group->private_index->find_covering_locks(session_id, request, mode_mask, visit);
+                  group->private_index->find_covering_locks(session_id, request, mode_mask, visit,
+                                                            skip_budget);
          });
 }
 
@@ -304,8 +337,10 @@ bool LockState::find_conflicting_holders(SessionId session_id, const LockRequest
                                          absl::FunctionRef<bool(SessionId)> visit) const {
   if (request.space == kTableLockSpace) {
     return table_index_.find_conflicting_holders(
-        get_table_id(request), request.mode,
-        [&](SessionId holder_id) { return holder_id != session_id && visit(holder_id); });
+        get_table_id(request), request.mode, [&](SessionId holder_id) {
+          ++visit_count_;
+          return holder_id != session_id && visit(holder_id);
+        });
   }
   for (const LockGroup* group : large_groups_) {
     if (group->owner.session_id != session_id &&
@@ -315,6 +350,7 @@ bool LockState::find_conflicting_holders(SessionId session_id, const LockRequest
     }
   }
   return index_.find_conflicting_holders(request, [&](LockOwner owner) {
+    ++visit_count_;
     return owner.session_id != session_id && !is_released(owner) && visit(owner.session_id);
   });
 }
@@ -324,39 +360,50 @@ bool LockState::is_released(LockOwner owner) const {
 }
 
 bool LockState::find_conflicting_waiters(SessionId session_id, const LockRequest& request,
-                                         LockIndex::WaiterVisitor visit) const {
-  return waiter_count_ > 0 &&
-         index_.find_conflicting_waiters(request, [&](SessionId waiter_id, Ticket ticket) {
-           return waiter_id != session_id && visit(waiter_id, ticket);
-         });
+                                         const WaiterFilter& filter,
+                                         WaiterIndex::Visitor visit) const {
+  return waiter_index_.find_conflicting_waiters(request, filter, [&](SessionId waiter_id) {
+    return waiter_id != session_id && visit(waiter_id);
+  });
+}
+
+std::optional<LockRequest> LockState::read_next_lock(SessionId session_id,
+                                                     HeldLockCursor& cursor) const {
+  const SessionLocks* locks = find_session(session_id);
+  if (locks == nullptr) return std::nullopt;
+  ++visit_count_;
+  const auto& groups = locks->transaction_locks;
+  auto group = groups.lower_bound(cursor.savepoint_number);
+  if (cursor.generation == 0) {
+    const auto bytes = locks->session_requests.upper_bound(cursor.session_request);
+    if (bytes != locks->session_requests.end()) {
+      cursor.session_request = *bytes;
+      return decode_value<LockRequest>(cursor.session_request);
+    }
+  } else if (group != groups.end() &&
+             (group->second.owner.generation != cursor.generation || cursor.remaining_count == 0)) {
+    group = groups.upper_bound(cursor.savepoint_number);
+  }
+  if (group == groups.end()) return std::nullopt;
+  const RecordLog<LockRequest>& requests = group->second.requests;
+  if (group->second.owner.generation != cursor.generation) {
+    cursor = {.generation = group->second.owner.generation,
+              .savepoint_number = group->first,
+              .remaining_count = requests.get_record_count()};
+  }
+  --cursor.remaining_count;
+  return requests.read_record(cursor.position);
 }
 
 void LockState::produce_image(SessionId session_id,
                               absl::FunctionRef<void(const LockRecord&)> consume) const {
   if (const Waiter* waiter = find_waiter(session_id)) {
-    consume({session_id, EnqueueRecord{waiter->request, waiter->ticket}});
+    consume({session_id, EnqueueRecord{waiter->request, waiter->ticket, waiter->may_pass_queue,
+                                       waiter->is_cycle_free}});
   }
-
-  std::string last_bytes;
-  while (const SessionLocks* locks = find_session(session_id)) {
-    const auto bytes = locks->session_requests.upper_bound(last_bytes);
-    if (bytes == locks->session_requests.end()) break;
-    last_bytes = *bytes;
-    consume({session_id, GrantRecord{decode_value<LockRequest>(last_bytes)}});
-  }
-
-  SavepointNumber next_number{};
-  while (const SessionLocks* locks = find_session(session_id)) {
-    const auto entry = locks->transaction_locks.lower_bound(next_number);
-    if (entry == locks->transaction_locks.end()) break;
-    next_number = get_successor(entry->first);
-    const RecordLog<LockRequest>& requests = entry->second.requests;
-    const LockOwner owner = entry->second.owner;
-    RecordLog<LockRequest>::Cursor cursor;
-    for (std::size_t count = requests.get_record_count(); count > 0 && !is_released(owner);
-         --count) {
-      consume({session_id, GrantRecord{*requests.read_record(cursor)}});
-    }
+  HeldLockCursor cursor;
+  while (const std::optional<LockRequest> lock = read_next_lock(session_id, cursor)) {
+    consume({session_id, GrantRecord{*lock}});
   }
 }
 

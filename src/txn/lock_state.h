@@ -17,21 +17,9 @@
 #include "txn/lock_records.h"
 #include "txn/session_map.h"
 #include "txn/table_lock_index.h"
+#include "txn/waiter_index.h"
 
 namespace holdfast {
-
-struct Waiter {
-  std::string request_bytes;
-  LockRequest request;  // Points into `request_bytes`.
-  Ticket ticket;
-  TimePoint enqueue_time;
-
-  // Not mirrored: a new primary derives these when the statement repeats its request.
-  Signal* grant_signal = nullptr;
-  std::optional<SessionId> blocker_id;
-  bool may_pass_queue = false;
-  bool awaits_cleanup = false;
-};
 
 // The locks of one transaction that have the same savepoint number.
 struct LockGroup {
@@ -58,11 +46,23 @@ struct SessionLocks {
   std::optional<std::string> turn_request;  // The one of those that is a turn; see LockTable.
   std::unique_ptr<Waiter> waiter;
   // Waiters to reconsider when this session releases a lock or leaves a queue. Not mirrored.
-  std::vector<SessionId> dependent_ids;
+  WaiterList dependents;
+  // Earlier requests no longer wait for this session's lock in kTransactionLockSpace. Not mirrored.
+  Ticket wake_ticket{};
 
   [[nodiscard]] bool holds_locks() const {
     return !transaction_locks.empty() || !session_requests.empty();
   }
+};
+
+// A position among the locks that a session holds, which stays valid while they change.
+struct HeldLockCursor {
+  std::string session_request;  // The last one that was read.
+  // Of the group that is being read. Generation 0: none yet.
+  std::uint32_t generation = 0;
+  SavepointNumber savepoint_number{};
+  RecordLog<LockRequest>::Cursor position;
+  std::size_t remaining_count = 0;
 };
 
 // Who holds and who waits for what. It changes only by applying lock records and decides nothing.
@@ -93,7 +93,22 @@ class LockState {
   bool find_conflicting_holders(SessionId session_id, const LockRequest& request,
                                 absl::FunctionRef<bool(SessionId)> visit) const;
   bool find_conflicting_waiters(SessionId session_id, const LockRequest& request,
-                                LockIndex::WaiterVisitor visit) const;
+                                const WaiterFilter& filter, WaiterIndex::Visitor visit) const;
+  [[nodiscard]] bool has_conflicting_waiter(SessionId session_id, const LockRequest& request,
+                                            const WaiterFilter& filter = {}) const {
+    return waiter_count_ > 0 &&
+           find_conflicting_waiters(session_id, request, filter, [](SessionId) { return true; });
+  }
+  // See WaiterIndex for these two.
+  [[nodiscard]] std::optional<SessionId> find_predecessor(const Waiter& waiter) const {
+    return waiter_index_.find_predecessor(waiter);
+  }
+  void set_searched(Waiter& waiter, bool is_searched) {
+    waiter_index_.set_searched(waiter, is_searched);
+  }
+  // Returns the session's next lock, which may point into `cursor`. It may omit locks that were
+  // granted after the first call for `cursor`.
+  std::optional<LockRequest> read_next_lock(SessionId session_id, HeldLockCursor& cursor) const;
 
   // Returns whether a search for the holders of `request` would pass so many released locks that it
   // should wait for their cleanup.
@@ -115,13 +130,18 @@ class LockState {
   [[nodiscard]] std::uint64_t get_transaction_count() const { return transaction_count_; }
   [[nodiscard]] std::uint64_t get_lock_count() const { return lock_count_; }
   [[nodiscard]] std::uint64_t get_waiter_count() const { return waiter_count_; }
+  // Counts the locks and the nodes of the WaiterIndex that searches have visited.
+  [[nodiscard]] std::uint64_t get_visit_count() const {
+    return visit_count_ + waiter_index_.get_visit_count();
+  }
   // Of the locks of all transactions.
   [[nodiscard]] std::size_t get_total_memory_size() const { return total_memory_size_; }
 
  private:
   [[nodiscard]] bool is_released(LockOwner owner) const;
   // Like LockIndex::find_covering_locks(), for all indexes.
-  bool find_covering_locks(SessionId session_id, const LockRequest& request, unsigned mode_mask,
+  bool find_covering_locks(SessionId session_id, const SessionLocks& locks,
+                           const LockRequest& request, unsigned mode_mask,
                            LockIndex::HolderVisitor visit) const;
   [[nodiscard]] bool is_in_group(const SessionLocks& locks, const LockGroup& group,
                                  const LockRequest& request) const;
@@ -135,8 +155,9 @@ class LockState {
   void free_released_locks();
 
   Scheduler& scheduler_;
-  LockIndex index_;  // Has the waiters for table locks, but not their holders.
+  LockIndex index_;  // Has no table locks.
   TableLockIndex table_index_;
+  WaiterIndex waiter_index_;
   std::vector<const LockGroup*> large_groups_;  // Held, and with a private index.
   SessionMap<SessionLocks> sessions_;
   // The generations of the groups that are held.
@@ -150,6 +171,7 @@ class LockState {
   std::uint64_t waiter_count_ = 0;
   std::uint64_t exclusive_table_request_count_ = 0;
   std::size_t total_memory_size_ = 0;
+  mutable std::uint64_t visit_count_ = 0;
   Signal released_;
   Task cleanup_task_;
 };

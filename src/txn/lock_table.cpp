@@ -4,16 +4,21 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "common/sql_error.h"
-#include "txn/deadlock_detection.h"
 #include "txn/system_trees.h"
+#include "txn/wait_search.h"
 
 namespace holdfast {
 namespace {
 
-SqlError make_deadlock_error(const std::vector<WaitEdge>& cycle) {
+constexpr std::size_t kMaxImmediateDependentCount = 32;
+constexpr std::size_t kMaxImmediateCycleCount = 8;
+constexpr std::size_t kMaxReportedEdgeCount = 100;
+
+SqlError make_deadlock_error(const WaitPath& cycle) {
   std::string detail;
-  for (std::size_t index = 0; index < cycle.size(); ++index) {
+  for (std::size_t index = 0; index < std::min(cycle.size(), kMaxReportedEdgeCount); ++index) {
     detail += fmt::format("{}Process {} waits for a lock held by process {}.",
                           index > 0 ? "\n" : "", to_integer(cycle[index].waiter_id),
                           to_integer(cycle[(index + 1) % cycle.size()].waiter_id));
@@ -33,8 +38,12 @@ bool is_same_key(const LockRequest& left, const LockRequest& right) {
 LockTable::LockTable(Scheduler& scheduler)
     : state_(scheduler),
       waiter_deferred_(scheduler),
+      cleanup_awaited_(scheduler),
+      detector_(scheduler, state_, [this](WaitPath cycle) { break_cycle(std::move(cycle)); }),
       deferral_task_(
-          scheduler.start_task([this, &scheduler] { reconsider_deferred_waiters(scheduler); })) {}
+          scheduler.start_task([this, &scheduler] { reconsider_deferred_waiters(scheduler); })),
+      cleanup_task_(
+          scheduler.start_task([this, &scheduler] { defer_waiters_after_cleanups(scheduler); })) {}
 
 LockResult LockTable::acquire_lock(SessionId session_id, const LockRequest& request,
                                    WaitPolicy policy, Signal& grant_signal) {
@@ -50,7 +59,8 @@ LockResult LockTable::acquire_lock(SessionId session_id, const LockRequest& requ
     }
     enqueue_request(session_id, request);
   }
-  if (activate_waiter(session_id, grant_signal)) return LockResult::kGranted;
+  activate_waiter(session_id, policy, grant_signal);
+  if (state_.find_waiter(session_id) == nullptr) return LockResult::kGranted;
   if (policy == WaitPolicy::kWait) return LockResult::kQueued;
   cancel_wait(session_id);
   return LockResult::kUnavailable;
@@ -67,13 +77,13 @@ bool LockTable::has_conflicting_holder(SessionId session_id, const LockRequest& 
 
 bool LockTable::is_contended(SessionId session_id, const LockRequest& request) const {
   return has_conflicting_holder(session_id, request) ||
-         state_.find_conflicting_waiters(session_id, request,
-                                         [](SessionId, Ticket) { return true; });
+         state_.has_conflicting_waiter(session_id, request);
 }
 
 bool LockTable::can_pass_queue(SessionId session_id, const LockRequest& request) const {
   const SessionLocks* locks = state_.find_session(session_id);
-  return locks != nullptr && !locks->waiter && !has_conflicting_holder(session_id, request);
+  return locks != nullptr && !locks->waiter && !has_conflicting_holder(session_id, request) &&
+         may_be_awaited(state_, session_id);
 }
 
 void LockTable::enqueue_request(SessionId session_id, const LockRequest& request) {
@@ -88,12 +98,29 @@ void LockTable::enqueue_request(SessionId session_id, const LockRequest& request
   emit_removal({session_id, EnqueueRecord{request, ticket}});
 }
 
-bool LockTable::activate_waiter(SessionId session_id, Signal& grant_signal) {
-  state_.find_waiter(session_id)->grant_signal = &grant_signal;
-  reconsider_waiter(session_id);
-  release_unrelated_turn(session_id);
-  resolve_cycles(session_id);
-  return state_.find_waiter(session_id) == nullptr;
+void LockTable::activate_waiter(SessionId session_id, WaitPolicy policy, Signal& grant_signal) {
+  Waiter* waiter = state_.find_waiter(session_id);
+  const auto is_waiting = [&] { return (waiter = state_.find_waiter(session_id)) != nullptr; };
+  waiter->grant_signal = &grant_signal;
+  reconsider_waiter(*waiter);
+  if (is_waiting()) release_unrelated_turn(session_id);
+  if (!is_waiting() || waiter->is_cycle_free) return;
+
+  if (!resolve_cycles(session_id) && policy == WaitPolicy::kWait) {
+    detector_.request_search(*waiter);
+    grant_signal.wait_until(
+        [&] { return !is_waiting() || waiter->search_state == SearchState::kNone; });
+  }
+  if (!is_waiting()) return;
+  if (!waiter->deadlock.empty()) {
+    SqlError error = make_deadlock_error(waiter->deadlock);
+    cancel_wait(session_id);
+    throw SqlException(std::move(error));
+  }
+  if (policy == WaitPolicy::kWait) {
+    emit_record({session_id, EnqueueRecord{waiter->request, waiter->ticket, waiter->may_pass_queue,
+                                           /*is_cycle_free=*/true}});
+  }
 }
 
 void LockTable::release_unrelated_turn(SessionId session_id) {
@@ -111,91 +138,127 @@ void LockTable::reserve_queue_position(SessionId session_id, const LockRequest& 
 
 bool LockTable::grant_implicit_lock(SessionId writer_id, const LockRequest& request) {
   if (state_.is_held(writer_id, request)) return true;
-  const auto would_start_waiting_for_writer = [&](SessionId waiter_id, Ticket) {
-    const Waiter& waiter = *state_.find_waiter(waiter_id);
-    return waiter.grant_signal != nullptr &&
-           !state_.find_conflicting_holders(waiter_id, waiter.request,
-                                            [&](SessionId id) { return id == writer_id; });
-  };
-  if (has_conflicting_holder(writer_id, request) ||
-      state_.find_conflicting_waiters(writer_id, request, would_start_waiting_for_writer)) {
+  if (has_conflicting_holder(writer_id, request) || may_close_cycle(writer_id, request))
     return false;
-  }
   emit_record({writer_id, GrantRecord{request}});
   return true;
 }
 
-void LockTable::reconsider_waiter(SessionId session_id) {
-  Waiter& waiter = *state_.find_waiter(session_id);
-  waiter.blocker_id.reset();
-  waiter.awaits_cleanup = false;
-  // Attaching to the nearest predecessor makes a queue a chain, so a release wakes one waiter.
-  if (!waiter.may_pass_queue) {
-    Ticket nearest_ticket{};
-    state_.find_conflicting_waiters(session_id, waiter.request, [&](SessionId id, Ticket ticket) {
-      if (ticket < waiter.ticket && ticket > nearest_ticket) {
-        nearest_ticket = ticket;
-        waiter.blocker_id = id;
-      }
-      return false;
-    });
+bool LockTable::may_close_cycle(SessionId writer_id, const LockRequest& request) const {
+  const auto is_affected = [&](const Waiter& waiter) {
+    return waiter.has_started_search() && waiter.request.conflicts_with(request);
+  };
+  if (state_.find_waiter(writer_id) == nullptr ||
+      !state_.find_conflicting_waiters(writer_id, request, {}, [&](SessionId waiter_id) {
+        return is_affected(*state_.find_waiter(waiter_id));
+      })) {
+    return false;
   }
-  if (!waiter.blocker_id) {
+  const WaitSearchResult result =
+      find_wait_path(state_, writer_id, EdgeKinds::kHoldersAndQueueOrder, is_affected);
+  return !result.is_complete || !result.path.empty();
+}
+
+void LockTable::reconsider_waiter(Waiter& waiter) {
+  const SessionId session_id = waiter.session_id;
+  waiter.unlink();
+  // Attaching to a near predecessor makes a queue a chain, so a release reconsiders few waiters.
+  std::optional<SessionId> blocker_id;
+  if (!waiter.may_pass_queue) blocker_id = state_.find_predecessor(waiter);
+  if (!blocker_id) {
     state_.find_conflicting_holders(session_id, waiter.request, [&](SessionId holder_id) {
-      waiter.blocker_id = holder_id;
+      blocker_id = holder_id;
       return true;
     });
   }
-  if (waiter.blocker_id) {
-    state_.find_session(*waiter.blocker_id)->dependent_ids.push_back(session_id);
+  if (!blocker_id) {
+    // Dependents stay attached: what conflicted with the request conflicts with the lock.
+    emit_record({session_id, GrantRecord{waiter.request}});
+  } else if (SessionLocks& blocker = *state_.find_session(*blocker_id);
+             waiter.request.space != kTransactionLockSpace ||
+             waiter.ticket >= blocker.wake_ticket) {
+    blocker.dependents.push_back(waiter);
     return;
   }
-
-  // Dependents stay attached: what conflicted with the request conflicts with the lock.
-  if (waiter.grant_signal != nullptr) waiter.grant_signal->notify_all();
-  emit_record({session_id, GrantRecord{waiter.request}});
+  // No request queues behind one that wake_waiters() has ended, because all of those are shared.
+  waiter.grant_signal->notify_all();
   emit_record({session_id, DequeueRecord{}});
 }
 
-void LockTable::reconsider_dependent(SessionId session_id) {
-  Waiter& waiter = *state_.find_waiter(session_id);
-  if (!state_.is_search_slow(session_id, waiter.request)) {
-    reconsider_waiter(session_id);
+void LockTable::reconsider_dependent(Waiter& waiter) {
+  if (!state_.is_search_slow(waiter.session_id, waiter.request)) {
+    reconsider_waiter(waiter);
     return;
   }
-  waiter.blocker_id.reset();
-  waiter.awaits_cleanup = true;
-  deferred_waiter_ids_.push_back(session_id);
+  waiter.unlink();
+  cleanup_waiters_.push_back(waiter);
+  cleanup_awaited_.notify_all();
+}
+
+void LockTable::reconsider_dependents(WaiterList& dependents) {
+  absl::InlinedVector<Waiter*, kMaxImmediateDependentCount> waiters;
+  for (; !dependents.empty() && waiters.size() < kMaxImmediateDependentCount;
+       dependents.pop_front()) {
+    waiters.push_back(&dependents.front());
+  }
+  defer_waiters(dependents);
+  std::ranges::sort(waiters, {}, &Waiter::ticket);
+  for (Waiter* waiter : waiters) reconsider_dependent(*waiter);
+}
+
+void LockTable::defer_waiters(WaiterList& waiters) {
+  if (waiters.empty()) return;
+  deferred_waiters_.splice(deferred_waiters_.end(), waiters);
   waiter_deferred_.notify_all();
 }
 
 void LockTable::reconsider_deferred_waiters(Scheduler& scheduler) {
   while (true) {
-    waiter_deferred_.wait_until([this] { return !deferred_waiter_ids_.empty(); });
-    state_.wait_for_cleanup([&](Duration duration) { scheduler.sleep_for(duration); });
-    for (const SessionId session_id : std::exchange(deferred_waiter_ids_, {})) {
-      const Waiter* waiter = state_.find_waiter(session_id);
-      if (waiter != nullptr && waiter->awaits_cleanup) reconsider_dependent(session_id);
-      scheduler.yield_if_due();
-    }
+    waiter_deferred_.wait_until([this] { return !deferred_waiters_.empty(); });
+    reconsider_dependent(deferred_waiters_.front());
+    scheduler.yield_if_due();
   }
 }
 
-void LockTable::resolve_cycles(SessionId session_id) {
-  while (const Waiter* waiter = state_.find_waiter(session_id)) {
-    const bool can_block_others = state_.find_session(session_id)->holds_locks() ||
-                                  get_successor(waiter->ticket) != state_.get_next_ticket();
-    if (!can_block_others) return;
-    const auto cycle = find_wait_cycle(state_, session_id, EdgeKinds::kHoldersAndQueueOrder);
-    if (!cycle) return;
-    if (const auto deadlock = find_wait_cycle(state_, session_id, EdgeKinds::kHoldersOnly)) {
-      cancel_wait(session_id);
-      throw SqlException(make_deadlock_error(*deadlock));
-    }
-    const SessionId passing_id = std::ranges::find_if(*cycle, &WaitEdge::is_queue_order)->waiter_id;
-    state_.find_waiter(passing_id)->may_pass_queue = true;
-    reconsider_waiter(passing_id);
+void LockTable::defer_waiters_after_cleanups(Scheduler& scheduler) {
+  while (true) {
+    cleanup_awaited_.wait_until([this] { return !cleanup_waiters_.empty(); });
+    state_.wait_for_cleanup([&](Duration duration) { scheduler.sleep_for(duration); });
+    defer_waiters(cleanup_waiters_);
   }
+}
+
+bool LockTable::resolve_cycles(SessionId session_id) {
+  if (!may_be_awaited(state_, session_id)) return true;
+  const auto find_cycle = [&](EdgeKinds kinds) {
+    return find_wait_path(state_, session_id, kinds,
+                          [&](const Waiter& waiter) { return waiter.session_id == session_id; });
+  };
+  for (std::size_t cycle_count = 0; cycle_count < kMaxImmediateCycleCount; ++cycle_count) {
+    WaitSearchResult cycle = find_cycle(EdgeKinds::kHoldersAndQueueOrder);
+    if (cycle.path.empty()) return cycle.is_complete;
+    // If this request has to fail anyway, nobody needs to pass a queue.
+    WaitSearchResult deadlock = find_cycle(EdgeKinds::kHoldersOnly);
+    break_cycle(std::move(deadlock.path.empty() ? cycle.path : deadlock.path));
+    const Waiter* waiter = state_.find_waiter(session_id);
+    if (waiter == nullptr || !waiter->deadlock.empty()) return true;
+  }
+  return false;
+}
+
+void LockTable::break_cycle(WaitPath cycle) {
+  const auto queue_edge = std::ranges::find_if(cycle, &WaitEdge::is_queue_order);
+  if (queue_edge == cycle.end()) {
+    Waiter& victim = *state_.find_waiter(cycle.front().waiter_id);
+    victim.deadlock = std::move(cycle);
+    victim.search_state = SearchState::kNone;
+    victim.grant_signal->notify_all();
+    return;
+  }
+  Waiter& waiter = *state_.find_waiter(queue_edge->waiter_id);
+  emit_record({waiter.session_id, EnqueueRecord{waiter.request, waiter.ticket,
+                                                /*may_pass_queue=*/true, waiter.is_cycle_free}});
+  if (waiter.grant_signal != nullptr) reconsider_waiter(waiter);
 }
 
 void LockTable::cancel_wait(SessionId session_id) {
@@ -247,29 +310,29 @@ void LockTable::release_all_locks(SessionId session_id) {
 }
 
 void LockTable::wake_waiters(SessionId session_id, TreeId space) {
-  const SessionLocks* locks = state_.find_session(session_id);
-  if (locks == nullptr) return;
-  for (const SessionId id : sort_dependents(session_id, locks->dependent_ids)) {
-    const Waiter* waiter = state_.find_waiter(id);
-    if (waiter == nullptr || waiter->request.space != space) continue;
-    if (waiter->grant_signal != nullptr) waiter->grant_signal->notify_all();
-    cancel_wait(id);
+  HOLDFAST_CHECK(space == kTransactionLockSpace);
+  if (SessionLocks* locks = state_.find_session(session_id)) {
+    locks->wake_ticket = state_.get_next_ticket();
+    reconsider_dependents(locks->dependents);
   }
 }
 
 std::vector<SessionId> LockTable::find_blockers(SessionId session_id) const {
   const Waiter* waiter = state_.find_waiter(session_id);
   if (waiter == nullptr) return {};
-  std::set<SessionId> blocker_ids;
-  state_.find_conflicting_holders(session_id, waiter->request, [&](SessionId holder_id) {
-    blocker_ids.insert(holder_id);
+  std::vector<SessionId> blocker_ids;
+  const auto add_blocker = [&](SessionId blocker_id) {
+    blocker_ids.push_back(blocker_id);
     return false;
-  });
-  state_.find_conflicting_waiters(session_id, waiter->request, [&](SessionId id, Ticket ticket) {
-    if (ticket < waiter->ticket && !waiter->may_pass_queue) blocker_ids.insert(id);
-    return false;
-  });
-  return {blocker_ids.begin(), blocker_ids.end()};
+  };
+  state_.find_conflicting_holders(session_id, waiter->request, add_blocker);
+  if (!waiter->may_pass_queue) {
+    state_.find_conflicting_waiters(session_id, waiter->request, {.end_ticket = waiter->ticket},
+                                    add_blocker);
+  }
+  std::ranges::sort(blocker_ids);
+  blocker_ids.erase(std::ranges::unique(blocker_ids).begin(), blocker_ids.end());
+  return blocker_ids;
 }
 
 void LockTable::emit_record(const LockRecord& record) {
@@ -278,24 +341,15 @@ void LockTable::emit_record(const LockRecord& record) {
 }
 
 void LockTable::emit_removal(const LockRecord& record) {
-  std::vector<SessionId> dependent_ids =
-      std::exchange(state_.find_session(record.session_id)->dependent_ids, {});
-  emit_record(record);
-  for (const SessionId id : sort_dependents(record.session_id, std::move(dependent_ids))) {
-    reconsider_dependent(id);
+  WaiterList& attached_waiters = state_.find_session(record.session_id)->dependents;
+  if (attached_waiters.empty()) {
+    emit_record(record);
+    return;
   }
-}
-
-std::vector<SessionId> LockTable::sort_dependents(SessionId blocker_id,
-                                                  std::vector<SessionId> dependent_ids) const {
-  std::erase_if(dependent_ids, [&](SessionId id) {
-    const Waiter* waiter = state_.find_waiter(id);
-    return waiter == nullptr || waiter->blocker_id != blocker_id;
-  });
-  std::ranges::sort(dependent_ids, {},
-                    [this](SessionId id) { return state_.find_waiter(id)->ticket; });
-  dependent_ids.erase(std::ranges::unique(dependent_ids).begin(), dependent_ids.end());
-  return dependent_ids;
+  // The record may destroy the session's list.
+  WaiterList dependents = std::move(attached_waiters);
+  emit_record(record);
+  reconsider_dependents(dependents);
 }
 
 std::size_t LockTable::get_memory_size(SessionId session_id) const {

@@ -4,6 +4,7 @@
 
 #include "common/digest.h"
 #include "stream/record_writer.h"
+#include "txn/deadlock_detector.h"
 #include "txn/lock_state.h"
 
 namespace holdfast {
@@ -20,9 +21,9 @@ enum class LockResult { kGranted, kQueued, kUnavailable };
 // session has at most one, and loses it when its step ends or when it waits for another key.
 //
 // A waiter is *inactive* until its statement calls acquire_lock() for it on this node, as after a
-// takeover. It holds its position in the queue, but no search for a deadlock has started from it.
+// takeover. It holds its position in the queue, but is not granted.
 //
-// No function suspends.
+// Only acquire_lock() suspends. Work that grows with the number of waiters runs in the background.
 class LockTable {
  public:
   explicit LockTable(Scheduler& scheduler);
@@ -31,7 +32,8 @@ class LockTable {
 
   // After kQueued, `grant_signal` is notified when the session is no longer a waiter. A session
   // that repeats its queued request after a takeover keeps its position. Throws 40P01 instead of
-  // queuing a request that would deadlock.
+  // queuing a request that would deadlock. If the search for that takes more than one step, kWait
+  // suspends on `grant_signal` until it has ended, and kNoWait does not pass the queue.
   [[nodiscard]] LockResult acquire_lock(SessionId session_id, const LockRequest& request,
                                         WaitPolicy policy, Signal& grant_signal);
   // Returns whether another session holds or awaits a lock that conflicts with `request`.
@@ -41,8 +43,8 @@ class LockTable {
   // it until acquire_lock() is called for it. Has no effect if the session is a waiter already.
   void reserve_queue_position(SessionId session_id, const LockRequest& request);
   // Turns an implicit lock of `writer_id` into an explicit one, so that others can queue for it.
-  // Returns false, with no effect, if it conflicts with a holder, or with an active waiter that
-  // does not wait for `writer_id` yet: no search would find a deadlock that this caused.
+  // Returns false, with no effect, if it conflicts with a holder, or with a waiter for which
+  // `writer_id` may be waiting: no search would find a deadlock that this caused.
   bool grant_implicit_lock(SessionId writer_id, const LockRequest& request);
 
   // These have no effect if there is nothing to remove, and grant what becomes available.
@@ -55,7 +57,8 @@ class LockTable {
                                  absl::FunctionRef<bool(const LockRequest&)> should_release);
   void release_all_locks(SessionId session_id);
 
-  // Ends, without a grant, the waits for the locks of `session_id` in `space`.
+  // Ends, without a grant, the waits for the locks of `session_id` in `space`, which must be
+  // kTransactionLockSpace.
   void wake_waiters(SessionId session_id, TreeId space);
 
   // Returns, in ascending order, the sessions that hold or queued earlier for a lock that conflicts
@@ -71,29 +74,39 @@ class LockTable {
   [[nodiscard]] bool has_conflicting_holder(SessionId session_id, const LockRequest& request) const;
   // Returns whether only waiters block `request`, which may themselves wait for `session_id`.
   [[nodiscard]] bool can_pass_queue(SessionId session_id, const LockRequest& request) const;
+  // Returns whether a grant of `request` may make a waiter wait for `writer_id`, who waits for it.
+  [[nodiscard]] bool may_close_cycle(SessionId writer_id, const LockRequest& request) const;
   // Adds an inactive waiter, which replaces the session's inherited one.
   void enqueue_request(SessionId session_id, const LockRequest& request);
-  // Returns whether the request is granted at once. Throws 40P01.
-  bool activate_waiter(SessionId session_id, Signal& grant_signal);
+  // Grants the queued request if it can. Throws 40P01.
+  void activate_waiter(SessionId session_id, WaitPolicy policy, Signal& grant_signal);
   // Releases the session's turn if the session waits for another key.
   void release_unrelated_turn(SessionId session_id);
   void emit_record(const LockRecord& record);
   void emit_removal(const LockRecord& record);
-  // Returns those of `dependent_ids` that are still attached to `blocker_id`, in queue order.
-  [[nodiscard]] std::vector<SessionId> sort_dependents(SessionId blocker_id,
-                                                       std::vector<SessionId> dependent_ids) const;
-  // Grants the queued request, or attaches the waiter to the session that blocks it.
-  void reconsider_waiter(SessionId session_id);
+  // Grants the queued request, or attaches the waiter to a session that blocks it.
+  void reconsider_waiter(Waiter& waiter);
   // Like reconsider_waiter(), but later if the search for a holder would be slow now.
-  void reconsider_dependent(SessionId session_id);
+  void reconsider_dependent(Waiter& waiter);
+  // Empties `dependents`: reconsiders the first few, and defers the others.
+  void reconsider_dependents(WaiterList& dependents);
+  void defer_waiters(WaiterList& waiters);
   void reconsider_deferred_waiters(Scheduler& scheduler);
-  void resolve_cycles(SessionId session_id);
+  void defer_waiters_after_cleanups(Scheduler& scheduler);
+  // Breaks the cycles through the session that one step can find. Returns whether none remains.
+  bool resolve_cycles(SessionId session_id);
+  // Lets a waiter on `cycle` pass its queue, or if none can, fails the first one.
+  void break_cycle(WaitPath cycle);
 
   LockState state_;
   RecordWriter* writer_ = nullptr;
-  std::vector<SessionId> deferred_waiter_ids_;
+  WaiterList deferred_waiters_;
+  WaiterList cleanup_waiters_;  // They are deferred once the released locks have left the index.
   Signal waiter_deferred_;
+  Signal cleanup_awaited_;
+  DeadlockDetector detector_;
   Task deferral_task_;
+  Task cleanup_task_;
 };
 
 }  // namespace holdfast

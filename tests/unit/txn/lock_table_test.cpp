@@ -136,6 +136,44 @@ TEST_F(LockTableTest, ReportsAnExclusiveTableRequestFromItsEnqueueToItsRelease) 
   EXPECT_FALSE(table->get_state().has_exclusive_table_request());
 }
 
+TEST_F(LockTableTest, MakesAnImplicitLockExplicitUnlessThatClosesACycle) {
+  const auto grant_implicit_lock = [&](std::uint32_t session, std::string_view key) {
+    return table->grant_implicit_lock(SessionId{session},
+                                      {kTree, kExclusive, LockScope::kTransaction, make_key(key)});
+  };
+  EXPECT_EQ(acquire_lock(1, kExclusive, make_key("a")), kGranted);
+  EXPECT_EQ(acquire_lock(1, kExclusive, make_key("y")), kGranted);
+  EXPECT_EQ(acquire_lock(2, kExclusive, make_key("z")), kGranted);
+  EXPECT_EQ(acquire_lock(2, kShared, make_range("a", "f")), kQueued);
+  EXPECT_EQ(acquire_lock(4, kShared, make_key("y")), kQueued);
+  EXPECT_EQ(acquire_lock(5, kShared, make_key("z")), kQueued);
+  EXPECT_TRUE(grant_implicit_lock(3, "b"));
+  EXPECT_TRUE(grant_implicit_lock(4, "c"));
+  EXPECT_FALSE(grant_implicit_lock(5, "d"));
+  release_locks(1);
+  release_locks(4);
+  EXPECT_EQ(acquire_lock(3, kExclusive, make_range("a", "f")), kGranted);
+  EXPECT_THAT(get_waiters(), ElementsAre(2, 5));
+}
+
+TEST_F(LockTableTest, WakesEveryEarlierWaiterForATransactionAndNoLaterOne) {
+  const auto lock_transaction = [&](std::uint32_t session, LockMode mode) {
+    return table->acquire_lock(
+        SessionId{session}, {kTransactionLockSpace, mode, LockScope::kTransaction, make_key("1")},
+        WaitPolicy::kWait, signal);
+  };
+  EXPECT_EQ(lock_transaction(1, LockMode::kExclusive), kGranted);
+  for (std::uint32_t session = 3; session < 1000; ++session) {
+    ASSERT_EQ(lock_transaction(session, LockMode::kShare), kQueued);
+  }
+  table->wake_waiters(SessionId{1}, kTransactionLockSpace);
+  EXPECT_EQ(lock_transaction(2, LockMode::kShare), kQueued);
+  loop.run_for(std::chrono::seconds(1));
+  EXPECT_THAT(get_waiters(), ElementsAre(2));
+  EXPECT_EQ(table->get_state().get_waiter_count(), 1U);
+  EXPECT_EQ(table->get_state().get_lock_count(), 1U);
+}
+
 TEST_F(LockTableTest, ReleasesManyLocksAtOnce) {
   for (int index = 0; index < 1000; ++index) {
     ASSERT_EQ(acquire_lock(1, kExclusive, make_key(std::to_string(index))), kGranted);
