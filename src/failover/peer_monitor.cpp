@@ -14,8 +14,10 @@ constexpr std::size_t kMaxEndedIncarnationCount = 8;
 constexpr std::size_t kMaxCrashLabelCount = 16;
 // A busy node sends a notice every tick.
 constexpr int kTicksPerBusyNotice = 4;
+// A status is sent every second tick, so the echo of a working peer can be this old.
+constexpr int kMaxEchoAgeTickCount = 4;
 
-using WatchMessage = NoticeOrMessage<PeerStatus>;
+using WatchMessage = NoticeOrMessage<StatusMessage>;
 
 }  // namespace
 
@@ -46,10 +48,11 @@ void PeerMonitor::update_peers() {
 
 void PeerMonitor::subscribe_to_peer(const std::string& name, Peer& peer) {
   const auto handle_message = [this, &name, &peer](std::string_view message) {
-    std::visit(Overloaded{[&](const PeerStatus& status) { handle_status(name, peer, status); },
-                          [&](const BusyNotice&) { handle_busy_notice(name); },
-                          [&](const CrashNotice& notice) { handle_crash_notice(name, notice); }},
-               decode_value<WatchMessage>(message));
+    std::visit(
+        Overloaded{[&](const StatusMessage& status) { handle_status_message(name, peer, status); },
+                   [&](const BusyNotice&) { handle_busy_notice(name); },
+                   [&](const CrashNotice& notice) { handle_crash_notice(name, notice); }},
+        decode_value<WatchMessage>(message));
   };
   const auto handle_closure = [this, &peer](CloseReason reason) {
     if (reason == CloseReason::kRefused && !std::exchange(peer.has_refused, true)) {
@@ -73,15 +76,31 @@ void PeerMonitor::accept_watcher(const WatchRequest& request,
     return;
   }
   channel->set_handlers({.on_message = [](std::string_view) {}});
-  channel->send_message(encode_value(WatchMessage(make_status_())));
+  channel->send_message(encode_value(WatchMessage(make_message())));
   channel->enable_notices();
   entry->second.watcher = std::move(channel);
   entry->second.subscription->connect_soon();
 }
 
-void PeerMonitor::broadcast_status() {
+StatusMessage PeerMonitor::make_message() const {
+  StatusMessage message{.status = make_status_(), .send_time = context_.loop.get_time()};
+  for (const auto& [node_name, peer] : peers_) {
+    if (peer.status) message.echoes.push_back({peer.status->member, peer.send_time});
+  }
+  return message;
+}
+
+void PeerMonitor::broadcast_status() { broadcast_message(make_message()); }
+
+void PeerMonitor::request_echoes() {
+  StatusMessage message = make_message();
+  message.requests_echo = true;
+  broadcast_message(message);
+}
+
+void PeerMonitor::broadcast_message(const StatusMessage& status_message) {
   broadcast_time_ = context_.loop.get_time();
-  const std::string message = encode_value(WatchMessage(make_status_()));
+  const std::string message = encode_value(WatchMessage(status_message));
   for (const auto& [node_name, peer] : peers_) {
     // A peer that does not read needs no queue of old statuses.
     if (peer.watcher && peer.watcher->is_open() &&
@@ -96,6 +115,15 @@ void PeerMonitor::handle_tick() {
   if (context_.loop.get_time() - broadcast_time_ > get_tick_interval(context_.options) * 3 / 2) {
     broadcast_status();
   }
+}
+
+void PeerMonitor::handle_status_message(const std::string& node_name, Peer& peer,
+                                        const StatusMessage& message) {
+  handle_status(node_name, peer, message.status);
+  peer.send_time = message.send_time;
+  const auto echo = std::ranges::find(message.echoes, context_.self, &StatusEcho::peer);
+  if (echo != message.echoes.end()) peer.echo_time = echo->send_time;
+  if (message.requests_echo) broadcast_status();
 }
 
 void PeerMonitor::handle_status(const std::string& node_name, Peer& peer, PeerStatus status) {
@@ -153,9 +181,25 @@ PeerActivity PeerMonitor::get_activity() const {
 
 bool PeerMonitor::is_known_dead(const Member& member) const {
   const auto entry = peers_.find(member.node_name);
-  if (entry == peers_.end()) return false;
-  const Peer& peer = entry->second;
-  return peer.has_refused || std::ranges::count(peer.ended_incarnations, member.incarnation) > 0;
+  return entry != peers_.end() && (entry->second.has_refused || has_restarted(member));
+}
+
+bool PeerMonitor::has_restarted(const Member& member) const {
+  const auto entry = peers_.find(member.node_name);
+  return entry != peers_.end() &&
+         std::ranges::count(entry->second.ended_incarnations, member.incarnation) > 0;
+}
+
+std::optional<TimePoint> PeerMonitor::get_echo_time(const std::string& node_name) const {
+  const auto entry = peers_.find(node_name);
+  return entry != peers_.end() ? entry->second.echo_time : std::nullopt;
+}
+
+bool PeerMonitor::is_unreachable(const std::string& node_name) const {
+  const Duration timeout =
+      context_.options.failure_timeout + kMaxEchoAgeTickCount * get_tick_interval(context_.options);
+  const std::optional<TimePoint> echo_time = get_echo_time(node_name);
+  return echo_time && context_.clock.get_time_since(*echo_time) >= timeout;
 }
 
 Lsn PeerMonitor::get_needed_lsn() const {

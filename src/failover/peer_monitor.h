@@ -24,6 +24,8 @@ class PeerMonitor {
   void update_peers();
   void accept_watcher(const WatchRequest& request, std::unique_ptr<PeerChannel> channel);
   void broadcast_status();
+  // Like broadcast_status(), but each peer answers at once.
+  void request_echoes();
   void handle_tick();
 
   // Returns the statuses of the peers that were heard within failure_timeout.
@@ -31,12 +33,20 @@ class PeerMonitor {
   [[nodiscard]] PeerActivity get_activity() const;
   // Returns whether the node refused a connection or reported a later incarnation.
   [[nodiscard]] bool is_known_dead(const Member& member) const;
+  // Returns whether the node reported a later incarnation.
+  [[nodiscard]] bool has_restarted(const Member& member) const;
+  // Returns when this node sent the last status that the peer is known to have received.
+  [[nodiscard]] std::optional<TimePoint> get_echo_time(const std::string& node_name) const;
+  // Returns whether the node has stopped receiving from this one.
+  [[nodiscard]] bool is_unreachable(const std::string& node_name) const;
   // Returns the oldest checkpoint of any peer, after which it may need this node's WAL.
   [[nodiscard]] Lsn get_needed_lsn() const;
 
  private:
   struct Peer {
     std::optional<PeerStatus> status;
+    TimePoint send_time;  // Of `status`.
+    std::optional<TimePoint> echo_time;
     bool has_refused = false;  // Since its last status.
     std::deque<Incarnation> ended_incarnations;
     std::unique_ptr<PeerSubscription> subscription;
@@ -44,6 +54,10 @@ class PeerMonitor {
   };
 
   void subscribe_to_peer(const std::string& name, Peer& peer);
+  [[nodiscard]] StatusMessage make_message() const;
+  void broadcast_message(const StatusMessage& status_message);
+  void handle_status_message(const std::string& node_name, Peer& peer,
+                             const StatusMessage& message);
   void handle_status(const std::string& node_name, Peer& peer, PeerStatus status);
   void handle_busy_notice(const std::string& node_name);
   void handle_crash_notice(const std::string& node_name, const CrashNotice& notice);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "failover/configuration.h"
 #include "failover/witnessed_commits.h"
@@ -28,6 +29,20 @@ struct PeerStatus {
   bool is_stopping = false;                      // The node exits as soon as it is not a member.
   bool is_resigning = false;                     // The node wants to be a spare.
   std::optional<HandoverOffer> handover;
+};
+
+// Names the last status that a node has received from a peer.
+struct StatusEcho {
+  Member peer;
+  TimePoint send_time;  // On the peer's clock.
+};
+
+// A status on a watch connection.
+struct StatusMessage {
+  PeerStatus status;
+  TimePoint send_time;
+  bool requests_echo = false;  // The receiver sends its own status at once.
+  std::vector<StatusEcho> echoes;
 };
 
 }  // namespace holdfast

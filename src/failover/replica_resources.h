@@ -58,6 +58,7 @@ class ReplicaResources {
   }
   // Returns when the log last grew while this node followed another, to within a tick.
   [[nodiscard]] std::optional<WallTime> get_last_frame_time() const { return last_frame_time_; }
+  [[nodiscard]] ClientServer& get_clients() const { return clients_; }
   [[nodiscard]] LocalData* get_data() const { return data_.get(); }
   [[nodiscard]] StreamSource* get_source() const { return source_.get(); }
   [[nodiscard]] StreamReceiver* get_receiver() const { return receiver_.get(); }

@@ -42,6 +42,7 @@ void RoleController::run_transitions() {
     if (tracker_.get_latest()) configuration_ = tracker_.get_latest()->configuration;
     transition_start_time_ = context_.loop.get_time();
     log_standby_change();
+    update_probe();
     switchover_.observe_pair(configuration_, make_status_(), peers_.get_live_statuses());
     const Transition transition = select_transition(observe_node(), get_timeouts());
     std::visit([this](const auto& step) { this->execute_transition(step); }, transition);
@@ -61,6 +62,7 @@ Observation RoleController::observe_node() const {
           .uptime = now - creation_time_,
           .disk_wait_time = data != nullptr ? data->get_disk_wait_time() : Duration{},
           .partner = observe_partner(),
+          .loss = observe_loss(),
           .source = receiver != nullptr ? std::optional(receiver->get_source()) : std::nullopt,
           .can_open_log = resources_.can_open_log(),
           .has_candidate =
@@ -70,17 +72,49 @@ Observation RoleController::observe_node() const {
 
 // A working stream outranks evidence of death, which may be about an earlier process.
 PartnerHealth RoleController::observe_partner() const {
+  const auto observe_member = [&](const Member& member, bool is_connected, Duration silence) {
+    const bool is_known_dead = !is_connected && peers_.is_known_dead(member);
+    return PartnerHealth{.is_known_dead = is_known_dead,
+                         .has_restarted = is_known_dead && peers_.has_restarted(member),
+                         .is_unreachable = peers_.is_unreachable(member.node_name),
+                         .silence = silence};
+  };
   if (const StreamReceiver* receiver = resources_.get_receiver()) {
-    return {.is_known_dead =
-                !receiver->is_established() && peers_.is_known_dead(receiver->get_source()),
-            .silence = receiver->get_silence()};
+    return observe_member(receiver->get_source(), receiver->is_established(),
+                          receiver->get_silence());
   }
   const StreamSource* source = resources_.get_source();
   if (source == nullptr || !source->get_mirror()) return {.is_known_dead = true};
   const Mirror& mirror = *source->get_mirror();
-  return {.is_known_dead = !source->is_mirror_connected() && peers_.is_known_dead(mirror.member),
-          .silence = source->get_mirror_silence(),
-          .disk_wait_time = mirror.progress.disk_wait_time};
+  PartnerHealth health =
+      observe_member(mirror.member, source->is_mirror_connected(), source->get_mirror_silence());
+  health.disk_wait_time = mirror.progress.disk_wait_time;
+  return health;
+}
+
+PartnerLoss RoleController::observe_loss() const {
+  if (!probe_) return {};
+  // The count includes every client with slow heartbeats, although it may be cut off.
+  const auto count_clients = [&](Duration max_silence) {
+    return resources_.get_clients().count_heard_clients([&](TimePoint receive_time) {
+      return context_.clock.get_time_since(receive_time) < max_silence;
+    });
+  };
+  return {.duration = probe_->get_duration(),
+          .has_reached_spare = probe_->has_reached_spare(),
+          .has_synced_disk = probe_->has_synced_disk(),
+          .hears_client = count_clients(context_.options.failure_timeout / 2) > count_clients({})};
+}
+
+void RoleController::update_probe() {
+  std::optional<Member> partner;
+  if (configuration_.primary == context_.self) partner = configuration_.standby;
+  if (is_standby_) partner = configuration_.primary;
+  if (!partner || !is_partner_lost(observe_partner(), get_timeouts())) {
+    probe_.reset();
+  } else if (!probe_ || probe_->get_partner() != *partner) {
+    probe_.emplace(context_, peers_, *partner);
+  }
 }
 
 Timeouts RoleController::get_timeouts() const {
@@ -89,7 +123,8 @@ Timeouts RoleController::get_timeouts() const {
 
 const FollowerFeed* RoleController::find_candidate() const {
   return resources_.get_primary()->find_candidate([this](const Member& member) {
-    return switchover_.may_admit(member, peers_.get_live_statuses());
+    return !peers_.is_unreachable(member.node_name) &&
+           switchover_.may_admit(member, peers_.get_live_statuses());
   });
 }
 
@@ -187,6 +222,7 @@ void RoleController::execute_transition(const transition::HandOver& hand_over) {
   set_activity("handing over to node " + standby_name);
   resources_.demote_primary();
   if (!offer_handover(hand_over.cause)) {
+    wait_for_precedence();
     const Lsn published_lsn = resources_.get_data()->get_state()->get_published_lsn();
     if (serve_alone(resources_.prepare_promotion(), published_lsn, EpochKind::kContinuation)) {
       context_.record_mark(CoverageMark::kHandoverAbandoned);
@@ -280,6 +316,15 @@ bool RoleController::offer_handover(const std::string& cause) {
   switchover_.set_offer({configuration_.epoch, cause});
   peers_.broadcast_status();
   return wait_until(4 * context_.options.failure_timeout, has_epoch_ended);
+}
+
+// Taking the role back is an eviction, and so has the same delay.
+void RoleController::wait_for_precedence() {
+  probe_.emplace(context_, peers_, *configuration_.standby);
+  context_.role_event.wait_until([&] {
+    return tracker_.get_epoch() > configuration_.epoch ||
+           may_replace_partner(observe_node(), get_timeouts());
+  });
 }
 
 // Freeing a large state blocks the loop, so the peers and the clients are told first.

@@ -5,6 +5,7 @@
 
 #include "failover/configuration_tracker.h"
 #include "failover/peer_monitor.h"
+#include "failover/replacement_probe.h"
 #include "failover/replica_resources.h"
 #include "failover/role_log.h"
 #include "failover/switchover_policy.h"
@@ -31,6 +32,8 @@ class RoleController {
   [[nodiscard]] Observation observe_node() const;
   [[nodiscard]] Timeouts get_timeouts() const;
   [[nodiscard]] PartnerHealth observe_partner() const;
+  [[nodiscard]] PartnerLoss observe_loss() const;
+  void update_probe();
   [[nodiscard]] const FollowerFeed* find_candidate() const;
   void log_standby_change();
 
@@ -54,6 +57,7 @@ class RoleController {
   bool serve_alone(Position start_position, Lsn published_lsn, EpochKind kind);
   bool wait_for_barrier(Position barrier);
   bool offer_handover(const std::string& cause);
+  void wait_for_precedence();
   void discard_state();
   void set_activity(std::string activity, spdlog::level::level_enum level = spdlog::level::debug);
   void sleep_for_tick();
@@ -76,6 +80,7 @@ class RoleController {
 
   bool is_standby_ = false;  // In configuration_.
   TimePoint next_admission_time_;
+  std::optional<ReplacementProbe> probe_;  // While the partner is lost.
   Task task_;
 };
 

@@ -16,21 +16,19 @@ std::int64_t to_milliseconds(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
 }
 
-// Returns why `partner` counts as failed. A node that hears nobody else may itself be the isolated
-// one, so it gives its partner time to act first.
+// Returns why `partner` must be replaced now.
 std::optional<std::string> find_failure(const Observation& observation, const Member& partner,
                                         const Timeouts& timeouts) {
-  if (observation.partner.is_known_dead) return fmt::format("node {} is dead", partner.node_name);
-  const bool hears_others =
-      observation.self.heard_client_count > 0 ||
-      std::ranges::any_of(observation.live_peers, [&](const PeerStatus& peer) {
-        return peer.member.node_name != partner.node_name;
-      });
-  if (observation.partner.silence < timeouts.failure_timeout * (hears_others ? 1 : 2)) {
+  const PartnerHealth& health = observation.partner;
+  if (!is_partner_lost(health, timeouts) || !may_replace_partner(observation, timeouts)) {
     return std::nullopt;
   }
+  if (health.is_known_dead) return fmt::format("node {} is dead", partner.node_name);
+  if (health.silence < timeouts.failure_timeout) {
+    return fmt::format("node {} receives nothing from this node", partner.node_name);
+  }
   return fmt::format("node {} has been silent for {} ms", partner.node_name,
-                     to_milliseconds(observation.partner.silence));
+                     to_milliseconds(health.silence));
 }
 
 // A stalled disk counts only if the other member's works. If they share a disk, replacing one
@@ -58,7 +56,7 @@ Transition select_as_primary(const Observation& observation, const Configuration
     return Evict{fmt::format("node {} {}", standby.node_name,
                              peer->is_stopping ? "is stopping" : "resigns")};
   }
-  if (health.silence < timeouts.failure_timeout / 2) {
+  if (!is_partner_lost(health, timeouts) && health.silence < timeouts.failure_timeout / 2) {
     if (is_only_stalled_disk(observation.disk_wait_time, health.disk_wait_time, timeouts)) {
       return Stop{fmt::format("the disk has not answered for {} ms, which exceeds disk_timeout",
                               to_milliseconds(observation.disk_wait_time))};
@@ -97,6 +95,23 @@ Transition select_transition(const Observation& observation, const Timeouts& tim
     return select_as_standby(observation, configuration, timeouts);
   }
   return select_without_role(observation, configuration, timeouts);
+}
+
+bool is_partner_lost(const PartnerHealth& health, const Timeouts& timeouts) {
+  return health.is_known_dead || health.is_unreachable ||
+         health.silence >= timeouts.failure_timeout;
+}
+
+// This node may be the failing one, and the pair cannot survive the loss of its only member. So a
+// node that could not admit a standby gives its partner time to act first (journal/fencing.md).
+bool may_replace_partner(const Observation& observation, const Timeouts& timeouts) {
+  const PartnerHealth& health = observation.partner;
+  const PartnerLoss& loss = observation.loss;
+  if (health.has_restarted) return true;
+  if (loss.has_reached_spare && (loss.has_synced_disk || health.is_known_dead)) return true;
+  int timeout_count = observation.configured_peer_count > 1 ? 2 : 0;
+  if (!loss.hears_client && !health.is_known_dead) ++timeout_count;
+  return loss.duration >= timeout_count * timeouts.failure_timeout;
 }
 
 const PeerStatus* find_live_member(const std::vector<PeerStatus>& live_peers,

@@ -26,8 +26,18 @@ namespace holdfast {
 // How a member sees the other member.
 struct PartnerHealth {
   bool is_known_dead = false;
+  bool has_restarted = false;   // Unlike a refused connection, a firewall cannot cause this.
+  bool is_unreachable = false;  // It receives nothing from this node, but may still send.
   Duration silence{};
   Duration disk_wait_time{};
+};
+
+// What a member has found out since it lost its partner (failover/replacement_probe.h).
+struct PartnerLoss {
+  Duration duration{};
+  bool has_reached_spare = false;
+  bool has_synced_disk = false;
+  bool hears_client = false;
 };
 
 struct Timeouts {
@@ -42,10 +52,11 @@ struct Observation {
   std::size_t configured_peer_count = 0;
   Duration uptime{};
   Duration disk_wait_time{};
-  PartnerHealth partner;         // Meaningful only on a primary with a standby, or on a standby.
-  std::optional<Member> source;  // The node that this one follows.
-  bool can_open_log = false;     // The data is corrupt, but its log may be readable.
-  bool has_candidate = false;    // Primary: a follower is ready for admission.
+  PartnerHealth partner;  // Meaningful only on a primary with a standby, or on a standby.
+  PartnerLoss loss;
+  std::optional<Member> source;                 // The node that this one follows.
+  bool can_open_log = false;                    // The data is corrupt, but its log may be readable.
+  bool has_candidate = false;                   // Primary: a follower is ready for admission.
   std::optional<std::string> switchover_cause;  // Primary: why it should hand over.
 };
 
@@ -111,6 +122,12 @@ using Transition = std::variant<transition::Remain, transition::Bootstrap, trans
 
 // Precondition: the node has examined its data.
 Transition select_transition(const Observation& observation, const Timeouts& timeouts);
+
+// Returns whether a member with this health has failed.
+bool is_partner_lost(const PartnerHealth& health, const Timeouts& timeouts);
+
+// Returns whether this member may continue without the partner that it has lost.
+bool may_replace_partner(const Observation& observation, const Timeouts& timeouts);
 
 // Returns the status of `member` if that incarnation is among `live_peers`.
 const PeerStatus* find_live_member(const std::vector<PeerStatus>& live_peers, const Member& member);

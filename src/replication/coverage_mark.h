@@ -7,6 +7,7 @@ namespace holdfast {
 // A code path that a node reports through NodeContext::record_mark(). The simulator injects faults
 // right after marks, and its tests fail if their seeds never reach one.
 enum class CoverageMark : std::uint8_t {
+  kPartnerLost,
   kTakeoverStarted,
   kTakeoverFinished,
   kEvictionStarted,

@@ -236,7 +236,8 @@ Strings make_frame_seeds() {
 }
 
 void run_peer_messages(std::string_view input) {
-  check_encoding_round_trips<PeerRequest, SourceMessage, Acknowledgement, PeerStatus>(input);
+  check_encoding_round_trips<PeerRequest, SourceMessage, Acknowledgement, PeerStatus,
+                             StatusMessage>(input);
   run_allowing<std::runtime_error>([&] {
     const Configuration configuration = parse_configuration(input);
     check_property(parse_configuration(format_configuration(configuration)) == configuration,

@@ -19,6 +19,7 @@ struct CoveragePoint {
 inline constexpr auto kCoveragePoints = [] {
   using enum CoverageMark;
   return std::to_array<CoveragePoint>({
+      {kPartnerLost, "partner lost", 1},
       {kTakeoverStarted, "takeover started", 1},
       {kTakeoverFinished, "takeover finished", 1},
       {kEvictionStarted, "eviction started", 1},

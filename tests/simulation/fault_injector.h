@@ -51,6 +51,10 @@ class FaultInjector {
 
   // Applies `fault` to `node`, suspends for `duration`, and undoes it. May run in several tasks.
   void run_fault(Fault fault, SimulatedNode& node, Duration duration);
+  // For a disk fault that the caller injects.
+  void expect_disk_errors(const SimulatedNode& node) {
+    impaired_disk_hosts_.insert(node.get_name());
+  }
   // Restarts the nodes that have exited by themselves.
   void restart_exited_nodes();
   // Keeps a copy of each disk for kOldDisk, and notices when a lost disk has been replaced.

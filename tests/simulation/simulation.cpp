@@ -9,6 +9,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/invariant_monitor.h"
 #include "simulation/restore_injector.h"
+#include "simulation/stepwise_failure.h"
 #include "simulation/workload.h"
 
 namespace holdfast::testing {
@@ -104,6 +105,9 @@ class Simulation {
           run_single_fault(choose_fault(kLastSingleFault), choose_role());
         }
         break;
+      case Scenario::kStepwiseFailures:
+        for (int count = 0; count < 3; ++count) run_stepwise_failure();
+        break;
       case Scenario::kNoStandby:
         run_without_standby();
         break;
@@ -142,6 +146,19 @@ class Simulation {
           "{} of one node stalled commits for {} ms and caused {} refusals and {} recoveries",
           get_fault_name(fault), statistics.max_commit_latency.count() / 1000,
           statistics.refusal_count, world_.recovery_count - 1));
+    }
+  }
+
+  void run_stepwise_failure() {
+    world_.scheduler.sleep_for(world_.generate_duration(milliseconds(200), seconds(1)));
+    SimulatedNode& node = *pair_.find_node(choose_role());
+    injector_.expect_disk_errors(node);
+    stepwise_failure_.fail_machine(node);
+    if (!wait_until_healthy()) return;
+    if (workload_.statistics.refusal_count > 0 || world_.recovery_count > 1) {
+      world_.report_violation(fmt::format("the failure of {} caused {} refusals and {} recoveries",
+                                          node.get_name(), workload_.statistics.refusal_count,
+                                          world_.recovery_count - 1));
     }
   }
 
@@ -236,6 +253,7 @@ class Simulation {
   void handle_mark(const std::string& host, CoverageMark mark) {
     const auto* point = std::ranges::find(kCoveragePoints, mark, &CoveragePoint::mark);
     ++result_.coverage_counts.at(point - kCoveragePoints.data());
+    stepwise_failure_.handle_mark(mark);
     has_replayed_wal_ |= mark == CoverageMark::kWalReplayFinished;
     if (mark == CoverageMark::kRecoveryFinished) ++world_.recovery_count;
     if (mark == CoverageMark::kInvalidPeerMessage ||
@@ -356,6 +374,7 @@ class Simulation {
   SimulatedPair pair_;
   Workload workload_;
   FaultInjector injector_;
+  StepwiseFailure stepwise_failure_{world_, pair_, workload_.get_client_hosts()};
   std::list<Task> fault_tasks_;
 };
 

@@ -18,6 +18,9 @@ enum class Scenario : std::uint8_t {
   kPrimaryCrash,
   // One machine fails at a time, in any way. The same holds, with a stall limit for each fault.
   kSingleFaults,
+  // One machine fails in several steps, and dies. The others form a pair without it, no session
+  // ends, and no commit is refused.
+  kStepwiseFailures,
   // A pair without a spare loses a member for 8 s. Commits are refused after 5 s, and never appear.
   kNoStandby,
   // Faults of every kind overlap, and some are aimed at role changes, copies and checkpoints.

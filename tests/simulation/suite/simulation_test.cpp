@@ -23,6 +23,10 @@ TEST(SimulationTest, SingleFaultsCostOnlyABoundedStall) {
   expect_no_violations(Scenario::kSingleFaults, 20);
 }
 
+TEST(SimulationTest, MachineThatFailsInSeveralStepsLosesNothing) {
+  expect_no_violations(Scenario::kStepwiseFailures, 20);
+}
+
 TEST(SimulationTest, CommitsWithoutAStandbyAreRefusedAndNeverAppear) {
   expect_no_violations(Scenario::kNoStandby, 10);
 }

@@ -53,15 +53,28 @@ class TransitionsTest : public ::testing::Test {
   const LogDescription empty_log{.condition = DataCondition::kEmpty};
 };
 
-TEST_F(TransitionsTest, StandbyThatHearsNobodyWaitsTwiceAsLong) {
+TEST_F(TransitionsTest, MemberThatCannotFormAPairWaitsLonger) {
+  struct TestCase {
+    PartnerLoss loss;  // Its duration is the expected delay.
+    std::size_t peer_count = 2;
+  };
+  const std::vector<TestCase> test_cases = {
+      {{.has_reached_spare = true, .has_synced_disk = true}},
+      {{.duration = milliseconds(500), .has_reached_spare = true, .hears_client = true}},
+      {{.duration = milliseconds(500), .has_synced_disk = true, .hears_client = true}},
+      {{.duration = milliseconds(750), .has_synced_disk = true}},
+      {{.hears_client = true}, 1},
+      {{.duration = milliseconds(250)}, 1},
+  };
   observation.self = make_status(make_member("b"));
-  observation.partner.silence = milliseconds(300);
-  EXPECT_TRUE(select_step<Remain>());
-  observation.self.heard_client_count = 1;
-  EXPECT_TRUE(select_step<TakeOver>());
-  observation.self.heard_client_count = 0;
-  observation.partner.silence = milliseconds(500);
-  EXPECT_TRUE(select_step<TakeOver>());
+  observation.partner.silence = milliseconds(250);
+  for (const TestCase& test_case : test_cases) {
+    observation.loss = test_case.loss;
+    observation.configured_peer_count = test_case.peer_count;
+    EXPECT_TRUE(select_step<TakeOver>());
+    observation.loss.duration -= milliseconds(1);
+    EXPECT_TRUE(observation.loss.duration < Duration{} || select_step<Remain>());
+  }
 }
 
 TEST_F(TransitionsTest, StandbyAcceptsOnlyAHandoverOfTheCurrentEpoch) {
@@ -83,6 +96,7 @@ TEST_F(TransitionsTest, StoppingStandbyIsEvictedAndGetsNoHandover) {
 }
 
 TEST_F(TransitionsTest, OnlyTheNamedIncarnationTakesOver) {
+  observation.loss.has_reached_spare = true;
   observation.partner.is_known_dead = true;
   observation.self = make_status(make_member("b"));
   EXPECT_TRUE(select_step<TakeOver>());

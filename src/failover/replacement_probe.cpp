@@ -1,0 +1,32 @@
+#include "failover/replacement_probe.h"
+
+#include <algorithm>
+
+namespace holdfast {
+
+ReplacementProbe::ReplacementProbe(NodeContext& context, PeerMonitor& peers, Member partner)
+    : context_(context),
+      peers_(peers),
+      partner_(std::move(partner)),
+      start_time_(context.loop.get_time()),
+      sync_task_(context.scheduler.start_task(
+          [this] {
+            context_.disk.sync_directory();
+            has_synced_disk_ = true;
+            context_.role_event.notify_all();
+          },
+          TaskPriority::kHigh)) {
+  context.record_mark(CoverageMark::kPartnerLost);
+  peers.request_echoes();
+}
+
+bool ReplacementProbe::has_reached_spare() const {
+  const TimePoint min_time =
+      std::max(start_time_, context_.loop.get_time() - context_.options.failure_timeout);
+  return std::ranges::any_of(peers_.get_live_statuses(), [&](const PeerStatus& peer) {
+    return peer.member.node_name != partner_.node_name && !peer.is_stopping &&
+           peers_.get_echo_time(peer.member.node_name) >= min_time;
+  });
+}
+
+}  // namespace holdfast

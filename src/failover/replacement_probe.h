@@ -1,0 +1,28 @@
+#pragma once
+
+#include "failover/peer_monitor.h"
+
+namespace holdfast {
+
+// Finds out whether a member that has lost its partner could form a new pair: a spare must answer
+// it, and its disk must complete a sync. Evidence from before the loss does not count, because the
+// same fault may have ended that too.
+class ReplacementProbe {
+ public:
+  ReplacementProbe(NodeContext& context, PeerMonitor& peers, Member partner);
+
+  [[nodiscard]] const Member& get_partner() const { return partner_; }
+  [[nodiscard]] Duration get_duration() const { return context_.clock.get_time_since(start_time_); }
+  [[nodiscard]] bool has_reached_spare() const;
+  [[nodiscard]] bool has_synced_disk() const { return has_synced_disk_; }
+
+ private:
+  NodeContext& context_;
+  PeerMonitor& peers_;
+  Member partner_;
+  TimePoint start_time_;
+  bool has_synced_disk_ = false;
+  Task sync_task_;
+};
+
+}  // namespace holdfast

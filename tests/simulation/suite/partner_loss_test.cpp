@@ -1,0 +1,85 @@
+// When the members lose each other, the one that can form a new pair must win.
+
+#include "simulation/suite/sales_fixture.h"
+
+namespace holdfast::testing {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+using ::testing::ElementsAre;
+
+// Each test starts with a transaction that holds the uncommitted sale 2.
+class PartnerLossTest : public SalesFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(SalesFixture::SetUp());
+    client.emplace(cluster, "agent");
+    client->run_query("BEGIN; INSERT INTO sales VALUES (2)");
+    run_monitored(milliseconds(300 + 7 * GetParam()));
+  }
+
+  void cut_link(const SimulatedNode& first, const SimulatedNode& second) {
+    cluster.world.network.cut_two_way(first.get_name(), second.get_name());
+  }
+
+  void expect_commit_after_death(SimulatedNode& node) {
+    run_monitored(seconds(1));
+    node.kill_process();
+    ASSERT_EQ(client->run_query("COMMIT").command_tag, "COMMIT");
+    EXPECT_THAT(list_sales(), ElementsAre(1, 2));
+  }
+
+  std::optional<BlockingClient> client;
+};
+
+TEST_P(PartnerLossTest, PrimaryLosesBothNodes) {
+  cut_link(*primary, *standby);
+  cut_link(*primary, *spare);
+  expect_commit_after_death(*primary);
+}
+
+TEST_P(PartnerLossTest, StandbyLosesBothNodes) {
+  cut_link(*standby, *primary);
+  cut_link(*standby, *spare);
+  expect_commit_after_death(*standby);
+}
+
+TEST_P(PartnerLossTest, PrimaryLosesTheSpareJustBeforeTheTimeout) {
+  cut_link(*primary, *standby);
+  run_monitored(milliseconds(190));
+  cut_link(*primary, *spare);
+  expect_commit_after_death(*primary);
+}
+
+TEST_P(PartnerLossTest, PrimaryStillHearsTheSpare) {
+  cut_link(*primary, *standby);
+  cluster.world.network.cut_one_way(primary->get_name(), spare->get_name());
+  expect_commit_after_death(*primary);
+}
+
+TEST_P(PartnerLossTest, PrimaryStillSendsToBothNodes) {
+  for (const SimulatedNode* node : {standby, spare}) {
+    cluster.world.network.cut_one_way(node->get_name(), primary->get_name());
+  }
+  expect_commit_after_death(*primary);
+}
+
+TEST_P(PartnerLossTest, PrimaryLosesTheStandbyAndItsIdleDisk) {
+  cut_link(*primary, *standby);
+  primary->set_disk_stalled(true);
+  expect_commit_after_death(*primary);
+}
+
+TEST_P(PartnerLossTest, PrimaryReachesOnlyEtcd) {
+  spare->kill_process();
+  cluster.world.network.isolate_host(primary->get_name());
+  run_monitored(seconds(1));
+  spare->start_process();
+  expect_commit_after_death(*primary);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PartnerLossTest, ::testing::Range<std::uint64_t>(1, 9));
+
+}  // namespace
+}  // namespace holdfast::testing
