@@ -57,3 +57,30 @@ The announcement missed every other kind of long step, and was replaced by a wat
 The simulator (single faults, seeds 84 and 325) stalled a client for 4.9 s after a cut of under a second. Only the client's
 packets were lost, so it kept hearing heartbeats, and the node waited 5 s before it closed the connection. The node now
 closes a silent client connection after four times `failure_timeout`.
+
+## The failing member must not win
+
+A primary that was cut off from both other nodes and killed 1 s later had evicted its standby in 39 of 64 tries. The rule was
+"wait twice as long if nobody is heard", and it had three holes: a client counted as much as a spare, hearing a node counted
+although it might not hear us, and contacts of the last 250 ms counted at the moment when 250 ms of silence had just passed.
+
+| option | outcome |
+|---|---|
+| A shorter window for contacts | Not built. Statuses are 50 ms apart, so a second cut within about 100 ms of the decision would still win. |
+| Replace the partner with the spare in one write | Not built. It closes the window, but a standby would have to feed the spare before it is primary, which changes the safety argument. |
+| **After the loss, ask the spare for an echo and sync the disk** | Chosen. It costs one round trip, and the window is that of the role change itself. |
+
+A primary that receives nothing but still sends notices first: it loses its standby after 250 ms, while the standby sees its
+statuses go unechoed only after 350 ms. With a delay of one `failure_timeout` the standby would have about 100 ms for its sync and
+its write, so the delay is two. It costs no commit, because a member without a spare cannot commit anyway.
+
+A wrong guess: the standby at first acted on missing echoes only if the spare lacked them too. In seed 222 of the `stepwise`
+scenario, the primary lost only its standby's packets and its disk, sat out its delay, and won.
+
+## Fencing after a forced promotion
+
+Replaced members that reached etcd acknowledged 106 commits in 55 s, because a healthy pair never read the record. A lease would
+stop them, and also every pair during an etcd outage. The lease is therefore on the *attempt*: a primary replies for 2.5 s after
+the start of its last finished read, answered or not, and the promoted node waits 3 s. Plain polling is not enough, because a
+resumed process answers the requests in its sockets before its next read. Promotions are compared by `forced_epoch` rather than by
+epoch, since after a restore of etcd the replaced primary can have the higher epoch.

@@ -22,8 +22,8 @@ problem, so the forced epoch jumps by a million.
 
 ## What it cannot fence
 
-A primary and a standby that keep running behind a partition commit without etcd, by design. A lease would stop them, at the
-price that fencing.md rejects. The command therefore refuses while any node hears a primary, and tells the operator to stop the rest.
+A primary and a standby that reach neither etcd nor any process that knows of the promotion keep committing (fencing.md). The
+command therefore refuses while any node hears a primary, and tells the operator to stop the rest.
 
 ## Keeping the old history
 

@@ -41,6 +41,10 @@ class PrimaryRouter::NodeLink {
     send_envelope(encode_value(ClientEnvelope{router_.last_commit_}));
   }
 
+  void report_last_promotion() {
+    if (has_sent_hello_) send_envelope(encode_value(ClientEnvelope{router_.last_promotion_}));
+  }
+
   // Shortens a long reconnect delay, because this node may be the next primary.
   void handle_outage() {
     if (!connection_ && router_.get_slow_heartbeat_interval() > Duration::zero())
@@ -78,6 +82,8 @@ class PrimaryRouter::NodeLink {
   void send_hello() {
     send_envelope(
         encode_value(ClientEnvelope{ClientHello{router_.client_id_, ++router_.connection_count_}}));
+    has_sent_hello_ = true;
+    report_last_promotion();
     reported_commit_.reset();
     report_last_commit();
     set_heartbeat_interval({});
@@ -134,6 +140,7 @@ class PrimaryRouter::NodeLink {
 
   void drop_connection() {
     connection_.reset();
+    has_sent_hello_ = false;
     heartbeat_timer_.cancel();
     schedule_reconnect();
     reconnect_delay_ = std::min(2 * reconnect_delay_, options_.max_reconnect_delay);
@@ -160,6 +167,7 @@ class PrimaryRouter::NodeLink {
   const ClientOptions& options_;
   std::string address_;
   std::unique_ptr<Connection> connection_;
+  bool has_sent_hello_ = false;
   std::optional<CommitNotice> reported_commit_;
   SilenceDetector silence_detector_;
   Duration announced_interval_{};  // See HeartbeatInterval.
@@ -218,6 +226,12 @@ void PrimaryRouter::handle_envelope(NodeLink& link, const NodeEnvelope& envelope
   } else if (const auto* commit = std::get_if<CommitNotice>(&envelope)) {
     if (commit->data_id != last_commit_.data_id || commit->position > last_commit_.position) {
       last_commit_ = *commit;
+    }
+  } else if (const auto* promotion = std::get_if<PromotionNotice>(&envelope)) {
+    if (promotion->data_id != last_promotion_.data_id ||
+        promotion->forced_epoch > last_promotion_.forced_epoch) {
+      last_promotion_ = *promotion;
+      for (const auto& other_link : links_) other_link->report_last_promotion();
     }
   } else {
     handle_status(link, std::get<NodeStatus>(envelope));

@@ -60,6 +60,7 @@ class PrimaryRouter {
   std::uint64_t connection_count_ = 0;
   Epoch highest_epoch_{};
   CommitNotice last_commit_;
+  PromotionNotice last_promotion_;
   NodeLink* primary_ = nullptr;
   std::optional<TimePoint> outage_start_;
   std::string encode_buffer_;

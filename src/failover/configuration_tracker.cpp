@@ -16,7 +16,7 @@ void ConfigurationTracker::set_polling(bool is_polling) {
 void ConfigurationTracker::poll_store() {
   while (true) {
     polling_started_.wait_until([&] { return is_polling_; });
-    handle_answer(store_.read_value(context_.options.store_timeout));
+    read_record(context_.options.store_timeout);
     context_.scheduler.sleep_for(2 * get_tick_interval(context_.options));
   }
 }
@@ -27,10 +27,20 @@ void ConfigurationTracker::learn_from_peer(const VersionedConfiguration& version
   }
 }
 
+void ConfigurationTracker::learn_promotion(DataId data_id, Epoch forced_epoch) {
+  if (!latest_ || data_id != get_data_id() || forced_epoch <= forced_epoch_) return;
+  forced_epoch_ = forced_epoch;
+  context_.role_event.notify_all();
+}
+
+bool ConfigurationTracker::read_record(Duration timeout) {
+  return handle_answer(store_.read_value(timeout));
+}
+
 bool ConfigurationTracker::check_availability() {
   const bool has_recent_answer = answer_time_ && context_.loop.get_time() - *answer_time_ <
                                                      get_tick_interval(context_.options);
-  return has_recent_answer || handle_answer(store_.read_value(context_.options.store_timeout));
+  return has_recent_answer || read_record(context_.options.store_timeout);
 }
 
 bool ConfigurationTracker::write_configuration(Configuration next) {
@@ -85,9 +95,15 @@ bool ConfigurationTracker::handle_answer(const std::optional<StoredValue>& answe
 }
 
 void ConfigurationTracker::learn_configuration(VersionedConfiguration versioned) {
+  // After a restore of the store, a promotion may have a lower epoch than the primary that it
+  // replaces.
+  learn_promotion(versioned.configuration.data_id, versioned.configuration.forced_epoch);
   if (latest_ && std::pair(versioned.configuration.epoch, versioned.revision) <=
                      std::pair(get_epoch(), latest_->revision)) {
     return;
+  }
+  if (versioned.configuration.data_id != get_data_id()) {
+    forced_epoch_ = versioned.configuration.forced_epoch;
   }
   stored_ = {format_configuration(versioned.configuration), versioned.revision};
   latest_ = std::move(versioned);

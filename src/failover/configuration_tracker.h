@@ -18,7 +18,11 @@ class ConfigurationTracker {
   void set_polling(bool is_polling);
   // Ignored unless the store itself has shown a record of the same data.
   void learn_from_peer(const VersionedConfiguration& versioned);
+  // Likewise. A promotion may be known before its record, or without it.
+  void learn_promotion(DataId data_id, Epoch forced_epoch);
 
+  // Reads the record. Suspends, and returns whether the store answered within `timeout`.
+  bool read_record(Duration timeout);
   // Returns whether the store answers, which a node checks before it gives up anything for a
   // change. Suspends, unless the store has just answered.
   bool check_availability();
@@ -35,6 +39,12 @@ class ConfigurationTracker {
   [[nodiscard]] const std::optional<VersionedConfiguration>& get_latest() const { return latest_; }
   // Returns 0 if no record is known.
   [[nodiscard]] Epoch get_epoch() const { return latest_ ? latest_->configuration.epoch : Epoch{}; }
+  // Returns that of the last forced promotion that this node has heard of, or 0.
+  [[nodiscard]] Epoch get_forced_epoch() const { return forced_epoch_; }
+  // Returns 0 if no record is known.
+  [[nodiscard]] DataId get_data_id() const {
+    return latest_ ? latest_->configuration.data_id : DataId{};
+  }
 
  private:
   void poll_store();
@@ -46,6 +56,7 @@ class ConfigurationTracker {
   ConfigurationStore& store_;
   std::optional<VersionedConfiguration> latest_;
   StoredValue stored_;  // The stored form of latest_.
+  Epoch forced_epoch_{};
   std::optional<TimePoint> answer_time_;
   bool is_polling_ = true;
   Signal polling_started_;

@@ -61,21 +61,32 @@ void PeerMonitor::subscribe_to_peer(const std::string& name, Peer& peer) {
   };
   peer.subscription = std::make_unique<PeerSubscription>(
       context_, name,
-      PeerSubscription::Handlers{
-          .make_request = [this] { return WatchRequest{context_.self.node_name}; },
-          .on_message = handle_message,
-          .on_closed = handle_closure});
+      PeerSubscription::Handlers{.make_request =
+                                     [this] {
+                                       return WatchRequest{context_.self.node_name,
+                                                           tracker_.get_data_id(),
+                                                           tracker_.get_forced_epoch()};
+                                     },
+                                 .on_message = handle_message,
+                                 .on_closed = handle_closure});
 }
 
 void PeerMonitor::accept_watcher(const WatchRequest& request,
                                  std::unique_ptr<PeerChannel> channel) {
+  tracker_.learn_promotion(request.data_id, request.forced_epoch);
+  channel->set_handlers({.on_message = [](std::string_view) {}});
   const auto entry = peers_.find(request.node_name);
   if (entry == peers_.end()) {
     context_.logger.debug("node \"{}\" connected, but is not a known peer", request.node_name);
     unknown_peer_time_ = context_.loop.get_time();
+    // It may be a replaced primary that the directory no longer lists.
+    if (request.data_id == tracker_.get_data_id() &&
+        request.forced_epoch < tracker_.get_forced_epoch()) {
+      channel->send_message(encode_value(WatchMessage(make_message())));
+      superseded_watcher_ = std::move(channel);
+    }
     return;
   }
-  channel->set_handlers({.on_message = [](std::string_view) {}});
   channel->send_message(encode_value(WatchMessage(make_message())));
   channel->enable_notices();
   entry->second.watcher = std::move(channel);
@@ -137,7 +148,10 @@ void PeerMonitor::handle_status(const std::string& node_name, Peer& peer, PeerSt
       peer.ended_incarnations.pop_front();
     }
   }
-  if (status.configuration) tracker_.learn_from_peer(*status.configuration);
+  if (status.configuration) {
+    tracker_.learn_from_peer(*status.configuration);
+    tracker_.learn_promotion(status.configuration->configuration.data_id, status.forced_epoch);
+  }
   on_status_(status);
   peer.status = std::move(status);
   peer.has_refused = false;

@@ -69,6 +69,7 @@ class PeerMonitor {
   std::map<std::string, Peer> peers_;
   TimePoint broadcast_time_;
   std::optional<TimePoint> unknown_peer_time_;
+  std::unique_ptr<PeerChannel> superseded_watcher_;  // Kept open, so that its status is sent.
 };
 
 }  // namespace holdfast

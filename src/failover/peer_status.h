@@ -21,6 +21,7 @@ struct HandoverOffer {
 struct PeerStatus {
   Member member;
   std::optional<VersionedConfiguration> configuration;  // The newest that it knows.
+  Epoch forced_epoch{};  // Of the last forced promotion that it has heard of.
   bool is_primary = false;
   std::uint32_t heard_client_count = 0;  // Within failure_timeout.
   LogDescription log;

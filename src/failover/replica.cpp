@@ -70,6 +70,7 @@ class Replica::Implementation {
   ReplicaResources resources_;
   ConfigurationTracker tracker_;
   ProgressRecorder progress_recorder_{context_, resources_, tracker_};
+  PromotionFence fence_{context_, resources_, tracker_};
   RecordFile record_file_{context_, resources_, tracker_};
   WitnessedCommits witnessed_commits_;
   // These are absent after a fatal error.
@@ -119,12 +120,17 @@ ClientServerHandlers Replica::Implementation::make_client_handlers() {
   };
   return {.on_message = handle_message,
           .on_connection_change = handle_connection_change,
-          .on_commit_notice = [this](const auto& notice) { return handle_commit_notice(notice); }};
+          .on_commit_notice = [this](const auto& notice) { return handle_commit_notice(notice); },
+          .on_promotion_notice =
+              [this](const PromotionNotice& notice) {
+                tracker_.learn_promotion(DataId{notice.data_id}, notice.forced_epoch);
+              }};
 }
 
 PeerStatus Replica::Implementation::make_peer_status() const {
   PeerStatus status{.member = context_.self,
                     .configuration = tracker_.get_latest(),
+                    .forced_epoch = tracker_.get_forced_epoch(),
                     .is_primary = resources_.get_primary() != nullptr,
                     .heard_client_count = heard_client_count_,
                     .log = resources_.describe_log(),
@@ -266,6 +272,7 @@ void Replica::Implementation::handle_tick() {
     return context_.clock.get_time_since(receive_time) < options_.failure_timeout;
   });
   resources_.handle_tick(peers_->get_needed_lsn());
+  fence_.handle_tick();
   peers_->handle_tick();
   listener_->handle_tick();
   admin_server_->handle_tick();
@@ -302,7 +309,7 @@ void Replica::Implementation::handle_verification_failure() {
 }
 
 void Replica::Implementation::start_controller() {
-  controller_.emplace(context_, resources_, tracker_, *peers_, role_log_, switchover_,
+  controller_.emplace(context_, resources_, tracker_, *peers_, role_log_, switchover_, fence_,
                       [this] { return make_peer_status(); });
 }
 

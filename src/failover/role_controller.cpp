@@ -9,7 +9,7 @@ namespace holdfast {
 
 RoleController::RoleController(NodeContext& context, ReplicaResources& resources,
                                ConfigurationTracker& tracker, PeerMonitor& peers, RoleLog& role_log,
-                               SwitchoverPolicy& switchover,
+                               SwitchoverPolicy& switchover, const PromotionFence& fence,
                                std::function<PeerStatus()> make_status)
     : context_(context),
       resources_(resources),
@@ -17,6 +17,7 @@ RoleController::RoleController(NodeContext& context, ReplicaResources& resources
       peers_(peers),
       role_log_(role_log),
       switchover_(switchover),
+      fence_(fence),
       make_status_(std::move(make_status)),
       creation_time_(context.loop.get_time()),
       // Commits wait for an admission, whose steps must not queue behind a backlog of requests.
@@ -65,6 +66,7 @@ Observation RoleController::observe_node() const {
           .loss = observe_loss(),
           .source = receiver != nullptr ? std::optional(receiver->get_source()) : std::nullopt,
           .can_open_log = resources_.can_open_log(),
+          .is_fence_pending = fence_.is_pending(),
           .has_candidate =
               primary != nullptr && now >= next_admission_time_ && find_candidate() != nullptr,
           .switchover_cause = switchover_.get_cause()};

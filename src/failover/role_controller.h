@@ -5,6 +5,7 @@
 
 #include "failover/configuration_tracker.h"
 #include "failover/peer_monitor.h"
+#include "failover/promotion_fence.h"
 #include "failover/replacement_probe.h"
 #include "failover/replica_resources.h"
 #include "failover/role_log.h"
@@ -20,7 +21,7 @@ class RoleController {
  public:
   RoleController(NodeContext& context, ReplicaResources& resources, ConfigurationTracker& tracker,
                  PeerMonitor& peers, RoleLog& role_log, SwitchoverPolicy& switchover,
-                 std::function<PeerStatus()> make_status);
+                 const PromotionFence& fence, std::function<PeerStatus()> make_status);
 
   [[nodiscard]] const std::string& get_activity() const { return activity_; }
   [[nodiscard]] bool needs_operator() const { return needs_operator_; }
@@ -69,6 +70,7 @@ class RoleController {
   PeerMonitor& peers_;
   RoleLog& role_log_;
   SwitchoverPolicy& switchover_;
+  const PromotionFence& fence_;
   std::function<PeerStatus()> make_status_;
   TimePoint creation_time_;
   std::string activity_ = "opening the data directory";

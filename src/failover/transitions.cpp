@@ -78,6 +78,15 @@ Transition select_as_standby(const Observation& observation, const Configuration
   return Remain{.activity = "mirroring node " + configuration.primary.node_name};
 }
 
+// The node has heard of a forced promotion that its record does not include.
+Transition select_as_superseded(const PeerStatus& self, const Configuration& configuration) {
+  std::string cause =
+      fmt::format("another node was promoted by force in epoch {}", to_integer(self.forced_epoch));
+  if (self.is_primary || configuration.standby == self.member) return StopServing{std::move(cause)};
+  return Remain{.activity = "waiting for the current record, because " + cause,
+                .needs_polling = true};
+}
+
 }  // namespace
 
 Transition select_transition(const Observation& observation, const Timeouts& timeouts) {
@@ -89,12 +98,19 @@ Transition select_transition(const Observation& observation, const Timeouts& tim
         "the data directory belongs to another cluster: its data id is {}, but the pair's is {}",
         to_integer(self.log.data_id), to_integer(configuration.data_id))};
   }
+  if (self.forced_epoch > configuration.forced_epoch)
+    return select_as_superseded(self, configuration);
   if (auto step = check_member_log(self, configuration)) return std::move(*step);
   if (self.is_primary) return select_as_primary(observation, configuration, timeouts);
   if (configuration.standby == self.member) {
     return select_as_standby(observation, configuration, timeouts);
   }
-  return select_without_role(observation, configuration, timeouts);
+  Transition step = select_without_role(observation, configuration, timeouts);
+  if (std::holds_alternative<Recover>(step) && configuration.epoch == configuration.forced_epoch &&
+      observation.is_fence_pending) {
+    return Remain{.activity = "waiting for a replaced primary to stop", .needs_polling = true};
+  }
+  return step;
 }
 
 bool is_partner_lost(const PartnerHealth& health, const Timeouts& timeouts) {

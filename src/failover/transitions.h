@@ -56,6 +56,7 @@ struct Observation {
   PartnerLoss loss;
   std::optional<Member> source;                 // The node that this one follows.
   bool can_open_log = false;                    // The data is corrupt, but its log may be readable.
+  bool is_fence_pending = false;                // See PromotionFence.
   bool has_candidate = false;                   // Primary: a follower is ready for admission.
   std::optional<std::string> switchover_cause;  // Primary: why it should hand over.
 };

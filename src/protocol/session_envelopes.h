@@ -38,6 +38,15 @@ struct CommitNotice {
   friend bool operator==(const CommitNotice&, const CommitNotice&) = default;
 };
 
+// The last forced promotion. A node sends it to the clients that have sent one, and a client passes
+// the highest on to every node, so that a primary which it has replaced stops.
+struct PromotionNotice {
+  std::uint64_t data_id = 0;
+  Epoch forced_epoch{};
+
+  friend bool operator==(const PromotionNotice&, const PromotionNotice&) = default;
+};
+
 enum class ServingState : std::uint8_t {
   kNotPrimary,  // Client messages are dropped.
   kServing,
@@ -88,8 +97,10 @@ struct StampedMessage {
   EngineMessageView message;
 };
 
-using ClientEnvelope = std::variant<ClientMessage, ClientHello, ClientHeartbeat, CommitNotice>;
-using NodeEnvelope = std::variant<StampedMessage, NodeStatus, HeartbeatInterval, CommitNotice>;
+using ClientEnvelope =
+    std::variant<ClientMessage, ClientHello, ClientHeartbeat, CommitNotice, PromotionNotice>;
+using NodeEnvelope =
+    std::variant<StampedMessage, NodeStatus, HeartbeatInterval, CommitNotice, PromotionNotice>;
 
 // Append the encoding of the ClientEnvelope or NodeEnvelope that would hold `message`.
 void append_client_envelope(std::string& output, const ClientMessageView& message);

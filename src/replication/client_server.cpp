@@ -42,6 +42,16 @@ void ClientServer::set_status(NodeStatus status) {
   announcement_timer_.start_soon();
 }
 
+void ClientServer::set_last_promotion(const PromotionNotice& promotion) {
+  if (std::exchange(last_promotion_, promotion) == promotion) return;
+  for (const auto& [client_id, peer] : peers_by_client_id_) send_last_promotion(*peer);
+}
+
+void ClientServer::send_last_promotion(const Peer& peer) {
+  if (!last_promotion_ || !peer.accepts_promotion_notices) return;
+  peer.connection->send_message(encode_value(NodeEnvelope{*last_promotion_}));
+}
+
 void ClientServer::send_message(ClientId client_id, const EngineMessage& message) {
   const auto entry = peers_by_client_id_.find(client_id);
   if (entry == peers_by_client_id_.end() || status_.state == ServingState::kNotPrimary) return;
@@ -104,6 +114,9 @@ void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
     }
   } else if (const auto* hello = std::get_if<ClientHello>(&envelope)) {
     identify_peer(peer, *hello);
+  } else if (const auto* promotion = std::get_if<PromotionNotice>(&envelope)) {
+    if (!std::exchange(peer.accepts_promotion_notices, true)) send_last_promotion(peer);
+    if (handlers_.on_promotion_notice) handlers_.on_promotion_notice(*promotion);
   } else if (const auto* notice = std::get_if<CommitNotice>(&envelope)) {
     peer.sent_commit.emplace();
     if (handlers_.on_commit_notice && !handlers_.on_commit_notice(*notice)) {

@@ -40,6 +40,8 @@ struct ClientServerHandlers {
   std::function<void(ClientId client_id, bool is_connected)> on_connection_change;
   // Called in every state. Returns false if the node must not serve the client. Optional.
   std::function<bool(const CommitNotice& notice)> on_commit_notice;
+  // Called in every state. Optional.
+  std::function<void(const PromotionNotice& notice)> on_promotion_notice;
 };
 
 // The node's end of client connections: authentication, identification, heartbeats and encoding.
@@ -59,6 +61,9 @@ class ClientServer {
 
   // Call before sending any message that may depend on the commit.
   void set_last_commit(const CommitNotice& commit) { last_commit_ = commit; }
+
+  // Tells the clients if `promotion` differs from the last one.
+  void set_last_promotion(const PromotionNotice& promotion);
 
   // Stamps `message` with the current epoch. Drops it if the client is not connected or the state
   // is kNotPrimary.
@@ -80,6 +85,7 @@ class ClientServer {
     std::unique_ptr<Connection> connection;
     std::optional<ClientHello> hello;
     std::optional<CommitNotice> sent_commit;  // Absent until the client has sent a CommitNotice.
+    bool accepts_promotion_notices = false;
     SilenceDetector silence_detector;
   };
   using PeerList = boost::intrusive::list<Peer, boost::intrusive::constant_time_size<false>>;
@@ -90,6 +96,7 @@ class ClientServer {
   void remove_peer(Peer& peer);
   void announce_to_next_slow_group();
   void send_status(const PeerList& peers);
+  void send_last_promotion(const Peer& peer);
   void handle_heartbeat_timer();
   void exchange_heartbeats(PeerList& peers, Duration interval, Duration silence_timeout,
                            bool is_status_due);
@@ -103,6 +110,7 @@ class ClientServer {
   ClientServerHandlers handlers_;
   NodeStatus status_;
   CommitNotice last_commit_;
+  std::optional<PromotionNotice> last_promotion_;
   std::uint64_t accept_count_ = 0;
   std::uint64_t interval_count_ = 0;
   absl::btree_map<std::uint64_t, std::unique_ptr<Peer>> peers_by_accept_number_;

@@ -39,6 +39,8 @@ struct NodeContext {
   Member self;
   // Notified of events that may enable a role change, so that it need not wait for the next tick.
   Signal role_event;
+  // No reply leaves after this time, which failover/promotion_fence.h advances.
+  TimePoint reply_deadline = TimePoint::max();
   // From the latest crash notices of the other nodes.
   std::deque<TaskLabel> crash_labels;
   std::map<std::string, TimePoint> handshake_warning_times;  // By peer name.

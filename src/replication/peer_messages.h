@@ -18,6 +18,9 @@ namespace holdfast {
 // Subscribes to a node's status (failover/peer_monitor.h).
 struct WatchRequest {
   std::string node_name;
+  // The last forced promotion that the subscriber has heard of.
+  DataId data_id{};
+  Epoch forced_epoch{};
 };
 
 // Subscribes to the frames after `end_position`. The source then sends SourceMessage, and the

@@ -128,6 +128,7 @@ void PrimaryStream::handle_message(ClientId client_id, ClientMessage message) {
 
 void PrimaryStream::handle_tick() {
   if (is_stopped_) return;
+  release_messages();  // They may have waited for reply_deadline to advance.
   followers_changed_.notify_all();
   const bool has_unsynced_entries = log_.get_wal().get_end_position().lsn > sync_frame_lsn_;
   if (context_.loop.get_time() - sync_frame_time_ >
@@ -161,9 +162,11 @@ void PrimaryStream::demote_state() {
 
 ReplyPermit PrimaryStream::get_reply_permit() const {
   if (is_stopped_) return {};
-  if (!mirror_) return make_solo_permit(epoch_start_.epoch, writer_.get_lsn());
-  return make_mirrored_permit(epoch_start_.epoch, mirror_->progress,
-                              context_.options.failure_timeout);
+  ReplyPermit permit = mirror_ ? make_mirrored_permit(epoch_start_.epoch, mirror_->progress,
+                                                      context_.options.failure_timeout)
+                               : make_solo_permit(epoch_start_.epoch, writer_.get_lsn());
+  permit.expiry_time = std::min(permit.expiry_time, context_.reply_deadline);
+  return permit;
 }
 
 void PrimaryStream::send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) {

@@ -93,6 +93,11 @@ void SimulatedNode::replace_machine() {
   ++options_.resources.directory_id;
 }
 
+void SimulatedNode::set_peers(const std::vector<PeerAddress>& peers) {
+  options_.peers = peers;
+  if (process_) process_->replica.set_peers(peers);
+}
+
 void SimulatedNode::set_paused(bool is_paused) {
   if (process_) process_->loop.set_paused(is_paused);
 }

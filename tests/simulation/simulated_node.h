@@ -25,6 +25,9 @@ class SimulatedNode {
   // Cuts the power. The next process runs on another machine, with a copy of disk_content.
   void replace_machine();
 
+  // Also applies to later processes.
+  void set_peers(const std::vector<PeerAddress>& peers);
+
   // These act on the current process, and have no effect without one.
   void set_paused(bool is_paused);
   void set_disk_stalled(bool is_stalled);
