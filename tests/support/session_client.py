@@ -23,6 +23,7 @@ from psycopg.conninfo import conninfo_to_dict
 PROTOCOL_VERSION = 1
 TIMEOUT_S = 20
 HEARTBEAT_INTERVAL_S = 0.1
+TLS_CLOSURE_ERRORS = ssl.SSLEOFError, ssl.SSLZeroReturnError
 TOKEN_SIZE = 16
 SERVING_STATE = 1
 CLIENT_HELLO, CLIENT_HEARTBEAT, NODE_STATUS = b"\1", b"\2", b"\1"
@@ -128,7 +129,7 @@ class SessionClient:
         self.closed_event.set()
         if self.stream:
             # Closing repeats a write that has failed.
-            with self.write_lock, suppress(ConnectionError, ssl.SSLEOFError):
+            with self.write_lock, suppress(ConnectionError, *TLS_CLOSURE_ERRORS):
                 self.stream.close()
 
     def send_message(self, *fields):
@@ -137,7 +138,7 @@ class SessionClient:
             with self.write_lock:
                 self.stream.write(struct.pack(">I", len(message)) + message)
                 self.stream.flush()
-        except ssl.SSLEOFError as error:
+        except TLS_CLOSURE_ERRORS as error:
             raise ConnectionResetError("the node closed the connection") from error
 
     def read_message(self):
