@@ -79,10 +79,10 @@ Transition select_as_standby(const Observation& observation, const Configuration
 }
 
 // The node has heard of a forced promotion that its record does not include.
-Transition select_as_superseded(const PeerStatus& self, const Configuration& configuration) {
+Transition select_as_superseded(const PeerStatus& self, bool is_standby) {
   std::string cause =
       fmt::format("another node was promoted by force in epoch {}", to_integer(self.forced_epoch));
-  if (self.is_primary || configuration.standby == self.member) return StopServing{std::move(cause)};
+  if (self.is_primary || is_standby) return StopServing{std::move(cause)};
   return Remain{.activity = "waiting for the current record, because " + cause,
                 .needs_polling = true};
 }
@@ -98,11 +98,11 @@ Transition select_transition(const Observation& observation, const Timeouts& tim
         "the data directory belongs to another cluster: its data id is {}, but the pair's is {}",
         to_integer(self.log.data_id), to_integer(configuration.data_id))};
   }
-  if (self.forced_epoch > configuration.forced_epoch)
-    return select_as_superseded(self, configuration);
+  const bool is_standby = configuration.standby == self.member;
+  if (self.forced_epoch > configuration.forced_epoch) return select_as_superseded(self, is_standby);
   if (auto step = check_member_log(self, configuration)) return std::move(*step);
   if (self.is_primary) return select_as_primary(observation, configuration, timeouts);
-  if (configuration.standby == self.member) {
+  if (is_standby) {
     return select_as_standby(observation, configuration, timeouts);
   }
   Transition step = select_without_role(observation, configuration, timeouts);

@@ -162,11 +162,15 @@ void PrimaryStream::demote_state() {
 
 ReplyPermit PrimaryStream::get_reply_permit() const {
   if (is_stopped_) return {};
-  ReplyPermit permit = mirror_ ? make_mirrored_permit(epoch_start_.epoch, mirror_->progress,
-                                                      context_.options.failure_timeout)
-                               : make_solo_permit(epoch_start_.epoch, writer_.get_lsn());
+  ReplyPermit permit = make_stream_permit();
   permit.expiry_time = std::min(permit.expiry_time, context_.reply_deadline);
   return permit;
+}
+
+ReplyPermit PrimaryStream::make_stream_permit() const {
+  if (!mirror_) return make_solo_permit(epoch_start_.epoch, writer_.get_lsn());
+  return make_mirrored_permit(epoch_start_.epoch, mirror_->progress,
+                              context_.options.failure_timeout);
 }
 
 void PrimaryStream::send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) {
