@@ -67,7 +67,18 @@ class Engine final : public ReplicatedState {
             .lock_count = transactions_.locks.get_state().get_lock_count(),
             .waiter_count = transactions_.locks.get_state().get_waiter_count(),
             .used_memory_size = transactions_.memory_budget.get_used_size(),
+            .total_memory_limit = options_.limits.total_memory_limit,
             .requests = environment_.statistics};
+  }
+
+  std::optional<WallTime> find_oldest_transaction_time() const override {
+    std::optional<WallTime> oldest_time;
+    for (const Session* session : sessions_.list_sessions()) {
+      if (session->transaction->block_state == BlockState::kIdle) continue;
+      oldest_time =
+          std::min(oldest_time.value_or(WallTime::max()), session->transaction->start_time);
+    }
+    return oldest_time;
   }
 
   void apply_frame(const Frame& frame) override {

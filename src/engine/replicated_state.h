@@ -46,6 +46,7 @@ struct EngineStatistics {
   std::uint64_t lock_count = 0;
   std::uint64_t waiter_count = 0;
   std::uint64_t used_memory_size = 0;  // Of total_memory_limit.
+  std::uint64_t total_memory_limit = 0;
   RequestStatistics requests;
 };
 
@@ -69,6 +70,8 @@ class ReplicatedState {
   // that have volatile state and stand at the same position. Suspends; the state must be idle.
   [[nodiscard]] virtual std::uint64_t compute_digest() = 0;
   [[nodiscard]] virtual EngineStatistics get_statistics() const = 0;
+  // Returns the start time of the oldest open transaction. Visits every session.
+  [[nodiscard]] virtual std::optional<WallTime> find_oldest_transaction_time() const = 0;
 
   // Follower, including WAL replay.
 
