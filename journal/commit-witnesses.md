@@ -51,8 +51,17 @@ The first version chose the log by published positions alone. A primary that a w
 record, and its one new commit was overlooked in 1 of 8 seeds. It now syncs first, and commits that only a witness knows to be
 published count too.
 
-## What remains
+## Repeated epochs
 
-A restored etcd issues epoch numbers again. If all witnesses are silent and the new epoch also starts at the same LSN as the lost
-one, a returning node cannot tell the two apart unless it has commits beyond the new log's end or in a later epoch. Random
-epoch ids would close that, at the price of a format change.
+A restored etcd issues epoch numbers again. The first guess was that this hardly matters, because the lost epoch and the new one
+would also have to start at the same LSN. But both continue the same log, so they often do: in 3 of 8 seeds of
+`RecoveryOnARestoredEtcdDoesNotRepeatALostEpoch`, a returning spare followed a primary with other rows.
+
+| option | outcome |
+|---|---|
+| A random id for each epoch | Not built. It changes the WAL, the checkpoint and the backup format. |
+| An epoch from the wall clock | Not built. Safety would depend on clocks. |
+| **A recovery skips a random number of epochs, up to 100,000** | Chosen. A restored record leads to a new epoch only through a recovery or a forced promotion. |
+
+Epochs therefore increase, but not always by one. A collision remains possible in about one of 100,000 such restores for each
+lost epoch, and only if every witness is silent during the recovery.

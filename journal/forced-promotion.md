@@ -18,7 +18,7 @@ without a record, where every node's log is present. Otherwise they are voided, 
 
 A new etcd starts its revisions again, so a node that was paused with revision 5 could overwrite a forced record that also has
 revision 5. This was found by reading, not by a test. The compare-and-swap now compares the value too. Epochs have the same
-problem, so the forced epoch jumps by a million.
+problem, so the forced epoch jumps by a billion.
 
 ## What it cannot fence
 

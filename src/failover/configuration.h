@@ -11,7 +11,7 @@
 
 namespace holdfast {
 
-// A pair's record in the configuration store. Every change of members increments the epoch.
+// A pair's record in the configuration store. Every change of members raises the epoch.
 struct Configuration {
   [[nodiscard]] bool has_member(std::string_view node_name) const {
     return primary.node_name == node_name || (standby && standby->node_name == node_name);

@@ -43,11 +43,11 @@ bool ConfigurationTracker::check_availability() {
   return has_recent_answer || read_record(context_.options.store_timeout);
 }
 
-bool ConfigurationTracker::write_configuration(Configuration next) {
+bool ConfigurationTracker::write_configuration(Configuration next, Epoch replaced_epoch) {
   set_write_time(next);
   const std::string value = format_configuration(next);
   bool has_warned = false;
-  while (get_epoch() < next.epoch) {
+  while (get_epoch() <= replaced_epoch) {
     // No earlier attempt can still land, because it expected an earlier revision.
     if (latest_ && latest_->configuration.data_id != next.data_id) return false;
     if (latest_ && latest_->configuration.standby &&

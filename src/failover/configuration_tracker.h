@@ -26,10 +26,10 @@ class ConfigurationTracker {
   // Returns whether the store answers, which a node checks before it gives up anything for a
   // change. Suspends, unless the store has just answered.
   bool check_availability();
-  // Writes `next` over the record of the preceding epoch, and returns whether it took effect.
+  // Writes `next` over the record of `replaced_epoch`, and returns whether it took effect.
   // Suspends until that is certain, however long it takes: an unanswered write may land later.
   // Fails if the record is of other data, or a pair's start position has passed that of `next`.
-  bool write_configuration(Configuration next);
+  bool write_configuration(Configuration next, Epoch replaced_epoch);
   // Makes one attempt to replace the latest record with `next`, of the same epoch. Suspends, and
   // returns whether the store answered within `timeout`.
   bool amend_configuration(Configuration next, Duration timeout);

@@ -14,7 +14,7 @@ using Inspections = std::vector<NodeInspection>;
 
 // Without a current record, an absent node may have seen any number of epochs that the others have
 // not. Logs and clients order primaries by epoch, so the new one must exceed those too.
-constexpr std::uint64_t kUnseenEpochAllowance = 1'000'000;
+constexpr std::uint64_t kUnseenEpochAllowance = 1'000'000'000;
 
 void check_node(const std::optional<Configuration>& record, const NodeInspection& inspection) {
   const PeerStatus& node = inspection.status;
@@ -168,7 +168,9 @@ PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
       .epoch = std::max({latest.epoch, nodes.front().log.end_position.epoch, last_commit.epoch}),
       .data_id = log.data_id};
   Settlement settlement;
-  if (record && record->epoch == previous.epoch &&
+  // The record then belongs to epochs that began without some of this log's commits.
+  const bool was_bypassed = node == complete_node && node != &nodes.front();
+  if (record && record->epoch == previous.epoch && !was_bypassed &&
       (record->standby || last_commit.lsn <= record->published_lsn)) {
     settlement = settle_commits(*record, *node);
   } else {

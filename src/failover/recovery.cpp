@@ -14,6 +14,7 @@ using namespace transition;
 // log.
 constexpr int kSilentPeerTimeoutCount = 4;
 constexpr int kOpeningPeerTimeoutCount = 40;
+constexpr std::uint64_t kMaxSkippedEpochCount = 100'000;
 
 Remain wait_for(std::string activity) {
   return {.activity = std::move(activity), .needs_polling = true};
@@ -25,6 +26,11 @@ Remain wait_for_operator(std::string activity) {
 
 bool is_corrupt(const LogDescription& log) {
   return log.condition == DataCondition::kCorrupt || log.condition == DataCondition::kLogOnly;
+}
+
+// With this start position the pair has never had a standby, and so has committed nothing.
+bool is_new_pair(const Configuration& configuration) {
+  return configuration.start_position == Position{};
 }
 
 Remain refuse_recovery(std::string_view cause) {
@@ -207,9 +213,8 @@ Transition select_solo_recovery(const Observation& observation, const Configurat
   if (observation.can_open_log) return OpenLog{};
   if (const auto cause = find_later_epoch(observation, configuration))
     return refuse_recovery(*cause);
-  // With this start position the pair has never had a standby, and so has committed nothing.
-  const bool is_new_pair = configuration.start_position == Position{};
-  if (!is_new_pair && !has_succeeded_member(observation.self, configuration.primary)) {
+  if (!is_new_pair(configuration) &&
+      !has_succeeded_member(observation.self, configuration.primary)) {
     return refuse_recovery(
         "the only member had this node's name but another data directory, and may still be "
         "running");
@@ -227,7 +232,7 @@ Transition select_solo_recovery(const Observation& observation, const Configurat
     if (can_repair_member(peer, configuration)) return select_catch_up(observation, peer);
   }
   if (is_corrupt(log)) return select_with_corrupt_data(observation, configuration);
-  if (is_new_pair) return CreateData{};
+  if (is_new_pair(configuration)) return CreateData{};
   return wait_for_operator(fmt::format(
       "cannot recover: this node is the only member, and its log ends at {} without position {}",
       format_position(log.end_position), format_position(configuration.start_position)));
@@ -367,6 +372,13 @@ bool covers_published_commits(const LogDescription& log, const Configuration& co
            log.end_position.lsn >= configuration.published_lsn) ||
           (has_published_position(log, configuration) &&
            log.published_lsn <= configuration.published_lsn));
+}
+
+Epoch choose_recovery_epoch(const Configuration& current, Random& random) {
+  const Epoch next_epoch = get_successor(current.epoch);
+  if (is_new_pair(current)) return next_epoch;
+  return Epoch{to_integer(next_epoch) +
+               random.generate_value<std::uint64_t>() % kMaxSkippedEpochCount};
 }
 
 // The history forgets old epochs, so an unchanged position is taken from `current`.

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "common/random.h"
 #include "failover/transitions.h"
 
 namespace holdfast {
@@ -27,6 +28,10 @@ bool has_published_position(const LogDescription& log, const Configuration& conf
 // Returns whether `log` holds the last commit that was published under the record of an only
 // member.
 bool covers_published_commits(const LogDescription& log, const Configuration& configuration);
+
+// Returns the epoch of a recovery from `current`. If that record comes from a snapshot, its direct
+// successors may already exist in other logs, so a random number of epochs is skipped.
+Epoch choose_recovery_epoch(const Configuration& current, Random& random);
 
 // Completes `next`, which the node with `log` is about to write over `current`.
 void set_published_epoch(Configuration& next, const Configuration& current,

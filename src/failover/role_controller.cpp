@@ -203,7 +203,8 @@ void RoleController::execute_transition(const transition::Admit&) {
                          get_elapsed_milliseconds());
     return;
   }
-  if (!tracker_.write_configuration(make_pair_configuration(configuration_, member, barrier)))
+  if (!tracker_.write_configuration(make_pair_configuration(configuration_, member, barrier),
+                                    configuration_.epoch))
     return;
   primary.enable_commits();
   context_.record_mark(CoverageMark::kAdmissionFinished);
@@ -268,8 +269,10 @@ bool RoleController::confirm_transition() {
 bool RoleController::serve_alone(Position start_position, Lsn published_lsn, EpochKind kind) {
   Configuration next =
       make_solo_configuration(configuration_, context_.self, start_position, published_lsn);
+  if (kind == EpochKind::kRecovery)
+    next.epoch = choose_recovery_epoch(configuration_, context_.random);
   set_published_epoch(next, configuration_, resources_.describe_log());
-  if (!tracker_.write_configuration(next)) {
+  if (!tracker_.write_configuration(next, configuration_.epoch)) {
     context_.record_mark(CoverageMark::kCompareAndSwapLost);
     context_.logger.info("the record changed before this node wrote epoch {}",
                          to_integer(next.epoch));

@@ -17,8 +17,10 @@ void RoleController::execute_transition(const transition::Bootstrap&) {
   const Configuration origin{
       .epoch = start.position.epoch,
       .data_id = log.restore_point ? log.data_id : context_.random.generate_value<DataId>()};
-  tracker_.write_configuration(make_solo_configuration(
-      origin, context_.self, start.position, std::max(start.published_lsn, log.published_lsn)));
+  tracker_.write_configuration(
+      make_solo_configuration(origin, context_.self, start.position,
+                              std::max(start.published_lsn, log.published_lsn)),
+      origin.epoch);
 }
 
 void RoleController::execute_transition(const transition::CreateData&) {

@@ -82,13 +82,13 @@ MUTATIONS = {
     "an unanswered compare-and-swap is repeated": [
         (
             "failover/configuration_tracker.cpp",
-            "while (get_epoch() < next.epoch)",
-            "while (get_epoch() < next.epoch && (!has_warned || !latest_))",
+            "while (get_epoch() <= replaced_epoch)",
+            "while (get_epoch() <= replaced_epoch && (!has_warned || !latest_))",
         ),
         (
             CONTROLLER,
-            "member, barrier))) return;",
-            "member, barrier))) return primary.cancel_admission();",
+            "member, barrier), configuration_.epoch)) return;",
+            "member, barrier), configuration_.epoch)) return primary.cancel_admission();",
         ),
     ],
     "members are named by incarnation": [

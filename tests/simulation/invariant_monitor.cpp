@@ -5,14 +5,25 @@
 #include "replication/epoch_history.h"
 
 namespace holdfast::testing {
+namespace {
+
+// Returns whether a node wrote `next` directly over `previous`. A recovery skips epochs, and an
+// admission followed by an eviction takes two.
+bool is_next_record(const Configuration& previous, const Configuration& next) {
+  const bool is_recovery = !next.standby && next.start_position.epoch <= previous.epoch &&
+                           to_integer(next.epoch) > to_integer(previous.epoch) + 2;
+  return next.forced_epoch == previous.forced_epoch &&
+         (is_recovery || next.epoch == get_successor(previous.epoch));
+}
+
+}  // namespace
 
 void InvariantMonitor::check_invariants() {
   const std::optional<Configuration> previous =
       std::exchange(configuration_, world_.etcd.get_configuration());
   if (!configuration_) return;
   check_published_commits(*configuration_);
-  if (previous && configuration_->epoch == get_successor(previous->epoch) &&
-      configuration_->epoch != configuration_->forced_epoch) {
+  if (previous && is_next_record(*previous, *configuration_)) {
     check_transition(*previous, *configuration_);
   }
   for (const auto& node : pair_.nodes) {

@@ -151,7 +151,9 @@ TEST_P(OldDisksTest, LateSpareKeepsItsCommitsAndStopsThePrimary) {
   recover_without_spare();
   spare->start_process();
   expect_wait_for_operator(spare->get_name() + " has seen");
-  EXPECT_FALSE(force_promotion().lost_commit);
+  const PromotionPlan plan = force_promotion();
+  EXPECT_FALSE(plan.lost_commit);
+  EXPECT_EQ(plan.loss_risk, LossRisk::kOnlyIfDiskIsOld);
   EXPECT_THAT(list_sales(), ElementsAre(1, 2));
 }
 
@@ -166,6 +168,23 @@ TEST_P(OldDisksTest, OperatorChoosesBetweenTwoHistoriesWithCommits) {
   EXPECT_THAT(list_sales(), ElementsAre(1, 3));
   EXPECT_THAT(spare->disk_content.list_files(),
               ::testing::Contains(::testing::StartsWith("superseded-")));
+}
+
+// The lost takeover and the recovery both continue the same record and the same log.
+TEST_P(OldDisksTest, RecoveryOnARestoredEtcdDoesNotRepeatALostEpoch) {
+  const SimulatedEtcd::Snapshot snapshot = cluster.world.etcd.take_snapshot();
+  primary->kill_process();
+  commit_sale(2);
+  run_monitored(milliseconds(300));
+  spare->kill_process();
+  restore_member_disks();
+  cluster.world.etcd.restore_snapshot(snapshot);
+  primary->start_process();
+  standby->start_process();
+  for (int id = 3; id < 10; ++id) commit_sale(id);
+
+  spare->start_process();
+  expect_wait_for_operator(spare->get_name() + " has seen");
 }
 
 TEST_P(OldDisksTest, MembersMoveToOtherMachinesOnlyAfterAShutdown) {
