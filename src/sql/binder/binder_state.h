@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -31,6 +32,8 @@ struct BinderState {
   std::size_t relation_count = 0;
   SubqueryNames subquery_names;
   bool has_regclass_constant = false;  // The statement does not lock the relation that it names.
+  // Set once an expression can yield records with different field types (record_fields.h).
+  std::optional<SqlError> record_key_error;
 };
 
 // Nested views can multiply the size of a statement, so the total is limited.

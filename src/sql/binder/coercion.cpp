@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "sql/binder/expression_builder.h"
+#include "sql/binder/record_fields.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/comparison.h"
 #include "sql/types/interval.h"
@@ -303,6 +304,7 @@ ResolvedType coerce_to_common_type(BinderState& state, ExpressionList& expressio
   for (ExpressionPtr& expression : expressions) {
     expression = coerce_implicitly(state, expression, type_id);
   }
+  if (type_id == TypeId::kRecord) match_record_fields(state, expressions);
   const TypeModifier modifier = expressions.front()->type_modifier;
   const bool is_shared = std::ranges::all_of(expressions, [&](const ExpressionPtr& expression) {
     return expression->type_modifier == modifier;
@@ -345,8 +347,9 @@ ExpressionPtr make_operator_call(BinderState& state, std::string_view name, Expr
   return make_call(state, call, {std::move(left), std::move(right)});
 }
 
-void check_comparable(const Expression& expression, std::string_view operation,
-                      ast::Location location) {
+void check_comparable(const BinderState& state, const Expression& expression,
+                      std::string_view operation, ast::Location location) {
+  check_record_key(state, expression);
   if (is_comparable_type(expression.type_id)) return;
   throw_error_at(location, sqlstate::kUndefinedFunction,
                  fmt::format("could not identify an {} operator for type {}", operation,

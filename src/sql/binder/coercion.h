@@ -44,8 +44,8 @@ ExpressionPtr make_operator_call(BinderState& state, std::string_view name, Expr
 
 // Throws 42883 unless values of the expression's type can be sorted and grouped. `operation` is
 // "equality" or "ordering".
-void check_comparable(const Expression& expression, std::string_view operation,
-                      ast::Location location);
+void check_comparable(const BinderState& state, const Expression& expression,
+                      std::string_view operation, ast::Location location);
 
 // Throws 42804 unless the type has collations.
 void check_collatable(TypeId type_id);

@@ -218,7 +218,8 @@ class NodeBinder {
                               const ast::ConditionalFunction& node) {
     ExpressionList arguments = bind_expressions(scope_, node.arguments);
     const ResolvedType type = coerce_to_common_type(state_, arguments, name, location_);
-    if (kind != ExpressionKind::kCoalesce) check_comparable(*arguments[0], "ordering", location_);
+    if (kind != ExpressionKind::kCoalesce)
+      check_comparable(scope_.state, *arguments[0], "ordering", location_);
     return make_typed(kind, type, std::move(arguments));
   }
 

@@ -130,7 +130,7 @@ class CallBinder {
 
   ExpressionPtr bind_key(const ast::Expression& expression, std::string_view operation) {
     ExpressionPtr key = resolve_unknown_type(state_, bind_expression(scope_, expression));
-    check_comparable(*key, operation, get_start_location(expression));
+    check_comparable(state_, *key, operation, get_start_location(expression));
     return key;
   }
 
@@ -161,7 +161,7 @@ class CallBinder {
 
   void prepare_distinct_aggregate(AggregateCall& aggregate) {
     for (const ExpressionPtr& argument : aggregate.call->arguments) {
-      check_comparable(*argument, "equality", location_);
+      check_comparable(state_, *argument, "equality", location_);
     }
     for (const SortExpression& key : aggregate.order_by) {
       const bool is_argument =
@@ -227,10 +227,7 @@ class CallBinder {
   WindowFrameBound bind_frame_bound(const ast::FrameBound& bound) {
     WindowFrameBound result{.kind = static_cast<WindowFrameBound::Kind>(bound.kind)};
     if (bound.offset == nullptr) return result;
-    if (node_.window->frame.unit != ast::WindowFrame::Unit::kRows) {
-      throw_unsupported("an offset in a RANGE or GROUPS window frame");
-    }
-    result.offset = bind_row_count(scope_, *bound.offset, "ROWS");
+    result.offset = bind_frame_offset(scope_, node_.window->frame, *bound.offset);
     return result;
   }
 
@@ -363,6 +360,14 @@ class CallBinder {
 ExpressionPtr bind_function_call(Scope& scope, const ast::FunctionCall& node,
                                  ast::Location location) {
   return CallBinder(scope, node, location).bind_call();
+}
+
+ExpressionPtr bind_frame_offset(Scope& scope, const ast::WindowFrame& frame,
+                                const ast::Expression& offset) {
+  if (frame.unit != ast::WindowFrame::Unit::kRows) {
+    throw_unsupported("an offset in a RANGE or GROUPS window frame");
+  }
+  return bind_row_count(scope, offset, "ROWS");
 }
 
 ExpressionPtr bind_keyword_function(BinderState& state, const ast::KeywordFunction& node,

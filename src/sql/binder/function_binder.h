@@ -10,6 +10,8 @@ namespace holdfast::sql {
 
 ExpressionPtr bind_function_call(Scope& scope, const ast::FunctionCall& node,
                                  ast::Location location);
+ExpressionPtr bind_frame_offset(Scope& scope, const ast::WindowFrame& frame,
+                                const ast::Expression& offset);
 ExpressionPtr bind_keyword_function(BinderState& state, const ast::KeywordFunction& node,
                                     ast::Location location);
 

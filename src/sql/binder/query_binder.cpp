@@ -12,6 +12,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/from_binder.h"
 #include "sql/binder/locking_binder.h"
+#include "sql/binder/record_fields.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/write_binder.h"
 #include "sql/types/type_info.h"
@@ -167,20 +168,26 @@ void bind_set_operation(Scope& scope, const ast::SetOperation& node, RecursionTa
                     fmt::format("each {} query must have the same number of columns", name));
   }
   std::vector<ResultColumn> columns;
+  std::vector<ast::Location> locations;
   for (std::size_t index = 0; index < left_outputs.size(); ++index) {
     ExpressionList pair = {left_outputs[index], right_outputs[index]};
-    const ast::Location location = pair[1]->location;
+    const ast::Location location = locations.emplace_back(pair[1]->location);
     const ResolvedType type = coerce_to_common_type(scope.state, pair, name, location);
-    if (!is_union || !node.is_all) check_comparable(*pair[0], "equality", location);
     left_outputs[index] = pair[0];
     right_outputs[index] = pair[1];
     columns.push_back({operation.left->columns[index].name, type.type_id, type.type_modifier});
   }
   std::vector<Slot> slots;
-  expose_columns(scope, allocate_columns(scope.state.statement, {}, columns, slots));
+  std::vector<ScopeColumn> results = allocate_columns(scope.state.statement, {}, columns, slots);
   for (std::size_t index = 0; index < slots.size(); ++index) {
     operation.slots.push_back({slots[index], columns[index].type_id});
+    if (match_record_fields(scope.state, {left_outputs[index], right_outputs[index]})) {
+      results[index].value = copy_record_fields(results[index].value, *left_outputs[index]);
+    }
+    if (is_union && node.is_all) continue;
+    check_comparable(scope.state, *results[index].value, "equality", locations[index]);
   }
+  expose_columns(scope, std::move(results));
   if (recursion.entry != nullptr && recursion.entry->work_table_reference_count > 0) {
     check_recursive_union(operation, recursion);
     operation.recursive_cte = recursion.entry->cte.get();

@@ -21,6 +21,19 @@ ExpressionPtr attach_fields(Expression record,
   return std::make_shared<const Expression>(std::move(record));
 }
 
+// In PostgreSQL, the data decides whether a mismatch after the first field is an error.
+SqlError make_mismatch_error(std::span<const RecordField> left,
+                             std::span<const RecordField> right) {
+  if (left.empty() || right.empty() || left[0].type_id == right[0].type_id) {
+    return {.sqlstate = sqlstate::kFeatureNotSupported,
+            .message = "sorting or grouping records with different field types is not supported"};
+  }
+  return {.sqlstate = sqlstate::kDatatypeMismatch,
+          .message =
+              fmt::format("cannot compare dissimilar column types {} and {} at record column 1",
+                          format_type_name(left[0].type_id), format_type_name(right[0].type_id))};
+}
+
 }  // namespace
 
 ExpressionPtr make_record(BinderState& state, std::span<const ScopeColumn> fields,
@@ -46,6 +59,31 @@ ExpressionPtr make_record(BinderState& state, std::span<const ScopeColumn> field
 
 ExpressionPtr copy_record_fields(const ExpressionPtr& value, const Expression& source) {
   return source.record_fields ? attach_fields(*value, source.record_fields) : value;
+}
+
+bool match_record_fields(BinderState& state, const ExpressionList& alternatives) {
+  const std::vector<RecordField>* first_fields = nullptr;
+  bool are_all_known = true;
+  for (const ExpressionPtr& alternative : alternatives) {
+    const std::vector<RecordField>* fields = alternative->record_fields.get();
+    if (fields == nullptr) {
+      are_all_known = false;
+    } else if (first_fields == nullptr) {
+      first_fields = fields;
+    } else if (!std::ranges::equal(*first_fields, *fields, {}, &RecordField::type_id,
+                                   &RecordField::type_id)) {
+      state.record_key_error = make_mismatch_error(*first_fields, *fields);
+      return false;
+    }
+  }
+  return are_all_known;
+}
+
+void check_record_key(const BinderState& state, const Expression& key) {
+  if (!state.record_key_error || key.record_fields) return;
+  if (key.type_id == TypeId::kRecord || get_element_type(key.type_id) == TypeId::kRecord) {
+    throw SqlException(*state.record_key_error);
+  }
 }
 
 ExpressionPtr select_record_field(const ExpressionPtr& record, std::string_view name,

@@ -17,6 +17,15 @@ ExpressionPtr make_record(BinderState& state, std::span<const ScopeColumn> field
 // Returns `value`, which holds the result of `source`, with the fields of `source`.
 ExpressionPtr copy_record_fields(const ExpressionPtr& value, const Expression& source);
 
+// Returns whether all `alternatives` of one value, such as the branches of a UNION, are records
+// with the same known field types. A mismatch sets BinderState::record_key_error, because the
+// encoded keys of such records would compare without an error.
+bool match_record_fields(BinderState& state, const ExpressionList& alternatives);
+
+// Throws 42804 or 0A000 if the sorting or grouping `key` can hold records with different field
+// types.
+void check_record_key(const BinderState& state, const Expression& key);
+
 // Returns `(record).name`. Throws 42809, 42703, or 0A000 if the fields are not known.
 ExpressionPtr select_record_field(const ExpressionPtr& record, std::string_view name,
                                   ast::Location location);

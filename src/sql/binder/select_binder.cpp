@@ -11,6 +11,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/from_binder.h"
+#include "sql/binder/function_binder.h"
 #include "sql/binder/grouping.h"
 
 namespace holdfast::sql {
@@ -89,7 +90,7 @@ ExpressionPtr bind_key(Scope& scope, const ast::Expression& node, Clause clause)
   ExpressionPtr key = output_index
                           ? use_output_as_key(scope, *output_index)
                           : resolve_unknown_type(scope.state, bind_in_clause(scope, node, clause));
-  check_comparable(*key, clause.name == "ORDER BY" ? "ordering" : "equality",
+  check_comparable(scope.state, *key, clause.name == "ORDER BY" ? "ordering" : "equality",
                    get_start_location(node));
   return key;
 }
@@ -115,11 +116,36 @@ void bind_group_by(Scope& scope, const ast::ExpressionList& keys) {
   }
 }
 
+// Appends a window without calls for each definition, so that an unused one is checked too.
+void bind_named_windows(Scope& scope, const std::vector<ast::Window>& definitions) {
+  const auto bind_window_key = [&](const ast::Expression& node, std::string_view operation) {
+    const Clause clause{.name = "window definitions", .allows_aggregates = true};
+    ExpressionPtr key = resolve_unknown_type(scope.state, bind_in_clause(scope, node, clause));
+    check_comparable(scope.state, *key, operation, get_start_location(node));
+    return key;
+  };
+  for (const ast::Window& definition : definitions) {
+    BoundWindow window;
+    for (const ast::ExpressionPtr& key : definition.partition_by) {
+      window.partition_by.push_back(bind_window_key(*key, "equality"));
+    }
+    for (const ast::SortItem& item : definition.order_by) {
+      window.order_by.push_back({.expression = bind_window_key(*item.expression, "ordering")});
+    }
+    const ast::WindowFrame& frame = definition.frame;
+    for (const ast::ExpressionPtr& offset : {frame.start.offset, frame.end.offset}) {
+      if (offset != nullptr) bind_frame_offset(scope, frame, *offset);
+    }
+    scope.query->windows.push_back(std::move(window));
+  }
+}
+
 void bind_distinct(Scope& scope, const ast::Query& node) {
   BoundQuery& query = *scope.query;
   for (std::size_t index = 0; index < query.outputs.size(); ++index) {
     query.distinct_keys.push_back(use_output_as_key(scope, index));
-    check_comparable(*query.distinct_keys.back(), "equality", query.outputs[index]->location);
+    check_comparable(scope.state, *query.distinct_keys.back(), "equality",
+                     query.outputs[index]->location);
   }
   for (std::size_t index = 0; index < query.order_by.size(); ++index) {
     if (contains_expression(query.distinct_keys, query.order_by[index].expression)) continue;
@@ -213,11 +239,13 @@ void bind_select(Scope& scope, const ast::Query& node, const ast::Select& select
   }
   bind_limit(scope, node);
   project_volatile_outputs(scope.state.statement, query);
+  bind_named_windows(scope, select.named_windows);
   query.is_aggregated =
       !query.group_keys.empty() || !query.aggregates.empty() || select.having != nullptr;
   if (query.is_aggregated) {
     apply_grouping(scope.state.statement, query, scope.state.context.record);
   }
+  std::erase_if(query.windows, [](const BoundWindow& window) { return window.calls.empty(); });
 }
 
 void bind_result_clauses(Scope& scope, const ast::Query& node) {

@@ -100,8 +100,15 @@ void lock_tables(CatalogEditor& editor, const ast::LockTable& statement) {
 // Old versions are purged continuously, and the planner reads live entry counts. So VACUUM and
 // ANALYZE only check their arguments.
 void check_vacuum_tables(CatalogEditor& editor, const ast::Vacuum& statement) {
-  for (const ast::RelationName& name : statement.tables) {
-    editor.open_reader().get_table({name.schema, name.name});
+  for (const auto& [name, column_names] : statement.tables) {
+    const TablePtr table = editor.open_reader().get_table({name.schema, name.name});
+    std::set<ColumnNumber> column_numbers;
+    for (const std::string& column_name : column_names) {
+      if (column_numbers.insert(table->get_column(column_name).number).second) continue;
+      throw_sql_error(sqlstate::kDuplicateColumn,
+                      fmt::format(R"(column "{}" of relation "{}" appears more than once)",
+                                  column_name, table->name));
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 // to_date and to_timestamp with a format.
 #include <algorithm>
+#include <utility>
 
 #include "sql/functions/builtin_functions.h"
 #include "sql/functions/datetime_patterns.h"
@@ -69,7 +70,6 @@ class FormattedInputParser {
   [[nodiscard]] DateTimeFields get_fields() const {
     int64_t hour = find_value(Field::kHour).value_or(0);
     if (find_value(Field::kClockHour) || find_value(Field::kMeridiem)) {
-      hour = find_value(Field::kClockHour).value_or(hour);
       if (hour < 1 || hour > 12) throw_invalid_value("the 12-hour clock");
       hour = hour % 12 + 12 * find_value(Field::kMeridiem).value_or(0);
     }
@@ -191,16 +191,23 @@ class FormattedInputParser {
       for (; scale < 6; ++scale) number *= 10;
     }
     if (pattern.keyword == "MS") {
-      milliseconds_fraction_ = number;
+      check_repeated_value(pattern, std::exchange(milliseconds_fraction_, number), number);
     } else {
       set_value(pattern, pattern.field, number);
     }
+    if (pattern.field == Field::kClockHour) set_value(pattern, Field::kHour, number);
     if (pattern.field < Field::kZoneMinute) skip_characters(item.ordinal_suffix.size());
   }
 
+  static void check_repeated_value(const Pattern& pattern, int64_t old_value, int64_t value) {
+    if (old_value == 0 || old_value == value) return;
+    throw_formatted_error(sqlstate::kInvalidDatetimeFormat,
+                          "conflicting values for \"{}\" field in formatting string",
+                          pattern.keyword);
+  }
+
   void set_value(const Pattern& pattern, Field field, int64_t value) {
-    const int64_t old_value = find_value(field).value_or(0);
-    if (old_value != 0 && old_value != value) throw_invalid_value(pattern.keyword);
+    check_repeated_value(pattern, find_value(field).value_or(0), value);
     values_.at(static_cast<std::size_t>(field)) = value;
   }
 

@@ -59,9 +59,16 @@ OptionalJson find_element(string_view json, std::int64_t index) {
   return std::nullopt;
 }
 
+// Like strtol, which PostgreSQL uses, this accepts leading spaces and a plus sign.
+std::optional<std::int32_t> parse_path_index(string_view step) {
+  ascii::skip_spaces(step);
+  if (!step.starts_with("+-")) ascii::consume_character(step, '+');
+  return ascii::parse_number<std::int32_t>(step);
+}
+
 OptionalJson find_child(string_view json, string_view step) {
   if (!is_array(json)) return find_field(json, step);
-  const auto index = ascii::parse_number<std::int32_t>(step);
+  const auto index = parse_path_index(step);
   return index ? find_element(json, *index) : std::nullopt;
 }
 
@@ -190,7 +197,7 @@ std::string edit_path(string_view json, Arguments path, OptionalJson replacement
   if (path[0].is_null()) throw_sql_error(sqlstate::kNullValueNotAllowed, "a path element is null");
   if (!is_json_container(json)) return std::string(json);
   const string_view step = path[0].get_string();
-  if (is_array(json) && !ascii::parse_number<std::int32_t>(step)) {
+  if (is_array(json) && !parse_path_index(step)) {
     throw_formatted_error(sqlstate::kInvalidTextRepresentation, "path element {} is not an integer",
                           quote_input(step));
   }
@@ -205,8 +212,8 @@ std::string edit_path(string_view json, Arguments path, OptionalJson replacement
   if (is_object(json)) writer.begin_field(step);
   addition.append(*replacement);
   writer.finish_container();
-  return is_array(json) && step.starts_with('-') ? concatenate_documents(addition, json)
-                                                 : concatenate_documents(json, addition);
+  return is_array(json) && parse_path_index(step) < 0 ? concatenate_documents(addition, json)
+                                                      : concatenate_documents(json, addition);
 }
 
 void append_indented(std::string& output, string_view json, std::size_t depth) {

@@ -229,8 +229,12 @@ struct LockTable {
 
 // VACUUM or ANALYZE.
 struct Vacuum {
+  struct Table {
+    RelationName name;
+    std::vector<std::string> column_names;
+  };
   bool is_analyze_only = false;
-  std::vector<RelationName> tables;
+  std::vector<Table> tables;
 };
 
 // The statements that ddl/ddl_statement.h runs.

@@ -70,7 +70,8 @@ struct Select {
   std::vector<FromItemPtr> from;
   ExpressionPtr where;  // May be null.
   ExpressionList group_by;
-  ExpressionPtr having;  // May be null.
+  ExpressionPtr having;               // May be null.
+  std::vector<Window> named_windows;  // Each call that uses one has its own copy.
 };
 
 struct Values {

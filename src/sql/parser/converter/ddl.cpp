@@ -110,7 +110,8 @@ std::optional<ast::DdlStatement> Converter::convert_ddl(const Node& node) {
       check_vacuum_options(statement.options);
       ast::Vacuum vacuum{.is_analyze_only = !statement.is_vacuumcmd};
       for (const VacuumRelation* table : get_elements<VacuumRelation>(statement.rels)) {
-        vacuum.tables.push_back(convert_relation_name(*table->relation));
+        vacuum.tables.push_back(
+            {convert_relation_name(*table->relation), get_strings(table->va_cols)});
       }
       return vacuum;
     }

@@ -103,8 +103,10 @@ void Converter::convert_select(const SelectStmt& statement, ast::Query& query) {
   convert_with_clause(statement.withClause, query);
   const std::vector<const WindowDef*> windows = get_elements<WindowDef>(statement.windowClause);
   // A definition must be valid even if no call uses it.
+  std::vector<ast::Window> definitions;
+  definitions.reserve(windows.size());
   for (const WindowDef* window : windows)
-    convert_named_window(window->name, window->location, windows);
+    definitions.push_back(convert_named_window(window->name, window->location, windows));
   named_windows_ = windows;
 
   if (statement.op != SETOP_NONE) {
@@ -121,7 +123,8 @@ void Converter::convert_select(const SelectStmt& statement, ast::Query& query) {
       values.rows.push_back(convert_expressions(row));
     }
   } else {
-    query.body = convert_select_body(statement);
+    auto& select = query.body.emplace<ast::Select>(convert_select_body(statement));
+    select.named_windows = std::move(definitions);
   }
 
   query.order_by = convert_sort_items(statement.sortClause);
