@@ -85,6 +85,7 @@ booking workload's ranges are in a table without inserts. Its cost where it does
 The first sketch granted the writer's lock regardless of waiters. That adds an edge from a waiter
 whose deadlock search has already run, so a cycle could go unnoticed. The grant is refused unless
 each such waiter already waits for that writer; the reader then waits in the old way.
+`lock-queues.md` narrows that refusal.
 
 Write sets now record their savepoint number. Before, a lock that was made explicit had the highest
 number, and any ROLLBACK TO SAVEPOINT of the writer would have let the reader in.

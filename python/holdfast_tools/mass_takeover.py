@@ -1,12 +1,15 @@
 """Kills the primary under many locks and waiters, or under many client-library connections."""
 
 import argparse
+import random
 import resource
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -19,6 +22,10 @@ DRIVER_PROGRAM = HOLDFAST_PROGRAM.parent / "bench/takeover/session_driver"
 DRIVER_COUNT = 8
 LOCKS_PER_HOLDER = 3000
 QUEUE_LENGTH = 10
+SEAT_COUNT = 100
+MAX_RANGE_LENGTH = 25
+ARRIVAL_RATE = 4000
+ARRIVAL_BATCH_SIZE = 40
 # A node's descriptors for anything but clients.
 RESERVED_DESCRIPTOR_COUNT = 1000
 # Above this, connect() becomes slow in the default range of ephemeral ports, and then fails.
@@ -32,18 +39,20 @@ def parse_arguments() -> argparse.Namespace:
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add = parser.add_argument
-    add("scenario", choices=["locks", "connections"])
+    add("scenario", choices=["locks", "queue", "connections"])
     add("--fault", choices=["kill", "pause"], default="kill", help="of the primary")
     add("--holders", type=int, default=1000, help="with 3,000 point locks and 10 waiters each")
+    add("--waiters", type=int, default=20_000, help="in one queue, and as many with SKIP LOCKED")
     add("--connections", type=int, default=40_000, help="one client and one session each")
-    add("--short", action="store_true", help="a tenth of the holders and connections")
+    add("--short", action="store_true", help="a tenth of the holders, waiters and connections")
     add("--port", type=int, default=17532, help="first of the cluster's 12 ports")
     arguments = parser.parse_args()
     if arguments.short:
         arguments.holders //= 10
+        arguments.waiters //= 10
         arguments.connections //= 10
-    if min(arguments.holders, arguments.connections) < DRIVER_COUNT:
-        parser.error(f"--holders and --connections must give at least {DRIVER_COUNT} sessions")
+    if min(arguments.holders, arguments.waiters, arguments.connections) < DRIVER_COUNT:
+        parser.error(f"--holders, --waiters and --connections must be at least {DRIVER_COUNT}")
     max_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1] - RESERVED_DESCRIPTOR_COUNT
     if arguments.scenario == "connections" and arguments.connections > max_count:
         parser.error(f"the open file limit allows at most --connections {max_count}")
@@ -78,6 +87,13 @@ class Sessions:
     def send_staged_statements(self) -> None:
         for driver_index in range(DRIVER_COUNT):
             self.write_line(driver_index, "")
+
+    def send_at_arrival_rate(self, statements: dict[int, str]) -> None:
+        items = list(statements.items())
+        for offset in range(0, len(items), ARRIVAL_BATCH_SIZE):
+            self.stage_statements(dict(items[offset : offset + ARRIVAL_BATCH_SIZE]))
+            self.send_staged_statements()
+            time.sleep(ARRIVAL_BATCH_SIZE / ARRIVAL_RATE)
 
     def check_results(self, expected_results: dict[int, str]) -> dict[int, float]:
         """Wait for the replies to exactly these sessions. Return their time.monotonic()."""
@@ -182,6 +198,80 @@ def run_locks(arguments: argparse.Namespace, cluster: Cluster, stack: ExitStack)
     )
 
 
+@contextmanager
+def measure_stall(cluster: Cluster, phase: str, reports: list[str]) -> Iterator[None]:
+    """Add the block's duration and the longest statement of an unrelated session to `reports`."""
+    is_finished = threading.Event()
+    with cluster.open_connection() as connection, ThreadPoolExecutor() as executor:
+
+        def find_max_latency() -> float:
+            max_latency_s = 0.0
+            while not is_finished.wait(0.001):
+                send_time = time.monotonic()
+                connection.execute("SELECT 1")
+                max_latency_s = max(max_latency_s, time.monotonic() - send_time)
+            return max_latency_s
+
+        latency_s = executor.submit(find_max_latency)
+        start_time = time.monotonic()
+        try:
+            yield
+        finally:
+            is_finished.set()
+        duration_s = time.monotonic() - start_time
+        reports.append(f"{phase} {duration_s:.1f} s, stall {1000 * latency_s.result():.0f} ms")
+
+
+def run_queue(arguments: argparse.Namespace, cluster: Cluster, stack: ExitStack) -> str:
+    """One holder has the even seats, and all waiters queue for ranges of at least two seats."""
+    count = arguments.waiters
+    holder = 2 * count
+    create_counters(cluster, SEAT_COUNT + holder)
+    sessions = Sessions(cluster, holder + 1, "shared", stack)
+    even_ids = ",".join(map(str, range(0, SEAT_COUNT, 2)))
+    lock_even_seats = f"SELECT value FROM counters WHERE id IN ({even_ids}) FOR UPDATE"
+    sessions.run_statements({holder: f"BEGIN; {lock_even_seats}"}, "0")
+
+    generator = random.Random(1)
+    waits, skips, expected_skip_results = {}, {}, {}
+    expected_sum = 0
+    for waiter, skipper in enumerate(range(count, holder)):
+        first_id = generator.randrange(SEAT_COUNT - MAX_RANGE_LENGTH)
+        ids = range(first_id, first_id + generator.randint(2, MAX_RANGE_LENGTH))
+        condition = f"id BETWEEN {ids[0]} AND {ids[-1]}"
+        if (mode := generator.choice(["FOR SHARE", "FOR UPDATE", None])) is None:
+            statement = f"UPDATE counters SET value = value + 1 WHERE {condition}"
+            expected_sum += len(ids)
+        else:
+            statement = f"SELECT value FROM counters WHERE {condition} {mode}"
+        waits[waiter] = f"BEGIN; {statement}; COMMIT; SELECT 'done'"
+        # The waiter's seats are held or awaited, so only the skipper's own row is free.
+        expected_skip_results[skipper] = str(SEAT_COUNT + skipper)
+        skip_ids = ",".join(map(str, [*ids, SEAT_COUNT + skipper]))
+        skips[skipper] = (
+            f"SELECT id FROM counters WHERE id IN ({skip_ids})"
+            " ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+        )
+
+    reports: list[str] = []
+    with measure_stall(cluster, "enqueue", reports):
+        sessions.send_at_arrival_rate(waits)
+        cluster.wait_for_lock_waiters(count)
+    with measure_stall(cluster, "SKIP LOCKED", reports), ThreadPoolExecutor() as executor:
+        # A driver stops when its output is not read.
+        sending = executor.submit(sessions.send_at_arrival_rate, skips)
+        sessions.check_results(expected_skip_results)
+        sending.result()
+    sessions.stage_statements(skips)
+    delays_ms = run_takeover(cluster, arguments.fault, sessions, expected_skip_results).values()
+    reports.append(f"replies from {min(delays_ms):.0f} to {max(delays_ms):.0f} ms after the fault")
+    with measure_stall(cluster, "grant", reports):
+        sessions.send_at_arrival_rate({holder: "COMMIT"})
+        sessions.check_results(dict.fromkeys(waits, "done") | {holder: "COMMIT"})
+    check_counter_sum(cluster, expected_sum)
+    return f"{count} waiters and as many SKIP LOCKED sessions: {'; '.join(reports)}"
+
+
 def run_connections(arguments: argparse.Namespace, cluster: Cluster, stack: ExitStack) -> str:
     """Each session has an open transaction, and reads its own write at the fault."""
     indexes = range(arguments.connections)
@@ -217,7 +307,8 @@ def run_scenario(arguments: argparse.Namespace, directory: Path) -> bool:
         if has_connections and arguments.connections > MAX_SHARED_NAMESPACE_CONNECTION_COUNT:
             stack.enter_context(use_private_loopback())
         cluster = stack.enter_context(start_cluster(directory, arguments.port, "--buffer-pool=1GB"))
-        summary = (run_connections if has_connections else run_locks)(arguments, cluster, stack)
+        scenarios = {"locks": run_locks, "queue": run_queue, "connections": run_connections}
+        summary = scenarios[arguments.scenario](arguments, cluster, stack)
     print(f"{arguments.fault} with {summary}")
     return True
 

@@ -41,6 +41,7 @@ LockIndex::ModeLocks& LockIndex::add_entry(const LockRequest& request) {
   std::unique_ptr<Space>& space = spaces_[request.space];
   if (!space) space = std::make_unique<Space>();
   ++space->entry_count;
+  space->used_mode_mask |= 1U << to_integer(request.mode);
   return space->modes[to_integer(request.mode)];
 }
 
@@ -56,7 +57,7 @@ template <typename Visitor>
 bool LockIndex::visit_modes(TreeId space_id, unsigned mode_mask, Visitor visit) const {
   const auto entry = spaces_.find(space_id);
   if (entry == spaces_.end() || entry->second->entry_count == 0) return false;
-  for (; mode_mask != 0; mode_mask &= mode_mask - 1) {
+  for (mode_mask &= entry->second->used_mode_mask; mode_mask != 0; mode_mask &= mode_mask - 1) {
     if (visit(entry->second->modes[std::countr_zero(mode_mask)])) return true;
   }
   return false;

@@ -55,6 +55,7 @@ class LockIndex {
   struct Space {
     std::array<ModeLocks, kLockModeCount> modes;
     std::size_t entry_count = 0;
+    unsigned used_mode_mask = 0;  // Bit N: the mode N has had a lock. Searches skip the others.
   };
 
   ModeLocks& add_entry(const LockRequest& request);

@@ -185,6 +185,7 @@ def test_peak_script_survives_a_killed_primary(tmp_path, monkeypatch):
     "arguments, expected_text",
     [
         (["locks", "--holders=20"], "200 waiters: 20 holders committed"),
+        (["queue", "--waiters=200"], "200 waiters and as many SKIP LOCKED"),
         # More clients than get fast heartbeats.
         (["connections", "--connections=600"], "every transaction then committed"),
     ],
