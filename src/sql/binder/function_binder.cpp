@@ -299,13 +299,18 @@ class CallBinder {
       call.kind = function->kind;
       result_type = bind_window_arguments(*function, call.arguments);
     }
+    const auto make_result = [&](Slot slot) {
+      return apply_collation(make_slot(slot, result_type), call.aggregate
+                                                               ? call.aggregate->collation
+                                                               : derive_collation(call.arguments));
+    };
     std::vector<WindowCall>& calls = find_or_add_window().calls;
     for (const WindowCall& other : calls) {
-      if (are_window_calls_equal(other, call)) return make_slot(other.result_slot, result_type);
+      if (are_window_calls_equal(other, call)) return make_result(other.result_slot);
     }
     call.result_slot = state_.statement.allocate_slot({.name = node_.name});
     calls.push_back(call);
-    return make_slot(call.result_slot, result_type);
+    return make_result(call.result_slot);
   }
 
   BoundWindow& find_or_add_window() {
@@ -395,7 +400,8 @@ GeneratorCall make_generator_call(BoundStatement& statement, const ExpressionPtr
     const TypeId type = column.type == TypeId::kAnyElement
                             ? get_element_type(call->argument_types[0])
                             : column.type;
-    columns.push_back({name, make_slot(result.result_slots.back(), type)});
+    columns.push_back({name, apply_collation(make_slot(result.result_slots.back(), type),
+                                             derive_collation(call->arguments))});
   }
   return result;
 }

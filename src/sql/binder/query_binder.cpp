@@ -10,6 +10,7 @@
 #include "common/overloaded.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/expression_binder.h"
+#include "sql/binder/expression_builder.h"
 #include "sql/binder/from_binder.h"
 #include "sql/binder/locking_binder.h"
 #include "sql/binder/record_fields.h"
@@ -104,6 +105,15 @@ void expose_columns(Scope& scope, std::vector<ScopeColumn> columns) {
   scope.relations.push_back({.columns = std::move(columns)});
 }
 
+// Gives `column` the collation and the record fields of the `alternatives` that it can hold.
+void inherit_properties(BinderState& state, ScopeColumn& column,
+                        const ExpressionList& alternatives) {
+  column.value = apply_collation(column.value, derive_collation(alternatives));
+  if (match_record_fields(state, alternatives)) {
+    column.value = copy_record_fields(column.value, *alternatives.front());
+  }
+}
+
 void bind_values(Scope& scope, const ast::Values& node) {
   const ScopedAssignment guard(scope.clause, {"VALUES"});
   const std::vector<std::vector<RowItem>> rows = expand_values(scope, node);
@@ -113,15 +123,21 @@ void bind_values(Scope& scope, const ast::Values& node) {
     for (const RowItem& item : row) bound_row.push_back(item.bind_value(scope));
   }
   std::vector<ResultColumn> columns;
+  std::vector<ExpressionList> column_values(rows[0].size());
   for (std::size_t index = 0; index < rows[0].size(); ++index) {
-    ExpressionList column;
+    ExpressionList& column = column_values[index];
     for (const ExpressionList& row : values.rows) column.push_back(row[index]);
     const ResolvedType type = coerce_to_common_type(scope.state, column, "VALUES",
                                                     get_start_location(*rows.back()[index].node));
     for (std::size_t row = 0; row < column.size(); ++row) values.rows[row][index] = column[row];
     columns.push_back({fmt::format("column{}", index + 1), type.type_id, type.type_modifier});
   }
-  expose_columns(scope, allocate_columns(scope.state.statement, {}, columns, values.slots));
+  std::vector<ScopeColumn> results =
+      allocate_columns(scope.state.statement, {}, columns, values.slots);
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    inherit_properties(scope.state, results[index], column_values[index]);
+  }
+  expose_columns(scope, std::move(results));
   scope.query->from = make_relation(std::move(values));
 }
 
@@ -181,9 +197,7 @@ void bind_set_operation(Scope& scope, const ast::SetOperation& node, RecursionTa
   std::vector<ScopeColumn> results = allocate_columns(scope.state.statement, {}, columns, slots);
   for (std::size_t index = 0; index < slots.size(); ++index) {
     operation.slots.push_back({slots[index], columns[index].type_id});
-    if (match_record_fields(scope.state, {left_outputs[index], right_outputs[index]})) {
-      results[index].value = copy_record_fields(results[index].value, *left_outputs[index]);
-    }
+    inherit_properties(scope.state, results[index], {left_outputs[index], right_outputs[index]});
     if (is_union && node.is_all) continue;
     check_comparable(scope.state, *results[index].value, "equality", locations[index]);
   }

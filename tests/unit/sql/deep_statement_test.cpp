@@ -33,5 +33,14 @@ TEST_F(DeepStatementTest, GrammarActionsThatTraverseADeepTreeReportAnError) {
   }
 }
 
+TEST_F(DeepStatementTest, LimitsTheDefinitionsOfAWindowClause) {
+  std::string statement = "SELECT 1 WINDOW w1 AS ()";
+  for (int number = 2; number <= 256; ++number) {
+    statement += ", w" + std::to_string(number) + " AS (w1)";
+  }
+  EXPECT_FALSE(session.run_script(statement).error);
+  EXPECT_EQ(get_sql_error(statement + ", w257 AS ()").sqlstate, sqlstate::kStatementTooComplex);
+}
+
 }  // namespace
 }  // namespace holdfast::sql

@@ -102,6 +102,13 @@ void Converter::convert_select(const SelectStmt& statement, ast::Query& query) {
   reject_feature_if(statement.limitOption == kLimitOptionWithTies, "FETCH FIRST WITH TIES");
   convert_with_clause(statement.withClause, query);
   const std::vector<const WindowDef*> windows = get_elements<WindowDef>(statement.windowClause);
+  // Resolving a chain of references takes cubic time.
+  constexpr std::size_t kMaxDefinitionCount = 256;
+  if (windows.size() > kMaxDefinitionCount) {
+    throw_sql_error(
+        sqlstate::kStatementTooComplex,
+        "a WINDOW clause can have at most " + std::to_string(kMaxDefinitionCount) + " definitions");
+  }
   // A definition must be valid even if no call uses it.
   std::vector<ast::Window> definitions;
   definitions.reserve(windows.size());
