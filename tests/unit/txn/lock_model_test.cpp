@@ -168,7 +168,7 @@ TEST_P(LockModelTest, GrantsInOrderAndBreaksExactlyTheCycles) {
   for (int step = 0; step < 60'000 && !HasFailure(); ++step) {
     const auto session = static_cast<std::uint32_t>(random.generate_between(1, GetParam()));
     const bool is_busy = is_waiting(session) || is_requesting(session);
-    if (random.generate_bool(is_busy ? 0.15 : 0.15)) {
+    if (random.generate_bool(0.15)) {
       end_transaction(session);
     } else if (!is_busy) {
       // A transaction starts among many keys, and continues among a few of them.
