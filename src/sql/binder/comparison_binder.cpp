@@ -11,7 +11,9 @@
 #include "sql/binder/query_binder.h"
 #include "sql/binder/record_fields.h"
 #include "sql/binder/subquery_matching.h"
+#include "sql/types/datetime.h"
 #include "sql/types/type_info.h"
+#include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
 namespace {
@@ -31,6 +33,30 @@ ExpressionList bind_shared_fields(Scope& scope, const ast::Expression& expressio
   ExpressionList fields = bind_fields(scope, expression, expands_row);
   for (ExpressionPtr& field : fields) field = sharing.share_operand(field);
   return fields;
+}
+
+// A literal in several comparisons can be a date in one, and a timestamp with or without time zone
+// in another. This makes its resolved text the local time and its offset, which suit all three.
+void resolve_shared_literals(BinderState& state, const ExpressionList& fields) {
+  BindingRecord* record = state.context.record;
+  if (record == nullptr) return;
+  for (const ExpressionPtr& field : fields) {
+    const auto entry = record->resolved_literals.find(field->location);
+    if (field->type_id != TypeId::kUnknown || entry == record->resolved_literals.end() ||
+        !parse_in_any_session(TypeId::kDate, entry->second)) {
+      continue;
+    }
+    const ExecutionContext& execution = state.context.execution;
+    const FormatSettings settings =
+        execution.format_settings.copy_with_time(execution.transaction_time);
+    const std::string_view text = field->constant.get_string();
+    const Value local_time = parse_text_value(TypeId::kTimestamp, text, settings);
+    const Value utc_time = parse_text_value(TypeId::kTimestampTz, text, settings);
+    const std::int64_t offset_seconds =
+        (local_time.get_integer() - utc_time.get_integer()) / kMicrosecondsPerSecond;
+    entry->second = format_text_value(TypeId::kTimestampTz, utc_time,
+                                      {.time_zone = make_fixed_time_zone(offset_seconds)});
+  }
 }
 
 void check_field_counts(const ExpressionList& left, const ExpressionList& right,
@@ -313,6 +339,7 @@ ExpressionPtr bind_between_test(Scope& scope, const ast::BetweenTest& node,
   };
   ExpressionPtr result = make_range_test(lower_bound, upper_bound);
   if (node.is_symmetric) result = make_or({result, make_range_test(upper_bound, lower_bound)});
+  resolve_shared_literals(scope.state, operand);
   return sharing.wrap_result(node.is_negated ? make_not(result) : result);
 }
 
@@ -339,6 +366,7 @@ ExpressionPtr bind_in_list(Scope& scope, const ast::InList& node, ast::Location 
       tests.push_back(compare_fields(state, name, operand[0], element, location));
     }
   }
+  resolve_shared_literals(state, operand);
   return sharing.wrap_result(node.is_negated ? make_and(tests) : make_or(tests));
 }
 
