@@ -84,7 +84,12 @@ void VersionStore::apply_counter(const CounterRecord& record) {
 }
 
 void VersionStore::apply_rollback(const RollbackRecord& record) {
-  cleaner_.enqueue_rollback(table_.roll_back_write_sets(record.session_id, record.first_write_id));
+  WriteSetList write_sets = table_.roll_back_write_sets(record.session_id, record.first_write_id);
+  // Otherwise finish_frame() could log a counter that a follower's cleaner has already erased.
+  for (const auto& write_set : write_sets) {
+    for (const TreeId id : write_set->allocated_ids) state_.counters.erase(id);
+  }
+  cleaner_.enqueue_rollback(std::move(write_sets));
 }
 
 void VersionStore::apply_publication(Lsn lsn) {
