@@ -33,3 +33,22 @@ With the default pool of 1 GiB and 3 GiB of data, the same rows with hints were 
 
 A joining node gets the list of cached leaves only after the sessions, and at a tenth of the primary's
 thread ([takeover-stall.md](takeover-stall.md)).
+
+## Readiness
+
+`/ready` passed as soon as a node had the sessions, once with 27% of the cache. The rolling restart then
+handed over to that node, whose reads saturated its disk.
+
+| test for "warm" | verdict |
+|---|---|
+| Its page count is near the primary's | Never true with overflow pages, which have no hints, or with another page layout |
+| Its queue of hints is empty | True before the list has arrived, and never true while the primary keeps missing |
+| It has loaded the hints up to the end marker of a whole list (chosen) | Needs two markers in the stream |
+
+The follower asks for a list until it has had a whole one. That also repairs a list that a takeover cut
+short, and hints that were dropped from a full queue; both used to leave the node cold for good.
+
+A pair that restarts whole has no primary to learn from, so each warm node saves the list in a file.
+Page ids would be smaller and cheaper to collect than keys, but a stale id may name a free page, and
+none is valid after a data copy. The reload starts only once there is a standby: it reads pages that no
+statement has asked for, and a damaged one would stop the only member.

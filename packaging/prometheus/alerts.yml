@@ -69,3 +69,31 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "1% of the requests of pair {{ $labels.pair }} take over 250 ms, lock waits included"
+
+      - alert: HoldfastDiskFull
+        expr: holdfast_disk_available_bytes < holdfast_disk_reserve_bytes
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of node {{ $labels.node }} has reached its reserve"
+          description: "While it is a member, writes fail with SQLSTATE 53100. DROP and TRUNCATE work."
+
+      - alert: HoldfastDiskSpaceLow
+        expr: predict_linear(holdfast_disk_available_bytes[1h], 6 * 3600) < 2 * holdfast_disk_reserve_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of node {{ $labels.node }} will be nearly full within 6 hours"
+
+      - alert: HoldfastSessionMemoryHigh
+        expr: holdfast_session_memory_bytes > 0.7 * holdfast_session_memory_limit_bytes
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} uses over 70% of total_memory_limit"
+
+      - alert: HoldfastOldTransaction
+        expr: max by (pair) (holdfast_oldest_transaction_seconds) > 600
+        labels: {severity: warning}
+        annotations:
+          summary: "A transaction of pair {{ $labels.pair }} has been open for {{ $value | humanizeDuration }}"
+          description: "It holds locks or old row versions. Find it by xact_start in pg_stat_activity."

@@ -227,7 +227,8 @@ bool is_cluster_ready(const ClusterStatus& status,
   for (const PairStatus& pair : status.pairs) {
     if (!pair.is_in_sync) return false;
     for (const NodeStatus& node : pair.nodes) {
-      if (node.report && (node.role != "spare" || node.report->has_volatile_state)) {
+      if (node.report && node.report->is_cache_warm &&
+          (node.role != "spare" || node.report->has_volatile_state)) {
         ready_nodes.insert(node.layout);
       }
     }

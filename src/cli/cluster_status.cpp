@@ -84,6 +84,7 @@ NodeReport parse_node_report(const nlohmann::json& document) {
                     .epoch = document.at("epoch"),
                     .is_in_sync = document.at("in_sync"),
                     .has_volatile_state = document.at("has_volatile_state"),
+                    .is_cache_warm = document.value("/buffer_pool/warm"_json_pointer, true),
                     .pair_name = document.at("pair")};
 }
 

@@ -20,6 +20,7 @@ struct NodeReport {
   std::uint64_t epoch = 0;
   bool is_in_sync = false;
   bool has_volatile_state = false;
+  bool is_cache_warm = false;
   std::string pair_name;  // Empty if it has none.
 };
 

@@ -229,6 +229,8 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                       replica.verification_interval),
       define_size("wal_retention_size", "WAL kept for absent followers",
                   replica.wal_retention_size),
+      define_size("disk_reserve", "Free disk space below which writes are refused",
+                  replica.disk_reserve_size),
       define_polling(node.polling_mode),
       define_log_level(command.log_level),
   };

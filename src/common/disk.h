@@ -19,6 +19,11 @@ class DiskError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+struct FileSystemSpace {
+  std::uint64_t total_size = 0;
+  std::uint64_t free_size = 0;  // Available to an unprivileged process.
+};
+
 struct FileRange {
   std::uint64_t offset;
   std::span<const std::byte> buffer;
@@ -49,6 +54,9 @@ class File {
   }
   virtual std::uint64_t get_size() = 0;
   virtual void set_size(std::uint64_t size) = 0;
+  // Returns the space of a range to the file system, if that supports it. The file keeps its size,
+  // and the content of the range becomes unspecified.
+  virtual void punch_hole(std::uint64_t offset, std::uint64_t size) = 0;
 };
 
 // The data directory of one node, without subdirectories.
@@ -65,6 +73,7 @@ class Disk {
   virtual void rename_file(const std::string& old_name, const std::string& new_name) = 0;
   // Makes all completed creations, removals and renames durable.
   virtual void sync_directory() = 0;
+  virtual FileSystemSpace measure_space() = 0;
 };
 
 }  // namespace holdfast

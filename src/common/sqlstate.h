@@ -110,6 +110,7 @@ inline constexpr SqlState kIndeterminateDatatype{"42P18"};
 inline constexpr SqlState kInvalidRecursion{"42P19"};
 inline constexpr SqlState kWindowingError{"42P20"};
 inline constexpr SqlState kInsufficientResources{"53000"};
+inline constexpr SqlState kDiskFull{"53100"};
 inline constexpr SqlState kOutOfMemory{"53200"};
 inline constexpr SqlState kTooManyConnections{"53300"};
 inline constexpr SqlState kConfigurationLimitExceeded{"53400"};

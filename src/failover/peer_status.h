@@ -30,6 +30,9 @@ struct PeerStatus {
   bool is_stopping = false;                      // The node exits as soon as it is not a member.
   bool is_resigning = false;                     // The node wants to be a spare.
   std::optional<HandoverOffer> handover;
+  bool is_cache_warm = false;
+  std::uint64_t available_disk_size = 0;
+  std::uint64_t disk_reserve_size = 0;
 };
 
 // Names the last status that a node has received from a peer.

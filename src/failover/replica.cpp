@@ -17,6 +17,8 @@ namespace {
 
 // Commits are refused after this time without a standby.
 constexpr Duration kMaxAdmissionWaitTime = std::chrono::seconds(5);
+// With the time above, less than the switchover command waits for its reply.
+constexpr Duration kMaxWarmingWaitTime = std::chrono::seconds(4);
 // How long an exit waits for the configuration store.
 constexpr Duration kExitTimeout = std::chrono::seconds(2);
 
@@ -50,6 +52,7 @@ class Replica::Implementation {
   void handle_peer_request(const PeerRequest& request, std::unique_ptr<PeerChannel> channel);
   AdminReply handle_admin_request(const AdminRequest& request);
   AdminReply run_switchover();
+  [[nodiscard]] bool has_cold_standby() const;
   [[nodiscard]] bool must_wait_for_successor() const;
   void handle_tick();
   void extend_timeout_for_stalled_step();
@@ -142,6 +145,12 @@ PeerStatus Replica::Implementation::make_peer_status() const {
     status.missing_commits = witnessed_commits_.list_missing_commits(status.log, record);
     status.witnessed_lsn = witnessed_commits_.find_last_lsn(record);
   }
+  if (const LocalData* data = resources_.get_data()) {
+    const DiskSpace& space = data->get_store().get_disk_space();
+    status.is_cache_warm = data->get_cache_warmer().is_warm();
+    status.available_disk_size = space.get_available_size();
+    status.disk_reserve_size = space.get_reserve_size();
+  }
   return status;
 }
 
@@ -200,7 +209,23 @@ NodeInspection Replica::Implementation::inspect_node() const {
       .witnessed_commits = witnessed_commits_.get_commits()};
 }
 
+bool Replica::Implementation::has_cold_standby() const {
+  if (resources_.get_primary() == nullptr) return false;
+  const std::optional<Member>& standby = tracker_.get_latest()->configuration.standby;
+  return std::ranges::any_of(peers_->get_live_statuses(), [&](const PeerStatus& peer) {
+    return peer.member == standby && !peer.is_cache_warm;
+  });
+}
+
 AdminReply Replica::Implementation::run_switchover() {
+  const TimePoint warming_deadline = context_.loop.get_time() + kMaxWarmingWaitTime;
+  while (has_cold_standby()) {
+    if (!context_.role_event.wait_until_deadline(warming_deadline)) {
+      return AdminError{
+          fmt::format("the standby of node {} is still loading its cache; retry when it is ready",
+                      options_.node_name)};
+    }
+  }
   const TimePoint start_time = context_.loop.get_time();
   if (!start_switchover()) {
     return AdminError{fmt::format(resources_.get_primary() == nullptr
@@ -393,6 +418,7 @@ ReplicaStatus Replica::Implementation::get_status() const {
   if (const LocalData* data = resources_.get_data()) {
     const LogDescription& log = data->get_log().get_description();
     status.has_volatile_state = status.role == Role::kPrimary || data->has_volatile_state();
+    status.is_cache_warm = data->get_cache_warmer().is_warm();
     status.end_position = log.end_position;
     status.applied_lsn = data->get_applied_lsn();
     status.durable_lsn = log.durable_lsn;
@@ -408,7 +434,7 @@ ReplicaStatus Replica::Implementation::get_status() const {
   const StreamReceiver* receiver = resources_.get_receiver();
   const bool is_following = receiver != nullptr && receiver->is_established() &&
                             receiver->get_silence() < options_.failure_timeout;
-  status.is_ready = !switchover_.is_stopping() &&
+  status.is_ready = status.is_cache_warm && !switchover_.is_stopping() &&
                     (status.is_in_sync || (is_following && status.has_volatile_state));
   return status;
 }

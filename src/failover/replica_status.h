@@ -50,7 +50,8 @@ struct ReplicaStatus {
   bool is_in_sync = false;
   // The node holds the sessions, locks and cursors, so it could be admitted without delay.
   bool has_volatile_state = false;
-  // The node is a member in sync or a spare that could become one, and is not stopping.
+  bool is_cache_warm = false;  // See CacheWarmer::is_warm().
+  // The node is a member in sync or a spare that could become one, is warm, and is not stopping.
   bool is_ready = false;
   std::uint64_t role_change_count = 0;
   std::optional<std::string> primary_name;

@@ -15,6 +15,7 @@ constexpr const char* kRequestCause = "a switchover was requested";
 constexpr int kBackoffFactor = 40;     // Of failure_timeout.
 constexpr int kResignationFactor = 4;  // Of failure_timeout.
 constexpr int kPreferenceTickCount = 2;
+constexpr Duration kSpaceResignationInterval = std::chrono::minutes(1);
 // After a partition heals, a client's connections return up to its silence_timeout (1 s) apart.
 constexpr Duration kMaxReconnectionSpread = std::chrono::milliseconds(1500);
 
@@ -34,6 +35,7 @@ void SwitchoverPolicy::request_switchover(Epoch epoch) {
 
 void SwitchoverPolicy::start_stopping() {
   is_stopping_ = true;
+  warming_deadline_ = context_.loop.get_time() + context_.options.shutdown_timeout * 3 / 4;
   context_.role_event.notify_all();
 }
 
@@ -52,6 +54,7 @@ void SwitchoverPolicy::observe_pair(const Configuration& configuration, const Pe
   if (configuration.standby && !configuration.has_member(self.member.node_name)) {
     resignation_end_time_ = {};
   }
+  resign_if_short_of_space(configuration, self, live_peers);
   const PeerStatus* standby = self.is_primary && configuration.standby
                                   ? find_live_member(live_peers, *configuration.standby)
                                   : nullptr;
@@ -60,9 +63,33 @@ void SwitchoverPolicy::observe_pair(const Configuration& configuration, const Pe
   if (is_resigning() && standby != nullptr) {
     cause_ = fmt::format("node {} resigns", self.member.node_name);
   }
-  if (is_stopping_ && standby != nullptr) {
+  if (is_stopping_ && standby != nullptr &&
+      (standby->is_cache_warm || context_.loop.get_time() >= warming_deadline_)) {
     cause_ = fmt::format("node {} is stopping", self.member.node_name);
   }
+}
+
+// A full member makes the whole pair refuse writes. The margin keeps the roles from flapping.
+void SwitchoverPolicy::resign_if_short_of_space(const Configuration& configuration,
+                                                const PeerStatus& self,
+                                                const std::vector<PeerStatus>& live_peers) {
+  const std::uint64_t margin_size = 2 * self.disk_reserve_size;
+  const auto is_better_spare = [&](const PeerStatus& peer) {
+    return !configuration.has_member(peer.member.node_name) && peer.is_cache_warm &&
+           !peer.is_stopping &&
+           peer.available_disk_size >
+               self.available_disk_size + std::max(margin_size, 2 * peer.disk_reserve_size);
+  };
+  if (self.available_disk_size >= margin_size || !configuration.standby ||
+      !configuration.has_member(self.member.node_name) ||
+      context_.loop.get_time() < next_space_resignation_time_ ||
+      std::ranges::none_of(live_peers, is_better_spare)) {
+    return;
+  }
+  context_.logger.warn("resigning, because only {} MiB of disk space are available",
+                       self.available_disk_size >> 20);
+  next_space_resignation_time_ = context_.loop.get_time() + kSpaceResignationInterval;
+  start_resigning();
 }
 
 // The counts differ briefly whenever a client starts or stops, so the difference must last.

@@ -50,6 +50,8 @@ class SwitchoverPolicy {
  private:
   std::optional<std::string> compare_client_counts(const PeerStatus& self,
                                                    const PeerStatus* standby);
+  void resign_if_short_of_space(const Configuration& configuration, const PeerStatus& self,
+                                const std::vector<PeerStatus>& live_peers);
   void end_attempt();
 
   NodeContext& context_;
@@ -63,6 +65,8 @@ class SwitchoverPolicy {
   std::uint32_t previous_client_count_ = 0;
   TimePoint backoff_end_time_;
   TimePoint resignation_end_time_;
+  TimePoint next_space_resignation_time_;
+  TimePoint warming_deadline_;  // A stopping primary waits until then for a warm standby.
   Member preferred_candidate_;
   TimePoint preference_end_time_;
 };

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 
@@ -76,6 +77,18 @@ class SystemDisk::DirectFile final : public File {
   void set_size(std::uint64_t size) override {
     disk_.write_pool_.run_call([&] {
       check_result(ftruncate(descriptor_.get_value(), static_cast<off_t>(size)), "resize", path_);
+    });
+  }
+
+  void punch_hole(std::uint64_t offset, std::uint64_t size) override {
+    disk_.write_pool_.run_call([&] {
+      const int result =
+          fallocate(descriptor_.get_value(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                    static_cast<off_t>(offset), static_cast<off_t>(size));
+      // Splitting an extent may need a block.
+      if (result != 0 && errno != EOPNOTSUPP && errno != ENOSPC) {
+        check_result(result, "punch a hole in", path_);
+      }
     });
   }
 
@@ -166,6 +179,15 @@ void SystemDisk::rename_file(const std::string& old_name, const std::string& new
 void SystemDisk::sync_directory() {
   write_pool_.run_call(
       [&] { check_result(fsync(directory_descriptor_.get_value()), "sync", directory_); });
+}
+
+FileSystemSpace SystemDisk::measure_space() {
+  struct statvfs status{};
+  write_pool_.run_call([&] {
+    check_result(fstatvfs(directory_descriptor_.get_value(), &status), "get the free space of",
+                 directory_);
+  });
+  return {status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
 }
 
 }  // namespace holdfast

@@ -20,6 +20,7 @@ class SystemDisk final : public Disk {
   void remove_file(const std::string& name) override;
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void sync_directory() override;
+  FileSystemSpace measure_space() override;
 
  private:
   class DirectFile;

@@ -227,7 +227,7 @@ void FleetAgent::repair_pair(const PairView& view) {
 void FleetAgent::check_resignation(const ReplicaReport& report) {
   const auto is_ready = [&](const nlohmann::json& status) {
     return status.is_object() && status.at("pair") == report.view.pair_name &&
-           status.at("epoch") == report.epoch && status.at("has_volatile_state") == true;
+           status.at("epoch") == report.epoch && status.at("ready") == true;
   };
   const auto nodes = list_preferred_members(fleet_.get_directory(), report.view, get_name());
   if (!nodes.empty() && std::ranges::any_of(fleet_.fetch_statuses(nodes), is_ready)) {

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include <boost/asio/ip/host_name.hpp>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
@@ -90,6 +92,7 @@ class Node {
   void apply_assignment(const Assignment& assignment);
   void start_reading_stored_log();
   void start_replica();
+  NodeMeasurements take_measurements();
   void report_to_agent();
   void handle_signal(StopMode mode);
   [[nodiscard]] ReplicaStatus get_status() const {
@@ -117,8 +120,9 @@ class Node {
   StatusServer status_server_{
       loop_, options_.status_address,
       load_tls_context(options_.tls_directory, TlsPurpose::kAcceptClients),
-      StatusHandlers{[this] { return format_status(options_.replica, get_status()); },
-                     format_node_metrics}};
+      StatusHandlers{
+          [this] { return format_status(options_.replica, get_status(), take_measurements()); },
+          format_node_metrics}};
   Timer report_timer_{loop_, [this] { report_to_agent(); }};
   std::optional<FleetAgent> agent_;
   Task stored_log_task_;
@@ -223,6 +227,18 @@ void Node::start_replica() {
   for (const WitnessedCommit& commit : witnessed_commits_) replica_->add_witnessed_commit(commit);
   watchdog_.emplace(loop_, get_tick_interval(options_.replica), kMaxStepCpuTime);
   report_timer_.start_after(kReportInterval);
+}
+
+NodeMeasurements Node::take_measurements() {
+  std::uint64_t mapped_page_count = 0;
+  std::uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  const ReplicatedState* state = replica_ ? replica_->get_state() : nullptr;
+  const WallTime now = loop_.get_wall_time();
+  const WallTime start_time =
+      state != nullptr ? state->find_oldest_transaction_time().value_or(now) : now;
+  return {.oldest_transaction_age = std::max(now - start_time, Duration{}),
+          .resident_memory_size = resident_page_count * getpagesize()};
 }
 
 void Node::report_to_agent() {

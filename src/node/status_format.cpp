@@ -35,9 +35,16 @@ json format_requests(const RequestStatistics& requests) {
           {"total_latency_us", requests.request_latency.total_duration.count()}};
 }
 
+// Has no fields while the node has no open data.
+json format_disk(const PageStoreStatistics& store) {
+  if (store.capacity_page_count == 0) return json::object();
+  return {{"available_size", store.available_disk_size}, {"reserve_size", store.disk_reserve_size}};
+}
+
 }  // namespace
 
-json format_status(const ReplicaOptions& options, const ReplicaStatus& status) {
+json format_status(const ReplicaOptions& options, const ReplicaStatus& status,
+                   const NodeMeasurements& measurements) {
   return {
       {"pair", options.pair_name},
       {"name", options.node_name},
@@ -66,10 +73,16 @@ json format_status(const ReplicaOptions& options, const ReplicaStatus& status) {
         {"transaction_count", status.engine.transaction_count},
         {"lock_count", status.engine.lock_count},
         {"waiter_count", status.engine.waiter_count},
-        {"used_memory_size", status.engine.used_memory_size}}},
+        {"used_memory_size", status.engine.used_memory_size},
+        {"total_memory_limit", status.engine.total_memory_limit},
+        {"oldest_transaction_age_s",
+         std::chrono::duration<double>(measurements.oldest_transaction_age).count()}}},
+      {"resident_memory_size", measurements.resident_memory_size},
+      {"disk", format_disk(status.page_store)},
       {"requests", format_requests(status.engine.requests)},
       {"buffer_pool",
-       {{"hit_count", status.page_store.hit_count},
+       {{"warm", status.is_cache_warm},
+        {"hit_count", status.page_store.hit_count},
         {"miss_count", status.page_store.miss_count},
         {"resident_page_count", status.page_store.resident_page_count},
         {"dirty_page_count", status.page_store.dirty_page_count},

@@ -7,7 +7,14 @@
 
 namespace holdfast {
 
+// Too costly for ReplicaStatus, so they are taken only for the status endpoint.
+struct NodeMeasurements {
+  Duration oldest_transaction_age{};
+  std::uint64_t resident_memory_size = 0;
+};
+
 // Returns the document of the status endpoint. docs/configuration.md lists its fields.
-nlohmann::json format_status(const ReplicaOptions& options, const ReplicaStatus& status);
+nlohmann::json format_status(const ReplicaOptions& options, const ReplicaStatus& status,
+                             const NodeMeasurements& measurements);
 
 }  // namespace holdfast

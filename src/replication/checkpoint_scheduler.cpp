@@ -3,9 +3,15 @@
 #include <fmt/core.h>
 
 #include "common/versions.h"
+#include "storage/disk_space.h"
 #include "storage/storage_error.h"
 
 namespace holdfast {
+namespace {
+
+constexpr Duration kLowSpaceInterval = std::chrono::seconds(1);
+
+}  // namespace
 
 std::string encode_checkpoint_metadata(const CheckpointMetadata& metadata) {
   std::string bytes = encode_value(kFormatVersions.written);
@@ -39,16 +45,24 @@ CheckpointScheduler::CheckpointScheduler(NodeContext& context, PageStore& store,
       capture_time_(context.loop.get_time() - context.options.checkpoint_interval),
       became_stable_(context.scheduler) {}
 
+bool CheckpointScheduler::is_checkpoint_due() const {
+  const Duration age = context_.loop.get_time() - capture_time_;
+  if (uncaptured_size_ >= context_.options.checkpoint_wal_size ||
+      (uncaptured_size_ > 0 && age >= context_.options.checkpoint_interval)) {
+    return true;
+  }
+  // Only a checkpoint frees old page versions and WAL.
+  const DiskSpace& space = store_.get_disk_space();
+  const SpaceLevel min_level = age < kLowSpaceInterval ? SpaceLevel::kFull : SpaceLevel::kLow;
+  return space.get_level() >= min_level &&
+         (space.has_reclaimable_pages() || uncaptured_size_ >= context_.options.wal_segment_size);
+}
+
 void CheckpointScheduler::start_checkpoint_if_due(ReplicatedState& state, Position position,
                                                   const EpochHistory& history) {
-  if (task_.is_active() || uncaptured_size_ == 0) return;
-  const TimePoint now = context_.loop.get_time();
-  if (uncaptured_size_ < context_.options.checkpoint_wal_size &&
-      now - capture_time_ < context_.options.checkpoint_interval) {
-    return;
-  }
+  if (task_.is_active() || !is_checkpoint_due()) return;
   uncaptured_size_ = 0;
-  capture_time_ = now;
+  capture_time_ = context_.loop.get_time();
   captured_lsn_ = position.lsn;
   CheckpointMetadata metadata{context_.options.pair_name, data_id_, position, history, {}};
   metadata.history.truncate_after(position.lsn);

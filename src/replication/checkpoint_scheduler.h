@@ -42,8 +42,10 @@ class CheckpointScheduler {
   void set_stable_lsn(Lsn lsn);
 
   [[nodiscard]] Lsn get_committed_lsn() const { return committed_lsn_; }
+  [[nodiscard]] bool is_checkpoint_running() const { return task_.is_active(); }
 
  private:
+  [[nodiscard]] bool is_checkpoint_due() const;
   void run_checkpoint(const CheckpointMetadata& metadata,
                       std::function<std::string()> serialize_state);
 

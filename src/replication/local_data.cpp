@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "replication/residency_records.h"
 #include "replication/superseded_data.h"
 
 namespace holdfast {
@@ -20,7 +19,8 @@ std::unique_ptr<PageStore> open_store(NodeContext& context) {
   return std::make_unique<PageStore>(
       context.scheduler, context.disk,
       PageStoreOptions{.buffer_pool_size = context.options.buffer_pool_size,
-                       .prefault_memory = context.options.prefault_memory});
+                       .prefault_memory = context.options.prefault_memory,
+                       .disk_reserve_size = context.options.disk_reserve_size});
 }
 
 }  // namespace
@@ -68,6 +68,9 @@ LocalData::LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std
   checkpoints_ = std::make_unique<CheckpointScheduler>(context, *store_, checkpoint.data_id,
                                                        checkpoint.position.lsn);
   verifier_ = std::make_unique<DataVerifier>(context, *store_);
+  space_monitor_ =
+      std::make_unique<SpaceMonitor>(context, store_->get_disk_space(), log_->get_wal());
+  cache_warmer_ = std::make_unique<CacheWarmer>(context, *store_);
 }
 
 void LocalData::load_state(const ReplicatedStateFactory& create_state) {
@@ -103,7 +106,13 @@ void LocalData::load_state(const ReplicatedStateFactory& create_state) {
 void LocalData::append_sealed_frame(FramePointer frame) {
   const Position position = frame->get_frame().header.position;
   stream_byte_count_ += frame->get_bytes().size();
-  finish_frame(position, log_->append_frame(std::move(frame)));
+  finish_frame(position, append_to_log(std::move(frame)));
+}
+
+std::optional<std::size_t> LocalData::append_to_log(FramePointer frame) {
+  const std::optional<std::size_t> entry_size = log_->append_frame(std::move(frame));
+  store_->get_disk_space().count_log_bytes(entry_size.value_or(0));
+  return entry_size;
 }
 
 FrameHeader LocalData::receive_frame(std::string_view bytes) {
@@ -117,11 +126,12 @@ FrameHeader LocalData::receive_frame(std::string_view bytes) {
   }
   if (header.is_durable_only) {
     last_durable_only_lsn_ = header.position.lsn;
+    cache_warmer_->handle_stream_gap();
   } else {
     // On receipt, so that the pages load while earlier frames are applied.
-    apply_residency_records(*store_, frame->get_frame().records);
+    cache_warmer_->apply_records(frame->get_frame().records);
   }
-  const std::optional<std::size_t> entry_size = log_->append_frame(frame);
+  const std::optional<std::size_t> entry_size = append_to_log(frame);
   stream_byte_count_ += bytes.size();
   apply_queue_size_ += bytes.size();
   apply_queue_.push_back({std::move(frame), entry_size, context_.loop.get_time()});
@@ -179,14 +189,10 @@ bool LocalData::has_volatile_state() const {
 
 bool LocalData::is_congested() const {
   if (log_->is_congested() || apply_queue_size_ > kMaxApplyQueueSize) return true;
+  if (checkpoints_->is_checkpoint_running() && get_space_level() == SpaceLevel::kExhausted)
+    return true;
   return !apply_queue_.empty() &&
          context_.loop.get_time() - apply_queue_.front().receive_time > kMaxApplyDelay;
-}
-
-Duration LocalData::get_disk_wait_time() const {
-  const TimePoint now = context_.loop.get_time();
-  return context_.clock.get_time_since(std::min(log_->get_wal().get_io_start_time().value_or(now),
-                                                context_.disk.get_io_start_time().value_or(now)));
 }
 
 }  // namespace holdfast

@@ -5,9 +5,11 @@
 #include <optional>
 
 #include "engine/replicated_state.h"
+#include "replication/cache_warmer.h"
 #include "replication/checkpoint_scheduler.h"
 #include "replication/data_verifier.h"
 #include "replication/local_log.h"
+#include "replication/space_monitor.h"
 #include "storage/checkpoint_copy.h"
 
 namespace holdfast {
@@ -53,16 +55,19 @@ class LocalData {
   [[nodiscard]] PageStore& get_store() const { return *store_; }
   [[nodiscard]] LocalLog& get_log() const { return *log_; }
   [[nodiscard]] DataVerifier& get_verifier() const { return *verifier_; }
+  [[nodiscard]] CacheWarmer& get_cache_warmer() const { return *cache_warmer_; }
+  [[nodiscard]] SpaceLevel get_space_level() const { return store_->get_disk_space().get_level(); }
   [[nodiscard]] Lsn get_applied_lsn() const { return applied_position_.lsn; }
   [[nodiscard]] Epoch get_applied_epoch() const { return applied_position_.epoch; }
   [[nodiscard]] Lsn get_stable_lsn() const { return stable_lsn_; }
   [[nodiscard]] std::uint64_t get_stream_byte_count() const { return stream_byte_count_; }
   // Returns whether the state has the volatile records, and no queued frame will discard them.
   [[nodiscard]] bool has_volatile_state() const;
-  // Returns whether the apply queue or the WAL is so far behind that the stream must slow down.
+  // Returns whether the stream must slow down for the apply queue, the WAL or the disk space.
   [[nodiscard]] bool is_congested() const;
-  // Returns the age of the oldest disk operation in progress.
-  [[nodiscard]] Duration get_disk_wait_time() const;
+  [[nodiscard]] Duration get_disk_wait_time() const {
+    return context_.disk.get_wait_time(context_.clock);
+  }
 
  private:
   struct QueuedFrame {
@@ -72,6 +77,7 @@ class LocalData {
     bool is_preloaded = false;
   };
 
+  std::optional<std::size_t> append_to_log(FramePointer frame);
   void apply_queued_frames();
   void preload_queued_frames();
   void finish_frame(Position position, std::optional<std::size_t> entry_size);
@@ -91,6 +97,8 @@ class LocalData {
   std::unique_ptr<ReplicatedState> state_;
   std::unique_ptr<CheckpointScheduler> checkpoints_;
   std::unique_ptr<DataVerifier> verifier_;
+  std::unique_ptr<SpaceMonitor> space_monitor_;
+  std::unique_ptr<CacheWarmer> cache_warmer_;
   Task apply_task_;
 };
 

@@ -1,15 +1,13 @@
 #pragma once
 
 #include <list>
-#include <optional>
 
 #include "common/disk.h"
-#include "common/event_loop.h"
+#include "replication/running_clock.h"
 
 namespace holdfast {
 
-// Forwards to a disk and times every operation. A sync may take long on a healthy disk, so its
-// timing starts only after the time that a slow disk needs for the bytes which it covers.
+// Forwards to a disk, and tells a stalled disk from a busy one; see journal/disk-stalls.md.
 class MonitoredDisk final : public Disk {
  public:
   MonitoredDisk(Disk& disk, EventLoop& loop) : disk_(disk), loop_(loop) {}
@@ -19,19 +17,32 @@ class MonitoredDisk final : public Disk {
   void remove_file(const std::string& name) override;
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void sync_directory() override;
+  FileSystemSpace measure_space() override;
 
-  // Returns the earliest start of the timing of an operation in progress. It may be in the future.
-  [[nodiscard]] std::optional<TimePoint> get_io_start_time() const;
+  // Returns for how long the disk has not answered: the longest time that an operation has waited
+  // while no other of its queue completed, but at least a third of the age of any operation.
+  [[nodiscard]] Duration get_wait_time(const RunningClock& clock) const;
 
  private:
   class MonitoredFile;
 
+  // Operations that may wait for each other: a file's reads, a file's writes, or all syncs.
+  struct Queue {
+    TimePoint last_completion_time;
+  };
+  struct PendingOperation {
+    TimePoint start_time;  // In the future while a sync has its allowance.
+    const Queue* queue;
+  };
+
   template <typename Operation>
-  auto time_operation(Operation run_operation, Duration allowance = {});
+  auto time_operation(const Queue& queue, Operation run_operation, Duration allowance = {});
 
   Disk& disk_;
   EventLoop& loop_;
-  std::list<TimePoint> start_times_;
+  // Metadata operations wait for the journal as syncs do, but may complete without the disk.
+  Queue sync_queue_;
+  std::list<PendingOperation> pending_operations_;
 };
 
 }  // namespace holdfast

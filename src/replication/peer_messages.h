@@ -12,6 +12,7 @@
 #include "common/event_loop.h"
 #include "common/ids.h"
 #include "replication/member.h"
+#include "storage/disk_space.h"
 
 namespace holdfast {
 
@@ -66,9 +67,11 @@ struct Acknowledgement {
   Lsn durable_lsn{};
   TimePoint echoed_send_time;             // Of the last batch.
   std::uint64_t received_byte_count = 0;  // Frame bytes on this connection.
-  Duration disk_wait_time{};              // Age of the oldest disk operation in progress.
+  Duration disk_wait_time{};              // See MonitoredDisk::get_wait_time().
   bool has_volatile_state = false;
   bool is_congested = false;  // The follower's apply queue or WAL is too far behind.
+  bool needs_residency_report = false;
+  SpaceLevel space_level = SpaceLevel::kAmple;
 };
 
 }  // namespace holdfast

@@ -106,6 +106,8 @@ void PrimaryStream::enable_commits() {
   HOLDFAST_CHECK(mirror_);
   publication_.enable_commits();
   state_.set_commits_enabled(true);
+  // Not earlier: a damaged page that no statement needs must not stop the only member.
+  data_.get_cache_warmer().start_reload();
 }
 
 Lsn PrimaryStream::disable_commits() {
@@ -131,8 +133,11 @@ void PrimaryStream::handle_tick() {
   release_messages();  // They may have waited for reply_deadline to advance.
   followers_changed_.notify_all();
   const bool has_unsynced_entries = log_.get_wal().get_end_position().lsn > sync_frame_lsn_;
+  // A member that is short of space needs checkpoints.
+  const bool is_space_low = data_.get_space_level() >= SpaceLevel::kLow ||
+                            (mirror_ && mirror_->progress.space_level >= SpaceLevel::kLow);
   if (context_.loop.get_time() - sync_frame_time_ >
-      (has_unsynced_entries ? kSyncInterval : kIdleSyncInterval)) {
+      (has_unsynced_entries || is_space_low ? kSyncInterval : kIdleSyncInterval)) {
     seal_sync_frame();
   }
   const bool is_stalled =
@@ -230,7 +235,12 @@ void PrimaryStream::handle_durability() {
 }
 
 void PrimaryStream::handle_acknowledgement(FollowerFeed& feed) {
-  if (feed.take_image_request()) start_image_round();
+  if (feed.take_image_request()) state_.start_image_round([this] { pause_image_round(); });
+  if (const Acknowledgement& progress = feed.get_progress();
+      progress.needs_residency_report && progress.has_volatile_state &&
+      progress.received_lsn >= residency_report_lsn_ && !residency_task_.is_active()) {
+    residency_task_ = context_.scheduler.start_task([this] { send_residency_report(); });
+  }
   if (!feed.is_mirror()) followers_changed_.notify_all();
   if (!are_commits_enabled()) context_.role_event.notify_all();
   if (!feed.is_mirror()) return;
@@ -240,13 +250,14 @@ void PrimaryStream::handle_acknowledgement(FollowerFeed& feed) {
   resume_throttled_tasks();
 }
 
-void PrimaryStream::start_image_round() {
-  state_.start_image_round([this] { pause_image_round(); });
-  residency_task_ = context_.scheduler.start_task([this] {
-    // Commits may be waiting for the images, and loading pages would slow the follower down.
-    followers_changed_.wait_until([this] { return !find_image_lag_size(); });
-    data_.get_store().report_resident_leaves([this] { end_slice_if_due(false); });
-  });
+void PrimaryStream::send_residency_report() {
+  // Commits may be waiting for the images, and loading pages would slow the follower down.
+  followers_changed_.wait_until(
+      [this] { return data_.get_cache_warmer().is_warm() && !find_image_lag_size(); });
+  append_residency_record(writer_, ResidencyReportStart{});
+  data_.get_store().report_resident_leaves([this] { end_slice_if_due(false); });
+  append_residency_record(writer_, ResidencyReportEnd{});
+  residency_report_lsn_ = writer_.get_lsn();
 }
 
 void PrimaryStream::pause_image_round() {

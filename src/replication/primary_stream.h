@@ -66,7 +66,7 @@ class PrimaryStream final : public PrimaryHost {
   void seal_sync_frame();
   void handle_durability();
   void handle_acknowledgement(FollowerFeed& feed);
-  void start_image_round();
+  void send_residency_report();
   void pause_image_round();
   void end_slice_if_due(bool is_urgent);
   // Returns the least lag, in bytes, among the followers that need images, if there are any.
@@ -92,7 +92,8 @@ class PrimaryStream final : public PrimaryHost {
   RecordWriter writer_;
   ReplyQueue<HeldMessage> held_messages_;
   PublicationRule publication_;
-  Lsn sync_frame_lsn_{};  // The last frame that required a sync.
+  Lsn residency_report_lsn_{};  // Of the frame in which the last report ends.
+  Lsn sync_frame_lsn_{};        // The last frame that required a sync.
   TimePoint sync_frame_time_;
   TimePoint slice_start_time_;  // Of the image round or the residency report.
   Signal capacity_available_;

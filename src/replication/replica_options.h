@@ -61,6 +61,8 @@ struct ReplicaOptions {
   Duration verification_interval = std::chrono::minutes(10);
   // WAL kept for absent followers. One that is further behind copies the data file.
   std::uint64_t wal_retention_size = std::uint64_t{512} << 20;
+  // Writes are refused while less disk space is available; see storage/disk_space.h.
+  std::uint64_t disk_reserve_size = std::uint64_t{1} << 30;
   // Memory for recent frames, from which a follower resumes without an image round.
   std::size_t frame_buffer_size = std::size_t{32} << 20;
 

@@ -1,24 +1,22 @@
 #pragma once
 
-// Buffer pool residency hints in the stream. The engine ignores these records.
+// Buffer pool residency in the stream. The engine ignores these records.
+
+#include <variant>
 
 #include "storage/page_store.h"
 #include "stream/record_writer.h"
 
 namespace holdfast {
 
-inline void append_residency_record(RecordWriter& writer, const ResidencyHint& hint) {
-  writer.append_record(RecordClass::kResidency, hint);
-}
+// The hints between these two records name every leaf in the primary's buffer pool.
+struct ResidencyReportStart {};
+struct ResidencyReportEnd {};
 
-// Throws DecodeError on invalid input.
-inline void apply_residency_records(PageStore& store, std::string_view records) {
-  for (Decoder decoder(records); !decoder.is_at_end();) {
-    const auto record = decoder.read_value<Record>();
-    if (record.record_class == RecordClass::kResidency) {
-      store.apply_residency_hint(decode_value<ResidencyHint>(record.body));
-    }
-  }
+using ResidencyRecord = std::variant<ResidencyHint, ResidencyReportStart, ResidencyReportEnd>;
+
+inline void append_residency_record(RecordWriter& writer, const ResidencyRecord& record) {
+  writer.append_record(RecordClass::kResidency, record);
 }
 
 }  // namespace holdfast

@@ -81,6 +81,8 @@ void StreamReceiver::send_acknowledgement() {
   acknowledgement_.disk_wait_time = data_.get_disk_wait_time();
   acknowledgement_.has_volatile_state = data_.has_volatile_state();
   acknowledgement_.is_congested = data_.is_congested();
+  acknowledgement_.needs_residency_report = data_.get_cache_warmer().needs_report();
+  acknowledgement_.space_level = data_.get_space_level();
   acknowledged_epoch_ = data_.get_applied_epoch();
   encode_buffer_.clear();
   append_encoded(encode_buffer_, acknowledgement_);

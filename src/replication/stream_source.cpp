@@ -65,6 +65,7 @@ void StreamSource::send_to_all_followers() {
 void StreamSource::set_mirror(const FollowerFeed* feed) {
   if (feed == nullptr) {
     mirror_.reset();
+    data_.get_store().get_disk_space().set_standby_level(SpaceLevel::kAmple);
     data_.get_log().pin_frames_after(std::nullopt);
     return;
   }
@@ -82,6 +83,7 @@ void StreamSource::handle_acknowledgement(FollowerFeed& feed) {
     progress.echoed_send_time = std::max(progress.echoed_send_time, previous.echoed_send_time);
     mirror_receive_time_ = feed.get_last_receive_time();
     data_.get_log().pin_frames_after(progress.received_lsn);
+    data_.get_store().get_disk_space().set_standby_level(progress.space_level);
     if (progress.received_lsn > previous.received_lsn && feeds_.size() > 1 &&
         !spare_timer_.is_pending()) {
       spare_timer_.start_after(kSpareBatchInterval);
@@ -97,8 +99,12 @@ void StreamSource::trim_log(Lsn needed_lsn) {
   const bool is_transferring =
       last_transfer_time_ &&
       context_.loop.get_time() - *last_transfer_time_ < kTransferRetentionTime;
-  data_.get_log().trim_entries(needed_lsn, context_.options.wal_retention_size *
-                                               (is_transferring ? kTransferRetentionFactor : 1));
+  std::uint64_t retention_size = context_.options.wal_retention_size;
+  if (data_.get_space_level() >= SpaceLevel::kLow) {
+    retention_size = std::min(retention_size, context_.options.checkpoint_wal_size);
+  }
+  data_.get_log().trim_entries(needed_lsn,
+                               retention_size * (is_transferring ? kTransferRetentionFactor : 1));
 }
 
 void StreamSource::handle_tick() {

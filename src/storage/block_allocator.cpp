@@ -10,6 +10,8 @@ namespace holdfast::storage {
 namespace {
 
 constexpr std::size_t kBlocksPerExtent = 64;
+// Punching a hole blocks the other I/O of the file.
+constexpr BlockNumber kMaxHoleBlockCount = 16 * kBlocksPerExtent;
 constexpr std::size_t kMaxExtentCount = std::numeric_limits<BlockNumber>::max() / kBlocksPerExtent;
 
 std::uint64_t get_block_bit(BlockNumber block) {
@@ -29,6 +31,7 @@ void BlockAllocator::mark_used(BlockNumber block) {
   Extent& extent = extents_[block / kBlocksPerExtent];
   if (extent.is_empty()) --empty_extent_count_;
   extent.free_bits &= ~get_block_bit(block);
+  extent.hole_bits &= extent.free_bits;
   --free_block_count_;
 }
 
@@ -76,6 +79,39 @@ void BlockAllocator::release_block(BlockNumber block) {
   extent.retired_bits &= ~get_block_bit(block);
   ++free_block_count_;
   if (extent.is_empty()) ++empty_extent_count_;
+}
+
+bool BlockAllocator::can_punch(BlockNumber block) const {
+  if (block / kBlocksPerExtent >= extents_.size()) return false;
+  const Extent& extent = extents_[block / kBlocksPerExtent];
+  return (extent.free_bits & ~extent.hole_bits & get_block_bit(block)) != 0;
+}
+
+std::optional<BlockRange> BlockAllocator::begin_hole() {
+  for (; hole_search_step_ < 2 * extents_.size(); ++hole_search_step_) {
+    const bool is_first_pass = hole_search_step_ < extents_.size();
+    const std::size_t index = hole_search_step_ - (is_first_pass ? 0 : extents_.size());
+    const Extent& extent = extents_[index];
+    const std::uint64_t bits = extent.free_bits & ~extent.hole_bits;
+    if (bits == 0 || (is_first_pass && !extent.is_empty())) continue;
+    BlockRange range{static_cast<BlockNumber>(index * kBlocksPerExtent + std::countr_zero(bits)),
+                     0};
+    while (range.block_count < kMaxHoleBlockCount &&
+           can_punch(range.first_block + range.block_count)) {
+      mark_used(range.first_block + range.block_count++);
+    }
+    return range;
+  }
+  hole_search_step_ = 0;
+  return std::nullopt;
+}
+
+void BlockAllocator::finish_hole(BlockRange range) {
+  for (BlockNumber block = range.first_block; block < range.first_block + range.block_count;
+       ++block) {
+    release_block(block);
+    extents_[block / kBlocksPerExtent].hole_bits |= get_block_bit(block);
+  }
 }
 
 bool BlockAllocator::is_in_sparse_extent(BlockNumber block) const {

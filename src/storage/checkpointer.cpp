@@ -18,7 +18,7 @@ std::string Checkpointer::open_checkpoint() try {
   StoredManifest stored = read_manifest(file_, committed_superblock_.manifest_location);
   for (const PageLocation& location : stored.chain_locations) {
     file_.mark_used(location.block, file_size);
-    file_.retire_block(location.block, map_.get_generation());
+    file_.retire_manifest_block(location.block, map_.get_generation());
   }
   map_.load_map_pages(stored.manifest.map_page_locations, file_size);
   for (const TreeDescriptor& tree : stored.manifest.trees) {

@@ -29,7 +29,7 @@ PageLocation write_manifest(Scheduler& scheduler, PageFile& file, Generation gen
       bytes.copy(page.data.data(), page.data_size, bytes.size() - page.data_size);
       bytes.remove_suffix(page.data_size);
       location = file.stage_page(get_object_bytes(page).data());
-      file.retire_block(location.block, generation + 1);
+      file.retire_manifest_block(location.block, generation + 1);
       file.wait_for_background_capacity();
       scheduler.yield_if_due();
     }

@@ -60,6 +60,7 @@ PageLocation PageFile::stage_page(const char* page) {
   char* copy = batch.buffer.get_data() + batch.blocks.size() * kPageSize;
   std::memcpy(copy, page, kPageSize);
   batch.blocks.push_back(block);
+  ++statistics_.staged_count;
   staged_pages_.emplace(block, StagedPage{copy});
   if (batch.blocks.size() == batch_page_count_) queue_open_batch();
   return {block, compute_page_checksum(block, page)};
@@ -82,6 +83,7 @@ void PageFile::write_batches() {
     const auto batch = queued_batches_.begin();
     started_batches_.splice(started_batches_.end(), queued_batches_, batch);
     write_batch(*batch);
+    statistics_.written_count += batch->blocks.size();
     for (const BlockNumber block : batch->blocks) {
       if (staged_pages_.extract(block).mapped().is_released) allocator_.release_block(block);
     }
@@ -117,6 +119,7 @@ void PageFile::read_block(BlockNumber block, char* page) {
 }
 
 void PageFile::read_blocks(BlockNumber first_block, std::span<char* const> pages) {
+  statistics_.loaded_count += pages.size();
   const auto staged = staged_pages_.lower_bound(first_block);
   if (pages.size() == 1 ||
       (staged != staged_pages_.end() && staged->first < first_block + pages.size())) {
@@ -170,6 +173,26 @@ void PageFile::release_block(BlockNumber block) {
 void PageFile::retire_block(BlockNumber block, Generation generation) {
   allocator_.mark_retired(block);
   retired_blocks_[generation].push_back(block);
+}
+
+void PageFile::retire_manifest_block(BlockNumber block, Generation generation) {
+  if (std::exchange(manifest_generation_, generation) != generation) manifest_block_count_ = 0;
+  ++manifest_block_count_;
+  retire_block(block, generation);
+}
+
+std::size_t PageFile::count_replaced_blocks() const {
+  std::size_t count = 0;
+  for (const auto& [generation, blocks] : retired_blocks_) count += blocks.size();
+  return count - std::min(count, manifest_block_count_);
+}
+
+bool PageFile::punch_free_blocks() {
+  const std::optional<BlockRange> range = allocator_.begin_hole();
+  if (!range) return false;
+  file_->punch_hole(range->first_block * kPageSize, range->block_count * kPageSize);
+  allocator_.finish_hole(*range);
+  return true;
 }
 
 void PageFile::release_retired_blocks(Generation committed_generation) {

@@ -24,6 +24,13 @@ bool is_page_intact(PageLocation location, const char* page);
 // Throws CorruptionError unless is_page_intact.
 void verify_page(PageLocation location, const char* page);
 
+// Counts of pages since the file was opened.
+struct PageFileStatistics {
+  std::uint64_t staged_count = 0;
+  std::uint64_t written_count = 0;
+  std::uint64_t loaded_count = 0;  // By read_blocks.
+};
+
 // Stores page versions in the blocks of the data file. A version is never overwritten: staging
 // copies it to the write queue and assigns a free block, without suspending. The queue is written
 // in the background, in batches, adjacent blocks in one operation. A batch waits until it is full
@@ -34,6 +41,7 @@ class PageFile {
   PageFile(Scheduler& scheduler, std::unique_ptr<File> file, std::size_t max_backlog);
 
   [[nodiscard]] File& get_file() const { return *file_; }
+  [[nodiscard]] const PageFileStatistics& get_statistics() const { return statistics_; }
 
   PageLocation stage_page(const char* page);
   // Reads adjacent staged or written blocks into the aligned buffers `pages`, unverified. Suspends.
@@ -56,11 +64,17 @@ class PageFile {
   void release_block(BlockNumber block);
   // Frees a block once no checkpoint before `generation` is needed.
   void retire_block(BlockNumber block, Generation generation);
+  // Like retire_block, for a block of the latest manifest, which the next checkpoint replaces.
+  void retire_manifest_block(BlockNumber block, Generation generation);
   [[nodiscard]] bool is_in_sparse_extent(BlockNumber block) const {
     return allocator_.is_in_sparse_extent(block);
   }
   // Frees the retired blocks of checkpoints before `committed_generation`. Yields.
   void release_retired_blocks(Generation committed_generation);
+  // Returns the number of retired blocks, apart from those of the latest manifest.
+  [[nodiscard]] std::size_t count_replaced_blocks() const;
+  // Returns a range of free blocks to the file system, or returns false if none is left. Suspends.
+  bool punch_free_blocks();
   // Keeps the blocks of a committed checkpoint allocated until unpin_checkpoint.
   void pin_checkpoint(Generation generation) { pinned_generations_.insert(generation); }
   void unpin_checkpoint(Generation generation) {
@@ -90,7 +104,10 @@ class PageFile {
   std::size_t max_backlog_;
   std::size_t batch_page_count_;
   BlockAllocator allocator_;
+  PageFileStatistics statistics_;
   std::map<Generation, std::vector<BlockNumber>> retired_blocks_;
+  Generation manifest_generation_ = 0;
+  std::size_t manifest_block_count_ = 0;
   std::multiset<Generation> pinned_generations_;
   std::list<Batch> open_batches_;  // At most one, which is not full.
   std::list<Batch> queued_batches_;

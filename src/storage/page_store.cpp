@@ -34,6 +34,7 @@ storage::StoreComponents::StoreComponents(Scheduler& task_scheduler, Disk& data_
       trees(pool, overflow_store, reclaimer),
       checkpointer(scheduler, file, map, pool, trees, reclaimer),
       residency_mirror(scheduler, pool, trees),
+      disk_space(scheduler, disk, file, pool, options.disk_reserve_size),
       opened_metadata(checkpointer.open_checkpoint()) {}
 
 PageStore::PageStore(Scheduler& scheduler, Disk& disk, const PageStoreOptions& options)
@@ -69,20 +70,33 @@ void PageStore::set_residency_observer(std::function<void(const ResidencyHint&)>
   components_->residency_mirror.set_observer(std::move(observer));
 }
 
-void PageStore::apply_residency_hint(const ResidencyHint& hint) {
-  components_->residency_mirror.apply_hint(hint);
+bool PageStore::apply_residency_hint(const ResidencyHint& hint) {
+  return components_->residency_mirror.apply_hint(hint);
+}
+
+void PageStore::wait_for_hinted_leaves() { components_->residency_mirror.wait_for_queued_leaves(); }
+
+void PageStore::visit_resident_leaves(const std::function<void(const ResidencyHint&)>& visit_leaf,
+                                      const std::function<void()>& pause_task) {
+  components_->residency_mirror.visit_resident_leaves(visit_leaf, pause_task);
 }
 
 void PageStore::report_resident_leaves(const std::function<void()>& pause_task) {
   components_->residency_mirror.report_resident_leaves(pause_task);
 }
 
+DiskSpace& PageStore::get_disk_space() const { return components_->disk_space; }
+
 PageStoreStatistics PageStore::get_statistics() const {
+  const storage::PageFileStatistics& file = components_->file.get_statistics();
   return {.hit_count = components_->trees.get_hit_count(),
           .miss_count = components_->trees.get_miss_count(),
           .resident_page_count = components_->pool.get_resident_count(),
           .dirty_page_count = components_->pool.get_dirty_count(),
-          .capacity_page_count = components_->pool.get_capacity()};
+          .capacity_page_count = components_->pool.get_capacity(),
+          .transferred_page_count = file.loaded_count + file.staged_count,
+          .available_disk_size = get_disk_space().get_available_size(),
+          .disk_reserve_size = get_disk_space().get_reserve_size()};
 }
 
 }  // namespace holdfast

@@ -14,6 +14,8 @@
 
 namespace holdfast {
 
+class DiskSpace;
+
 namespace storage {
 struct StoreComponents;
 }
@@ -28,14 +30,20 @@ struct PageStoreOptions {
   // resident on another thread without changing its content. The first access to a huge page
   // otherwise stalls the event loop, for milliseconds in a virtual machine. May suspend.
   std::function<void(std::span<std::byte>)> prefault_memory;
+  std::uint64_t disk_reserve_size = 0;  // DiskSpace limits it to a quarter of the file system.
 };
 
 struct PageStoreStatistics {
+  [[nodiscard]] bool is_pool_full() const { return resident_page_count >= capacity_page_count; }
+
   std::uint64_t hit_count = 0;  // Leaf accesses.
   std::uint64_t miss_count = 0;
   std::uint64_t resident_page_count = 0;
   std::uint64_t dirty_page_count = 0;
   std::uint64_t capacity_page_count = 0;
+  std::uint64_t transferred_page_count = 0;  // Read into the pool or written.
+  std::uint64_t available_disk_size = 0;
+  std::uint64_t disk_reserve_size = 0;
 };
 
 // Names the leaf that covers `key`, so that it applies to a node with a different page layout.
@@ -104,12 +112,19 @@ class PageStore {
   // `observer` is told of leaves that enter the pool, become hot and leave it. It must not call the
   // store.
   void set_residency_observer(std::function<void(const ResidencyHint&)> observer);
-  // Loads, promotes or demotes the leaf in the background. Hints may be dropped under overload.
-  void apply_residency_hint(const ResidencyHint& hint);
-  // Reports every resident leaf as kLoaded or kHot to the observer, and calls `pause_task` after
-  // each. Otherwise suspends only to yield.
+  // Loads, promotes or demotes the leaf in the background. Returns false if it drops the hint,
+  // because too many leaves are waiting to be loaded.
+  bool apply_residency_hint(const ResidencyHint& hint);
+  // Suspends until as many leaves have been loaded as are waiting now.
+  void wait_for_hinted_leaves();
+  // Passes every resident leaf as kLoaded or kHot to `visit_leaf`, which must not suspend, and
+  // calls `pause_task` after each. Otherwise suspends only to yield.
+  void visit_resident_leaves(const std::function<void(const ResidencyHint&)>& visit_leaf,
+                             const std::function<void()>& pause_task);
+  // Like visit_resident_leaves, for the observer.
   void report_resident_leaves(const std::function<void()>& pause_task);
 
+  [[nodiscard]] DiskSpace& get_disk_space() const;
   [[nodiscard]] PageStoreStatistics get_statistics() const;
 
  private:

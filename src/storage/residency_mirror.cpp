@@ -18,26 +18,37 @@ ResidencyMirror::ResidencyMirror(Scheduler& scheduler, BufferPool& pool, TreeSet
       loaders_(scheduler, kMaxLoaderCount, [this] { load_queued_leaves(); }) {}
 
 void ResidencyMirror::report_node(ResidencyHint::Kind kind, FrameIndex frame) const {
-  if (!observer_) return;
+  visit_node(observer_, kind, frame);
+}
+
+void ResidencyMirror::visit_node(const Observer& visit_leaf, ResidencyHint::Kind kind,
+                                 FrameIndex frame) const {
+  if (!visit_leaf) return;
   const TreeNode& node = trees_.get_node(frame);
   if (!node.is_leaf()) return;
   // If the other node splits its leaves differently, the middle key finds the largest overlap.
-  observer_({kind, node.get_tree_id(), node.get_key(node.get_entry_count() / 2)});
+  visit_leaf({kind, node.get_tree_id(), node.get_key(node.get_entry_count() / 2)});
 }
 
 void ResidencyMirror::report_resident_leaves(const std::function<void()>& pause_task) {
+  visit_resident_leaves(observer_, pause_task);
+}
+
+void ResidencyMirror::visit_resident_leaves(const Observer& visit_leaf,
+                                            const std::function<void()>& pause_task) {
   for (FrameIndex index = 1; index <= pool_.get_frame_count(); ++index) {
     const FrameState& frame = pool_.get_frame(index);
     if (frame.page_id != kNoPage && !frame.is_loading && frame.kind == PageKind::kTreeNode) {
-      report_node(pool_.is_hot(index) ? ResidencyHint::Kind::kHot : ResidencyHint::Kind::kLoaded,
-                  index);
+      visit_node(visit_leaf,
+                 pool_.is_hot(index) ? ResidencyHint::Kind::kHot : ResidencyHint::Kind::kLoaded,
+                 index);
       pause_task();
     }
     scheduler_.yield_if_due();
   }
 }
 
-void ResidencyMirror::apply_hint(const ResidencyHint& hint) {
+bool ResidencyMirror::apply_hint(const ResidencyHint& hint) {
   const FrameIndex frame = trees_.find_resident_leaf(hint.tree_id, hint.key);
   if (hint.kind == ResidencyHint::Kind::kEvicted) {
     if (frame != kNoFrame) pool_.demote_frame(frame);
@@ -47,8 +58,17 @@ void ResidencyMirror::apply_hint(const ResidencyHint& hint) {
   } else if (queued_size_ < pool_.get_capacity() * kQueueSizePerFrame) {
     queued_leaves_.push_back({hint.kind, hint.tree_id, std::string(hint.key)});
     queued_size_ += kQueuedLeafOverhead + hint.key.size();
+    ++total_queued_count_;
     loaders_.start_worker();
+  } else {
+    return false;
   }
+  return true;
+}
+
+void ResidencyMirror::wait_for_queued_leaves() {
+  leaf_loaded_.wait_until(
+      [this, count = total_queued_count_] { return total_loaded_count_ >= count; });
 }
 
 void ResidencyMirror::load_queued_leaves() {
@@ -58,6 +78,8 @@ void ResidencyMirror::load_queued_leaves() {
     queued_size_ -= kQueuedLeafOverhead + key.size();
     const FrameIndex frame = trees_.load_leaf(tree_id, key);
     if (frame != kNoFrame && kind == ResidencyHint::Kind::kHot) pool_.mark_hot(frame);
+    ++total_loaded_count_;
+    leaf_loaded_.notify_all();
     scheduler_.yield_if_due();
   }
 }

@@ -13,15 +13,17 @@ namespace holdfast::storage {
 // Produces and applies residency hints. PageStore states the contracts.
 class ResidencyMirror {
  public:
+  using Observer = std::function<void(const ResidencyHint&)>;
+
   ResidencyMirror(Scheduler& scheduler, BufferPool& pool, TreeSet& trees);
 
-  void set_observer(std::function<void(const ResidencyHint&)> observer) {
-    observer_ = std::move(observer);
-  }
+  void set_observer(Observer observer) { observer_ = std::move(observer); }
   // Tells the observer of the node in `frame`, if it is a leaf.
   void report_node(ResidencyHint::Kind kind, FrameIndex frame) const;
   void report_resident_leaves(const std::function<void()>& pause_task);
-  void apply_hint(const ResidencyHint& hint);
+  void visit_resident_leaves(const Observer& visit_leaf, const std::function<void()>& pause_task);
+  bool apply_hint(const ResidencyHint& hint);
+  void wait_for_queued_leaves();
 
  private:
   struct QueuedLeaf {
@@ -30,14 +32,18 @@ class ResidencyMirror {
     std::string key;
   };
 
+  void visit_node(const Observer& visit_leaf, ResidencyHint::Kind kind, FrameIndex frame) const;
   void load_queued_leaves();
 
   Scheduler& scheduler_;
   BufferPool& pool_;
   TreeSet& trees_;
-  std::function<void(const ResidencyHint&)> observer_;
+  Observer observer_;
   std::deque<QueuedLeaf> queued_leaves_;
   std::size_t queued_size_ = 0;
+  std::uint64_t total_queued_count_ = 0;
+  std::uint64_t total_loaded_count_ = 0;
+  Signal leaf_loaded_{scheduler_};
   WorkerGroup loaders_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "storage/buffer_pool.h"
 #include "storage/checkpointer.h"
+#include "storage/disk_space.h"
 #include "storage/overflow_store.h"
 #include "storage/page_file.h"
 #include "storage/page_map.h"
@@ -27,6 +28,7 @@ struct StoreComponents {
   TreeSet trees;
   Checkpointer checkpointer;
   ResidencyMirror residency_mirror;
+  DiskSpace disk_space;
   std::string opened_metadata;
 };
 

@@ -16,6 +16,7 @@ namespace holdfast::storage {
 namespace {
 
 constexpr FileFormat kSegmentFormat{"HOLDFWAL", 1};
+constexpr const char* kSpareSuffix = ".spare";
 constexpr std::size_t kMaxSpareCount = 8;
 constexpr std::size_t kZeroFillSize = std::size_t{256} << 10;
 
@@ -28,7 +29,7 @@ struct SegmentHeader {
 };
 
 std::string format_spare_name(SegmentNumber number) {
-  return format_segment_name(number) + ".spare";
+  return format_segment_name(number) + kSpareSuffix;
 }
 
 std::set<SegmentNumber> list_segments(Disk& disk) {
@@ -158,6 +159,10 @@ void WalDirectory::reset_log(Disk& disk, Position position) {
 }
 
 WalDirectory::RecoveredLog WalDirectory::recover_log() {
+  // On a full disk, this makes room for the new segment.
+  for (const std::string& name : disk_.list_files()) {
+    if (name.starts_with(kWalNamePrefix) && name.ends_with(kSpareSuffix)) disk_.remove_file(name);
+  }
   disk_.sync_directory();
   std::set<SegmentNumber> numbers = list_segments(disk_);
   if (numbers.empty()) {
@@ -201,14 +206,22 @@ void WalDirectory::discard_segment(SegmentNumber number) {
   changed_.notify_all();
 }
 
+void WalDirectory::remove_spare_files() {
+  for (std::string& name : std::exchange(spare_names_, {}))
+    surplus_names_.push_back(std::move(name));
+  changed_.notify_all();
+}
+
 void WalDirectory::maintain_files() {
   while (true) {
-    changed_.wait_until([this] { return !next_file_ || !discarded_numbers_.empty(); });
+    changed_.wait_until(
+        [this] { return !next_file_ || !discarded_numbers_.empty() || !surplus_names_.empty(); });
     if (!discarded_numbers_.empty()) {
       recycle_file(discarded_numbers_.front());
       discarded_numbers_.pop_front();
     }
     if (!next_file_) prepare_next_file();
+    for (const std::string& name : std::exchange(surplus_names_, {})) disk_.remove_file(name);
   }
 }
 
@@ -239,11 +252,12 @@ void WalDirectory::prepare_next_file() {
 }
 
 // Writing to allocated blocks lets a commit's sync skip the file system's journal. A bulk load that
-// is waiting for the file gains nothing from that, so it ends the fill.
+// is waiting for the file gains nothing from that, so it ends the fill. A nearly full disk
+// gets none, so that the node can restart.
 void WalDirectory::fill_with_zeros(File& file) {
   std::uint64_t size = file.get_size();
   if (size > 2 * segment_size_) file.set_size(segment_size_);
-  if (size >= segment_size_) return;
+  if (size >= segment_size_ || disk_.measure_space().free_size < 4 * segment_size_) return;
   const AlignedBuffer zeros(std::min(kZeroFillSize, segment_size_));
   std::memset(zeros.get_data(), 0, zeros.get_size());
   for (; size < segment_size_ && !is_next_file_awaited_; size += zeros.get_size()) {

@@ -45,6 +45,7 @@ class WalDirectory {
   std::unique_ptr<File> take_next_file();
   // Recycles or removes the file in the background. Files disappear in the order of these calls.
   void discard_segment(SegmentNumber number);
+  void remove_spare_files();
 
  private:
   void maintain_files();
@@ -60,6 +61,7 @@ class WalDirectory {
   bool is_next_file_awaited_ = false;
   std::deque<SegmentNumber> discarded_numbers_;
   std::vector<std::string> spare_names_;
+  std::vector<std::string> surplus_names_;  // Former spares that are to be removed.
   Signal changed_;
   Task maintenance_task_;
 };

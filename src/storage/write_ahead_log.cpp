@@ -82,7 +82,6 @@ Position WriteAheadLog::get_base_position() const { return segments_.front()->ba
 Position WriteAheadLog::get_end_position() const { return end_position_; }
 Position WriteAheadLog::get_durable_position() const { return durable_position_; }
 std::size_t WriteAheadLog::get_unwritten_size() const { return unwritten_size_; }
-std::optional<TimePoint> WriteAheadLog::get_io_start_time() const { return io_start_time_; }
 
 std::uint64_t WriteAheadLog::get_size_after(Lsn lsn) const {
   if (lsn >= end_position_.lsn) return 0;
@@ -124,12 +123,10 @@ void WriteAheadLog::run_writer() {
       write_appended_records(storage::WalWriteMode::kWriteOnly);
       needs_marker = false;
     }
-    io_start_time_.reset();
+    is_writing_ = false;
     work_completed_.notify_all();
   }
 }
-
-void WriteAheadLog::begin_io() { io_start_time_ = scheduler_.get_loop().get_time(); }
 
 // Writes at least the records that are appended now.
 void WriteAheadLog::write_appended_records(storage::WalWriteMode mode) {
@@ -137,7 +134,7 @@ void WriteAheadLog::write_appended_records(storage::WalWriteMode mode) {
   const std::uint64_t last_size = last_segment->size;
   while (write_segment_ != last_segment || write_segment_->written_size < last_size) {
     if (write_segment_->written_size < write_segment_->size) {
-      begin_io();
+      is_writing_ = true;
       unwritten_size_ -= write_segment_->write_records(write_buffer_, mode);
     } else {
       switch_segment();
@@ -148,7 +145,7 @@ void WriteAheadLog::write_appended_records(storage::WalWriteMode mode) {
 void WriteAheadLog::sync_write_segment() {
   const std::uint64_t written_size = write_segment_->written_size;
   if (write_segment_->synced_size == written_size) return;
-  begin_io();
+  is_writing_ = true;
   write_segment_->file->sync_data();
   write_segment_->synced_size = written_size;
 }
@@ -157,7 +154,7 @@ void WriteAheadLog::switch_segment() {
   sync_write_segment();
   write_segment_->release_buffers();
   const std::shared_ptr<WalSegment> next_segment = *find_successor(*write_segment_);
-  begin_io();
+  is_writing_ = true;
   next_segment->file = directory_.take_next_file();
   activate_segment(*next_segment, write_segment_.get());
   write_segment_ = next_segment;
@@ -175,7 +172,7 @@ void WriteAheadLog::sync_appended_entries() {
     directory_.discard_segment(number);
   }
   trim_through(trim_lsn_);
-  io_start_time_.reset();
+  is_writing_ = false;
   if (std::exchange(durable_position_, position) != position && durability_observer_) {
     durability_observer_();
   }
@@ -200,7 +197,7 @@ void WriteAheadLog::truncate_after(Lsn lsn) {
     size += storage::get_record_size(header->payload_size);
     scheduler_.yield_if_due();
   }
-  work_completed_.wait_until([this] { return !io_start_time_; });
+  work_completed_.wait_until([this] { return !is_writing_; });
   HOLDFAST_CHECK(!has_unsynced_changes_ && unwritten_size_ == 0);
 
   const storage::SegmentNumber next_number = segments_.back()->number + 1;

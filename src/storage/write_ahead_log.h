@@ -59,8 +59,9 @@ class WriteAheadLog {
   [[nodiscard]] std::size_t get_unwritten_size() const;
   // Returns the bytes stored after `lsn`, accurate to a segment.
   [[nodiscard]] std::uint64_t get_size_after(Lsn lsn) const;
-  // Returns when the write or sync in progress began, to detect a stalled disk.
-  [[nodiscard]] std::optional<TimePoint> get_io_start_time() const;
+
+  // Removes the files that await reuse, in the background.
+  void remove_spare_files() { directory_.remove_spare_files(); }
 
   // Durably removes the entries with an LSN above `lsn`. Suspends.
   // Precondition: `lsn` is not below the base, and nothing is appended until the call ends.
@@ -78,7 +79,6 @@ class WriteAheadLog {
   void append_record(const WalEntry& entry, bool is_marker);
   void add_segment(storage::SegmentNumber number);
   void run_writer();
-  void begin_io();
   void write_appended_records(storage::WalWriteMode mode);
   void sync_write_segment();
   void switch_segment();
@@ -102,7 +102,7 @@ class WriteAheadLog {
   bool is_sync_requested_ = false;
   std::uint64_t started_sync_count_ = 0;
   std::uint64_t completed_sync_count_ = 0;
-  std::optional<TimePoint> io_start_time_;
+  bool is_writing_ = false;
   std::function<void()> durability_observer_;
   Signal work_added_;
   Signal work_completed_;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "storage/disk_space.h"
+
 namespace holdfast {
 namespace {
 
@@ -55,6 +57,17 @@ bool can_resume_after(const WriteSet& write_set, ReadMode mode) {
   return write_set.state != WriteState::kRolledBack &&
          (mode == ReadMode::kSnapshot ||
           (mode == ReadMode::kLatest && write_set.state != WriteState::kPublished));
+}
+
+// DROP, TRUNCATE and COMMIT need the system trees, so only new definitions are refused there.
+void check_disk_space(const DiskSpace& space, const WriteRecord& record, std::size_t stored_size) {
+  constexpr std::size_t kMaxCatalogGrowthSize = 64;
+  if (record.tree_id >= kFirstUserTree) {
+    space.check_level(record.payload ? SpaceLevel::kFull : SpaceLevel::kExhausted);
+  } else if (record.tree_id == kCatalogTree && record.payload &&
+             record.payload->size() > stored_size + kMaxCatalogGrowthSize) {
+    space.check_level(SpaceLevel::kFull);
+  }
 }
 
 }  // namespace
@@ -221,6 +234,7 @@ bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view ke
         continue;
       }
     }
+    check_disk_space(manager_.versions.get_pages().get_disk_space(), record, stored_entry.size());
     manager_.versions.write_entry(slot, record);
     return true;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/disk_space.h"
 #include "storage/tree_access.h"
 
 namespace holdfast {
@@ -116,6 +117,7 @@ void UndoCleaner::clean_range(const InsertedRange& range, WriteId newest_write_i
 }
 
 void UndoCleaner::clean_entry(TreeId tree_id, std::string_view key, std::size_t max_entry_size) {
+  store_.get_disk_space().wait_for_checkpoint_if_exhausted();
   while (true) {
     TreeSlot slot(store_, tree_id, key, max_entry_size);
     const std::optional<std::string_view> entry = slot.get_value();

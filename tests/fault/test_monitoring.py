@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -113,6 +114,25 @@ def test_node_counts_statements_commits_and_errors(cluster):
     assert changes["holdfast_errors_total"] == 1
     assert changes["holdfast_request_duration_seconds_count"] == 3
     assert changes["holdfast_request_duration_seconds_sum"] >= 0.2
+
+
+def test_node_reports_disk_space_memory_and_the_oldest_transaction(cluster):
+    node = cluster.find_node("standby")
+
+    def fetch_transaction_age():
+        return fetch_metrics(node.status_address)["holdfast_oldest_transaction_seconds"]
+
+    metrics = fetch_metrics(node.status_address)
+    total_size = shutil.disk_usage(node.data_directory).total
+    assert 0 < metrics["holdfast_disk_available_bytes"] < total_size
+    assert metrics["holdfast_disk_reserve_bytes"] == min(1 << 30, total_size // 4)
+    assert metrics["holdfast_session_memory_limit_bytes"] == 4 << 30
+    assert metrics["holdfast_resident_memory_bytes"] > 1 << 20
+    connection = cluster.open_connection()
+    connection.execute("BEGIN READ ONLY; SELECT pg_sleep(0.2)")
+    wait_until(lambda: 0.2 <= fetch_transaction_age() < 60)
+    connection.execute("COMMIT")
+    wait_until(lambda: fetch_transaction_age() == 0)
 
 
 def test_node_is_healthy_but_not_ready_without_a_standby(create_cluster):

@@ -11,6 +11,7 @@
 #include "protocol/scram.h"
 #include "protocol/session_envelopes.h"
 #include "replication/peer_messages.h"
+#include "replication/residency_records.h"
 #include "storage/page.h"
 #include "storage/page_store.h"
 #include "stream/frame.h"
@@ -215,7 +216,7 @@ void run_frames(std::string_view input) {
   run_allowing<DecodeError>([&] {
     const Frame frame = decode_frame(bytes);
     for (Decoder decoder(frame.records); !decoder.is_at_end();) {
-      check_encoding_round_trips<DataRecord, LockRecord, ResidencyHint>(
+      check_encoding_round_trips<DataRecord, LockRecord, ResidencyRecord>(
           decoder.read_value<Record>().body);
     }
     const std::string durable_records = extract_durable_records(frame.records);
@@ -229,7 +230,7 @@ Strings make_frame_seeds() {
   writer.append_record(RecordClass::kData, DataRecord{WriteRecord{{}, TreeId{9}, "key", "value"}});
   writer.append_record(RecordClass::kData, DataRecord{CounterRecord{TreeId{9}, -1}});
   writer.append_record(RecordClass::kLock, LockRecord{SessionId{1}, EnqueueRecord{}});
-  writer.append_record(RecordClass::kResidency, ResidencyHint{.key = "key"});
+  append_residency_record(writer, ResidencyHint{.key = "key"});
   std::string frame;
   append_frame(frame, {{.position = {Epoch{1}, Lsn{2}}}, writer.get_records()});
   return {frame, frame.substr(0, frame.size() - kFrameChecksumSize)};

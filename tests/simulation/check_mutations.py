@@ -220,7 +220,7 @@ MUTATIONS = {
         ("engine/session_mirror.cpp", "if (!session->is_request_in_progress())", "")
     ],
     "a stalled data file replaces its member": [
-        ("replication/local_data.cpp", "context_.disk.get_io_start_time().value_or(now)", "now")
+        ("replication/monitored_disk.cpp", "if (pending_operations_.empty())", "if (true)")
     ],
     "locks are mirrored": [
         (

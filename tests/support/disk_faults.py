@@ -44,6 +44,15 @@ def inject_disk_fault(node, operations, error_number, skipped_count=0):
         control_path.unlink()
 
 
+def delay_disk_operations(node, operations, delay_ms):
+    return inject_disk_fault(node, operations, -delay_ms)
+
+
+def limit_disk_capacity(node, capacity):
+    """Make the node's directory act as a file system of `capacity` bytes."""
+    Path(f"{node.data_directory}.capacity").write_text(f"{capacity}\n")
+
+
 def invert_bytes(path, offsets):
     assert offsets
     with path.open("r+b", buffering=0) as file:

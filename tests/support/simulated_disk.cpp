@@ -231,6 +231,14 @@ class SimulatedDisk::OpenFile final : public File {
     });
   }
 
+  void punch_hole(std::uint64_t offset, std::uint64_t size) override {
+    disk_.run_operation([&] {
+      if (offset >= content_->get_size()) return;
+      content_->write_blocks(offset,
+                             std::vector<std::byte>(std::min(size, content_->get_size() - offset)));
+    });
+  }
+
  private:
   void check_capacity(std::uint64_t new_size) const {
     if (!disk_.faults.capacity || new_size <= content_->get_size()) return;
@@ -247,6 +255,8 @@ class SimulatedDisk::OpenFile final : public File {
 
 SimulatedDisk::SimulatedDisk(Scheduler& scheduler, DiskContent& content, std::uint64_t seed)
     : scheduler_(scheduler), content_(content), random_(seed), stall_ended_(scheduler) {}
+
+FileSystemSpace SimulatedDisk::measure_space() { return faults.reported_space; }
 
 std::unique_ptr<File> SimulatedDisk::open_file(const std::string& name) {
   DiskContent::FilePointer file;

@@ -101,6 +101,8 @@ struct DiskFaults {
   double sync_error_probability = 0;
   // Growth beyond this total size of all files throws DiskError.
   std::optional<std::uint64_t> capacity;
+  // The result of measure_space(). It ignores `capacity`, so a disk can fill without warning.
+  FileSystemSpace reported_space{std::uint64_t{1} << 40, std::uint64_t{1} << 39};
 };
 
 // One process's access to a DiskContent. It must outlive its files and the tasks that use it.
@@ -114,6 +116,7 @@ class SimulatedDisk final : public Disk {
   void remove_file(const std::string& name) override;
   void rename_file(const std::string& old_name, const std::string& new_name) override;
   void sync_directory() override;
+  FileSystemSpace measure_space() override;
 
   // No operation completes while the disk is stalled.
   void set_stalled(bool is_stalled);

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "storage/disk_space.h"
 #include "storage_process.h"
 
 namespace holdfast::testing {
@@ -26,6 +27,9 @@ class StoreSimulation {
     process.run_task([&] { verify_recovered_state(*process.store); });
     put_probability_ = random_.generate_bool(0.7) ? 0.8 : 0.1;
     process.tasks.resize(kClientCount + 1);
+    if (random_.generate_bool(0.5)) {
+      process.tasks.push_back(process.scheduler.start_task([&] { punch_holes(process); }));
+    }
     for (int round = 0; round < 30; ++round) {
       for (std::size_t index = 0; index <= kClientCount; ++index) {
         if (round > 0 && !random_.generate_bool(0.1)) continue;
@@ -53,6 +57,13 @@ class StoreSimulation {
     for (std::size_t tree = 0; tree < kTreeCount; ++tree) {
       ASSERT_TRUE(read_tree(store, get_tree_id(tree)) == model_[tree]);
       ASSERT_EQ(store.get_entry_count(get_tree_id(tree)), model_[tree].size());
+    }
+  }
+
+  static void punch_holes(StorageProcess& process) {
+    while (true) {
+      if (!process.store->get_disk_space().release_free_blocks())
+        process.scheduler.sleep_for(Duration(2000));
     }
   }
 

@@ -251,15 +251,5 @@ TEST_F(WriteAheadLogTest, ASyncErrorIsNotRetried) {
   EXPECT_EQ(process_->log->get_durable_position().lsn, Lsn{1});
 }
 
-TEST_F(WriteAheadLogTest, ExposesTheStartOfAStalledWrite) {
-  EXPECT_EQ(process_->log->get_io_start_time(), std::nullopt);
-  process_->disk.set_stalled(true);
-  process_->log->append_entry({{Epoch{1}, Lsn{1}}, "payload"});
-  process_->log->request_sync();
-  const TimePoint start_time = process_->loop.get_time();
-  wait_until_idle();
-  EXPECT_EQ(process_->log->get_io_start_time(), start_time);
-}
-
 }  // namespace
 }  // namespace holdfast::testing

@@ -1,0 +1,140 @@
+"""A full disk refuses writes, stops no node, and is freed by ROLLBACK, TRUNCATE and DROP."""
+
+import os
+from pathlib import Path
+
+import psycopg
+import pytest
+from disk_faults import limit_disk_capacity, preload_injector
+from holdfast_tools.cluster import wait_until
+from node_tools import fetch_role, kill_nodes, make_case, wait_until_settled
+
+CAPACITY = 300 << 20
+INSERT_ROWS = (
+    "INSERT INTO imports SELECT n, md5(n::text) || repeat('x', 1000) FROM generate_series({}, {}) n"
+)
+
+
+@pytest.fixture
+def cluster(create_cluster, monkeypatch):
+    preload_injector(monkeypatch)
+    cluster = create_cluster()
+    for node in cluster.fetch_pair().nodes:
+        limit_disk_capacity(node, CAPACITY)
+        wait_until(
+            lambda: node.fetch_status().get("disk", {}).get("reserve_size", 0) <= CAPACITY // 4
+        )
+    with cluster.open_connection() as connection:
+        connection.execute(
+            "CREATE TABLE imports (id int PRIMARY KEY, body text); CREATE TABLE sales (id int)"
+        )
+    return cluster
+
+
+def wait_until_accepted(connection, statement):
+    def is_statement_accepted():
+        try:
+            connection.execute(statement)
+        except psycopg.errors.DiskFull:
+            return False
+        return True
+
+    wait_until(is_statement_accepted)
+
+
+def wait_for_available_size(cluster, is_expected):
+    for node in cluster.fetch_pair().nodes:
+        wait_until(lambda: is_expected(node.fetch_status()["disk"]["available_size"]))
+
+
+def occupy_disk(node, remaining_size):
+    """Fill the disk as another program would, and return the path of the file."""
+    path = Path(node.data_directory) / "unrelated"
+    used_size = sum(file.stat().st_blocks * 512 for file in path.parent.iterdir())
+    with path.open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, CAPACITY - used_size - remaining_size)
+    return path
+
+
+def count_rows(cluster, table):
+    with cluster.open_connection() as connection:
+        return connection.execute(f"SELECT count(*) FROM {table}").fetchone()[0]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_oversized_insert_fails_and_frees_its_space(cluster, restarts):
+    booking = cluster.open_connection()
+    booking.execute("BEGIN; INSERT INTO sales VALUES (1)")
+    with pytest.raises(psycopg.errors.DiskFull, match="disk_reserve"):
+        cluster.open_connection().execute(INSERT_ROWS.format(1, 1_000_000))
+    booking.execute("COMMIT")
+    if restarts:
+        kill_nodes(cluster, cluster.fetch_pair().nodes)
+        cluster.start_processes()
+    wait_for_available_size(cluster, lambda size: size > 0.45 * CAPACITY)
+    wait_until_accepted(cluster.open_connection(), INSERT_ROWS.format(1, 10_000))
+    wait_until_settled(cluster)
+    assert (count_rows(cluster, "imports"), count_rows(cluster, "sales")) == (10_000, 1)
+
+
+@pytest.mark.parametrize(
+    "statement", ["TRUNCATE imports", make_case("DROP TABLE imports", is_default=False)]
+)
+def test_committed_data_fills_the_disk_and_can_be_removed(cluster, statement):
+    connection = cluster.open_connection()
+    connection.execute("CREATE INDEX ON imports (left(body, 32))")
+    row_count = 120_000
+    for first_id in range(0, row_count, 5000):
+        wait_until_accepted(connection, INSERT_ROWS.format(first_id, first_id + 4999))
+    # The rollback must rewrite the pages once more.
+    with pytest.raises(psycopg.errors.DiskFull):
+        connection.execute("UPDATE imports SET body = body || body || body")
+    assert connection.execute("SELECT count(*), max(length(body)) FROM imports").fetchone() == (
+        row_count,
+        1032,
+    )
+    connection.execute(statement)
+    wait_for_available_size(cluster, lambda size: size > 0.45 * CAPACITY)
+    wait_until_accepted(connection, "INSERT INTO sales VALUES (1)")
+    wait_until_settled(cluster)
+
+
+def test_nodes_restart_on_disks_that_another_program_has_filled(cluster):
+    cluster.open_connection().execute(INSERT_ROWS.format(1, 100))
+    nodes = cluster.fetch_pair().nodes
+    kill_nodes(cluster, nodes)
+    paths = [occupy_disk(node, remaining_size=4 << 20) for node in nodes]
+    cluster.start_processes()
+    connection = cluster.open_connection()
+    for statement in "INSERT INTO sales VALUES (1)", "DELETE FROM imports":
+        with pytest.raises(psycopg.errors.DiskFull):
+            connection.execute(statement)
+    assert count_rows(cluster, "imports") == 100
+    connection.execute("TRUNCATE imports")
+    connection.execute("DROP TABLE imports")
+    wait_until(lambda: "the disk is full" in cluster.get_log_path(nodes[0]).read_text())
+    for path in paths:
+        path.unlink()
+    wait_until_accepted(connection, "INSERT INTO sales VALUES (1)")
+
+
+def test_full_standby_refuses_writes_but_not_deletes(cluster):
+    connection = cluster.open_connection()
+    connection.execute("INSERT INTO sales VALUES (1)")
+    spare = cluster.kill_node("spare")
+    wait_until(lambda: fetch_role(cluster, spare) == "down")
+    occupy_disk(cluster.find_node("standby"), remaining_size=CAPACITY // 5)
+    with pytest.raises(psycopg.errors.DiskFull, match="of the standby"):
+        wait_until(lambda: connection.execute("UPDATE sales SET id = 1").rowcount == 0)
+    assert connection.execute("DELETE FROM sales").rowcount == 1
+
+
+@pytest.mark.parametrize("role", ["primary", "standby"])
+def test_member_that_is_short_of_space_yields_to_the_spare(cluster, role):
+    connection = cluster.open_connection()
+    connection.execute("BEGIN; INSERT INTO sales VALUES (1)")
+    node = cluster.find_node(role)
+    occupy_disk(node, remaining_size=CAPACITY // 3)
+    wait_until(lambda: fetch_role(cluster, node) == "spare")
+    connection.execute("INSERT INTO sales VALUES (2); COMMIT")
+    assert (fetch_role(cluster, node), count_rows(cluster, "sales")) == ("spare", 2)
