@@ -14,8 +14,19 @@ DOCUMENT = (REPOSITORY_ROOT / "docs/clients.md").read_text()
 EXAMPLES = re.findall(r"^### (.*?)\n.*?^```(\w+)\n(.*?)^```", DOCUMENT, re.MULTILINE | re.DOTALL)
 
 
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster(has_tls=True, buffer_pool="64MB")
+
+
+def append_query(uri, query):
+    return uri + ("&" if "?" in uri else "?") + query
+
+
 @pytest.mark.parametrize("title, language, code", EXAMPLES, ids=[title for title, *_ in EXAMPLES])
 def test_example_books_a_seat(uri, java_class_path, request, tmp_path, title, language, code):
+    """The table's CHECK fails for an example that drops the URI's query."""
+    uri = append_query(uri, "options=-c%20lock_timeout%3D77s")
     service_path = tmp_path / "pg_service.conf"
     parameters = conninfo_to_dict(uri).items()
     service_path.write_text("[pair1]\n" + "".join(f"{key}={value}\n" for key, value in parameters))
@@ -26,6 +37,7 @@ def test_example_books_a_seat(uri, java_class_path, request, tmp_path, title, la
     }
     [table_setup] = re.findall(r"^export PGSERVICEFILE=.*?\n(.*?)^```", DOCUMENT, re.M | re.DOTALL)
     subprocess.run(["bash", "-ec", table_setup], env=environment, check=True)
+    run_psql(uri, "--command=ALTER TABLE seats ADD CHECK (current_setting('lock_timeout') = '77s')")
 
     interpreter, file_name = {
         "sh": (["bash", "-e", "-o", "pipefail"], "example.sh"),
@@ -43,5 +55,6 @@ def test_example_books_a_seat(uri, java_class_path, request, tmp_path, title, la
 
 
 def test_uri_option_selects_read_committed(uri):
-    [option] = re.findall(r"`(\?options=.*?)`", DOCUMENT)
-    assert run_psql(uri + option, "--command=SHOW transaction_isolation") == "read committed\n"
+    [option] = re.findall(r"`\?(options=.*?)`", DOCUMENT)
+    uri = append_query(uri, option)
+    assert run_psql(uri, "--command=SHOW transaction_isolation") == "read committed\n"
