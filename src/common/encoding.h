@@ -15,6 +15,7 @@
 //   pair, aggregate       the fields in declaration order
 //   shared_ptr            the object, which must exist
 //   Transient             nothing
+//   Trailing              the value, or nothing if it is the default
 //
 // Field order and alternative order are therefore part of the format of every encoded type.
 
@@ -48,6 +49,15 @@ class DecodeError : public std::runtime_error {
 template <typename T>
 struct Transient {
   mutable T value{};
+};
+
+// The last field of a top-level value. Input that was encoded without this field still decodes.
+template <typename T>
+struct Trailing {
+  T value{};
+
+  T* operator->() { return &value; }
+  const T* operator->() const { return &value; }
 };
 
 namespace encoding_detail {
@@ -116,6 +126,8 @@ void append_encoded(std::string& output, const T& value) {
     append_encoded(output, value.second);
   } else if constexpr (kIsInstanceOf<T, std::shared_ptr>) {
     append_encoded(output, *value);
+  } else if constexpr (kIsInstanceOf<T, Trailing>) {
+    if (value.value != T{}.value) append_encoded(output, value.value);
   } else if constexpr (!std::is_empty_v<T> && !kIsInstanceOf<T, Transient>) {
     boost::pfr::for_each_field(value, [&](const auto& field) { append_encoded(output, field); });
   }
@@ -212,6 +224,9 @@ class Decoder {
       value = std::make_shared<Element>(read_value<std::remove_const_t<Element>>());
     } else if constexpr (kIsInstanceOf<T, Transient>) {
       value = {};
+    } else if constexpr (kIsInstanceOf<T, Trailing>) {
+      value = {};
+      if (!is_at_end()) read_into(value.value);
     } else if constexpr (!std::is_empty_v<T>) {
       boost::pfr::for_each_field(value, [this](auto& field) { this->read_into(field); });
     }

@@ -13,6 +13,7 @@
 
 #include "common/ids.h"
 #include "common/sql_error.h"
+#include "sql/parser/name_text.h"
 #include "sql/types/format_settings.h"
 
 namespace holdfast {
@@ -94,16 +95,21 @@ OptionalText normalize_date_style(std::string_view value) {
   return is_day_first ? "ISO, DMY" : "ISO, MDY";
 }
 
-// Names always resolve in public, so a path that selects another schema instead is refused.
 OptionalText normalize_search_path(std::string_view value) {
-  const std::string path = convert_to_lowercase(value);
-  bool has_other_schema = false;
-  for (const auto name : absl::StrSplit(path, absl::ByAnyChar(", \""), absl::SkipEmpty())) {
-    if (name == "public") return std::string(value);
-    has_other_schema |= name != "$user" && name != "pg_catalog" && name != "pg_temp";
+  auto names = sql::parse_identifier_list(value, ',');
+  if (!names) return std::nullopt;
+  for (const char* name : {"", "$user", "pg_catalog", "pg_temp"}) std::erase(*names, name);
+  if (!names->empty() && std::ranges::count(*names, "public") == 0) {
+    throw_unsupported(fmt::format("search_path {}, without public,", value));
   }
-  if (has_other_schema) throw_unsupported(fmt::format("search_path {}, without public,", value));
   return std::string(value);
+}
+
+OptionalText require_zero_duration(std::string_view value) {
+  OptionalText duration = normalize_duration(value);
+  if (duration && *duration != "0")
+    throw_unsupported(fmt::format("the value \"{}\" (only 0 is)", value));
+  return duration;
 }
 
 // For settings whose other values would change results in a way that is not implemented.
@@ -155,6 +161,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"standard_conforming_strings", kOn, require_value<kOn>, true},
     {"statement_timeout", "0", normalize_duration},
     {"TimeZone", "UTC", normalize_time_zone, true},
+    {"transaction_timeout", "0", require_zero_duration},
 
     // Accepted because tools set them. They change no result here; every commit is synchronous.
     {"check_function_bodies", kOn, normalize_boolean},
@@ -169,6 +176,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"jit", kOff, normalize_boolean},
     {"maintenance_work_mem", "64MB", accept_any_text},
     {"row_security", kOn, normalize_boolean},
+    {"synchronize_seqscans", kOn, normalize_boolean},
     {"synchronous_commit", kOn, accept_any_text},
     {"work_mem", "4MB", accept_any_text},
     {"xmloption", "content", accept_any_text},

@@ -23,13 +23,19 @@ inline constexpr PrivilegeSet kUpdatePrivilege = 4;
 inline constexpr PrivilegeSet kDeletePrivilege = 8;
 inline constexpr PrivilegeSet kTruncatePrivilege = 16;
 inline constexpr PrivilegeSet kUsagePrivilege = 32;
+// These three permit nothing, because only the owner runs DDL. They are stored for dumps.
+inline constexpr PrivilegeSet kReferencesPrivilege = 64;
+inline constexpr PrivilegeSet kTriggerPrivilege = 128;
+inline constexpr PrivilegeSet kMaintainPrivilege = 256;
 
 inline constexpr PrivilegeSet kTablePrivileges =
     kSelectPrivilege | kInsertPrivilege | kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege;
+inline constexpr PrivilegeSet kGrantableTablePrivileges =
+    kTablePrivileges | kReferencesPrivilege | kTriggerPrivilege | kMaintainPrivilege;
 inline constexpr PrivilegeSet kSequencePrivileges =
     kSelectPrivilege | kUpdatePrivilege | kUsagePrivilege;
 
-// The key is the OID of a table, a view or a sequence.
+// The key is the OID of a table, a view, a sequence or a schema.
 using PrivilegesByRelation = std::map<TreeId, PrivilegeSet>;
 
 // `name` is in lowercase.
@@ -40,6 +46,9 @@ inline std::optional<PrivilegeSet> find_privilege(std::string_view name) {
   if (name == "delete") return kDeletePrivilege;
   if (name == "truncate") return kTruncatePrivilege;
   if (name == "usage") return kUsagePrivilege;
+  if (name == "references") return kReferencesPrivilege;
+  if (name == "trigger") return kTriggerPrivilege;
+  if (name == "maintain") return kMaintainPrivilege;
   return std::nullopt;
 }
 

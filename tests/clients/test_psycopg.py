@@ -76,7 +76,7 @@ def test_catalog_name_as_a_parameter(connection):
 @pytest.mark.parametrize(
     "statement",
     [
-        "SET search_path = tenant_7",
+        "SET transaction_timeout = 1000",
         "DECLARE pages SCROLL CURSOR FOR SELECT 1",
         "DECLARE pages CURSOR FOR SELECT 1; MOVE ABSOLUTE 1 FROM pages",
     ],

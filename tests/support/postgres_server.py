@@ -1,16 +1,20 @@
-"""Runs a private PostgreSQL 15 server with the locale C.UTF-8."""
+"""Runs a private PostgreSQL server with the locale C.UTF-8."""
 
+import fcntl
 import os
 import shutil
 import signal
+import stat
 import subprocess
 import tempfile
 from contextlib import contextmanager
 from pathlib import Path
 
-from holdfast_tools.cluster import wait_until
+import pytest
+from holdfast_tools.cluster import REPOSITORY_ROOT, wait_until
 
 BINARY_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+POSTGRES_18_PREFIX = REPOSITORY_ROOT / "build/postgresql-18"
 HOST_AUTHENTICATION_RULES = """
 local all all trust
 host all trusted 127.0.0.1/32 trust
@@ -18,8 +22,34 @@ host all all 127.0.0.1/32 scram-sha-256
 """
 
 
+def install_postgres_18():
+    """Return the binary directory of conda-forge's PostgreSQL 18, or skip the calling test."""
+    marker_path = POSTGRES_18_PREFIX / "installed"
+    POSTGRES_18_PREFIX.parent.mkdir(exist_ok=True)
+    with POSTGRES_18_PREFIX.with_suffix(".lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not marker_path.exists():
+            if not shutil.which("micromamba"):
+                pytest.skip("installing PostgreSQL 18 from conda-forge requires micromamba on PATH")
+            shutil.rmtree(POSTGRES_18_PREFIX, ignore_errors=True)
+            command = ["micromamba", "create", "--yes", "--quiet", "--prefix", POSTGRES_18_PREFIX]
+            command += ["--override-channels", "--channel=conda-forge", "postgresql=18"]
+            subprocess.run(command, check=True)
+            marker_path.touch()
+    return POSTGRES_18_PREFIX / "bin"
+
+
+def expose_installation(binary_directory, directory):
+    """Return a binary directory that other users can enter, copied into `directory` if need be."""
+    if all(parent.stat().st_mode & stat.S_IXOTH for parent in binary_directory.parents):
+        return binary_directory
+    return (
+        shutil.copytree(binary_directory.parent, Path(directory, "prefix"), symlinks=True) / "bin"
+    )
+
+
 @contextmanager
-def run_postgres(*settings, port=None):
+def run_postgres(*settings, port=None, binary_directory=BINARY_DIRECTORY):
     """Yield the connection string of a server that listens on its own Unix socket.
 
     With `port`, it also listens on 127.0.0.1, where it requires SCRAM unless the user is "trusted".
@@ -29,6 +59,7 @@ def run_postgres(*settings, port=None):
     with tempfile.TemporaryDirectory(prefix="holdfast-postgres-") as directory:
         if user:
             shutil.chown(directory, user)
+            binary_directory = expose_installation(binary_directory, directory)
         options = {"user": user, "cwd": directory, "stdout": subprocess.DEVNULL}
         initdb_options = [
             "--locale=C.UTF-8",
@@ -37,11 +68,11 @@ def run_postgres(*settings, port=None):
             "--auth=trust",
         ]
         subprocess.run(
-            [BINARY_DIRECTORY / "initdb", "--no-sync", *initdb_options, "data"],
+            [binary_directory / "initdb", "--no-sync", *initdb_options, "data"],
             check=True,
             **options,
         )
-        command = [BINARY_DIRECTORY / "postgres", "-D", "data", "-k", directory, "-h", "", "-F"]
+        command = [binary_directory / "postgres", "-D", "data", "-k", directory, "-h", "", "-F"]
         command += [f"--{setting}" for setting in ("jit=off", "log_min_messages=panic", *settings)]
         if port:
             command += ["-h", "127.0.0.1", "-p", str(port)]
@@ -50,7 +81,7 @@ def run_postgres(*settings, port=None):
             try:
                 uri = f"host={directory} user=postgres dbname=postgres"
                 uri += f" port={port}" if port else ""
-                probe = [BINARY_DIRECTORY / "pg_isready", "--quiet", "--dbname", uri]
+                probe = [binary_directory / "pg_isready", "--quiet", "--dbname", uri]
                 wait_until(lambda: subprocess.run(probe).returncode == 0)
                 yield uri
             finally:

@@ -51,10 +51,13 @@ def start_call(function, *arguments):
 class BookingWorkload:
     """Loads the booking schema, and tracks how many bookings the database must hold."""
 
-    def __init__(self, cluster, service_count):
+    def __init__(self, cluster, service_count, is_loaded=False):
         self.cluster = cluster
         self.service_count = service_count
-        run_psql(cluster.uri, f"--set=service_count={service_count}", "-fschema.sql", "-fload.sql")
+        if not is_loaded:
+            run_psql(
+                cluster.uri, f"--set=service_count={service_count}", "-fschema.sql", "-fload.sql"
+            )
         self.expected_booking_count = self.count_bookings()
         assert self.expected_booking_count == 400 * service_count
 

@@ -34,6 +34,7 @@ struct BinderState {
   bool has_regclass_constant = false;  // The statement does not lock the relation that it names.
   // Set once an expression can yield records with different field types (record_fields.h).
   std::optional<SqlError> record_key_error;
+  bool is_in_view = false;  // Names are resolved without the search path, and need no privilege.
 };
 
 // Nested views can multiply the size of a statement, so the total is limited.

@@ -9,6 +9,7 @@
 
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/record_fields.h"
+#include "sql/catalog/name_functions.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/comparison.h"
 #include "sql/types/interval.h"
@@ -71,8 +72,21 @@ Expression make_cast_call(const Function& function, const ExpressionPtr& operand
           .argument_types = {operand->type_id}};
 }
 
+// The lookup puts the relation in the plan's read set, so nextval needs none for each row.
+ExpressionPtr bind_regclass_constant(BinderState& state, const Expression& literal) {
+  const ObjectId id = parse_regclass(literal.constant.get_string(), state.context.catalog,
+                                     state.is_in_view ? NameOrigin::kView : NameOrigin::kSession);
+  state.has_regclass_constant = true;
+  if (BindingRecord* record = state.context.record) {
+    record->regclass_ids.insert(id);
+    record->regclass_literals[literal.location] = id;
+  }
+  return make_constant(Value::from_integer(to_integer(id)), TypeId::kRegclass);
+}
+
 ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& literal,
                                      TypeId target) {
+  if (target == TypeId::kRegclass) return bind_regclass_constant(state, *literal);
   const std::string_view text = literal->constant.get_string();
   const bool is_catalog_name =
       is_oid_alias_type(target) || is_oid_alias_type(get_element_type(target));
@@ -91,13 +105,7 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
   Expression call = make_cast_call(*cast->function, literal, target);
   Value value = evaluate_call(state, call);  // Reports invalid input even if no row needs it.
   BindingRecord* record = state.context.record;
-  if (target == TypeId::kRegclass) {
-    // The lookup puts the relation in the plan's read set, so nextval needs none for each row.
-    state.context.catalog.find_relation(static_cast<ObjectId>(value.get_integer()));
-    state.has_regclass_constant = true;
-    if (record != nullptr) record->regclass_ids.insert(static_cast<ObjectId>(value.get_integer()));
-    return make_constant(std::move(value), target);
-  }
+
   if (record != nullptr && !is_catalog_name && literal->location != ast::kNoLocation) {
     record->resolved_literals[literal->location] = format_text_value(target, value, {});
   }

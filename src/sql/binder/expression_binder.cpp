@@ -179,6 +179,10 @@ class NodeBinder {
       return make_function_call(state_, "jsonb_extract_path",
                                 {operand, bind_jsonb_subscript(*node.upper)}, location_);
     }
+    if (operand->type_id == TypeId::kName && !node.is_slice) {
+      return make_function_call(state_, "name_subscript",
+                                {operand, bind_array_index(node.upper, 0)}, location_);
+    }
     if (!is_array_type(operand->type_id)) {
       throw_error_at(get_start_location(*node.operand), sqlstate::kDatatypeMismatch,
                      fmt::format("cannot subscript type {} because it does not support "

@@ -13,6 +13,7 @@
 #include "sql/binder/query_binder.h"
 #include "sql/binder/record_fields.h"
 #include "sql/binder/stored_expressions.h"
+#include "sql/catalog/virtual_tables.h"
 #include "sql/parser/parser.h"
 
 namespace holdfast::sql {
@@ -61,6 +62,7 @@ ScopeRelation make_query_relation(Scope& scope, BoundQueryPtr query, std::string
 }
 
 ScopeRelation bind_view(Scope& scope, const TableDefinition& view, std::string_view name) {
+  const ScopedAssignment guard(scope.state.is_in_view, true);
   Scope view_scope{.state = scope.state, .view = &view};
   BoundQueryPtr query = bind_query(view_scope, *parse_query(view.view_query));
   for (std::size_t index = 0; index < view.columns.size(); ++index) {
@@ -129,6 +131,19 @@ void hide_newer_columns(const TableDefinition& view, const TableDefinition& tabl
   relation.columns.erase(first_newer, relation.columns.end());
 }
 
+// Returns null unless `name` is a sequence.
+TablePtr find_sequence_table(Scope& scope, const ast::RelationName& name) {
+  const BindingContext& context = scope.state.context;
+  const auto relation = context.catalog.find_relation(name.schema, name.name);
+  if (!relation || relation->kind != RelationKind::kSequence) return nullptr;
+  if (scope.view == nullptr) {
+    context.catalog.check_schema_usage(name.schema);
+    scope.state.statement.required_privileges[relation->id] |= kSelectPrivilege;
+  }
+  if (context.record != nullptr) context.record->regclass_ids.insert(relation->id);
+  return make_sequence_table(*relation);
+}
+
 ScopeRelation bind_node(Scope& scope, const ast::TableReference& node, const ast::Alias& alias) {
   const std::string& name = alias.name.empty() ? node.name.name : alias.name;
   for (Scope* owner = &scope; owner != nullptr && node.name.schema.empty(); owner = owner->parent) {
@@ -137,7 +152,12 @@ ScopeRelation bind_node(Scope& scope, const ast::TableReference& node, const ast
       return bind_cte_reference(scope, *owner, entry, name, node.name.location);
     }
   }
-  const TablePtr table = resolve_table(scope, node.name, LockMode::kAccessShare, kSelectPrivilege);
+  const ast::RelationName relation_name = scope.view ? qualify_stored_name(node.name) : node.name;
+  TablePtr table = find_sequence_table(scope, relation_name);
+  if (!table) table = resolve_table(scope, relation_name, LockMode::kAccessShare, kSelectPrivilege);
+  if (BindingRecord* record = scope.state.context.record) {
+    record->from_items[node.name.location] = {table->id, alias};
+  }
   ScopeRelation relation = table->kind == RelationKind::kView
                                ? bind_view(scope, *table, name)
                                : bind_table(scope, table, alias.name);
@@ -356,6 +376,7 @@ ScopeRelation bind_table(Scope& scope, const TablePtr& table, std::string_view a
 
 TablePtr resolve_table(Scope& scope, const ast::RelationName& name, LockMode mode,
                        PrivilegeSet privileges) {
+  if (scope.view == nullptr) scope.state.context.catalog.check_schema_usage(name.schema);
   TablePtr table = scope.state.context.catalog.get_table(name);
   if (table->kind == RelationKind::kVirtualTable) return table;
   BoundStatement& statement = scope.state.statement;

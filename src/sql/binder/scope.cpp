@@ -8,6 +8,8 @@
 
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/record_fields.h"
+#include "sql/catalog/virtual_tables.h"
+#include "sql/parser/sql_text.h"
 
 namespace holdfast::sql {
 namespace {
@@ -74,14 +76,16 @@ RelationMatch resolve_relation(const Scope& scope, std::span<const std::string> 
 // Stores the column in `match`. Throws if there is more than one, counting an earlier `match`.
 void find_column(const ScopeRelation& relation, std::string_view name, ast::Location location,
                  ExpressionPtr& match) {
-  for (const ScopeColumn& column : relation.columns) {
-    if (column.name != name) continue;
-    if (match != nullptr) {
-      throw_error_at(location, sqlstate::kAmbiguousColumn,
-                     fmt::format("column reference \"{}\" is ambiguous", name));
+  for (const auto* columns : {&relation.columns, &relation.system_columns}) {
+    for (const ScopeColumn& column : *columns) {
+      if (column.name != name) continue;
+      if (match != nullptr) {
+        throw_error_at(location, sqlstate::kAmbiguousColumn,
+                       fmt::format("column reference \"{}\" is ambiguous", name));
+      }
+      check_referenceable(relation, location);
+      match = column.value;
     }
-    check_referenceable(relation, location);
-    match = column.value;
   }
 }
 
@@ -107,6 +111,41 @@ std::vector<ScopeColumn> import_columns(Scope& scope, const Scope& owner,
     column.value = import_column(scope, owner, column.value, location);
   }
   return columns;
+}
+
+// Returns a reference to a column of `relation`, or nothing if its name is ambiguous. The columns
+// of a join without an alias are qualified by the join's inputs.
+std::optional<std::string> format_column_reference(const Scope& owner,
+                                                   const ScopeRelation& relation,
+                                                   const ScopeColumn& column) {
+  const ScopeRelation* source = &relation;
+  for (const ScopeRelation& input : owner.relations) {
+    if (source->name.empty() && !input.name.empty() &&
+        std::ranges::count(input.columns, column.value, &ScopeColumn::value) > 0) {
+      source = &input;
+    }
+  }
+  if (std::ranges::count(source->columns, column.name, &ScopeColumn::name) > 1) return std::nullopt;
+  return source->name.empty() ? format_identifier(column.name)
+                              : format_qualified_name(source->name, column.name);
+}
+
+// `only_relation` is null for an unqualified star.
+void record_star_expansion(const Scope& owner, const ScopeRelation* only_relation,
+                           ast::Location location) {
+  BindingRecord* record = owner.state.context.record;
+  if (record == nullptr || owner.view == nullptr || location == ast::kNoLocation) return;
+  std::vector<std::string> references;
+  for (const ScopeRelation& relation : owner.relations) {
+    if (only_relation != nullptr ? &relation != only_relation : !relation.has_visible_columns)
+      continue;
+    for (const ScopeColumn& column : relation.columns) {
+      std::optional<std::string> reference = format_column_reference(owner, relation, column);
+      if (!reference) return;
+      references.push_back(std::move(*reference));
+    }
+  }
+  record->star_expansions[location] = absl::StrJoin(references, ", ");
 }
 
 // Returns a value that is not NULL in any row of `relation`. It may add that value to the relation.
@@ -212,12 +251,14 @@ std::vector<ScopeColumn> expand_star(Scope& scope, const ast::ColumnReference& r
                                      ast::Location location) {
   if (!reference.names.empty()) {
     const auto [owner, relation] = resolve_relation(scope, reference.names, location);
+    record_star_expansion(*owner, relation, location);
     return import_columns(scope, *owner, *relation, location);
   }
   if (scope.relations.empty()) {
     throw_error_at(location, sqlstate::kSyntaxError,
                    "SELECT * with no tables specified is not valid");
   }
+  record_star_expansion(scope, nullptr, location);
   std::vector<ScopeColumn> columns;
   for (const ScopeRelation& relation : scope.relations) {
     if (!relation.has_visible_columns) continue;
@@ -260,8 +301,8 @@ ScopeRelation make_table_scope(const TableDefinition& table, std::string_view al
   Slot slot = first_slot;
   for (const ColumnDefinition& column : table.columns) {
     if (!column.is_dropped) {
-      relation.columns.push_back(
-          {column.name, make_slot(slot, column.type_id, column.type_modifier)});
+      (is_system_column(table, column) ? relation.system_columns : relation.columns)
+          .push_back({column.name, make_slot(slot, column.type_id, column.type_modifier)});
     }
     ++slot;
   }

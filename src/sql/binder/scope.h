@@ -22,6 +22,7 @@ struct ScopeRelation {
   std::vector<ScopeColumn> columns;
   // Added after the view that is being bound was created. Only a whole-row reference has them.
   std::vector<ScopeColumn> newer_columns;
+  std::vector<ScopeColumn> system_columns;  // Found only by name, and not through a join.
   RelationPtr relation;
   // False for an input of a join, whose columns are found through the join unless qualified.
   bool has_visible_columns = true;

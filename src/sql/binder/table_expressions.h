@@ -21,11 +21,20 @@ namespace holdfast::sql {
 
 // What the text of a statement leaves open, and binding has decided.
 struct BindingRecord {
+  struct FromItem {
+    ObjectId relation_id;
+    ast::Alias alias;
+  };
+
   // For each string literal whose value depends on a setting or the clock: text that has the
   // present value in every session.
   std::map<ast::Location, std::string> resolved_literals;
-  std::set<ObjectId> regclass_ids;       // The relations that regclass literals name.
+  std::set<ObjectId> regclass_ids;       // Those of regclass literals, and sequences in FROM.
   std::set<ObjectId> grouped_table_ids;  // Their primary keys make ungrouped columns valid.
+  // These hold what catalog/view_text.h edits.
+  std::map<ast::Location, FromItem> from_items;
+  std::map<ast::Location, ObjectId> regclass_literals;
+  std::map<ast::Location, std::string> star_expansions;  // Only in a view.
 };
 
 // Binding may suspend. It records the catalog entries that it depends on in `catalog`.

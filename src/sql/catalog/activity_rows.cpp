@@ -1,4 +1,5 @@
-#include "sql/catalog/activity_rows.h"
+// The virtual tables about sessions and locks. They read one session or lock at a time while other
+// statements run, so their rows are not of one instant.
 
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
@@ -7,6 +8,7 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/key_text.h"
+#include "sql/catalog/virtual_scan.h"
 #include "sql/executor/row_format.h"
 #include "sql/session_activity.h"
 #include "sql/types/datetime.h"
@@ -159,8 +161,6 @@ WaitEvent get_wait_event(const SessionActivity& activity, const LockState& locks
   return {};
 }
 
-}  // namespace
-
 void generate_pg_lock_waits(VirtualScan& scan) {
   const LockDescriber describer(scan);
   DataAccess& access = scan.context.access;
@@ -253,6 +253,27 @@ void generate_pg_stat_activity(VirtualScan& scan) {
           is_visible ? redact_statement(activity.statement_text) : "<insufficient privilege>"},
          {"backend_type", "client backend"}});
   });
+}
+
+}  // namespace
+
+VirtualTableSources get_activity_sources() {
+  static constexpr auto kSources = std::to_array<VirtualTableSource>({
+      {12007, "pg_lock_waits", generate_pg_lock_waits,
+       "pid:int4 blocking_pids:_int4 locktype:text relation:regclass? key:text? mode:text "
+       "waitstart:timestamptz"},
+      {12006, "pg_locks", generate_pg_locks,
+       "locktype:text database:oid? relation:oid? page:int4? tuple:int2? virtualxid:text? "
+       "transactionid:int8? classid:oid? objid:oid? objsubid:int2? virtualtransaction:text? "
+       "pid:int4 mode:text granted:bool fastpath:bool waitstart:timestamptz? key:text?"},
+      {12005, "pg_stat_activity", generate_pg_stat_activity,
+       "datid:oid datname:name pid:int4 leader_pid:int4? usesysid:oid usename:name "
+       "application_name:text client_addr:text? client_hostname:text? client_port:int4? "
+       "backend_start:timestamptz? xact_start:timestamptz? query_start:timestamptz? "
+       "state_change:timestamptz? wait_event_type:text? wait_event:text? state:text? query:text "
+       "backend_type:text"},
+  });
+  return kSources;
 }
 
 }  // namespace holdfast::sql

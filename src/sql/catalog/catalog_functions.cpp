@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
+#include "sql/catalog/comments.h"
 #include "sql/catalog/definition_text.h"
 #include "sql/catalog/sequences.h"
+#include "sql/catalog/view_text.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/functions/function_builder.h"
 #include "sql/parser/parser.h"
@@ -16,8 +16,6 @@ namespace holdfast::sql {
 namespace {
 
 ObjectId get_object_id(const Value& value) { return static_cast<ObjectId>(value.get_integer()); }
-
-Value make_oid_value(ObjectId id) { return Value::from_integer(to_integer(id)); }
 
 Value make_comment_value(const std::string& comment) {
   return comment.empty() ? Value() : Value::from_string(comment);
@@ -69,82 +67,13 @@ Value get_serial_sequence(Arguments arguments, const CallContext& context) {
   for (const ObjectId id : table->owned_sequence_ids) {
     const SequencePtr sequence = catalog.find_sequence(id);
     if (sequence && sequence->owner_column_number == number) {
-      return Value::from_string("public." + format_identifier(sequence->name));
+      return Value::from_string(format_qualified_name(sequence->get_schema_name(), sequence->name));
     }
   }
   return {};
 }
 
-// The reg* types. Their text is a name, a number, or "-" for zero.
-
-std::optional<Value> parse_oid_text(std::string_view text) {
-  if (text == "-") return Value::from_integer(0);
-  std::uint32_t oid = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), oid);
-  if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;
-  return Value::from_integer(oid);
-}
-
-Value format_unnamed_oid(const Value& oid) {
-  return Value::from_string(oid.get_integer() == 0 ? "-" : std::to_string(oid.get_integer()));
-}
-
-Value find_regclass(Arguments arguments, const CallContext& context) {
-  const ast::RelationName name = parse_relation_name(arguments[0].get_string());
-  const auto relation = CatalogReader(*context.execution).find_relation(name.schema, name.name);
-  return relation ? make_oid_value(relation->id) : Value();
-}
-
-Value parse_regclass(Arguments arguments, const CallContext& context) {
-  if (auto oid = parse_oid_text(arguments[0].get_string())) return *oid;
-  Value oid = find_regclass(arguments, context);
-  if (oid.is_null()) throw_undefined_relation(parse_relation_name(arguments[0].get_string()));
-  return oid;
-}
-
-Value format_regclass(Arguments arguments, const CallContext& context) {
-  const auto relation =
-      CatalogReader(*context.execution).find_relation(get_object_id(arguments[0]));
-  return relation ? Value::from_string(format_identifier(relation->name))
-                  : format_unnamed_oid(arguments[0]);
-}
-
-Value parse_regnamespace(Arguments arguments, const CallContext& /*context*/) {
-  if (auto oid = parse_oid_text(arguments[0].get_string())) return *oid;
-  const std::string name = parse_relation_name(arguments[0].get_string()).name;
-  if (name == kPublicSchema) return Value::from_integer(kPublicSchemaOid);
-  if (name == kCatalogSchema) return Value::from_integer(kCatalogSchemaOid);
-  throw_undefined_schema(name);
-}
-
-Value format_regnamespace(Arguments arguments, const CallContext& /*context*/) {
-  if (arguments[0].get_integer() == kPublicSchemaOid) return Value::from_string(kPublicSchema);
-  if (arguments[0].get_integer() == kCatalogSchemaOid) return Value::from_string(kCatalogSchema);
-  return format_unnamed_oid(arguments[0]);
-}
-
-Value parse_regproc(Arguments arguments, const CallContext& /*context*/) {
-  if (auto oid = parse_oid_text(arguments[0].get_string())) return *oid;
-  if (parse_relation_name(arguments[0].get_string()).name != "array_in") {
-    throw_unsupported("regproc input of a function other than array_in");
-  }
-  return Value::from_integer(kArrayInputFunctionOid);
-}
-
-Value format_regproc(Arguments arguments, const CallContext& /*context*/) {
-  return arguments[0].get_integer() == kArrayInputFunctionOid ? Value::from_string("array_in")
-                                                              : format_unnamed_oid(arguments[0]);
-}
-
 // Descriptions of objects. As in PostgreSQL, an unknown OID gives NULL.
-
-Value is_table_visible(Arguments arguments, const CallContext& context) {
-  CatalogReader catalog(*context.execution);
-  const auto relation = catalog.find_relation(get_object_id(arguments[0]));
-  if (!relation) return {};
-  const auto visible_relation = catalog.find_relation("", relation->name);
-  return Value::from_bool(visible_relation && visible_relation->id == relation->id);
-}
 
 Value is_type_visible(Arguments arguments, const CallContext& /*context*/) {
   const TypeInfo* type = find_type_info(static_cast<TypeId>(arguments[0].get_integer()));
@@ -168,11 +97,11 @@ Value get_index_definition(Arguments arguments, const CallContext& context) {
       static_cast<std::size_t>(arguments.size() > 1 ? arguments[1].get_integer() : 0);
   if (number == 0) {
     return Value::from_string(
-        format_index_definition(*table, *index, get_optional_flag(arguments, 2)));
+        format_index_definition(*table, *index, get_optional_flag(arguments, 2), catalog));
   }
   if (number <= index->keys.size()) {
-    return Value::from_string(
-        format_index_key(*table, index->keys[number - 1], get_optional_flag(arguments, 2)));
+    return Value::from_string(format_index_key(*table, index->keys[number - 1],
+                                               get_optional_flag(arguments, 2), catalog));
   }
   const std::size_t included_index = number - 1 - index->keys.size();
   if (included_index >= index->included_columns.size()) return Value::from_string("");
@@ -191,16 +120,26 @@ Value get_constraint_definition(Arguments arguments, const CallContext& context)
 }
 
 Value get_view_definition(Arguments arguments, const CallContext& context) {
-  const TablePtr view = CatalogReader(*context.execution).find_table(get_object_id(arguments[0]));
+  CatalogReader catalog(*context.execution);
+  const TablePtr view = catalog.find_table(get_object_id(arguments[0]));
   if (!view || view->kind != RelationKind::kView) return {};
-  return Value::from_string(" " + view->view_query + ";");
+  return Value::from_string(" " + format_view_query(*view, catalog, *context.execution) + ";");
 }
 
 Value get_object_comment(Arguments arguments, const CallContext& context) {
-  if (arguments.size() == 2 && arguments[1].get_string() != "pg_class") return {};
   CatalogReader catalog(*context.execution);
   const auto relation = catalog.find_relation(get_object_id(arguments[0]));
-  if (!relation) return {};
+  const auto matches_catalog = [&](std::string_view name) {
+    return arguments.size() == 1 || arguments[1].get_string() == name;
+  };
+  if (!relation) {
+    for (const ObjectComment& comment : list_comments(catalog)) {
+      if (comment.object_id == get_object_id(arguments[0]) && matches_catalog(comment.catalog_name))
+        return Value::from_string(comment.text);
+    }
+    return {};
+  }
+  if (!matches_catalog("pg_class")) return {};
   if (const SequencePtr sequence = catalog.find_sequence(relation->id)) {
     return make_comment_value(sequence->comment);
   }
@@ -219,6 +158,30 @@ Value get_column_comment(Arguments arguments, const CallContext& context) {
 
 // Describes a kind of object that cannot exist, so that every OID is unknown.
 Value describe_absent_object(Arguments /*arguments*/, const CallContext& /*context*/) { return {}; }
+
+Value export_snapshot(Arguments /*arguments*/, const CallContext& /*context*/) {
+  throw SqlException({.sqlstate = sqlstate::kFeatureNotSupported,
+                      .message = "exporting a snapshot is not supported",
+                      .hint = "Run pg_dump without --jobs."});
+}
+
+// Splits each element of the form name=value.
+std::unique_ptr<RowGenerator> list_options(Arguments arguments, const CallContext& /*context*/) {
+  return make_row_generator(
+      [options = arguments[0], index = std::size_t{0}](std::span<Value> row) mutable {
+        if (index == options.get_elements().size()) return false;
+        const Value& option = options.get_elements()[index++];
+        if (option.is_null())
+          throw_sql_error(sqlstate::kNullValueNotAllowed,
+                          "null array element not allowed in this context");
+        const std::string_view text = option.get_string();
+        const std::size_t offset = text.find('=');
+        row[0] = Value::from_string(text.substr(0, offset));
+        row[1] = offset == std::string_view::npos ? Value()
+                                                  : Value::from_string(text.substr(offset + 1));
+        return true;
+      });
+}
 
 // There is no logical replication.
 Value is_publishable(Arguments /*arguments*/, const CallContext& /*context*/) {
@@ -249,17 +212,14 @@ FunctionTable make_catalog_functions() {
   using enum TypeId;
   constexpr Volatility kStable = Volatility::kStable;
   constexpr Volatility kVolatile = Volatility::kVolatile;
-  return {
-      .functions =
-          {
+  return {.functions = {
               {"nextval", {kRegclass}, kInt8, evaluate_nextval, kVolatile},
               {"currval", {kRegclass}, kInt8, evaluate_currval, kVolatile},
               {"lastval", {}, kInt8, evaluate_lastval, kVolatile},
               {"setval", {kRegclass, kInt8}, kInt8, evaluate_setval, kVolatile},
               {"setval", {kRegclass, kInt8, kBool}, kInt8, evaluate_setval, kVolatile},
               {"pg_get_serial_sequence", {kText, kText}, kText, get_serial_sequence, kStable},
-              {"to_regclass", {kText}, kRegclass, find_regclass, kStable},
-              {"pg_table_is_visible", {kOid}, kBool, is_table_visible, kStable},
+
               {"pg_type_is_visible", {kOid}, kBool, is_type_visible, kStable},
               {"pg_get_expr", {kPgNodeTree, kOid}, kText, get_expression_text, kStable},
               {"pg_get_expr", {kPgNodeTree, kOid, kBool}, kText, get_expression_text, kStable},
@@ -272,6 +232,8 @@ FunctionTable make_catalog_functions() {
               {"obj_description", {kOid}, kText, get_object_comment, kStable},
               {"obj_description", {kOid, kName}, kText, get_object_comment, kStable},
               {"col_description", {kOid, kInt4}, kText, get_column_comment, kStable},
+              {"shobj_description", {kOid, kName}, kText, describe_absent_object, kStable},
+              {"pg_export_snapshot", {}, kText, export_snapshot, kVolatile},
               {"pg_get_triggerdef", {kOid, kBool}, kText, describe_absent_object, kStable},
               {"pg_function_is_visible", {kOid}, kBool, describe_absent_object, kStable},
               {"pg_get_function_arguments", {kOid}, kText, describe_absent_object, kStable},
@@ -279,6 +241,11 @@ FunctionTable make_catalog_functions() {
               {"pg_get_ruledef", {kOid, kBool}, kText, describe_absent_object, kStable},
               {"pg_get_statisticsobjdef_columns", {kOid}, kText, describe_absent_object, kStable},
               {"pg_relation_is_publishable", {kRegclass}, kBool, is_publishable, kStable},
+              {.name = "pg_options_to_table",
+               .parameter_types = {kTextArray},
+               .result_type = kRecord,
+               .create_generator = list_options,
+               .output_columns = {{"option_name", kText}, {"option_value", kText}}},
               {.name = "pg_get_keywords",
                .result_type = kText,
                .create_generator = list_keywords,
@@ -288,15 +255,7 @@ FunctionTable make_catalog_functions() {
                .result_type = kRegclass,
                .volatility = kStable,
                .create_generator = list_partition_ancestors},
-          },
-      .casts = {
-          {kText, kRegclass, CastContext::kImplicit, parse_regclass, kStable},
-          {kRegclass, kText, CastContext::kAssignment, format_regclass, kStable},
-          {kText, kRegnamespace, CastContext::kExplicit, parse_regnamespace, kStable},
-          {kRegnamespace, kText, CastContext::kAssignment, format_regnamespace, kStable},
-          {kText, kRegproc, CastContext::kExplicit, parse_regproc, kStable},
-          {kRegproc, kText, CastContext::kAssignment, format_regproc, kStable},
-      }};
+          }};
 }
 
 }  // namespace holdfast::sql

@@ -2,11 +2,13 @@
 
 // The entries of kCatalogTree. Values use common/encoding.h.
 //
-//   'n' name   RelationEntry
+//   'n' name   RelationEntry. Outside public, a zero byte and the schema's name follow `name`.
 //   'i' id     RelationEntry
 //   'd' id     StoredDefinition of a table, view or sequence. A table's includes its indexes.
 //   'c' id     The ColumnNumbers of a table's columns with COLLATE "C". Absent: none.
 //   'v' id     The function version with which an index was built (index_versions.h).
+//   's' name   SchemaDefinition. That of public exists only if its comment was changed.
+//   'S'        Present once a schema has been created.
 //   'r' name   RoleDefinition
 //   'o'        The RoleId of the schema's owner. Absent: the initial role.
 
@@ -21,12 +23,21 @@ namespace holdfast::sql {
 
 using StoredDefinition = std::variant<TableDefinition, SequenceDefinition>;
 
-inline std::string make_name_key(std::string_view name) { return 'n' + std::string(name); }
+inline std::string encode_qualified_name(std::string_view schema, std::string_view name) {
+  return schema == kPublicSchema ? std::string(name)
+                                 : std::string(name) + '\0' + std::string(schema);
+}
+
+inline std::string make_name_key(std::string_view schema, std::string_view name) {
+  return 'n' + encode_qualified_name(schema, name);
+}
+inline std::string make_schema_key(std::string_view name) { return 's' + std::string(name); }
 inline std::string make_id_key(ObjectId id) { return 'i' + encode_value(id); }
 inline std::string make_definition_key(ObjectId id) { return 'd' + encode_value(id); }
 inline std::string make_ascii_columns_key(ObjectId id) { return 'c' + encode_value(id); }
 inline std::string make_index_version_key(ObjectId id) { return 'v' + encode_value(id); }
 inline std::string make_role_key(std::string_view name) { return 'r' + std::string(name); }
 inline constexpr std::string_view kSchemaOwnerKey = "o";
+inline constexpr std::string_view kSchemaMarkerKey = "S";
 
 }  // namespace holdfast::sql

@@ -2,15 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/virtual_tables.h"
+#include "sql/parser/name_text.h"
 
 namespace holdfast::sql {
 namespace {
-
-RelationEntry make_virtual_entry(const TableDefinition& table) {
-  return {table.kind, table.id, table.id, table.name};
-}
 
 template <typename Value = RelationEntry>
 std::optional<Value> decode_entry(const std::optional<std::string>& value) {
@@ -63,25 +61,89 @@ const std::optional<std::string>& CatalogReader::read_value(std::string key) {
   return values.emplace(std::move(key), std::move(value)).first->second;
 }
 
+std::optional<SchemaDefinition> CatalogReader::find_schema(std::string_view name) {
+  if (auto schema = decode_entry<SchemaDefinition>(read_value(make_schema_key(name))))
+    return schema;
+  const SchemaDefinition* schema = find_builtin_schema(name);
+  return schema == nullptr ? std::nullopt : std::optional(*schema);
+}
+
+std::vector<SchemaDefinition> CatalogReader::list_schemas() {
+  auto schemas = list_values<SchemaDefinition>(access_, make_schema_key(""), mode_);
+  for (const SchemaDefinition& schema : get_builtin_schemas()) {
+    if (std::ranges::count(schemas, schema.id, &SchemaDefinition::id) == 0)
+      schemas.push_back(schema);
+  }
+  return schemas;
+}
+
+bool CatalogReader::has_schema_usage(const SchemaDefinition& schema) {
+  if (context_ == nullptr || schema.id < kFirstUserTree) return true;
+  read_set_.role_id_ = context_->role_id;
+  const auto role = context_->authorizer.find_role(*this, context_->user_name);
+  return role && role->id == context_->role_id &&
+         (read_authorization(*this, *role).get_privileges(schema.id) & kUsagePrivilege) != 0;
+}
+
+void CatalogReader::check_schema_usage(std::string_view name) {
+  if (name.empty() || find_builtin_schema(name) != nullptr) return;
+  const std::optional<SchemaDefinition> schema = find_schema(name);
+  if (!schema || has_schema_usage(*schema)) return;
+  throw_sql_error(sqlstate::kInsufficientPrivilege,
+                  fmt::format("permission denied for schema {}", name));
+}
+
+const std::vector<std::string>& CatalogReader::get_search_path() {
+  if (search_path_) return *search_path_;
+  if (context_ == nullptr) return search_path_.emplace({std::string(kPublicSchema)});
+  read_set_.search_path_ = context_->session.get_setting("search_path").value_or("public");
+  std::vector<std::string> path;
+  for (std::string& name : parse_identifier_list(*read_set_.search_path_, ',').value_or(path)) {
+    if (name == "$user") {
+      // Without the marker, all roles share their plans.
+      if (!read_value(std::string(kSchemaMarkerKey))) continue;
+      read_set_.role_id_ = context_->role_id;
+      name = context_->user_name;
+    }
+    if (find_builtin_schema(name) == nullptr) {
+      const std::optional<SchemaDefinition> schema = find_schema(name);
+      if (!schema || !has_schema_usage(*schema)) continue;
+    }
+    if (std::ranges::count(path, name) == 0) path.push_back(std::move(name));
+  }
+  return search_path_.emplace(std::move(path));
+}
+
+std::vector<std::string> CatalogReader::list_searched_schemas() {
+  std::vector<std::string> names = get_search_path();
+  if (std::ranges::count(names, kCatalogSchema) == 0) names.emplace(names.begin(), kCatalogSchema);
+  return names;
+}
+
 std::optional<RelationEntry> CatalogReader::find_relation(std::string_view schema,
                                                           std::string_view name) {
-  if (schema.empty() || schema == kCatalogSchema) {
-    if (const TablePtr table = find_virtual_table(name)) return make_virtual_entry(*table);
+  if (!schema.empty()) {
+    if (const TablePtr table = find_virtual_table(schema, name)) return make_relation_entry(*table);
+    if (schema == kCatalogSchema) return std::nullopt;
+    return decode_entry(read_value(make_name_key(schema, name)));
   }
-  if (!schema.empty() && schema != kPublicSchema) return std::nullopt;
-  return decode_entry(read_value(make_name_key(name)));
+  for (const std::string& searched_schema : list_searched_schemas()) {
+    if (auto relation = find_relation(searched_schema, name)) return relation;
+  }
+  return std::nullopt;
 }
 
 std::optional<RelationEntry> CatalogReader::find_relation(ObjectId id) {
-  if (const TablePtr table = find_virtual_table(id)) return make_virtual_entry(*table);
+  if (const TablePtr table = find_virtual_table(id)) return make_relation_entry(*table);
   return decode_entry(read_value(make_id_key(id)));
 }
 
 TablePtr CatalogReader::get_table(const ast::RelationName& name) {
   const std::optional<RelationEntry> entry = find_relation(name.schema, name.name);
   if (!entry) throw_undefined_relation(name);
-  if (entry->kind == RelationKind::kIndex) throw_wrong_kind(name.name, RelationKind::kTable);
-  if (entry->kind == RelationKind::kSequence) throw_unsupported("using a sequence as a table");
+  if (entry->kind == RelationKind::kIndex || entry->kind == RelationKind::kSequence) {
+    throw_wrong_kind(name.name, RelationKind::kTable);
+  }
   // With ReadMode::kLatest, a DROP may have been published since the name was read.
   TablePtr table = find_table(entry->id);
   if (!table) throw_undefined_relation(name);
@@ -118,8 +180,17 @@ std::vector<TablePtr> CatalogReader::list_tables() {
   return tables;
 }
 
+std::vector<SequencePtr> CatalogReader::list_sequences() {
+  std::vector<SequencePtr> sequences;
+  for (const RelationEntry& entry : list_relations()) {
+    if (entry.kind != RelationKind::kSequence) continue;
+    if (SequencePtr sequence = find_sequence(entry.id)) sequences.push_back(std::move(sequence));
+  }
+  return sequences;
+}
+
 std::vector<RelationEntry> CatalogReader::list_relations() {
-  return list_values<RelationEntry>(access_, make_name_key(""), mode_);
+  return list_values<RelationEntry>(access_, make_name_key(kPublicSchema, ""), mode_);
 }
 
 std::optional<RoleDefinition> CatalogReader::find_role(std::string_view name) {
@@ -132,6 +203,13 @@ std::vector<RoleDefinition> CatalogReader::list_roles() {
 
 RoleId CatalogReader::get_schema_owner_id() {
   return decode_entry<RoleId>(read_value(std::string(kSchemaOwnerKey))).value_or(kInitialRoleId);
+}
+
+ast::RelationName qualify_stored_name(ast::RelationName name) {
+  if (name.schema.empty()) {
+    name.schema = find_virtual_table(kCatalogSchema, name.name) ? kCatalogSchema : kPublicSchema;
+  }
+  return name;
 }
 
 void throw_undefined_relation(const ast::RelationName& name) {

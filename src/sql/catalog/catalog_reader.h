@@ -41,24 +41,40 @@ class CatalogReadSet {
   friend class CatalogReader;
 
   std::map<std::string, std::optional<std::string>, std::less<>> values_by_key_;
+  // Each is absent if no lookup depended on it.
+  std::optional<std::string> search_path_;
+  std::optional<RoleId> role_id_;
   mutable std::optional<std::uint64_t> validated_version_;
 };
 
 // Looks up definitions for one statement. Each entry is read once, so repeated lookups agree. The
 // returned definitions outlive the reader. Any lookup may suspend.
 //
-// An empty `schema` searches pg_catalog, then public.
+// An empty `schema` stands for the search path, which is public in a reader without a context.
 class CatalogReader {
  public:
   CatalogReader(DataAccess& access, ReadMode mode) : access_(access), mode_(mode) {}
+  CatalogReader(const ExecutionContext& context, ReadMode mode)
+      : access_(context.access), mode_(mode), context_(&context) {}
   explicit CatalogReader(const ExecutionContext& context)
-      : CatalogReader(context.access, get_catalog_read_mode(context.concurrency_mode)) {}
+      : CatalogReader(context, get_catalog_read_mode(context.concurrency_mode)) {}
+
+  // These two include the built-in schemas. The read set does not cover the list.
+  std::optional<SchemaDefinition> find_schema(std::string_view name);
+  std::vector<SchemaDefinition> list_schemas();
+  bool has_schema_usage(const SchemaDefinition& schema);
+  // Throws 42501 if the schema exists and the role lacks USAGE. An empty `name` passes.
+  void check_schema_usage(std::string_view name);
+  // Returns the schemas of search_path that exist and that the role may use.
+  const std::vector<std::string>& get_search_path();
+  // Like get_search_path, with pg_catalog in front unless the path names it.
+  std::vector<std::string> list_searched_schemas();
 
   std::optional<RelationEntry> find_relation(std::string_view schema, std::string_view name);
   std::optional<RelationEntry> find_relation(ObjectId id);
 
-  // Returns a table, a view or a virtual table. Throws 42P01 if `name` does not exist, 42809 if
-  // it is an index, and 0A000 if it is a sequence.
+  // Returns a table, a view or a virtual table. Throws 42P01 if `name` does not exist, and 42809 if
+  // it is an index or a sequence.
   TablePtr get_table(const ast::RelationName& name);
   // These return null if `id` is not an object of that kind.
   TablePtr find_table(ObjectId id);
@@ -68,9 +84,10 @@ class CatalogReader {
   std::vector<ColumnNumber> list_ascii_columns(ObjectId table_id);
   std::optional<std::string> find_index_version(ObjectId index_id);
 
-  // Returns the tables and views of the schema public in name order.
+  // Returns the stored tables and views in name order.
   std::vector<TablePtr> list_tables();
-  // Returns the relations of the schema public in name order. The read set does not cover this.
+  std::vector<SequencePtr> list_sequences();
+  // Returns the stored relations in name order. The read set does not cover this.
   std::vector<RelationEntry> list_relations();
 
   // These two know only stored roles; see Authorizer. The read set does not cover the list.
@@ -85,9 +102,14 @@ class CatalogReader {
 
   DataAccess& access_;
   ReadMode mode_;
+  const ExecutionContext* context_ = nullptr;
+  std::optional<std::vector<std::string>> search_path_;
   CatalogReadSet read_set_;
   std::map<ObjectId, TablePtr> tables_by_id_;
 };
+
+// Returns `name` with the schema that it has in the stored text of a view.
+ast::RelationName qualify_stored_name(ast::RelationName name);
 
 // Throws 42P01 for `name`.
 [[noreturn]] void throw_undefined_relation(const ast::RelationName& name);

@@ -1,12 +1,13 @@
 #include "sql/catalog/definition_text.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <array>
 
+#include "sql/parser/name_text.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
+#include "sql/types/type_info.h"
 
 namespace holdfast::sql {
 namespace {
@@ -49,22 +50,17 @@ std::string reformat_expression(const std::string& stored_text,
                              : format_expression(*parse_expression(stored_text), override_node);
 }
 
-// Removes one identifier from the front of `text`. Returns an empty string if it is malformed.
-std::string read_identifier(std::string_view& text) {
-  if (!text.starts_with('"')) {
-    const std::string_view word = text.substr(0, text.find_first_of(". "));
-    text.remove_prefix(word.size());
-    return absl::AsciiStrToLower(std::string(word));
-  }
-  std::string name;
-  while (text.starts_with('"')) {
-    const std::size_t end = text.find('"', 1);
-    if (end == std::string_view::npos) return "";
-    name += text.substr(1, end - 1);
-    text.remove_prefix(end + 1);
-    if (text.starts_with('"')) name += '"';
-  }
-  return name;
+std::string format_condition(const std::string& stored_text, bool is_pretty,
+                             CatalogReader& catalog) {
+  const std::string text = format_stored_expression(stored_text, catalog);
+  return std::string(is_pretty ? remove_outer_parentheses(text) : text);
+}
+
+std::string format_storage_parameters(const StorageParameters& parameters) {
+  std::vector<std::string> items;
+  for (const auto& [name, value] : parameters)
+    items.push_back(format_identifier(name) + "=" + format_string_literal(value));
+  return items.empty() ? "" : fmt::format(" WITH ({})", fmt::join(items, ", "));
 }
 
 std::string format_included_columns(const TableDefinition& table, const IndexDefinition& index) {
@@ -73,10 +69,14 @@ std::string format_included_columns(const TableDefinition& table, const IndexDef
 }
 
 std::string format_index_keys(const TableDefinition& table, const IndexDefinition& index,
-                              bool is_pretty) {
+                              bool is_pretty, CatalogReader& catalog) {
+  const std::vector<std::string> clauses = table.get_annotations(index.id).index_key_clauses;
   std::vector<std::string> texts;
   for (const IndexKey& key : index.keys) {
-    std::string& text = texts.emplace_back(format_index_key(table, key, is_pretty));
+    std::string& text = texts.emplace_back(format_index_key(table, key, is_pretty, catalog));
+    if (!clauses.empty() && get_type_info(key.type_id).category == TypeCategory::kString) {
+      text += clauses[texts.size() - 1];
+    }
     if (key.is_descending) text += " DESC";
     if (key.is_nulls_first != key.is_descending) {
       text += key.is_nulls_first ? " NULLS FIRST" : " NULLS LAST";
@@ -99,7 +99,7 @@ OptionalText format_foreign_key(const TableDefinition& table, const ForeignKeyDe
   if (!referenced_table) return std::nullopt;
   return fmt::format(
       "FOREIGN KEY ({}) REFERENCES {}({}){}{}{}{}{}{}", format_column_names(table, key.columns),
-      format_identifier(referenced_table->name),
+      format_relation_name(make_relation_entry(*referenced_table), catalog),
       format_column_names(*referenced_table, key.referenced_columns),
       key.is_match_full ? " MATCH FULL" : "", format_referential_action("UPDATE", key.on_update),
       format_referential_action("DELETE", key.on_delete), key.is_deferrable ? " DEFERRABLE" : "",
@@ -124,9 +124,11 @@ std::string make_stored_expression(const ast::Expression& expression,
       return format_relation_reference(resolve_relation_literal(*literal, catalog));
     }
     const auto* call = std::get_if<ast::FunctionCall>(&node.node);
-    if (call != nullptr && call->name == "nextval" && call->arguments.size() == 1) {
+    if (call != nullptr && (call->name == "nextval" || call->name == "currval") &&
+        call->arguments.size() == 1) {
       if (const ast::Literal* literal = find_literal(*call->arguments.front(), kString)) {
-        return make_nextval_expression(resolve_relation_literal(*literal, catalog));
+        return fmt::format("{}({})", call->name,
+                           format_relation_reference(resolve_relation_literal(*literal, catalog)));
       }
     }
     return std::nullopt;
@@ -160,27 +162,27 @@ std::string format_stored_expression(const std::string& stored_text, CatalogRead
     const std::optional<ObjectId> id = find_relation_reference(node);
     const std::optional<RelationEntry> relation = id ? catalog.find_relation(*id) : std::nullopt;
     if (!relation) return std::nullopt;
-    return format_string_literal(format_identifier(relation->name)) + "::regclass";
+    return format_string_literal(format_relation_name(*relation, catalog)) + "::regclass";
   });
 }
 
 ast::RelationName parse_relation_name(std::string_view text) {
-  const auto skip_spaces = [&] {
-    while (text.starts_with(' ')) text.remove_prefix(1);
-  };
-  skip_spaces();
-  ast::RelationName name{.name = read_identifier(text)};
-  const bool is_qualified = !name.name.empty() && text.starts_with('.');
-  if (is_qualified) {
-    text.remove_prefix(1);
-    name.schema = std::move(name.name);
-    name.name = read_identifier(text);
-  }
-  skip_spaces();
-  if (name.name.empty() || !text.empty()) {
+  const auto names = parse_identifier_list(text, '.');
+  if (!names || names->empty() || names->size() > 2 || std::ranges::count(*names, "") > 0) {
     throw_sql_error(sqlstate::kInvalidName, "invalid name syntax");
   }
-  return name;
+  return {.schema = names->size() == 2 ? names->front() : "", .name = names->back()};
+}
+
+bool is_relation_visible(const RelationEntry& relation, CatalogReader& catalog) {
+  const auto visible_relation = catalog.find_relation("", relation.name);
+  return visible_relation && visible_relation->id == relation.id;
+}
+
+std::string format_relation_name(const RelationEntry& relation, CatalogReader& catalog) {
+  return is_relation_visible(relation, catalog)
+             ? format_identifier(relation.name)
+             : format_qualified_name(relation.get_schema_name(), relation.name);
 }
 
 std::string format_column_names(const TableDefinition& table,
@@ -193,27 +195,30 @@ std::string format_column_names(const TableDefinition& table,
   return fmt::to_string(fmt::join(names, ", "));
 }
 
-std::string format_index_key(const TableDefinition& table, const IndexKey& key, bool is_pretty) {
+std::string format_index_key(const TableDefinition& table, const IndexKey& key, bool is_pretty,
+                             CatalogReader& catalog) {
   if (key.column_number != 0) return format_column_names(table, {key.column_number});
   const ast::ExpressionPtr expression = parse_expression(key.expression);
   if (std::holds_alternative<ast::FunctionCall>(expression->node) ||
       std::holds_alternative<ast::ConditionalFunction>(expression->node)) {
-    return key.expression;
+    return format_stored_expression(key.expression, catalog);
   }
-  return fmt::format("({})", is_pretty ? remove_outer_parentheses(key.expression) : key.expression);
+  return fmt::format("({})", format_condition(key.expression, is_pretty, catalog));
 }
 
 std::string format_index_definition(const TableDefinition& table, const IndexDefinition& index,
-                                    bool is_pretty) {
-  std::string text =
-      fmt::format("CREATE {}INDEX {} ON {}{} USING btree {}", index.is_unique ? "UNIQUE " : "",
-                  format_identifier(index.name), is_pretty ? "" : "public.",
-                  format_identifier(table.name), format_index_keys(table, index, is_pretty));
-  if (!index.predicate.empty()) {
-    text += " WHERE ";
-    text += is_pretty ? remove_outer_parentheses(index.predicate) : index.predicate;
-  }
-  return text;
+                                    bool is_pretty, CatalogReader& catalog) {
+  const Annotations annotations = table.get_annotations(index.id);
+  return fmt::format("CREATE {}INDEX {} ON {} USING {} {}{}{}", index.is_unique ? "UNIQUE " : "",
+                     format_identifier(index.name),
+                     is_pretty ? format_relation_name(make_relation_entry(table), catalog)
+                               : format_qualified_name(table.get_schema_name(), table.name),
+                     annotations.is_hash_index ? "hash" : "btree",
+                     format_index_keys(table, index, is_pretty, catalog),
+                     format_storage_parameters(annotations.storage_parameters),
+                     index.predicate.empty()
+                         ? ""
+                         : " WHERE " + format_condition(index.predicate, is_pretty, catalog));
 }
 
 OptionalText format_constraint_definition(const TableDefinition& table, ObjectId constraint_id,
@@ -222,12 +227,11 @@ OptionalText format_constraint_definition(const TableDefinition& table, ObjectId
   for (const IndexDefinition& index : table.indexes) {
     if (index.constraint_id != constraint_id) continue;
     return (index.is_primary ? "PRIMARY KEY " : "UNIQUE ") +
-           format_index_keys(table, index, is_pretty);
+           format_index_keys(table, index, is_pretty, catalog);
   }
   for (const CheckDefinition& check : table.checks) {
     if (check.id != constraint_id) continue;
-    return fmt::format("CHECK ({}){}",
-                       is_pretty ? remove_outer_parentheses(check.expression) : check.expression,
+    return fmt::format("CHECK ({}){}", format_condition(check.expression, is_pretty, catalog),
                        format_validity(check.is_validated));
   }
   const ForeignKeyDefinition* key = table.find_foreign_key(constraint_id);

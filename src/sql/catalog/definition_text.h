@@ -31,14 +31,19 @@ std::string format_stored_expression(const std::string& stored_text, CatalogRead
 // Parses the text input of regclass: a name that may be quoted and qualified. Throws 42602.
 ast::RelationName parse_relation_name(std::string_view text);
 
+// Qualifies the name unless the search path finds `relation`.
+std::string format_relation_name(const RelationEntry& relation, CatalogReader& catalog);
+bool is_relation_visible(const RelationEntry& relation, CatalogReader& catalog);
+
 // Returns a comma-separated list of quoted names.
 std::string format_column_names(const TableDefinition& table,
                                 const std::vector<ColumnNumber>& numbers);
 
 // These return what pg_get_indexdef and pg_get_constraintdef do.
-std::string format_index_key(const TableDefinition& table, const IndexKey& key, bool is_pretty);
+std::string format_index_key(const TableDefinition& table, const IndexKey& key, bool is_pretty,
+                             CatalogReader& catalog);
 std::string format_index_definition(const TableDefinition& table, const IndexDefinition& index,
-                                    bool is_pretty);
+                                    bool is_pretty, CatalogReader& catalog);
 // Returns nothing if `table` has no such constraint.
 std::optional<std::string> format_constraint_definition(const TableDefinition& table,
                                                         ObjectId constraint_id, bool is_pretty,

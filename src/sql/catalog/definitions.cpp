@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include <set>
 #include "common/sql_error.h"
 
 namespace holdfast::sql {
@@ -40,6 +41,47 @@ const ForeignKeyDefinition* TableDefinition::find_foreign_key(ObjectId constrain
 std::string_view get_kind_name(RelationKind kind) {
   constexpr std::array kNames = {"table", "index", "sequence", "view", "table"};
   return kNames[to_integer(kind)];
+}
+
+Annotations TableDefinition::get_annotations(ObjectId object_id) const {
+  const auto entry = extension->annotations.find(object_id);
+  return entry == extension->annotations.end() ? Annotations() : entry->second;
+}
+
+void TableDefinition::set_annotations(ObjectId object_id, Annotations annotations) {
+  extension->annotations[object_id] = std::move(annotations);
+  std::set<ObjectId> live_ids = {id};
+  for (const IndexDefinition& index : indexes) live_ids.insert(index.id);
+  for (const auto& constraint : list_constraints()) live_ids.insert(constraint.second);
+  std::erase_if(extension->annotations, [&](const auto& entry) {
+    return entry.second == Annotations() || !live_ids.contains(entry.first);
+  });
+}
+
+std::map<std::string_view, ObjectId> TableDefinition::list_constraints() const {
+  std::map<std::string_view, ObjectId> ids_by_name;
+  for (const CheckDefinition& check : checks) ids_by_name[check.name] = check.id;
+  for (const ForeignKeyDefinition& key : foreign_keys) ids_by_name[key.name] = key.id;
+  for (const IndexDefinition& index : indexes) {
+    if (index.constraint_id != kNoObject) ids_by_name[index.name] = index.constraint_id;
+  }
+  return ids_by_name;
+}
+
+RelationEntry make_relation_entry(const TableDefinition& table) {
+  return {table.kind, table.id, table.id, table.name, {{table.extension->schema}}};
+}
+
+RelationEntry make_relation_entry(const TableDefinition& table, const IndexDefinition& index) {
+  return {RelationKind::kIndex, index.id, table.id, index.name, {{table.extension->schema}}};
+}
+
+RelationEntry make_relation_entry(const SequenceDefinition& sequence) {
+  return {RelationKind::kSequence,
+          sequence.id,
+          sequence.id,
+          sequence.name,
+          {{sequence.extension->schema}}};
 }
 
 }  // namespace holdfast::sql

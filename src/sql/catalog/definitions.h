@@ -15,6 +15,8 @@
 #include <string_view>
 #include <vector>
 
+#include <map>
+#include "common/encoding.h"
 #include "common/ids.h"
 #include "sql/parser/ast_ddl.h"
 #include "sql/privilege.h"
@@ -31,6 +33,12 @@ using ColumnNumber = std::int16_t;
 
 inline constexpr std::string_view kPublicSchema = "public";
 inline constexpr std::string_view kCatalogSchema = "pg_catalog";
+
+struct SchemaDefinition {
+  ObjectId id{};
+  std::string name;
+  std::string comment;
+};
 
 struct ColumnDefinition {
   std::string name;
@@ -109,6 +117,23 @@ struct ViewDependency {
   std::vector<ColumnNumber> referenced_columns;  // Unordered, and may repeat.
 };
 
+// The clauses of a table, an index or a constraint that have no effect, and are kept for dumps.
+struct Annotations {
+  std::string constraint_comment;
+  StorageParameters storage_parameters;
+  bool is_hash_index = false;
+  std::vector<std::string> index_key_clauses;  // Empty, or like ast::CreateIndex::key_clauses.
+
+  bool operator==(const Annotations&) const = default;
+};
+
+struct TableExtension {
+  std::string schema{kPublicSchema};
+  std::map<ObjectId, Annotations> annotations;
+
+  bool operator==(const TableExtension&) const = default;
+};
+
 // A table, a view, or a virtual table: a read-only relation of pg_catalog that has no tree, and
 // whose rows come from virtual_tables.h.
 struct TableDefinition {
@@ -127,9 +152,14 @@ struct TableDefinition {
   std::vector<ViewDependency> view_dependencies;
   std::string comment;
 
-  [[nodiscard]] std::string_view get_schema_name() const {
-    return kind == RelationKind::kVirtualTable ? kCatalogSchema : kPublicSchema;
-  }
+  Trailing<TableExtension> extension;
+
+  [[nodiscard]] std::string_view get_schema_name() const { return extension->schema; }
+  // `object_id` is that of the table, or of one of its indexes or constraints.
+  [[nodiscard]] Annotations get_annotations(ObjectId object_id) const;
+  void set_annotations(ObjectId object_id, Annotations annotations);
+  // Returns the ids of the constraints by name.
+  [[nodiscard]] std::map<std::string_view, ObjectId> list_constraints() const;
   [[nodiscard]] const ColumnDefinition& get_column(ColumnNumber number) const {
     return columns[static_cast<std::size_t>(number - 1)];
   }
@@ -145,6 +175,13 @@ struct TableDefinition {
   [[nodiscard]] const IndexDefinition* find_primary_key() const;
   [[nodiscard]] const IndexDefinition* find_index(ObjectId index_id) const;
   [[nodiscard]] const ForeignKeyDefinition* find_foreign_key(ObjectId constraint_id) const;
+};
+
+struct SequenceExtension {
+  std::string schema{kPublicSchema};
+  std::int64_t cache_size = 1;  // Has no effect: values are consecutive, which any size permits.
+
+  bool operator==(const SequenceExtension&) const = default;
 };
 
 struct SequenceDefinition {
@@ -166,6 +203,9 @@ struct SequenceDefinition {
   ColumnNumber owner_column_number = 0;
   bool is_identity = false;  // Part of an identity column, and so not droppable by itself.
   std::string comment;
+  Trailing<SequenceExtension> extension;
+
+  [[nodiscard]] std::string_view get_schema_name() const { return extension->schema; }
 };
 
 // The name of the RoleDefinition that holds the privileges of PUBLIC.
@@ -183,12 +223,25 @@ struct RoleDefinition {
 // Returns "table", "index", "sequence" or "view".
 std::string_view get_kind_name(RelationKind kind);
 
-// What a name refers to. Tables, views, indexes and sequences share one namespace.
+struct RelationExtension {
+  std::string schema{kPublicSchema};
+
+  bool operator==(const RelationExtension&) const = default;
+};
+
+// What a name refers to. The tables, views, indexes and sequences of a schema have distinct names.
 struct RelationEntry {
   RelationKind kind{};
   ObjectId id{};
   ObjectId table_id{};  // For an index, its table. Otherwise equal to `id`.
   std::string name;
+  Trailing<RelationExtension> extension;
+
+  [[nodiscard]] std::string_view get_schema_name() const { return extension->schema; }
 };
+
+RelationEntry make_relation_entry(const TableDefinition& table);
+RelationEntry make_relation_entry(const TableDefinition& table, const IndexDefinition& index);
+RelationEntry make_relation_entry(const SequenceDefinition& sequence);
 
 }  // namespace holdfast::sql

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "sql/catalog/acl_text.h"
 #include "sql/catalog/authorizer.h"
 
 namespace holdfast::sql {
@@ -16,6 +17,11 @@ Value get_role_name(Arguments arguments, const CallContext& context) {
     if (std::cmp_equal(to_integer(role.id), oid)) return Value::from_string(role.name);
   }
   return Value::from_string(fmt::format("unknown (OID={})", oid));
+}
+
+Value get_default_acl(Arguments arguments, const CallContext& context) {
+  return make_default_acl(arguments[0].get_string(),
+                          get_role_name(arguments.subspan(1), context).get_string());
 }
 
 Value evaluate_is_administrator(Arguments /*arguments*/, const CallContext& context) {
@@ -63,10 +69,11 @@ Value evaluate_has_privilege(Arguments arguments, const CallContext& context) {
 FunctionTable make_role_functions() {
   using enum TypeId;
   constexpr Volatility kStable = Volatility::kStable;
-  const auto check_table = evaluate_has_privilege<kTablePrivileges>;
+  const auto check_table = evaluate_has_privilege<kGrantableTablePrivileges>;
   const auto check_sequence = evaluate_has_privilege<kSequencePrivileges>;
   return {.functions = {
               {"pg_get_userbyid", {kOid}, kName, get_role_name, kStable},
+              {"acldefault", {kChar, kOid}, kAclItemArray, get_default_acl, kStable},
               {"holdfast_is_administrator", {}, kBool, evaluate_is_administrator, kStable},
               {"has_table_privilege", {kRegclass, kText}, kBool, check_table, kStable},
               {"has_table_privilege", {kName, kRegclass, kText}, kBool, check_table, kStable},

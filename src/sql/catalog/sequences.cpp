@@ -45,17 +45,21 @@ SequenceDefinition read_sequence(ObjectId id, DataAccess& access) {
                   fmt::format("relation with OID {} does not exist", to_integer(id)));
 }
 
+SequencePosition get_sequence_position(const SequenceDefinition& sequence,
+                                       const DataAccess& access) {
+  if (const auto value = access.get_counter(sequence.counter_id)) return {*value, true};
+  return {access.get_counter(sequence.pending_counter_id).value_or(sequence.first_value), false};
+}
+
 std::int64_t advance_sequence(const SequenceDefinition& sequence, ExecutionContext& context) {
   check_writable(context, "nextval");
   // A role that may insert into a table needs no grant for the table's serial columns.
   if (!has_any_privilege(context, sequence.owner_table_id, kInsertPrivilege)) {
     check_any_privilege(context, sequence.id, kUsagePrivilege | kUpdatePrivilege);
   }
-  const std::optional<std::int64_t> last_value = context.access.get_counter(sequence.counter_id);
+  const SequencePosition position = get_sequence_position(sequence, context.access);
   const std::int64_t value =
-      last_value
-          ? compute_successor(sequence, *last_value)
-          : context.access.get_counter(sequence.pending_counter_id).value_or(sequence.first_value);
+      position.is_called ? compute_successor(sequence, position.value) : position.value;
   context.access.set_counter(sequence.counter_id, value);
   context.session.set_sequence_value(sequence.id, value);
   return value;

@@ -18,11 +18,18 @@ inline constexpr std::int64_t kPublicSchemaOid = 2200;
 // array_in, the only function that has an OID. Drivers recognize array types by it.
 inline constexpr std::int64_t kArrayInputFunctionOid = 750;
 
+std::span<const SchemaDefinition> get_builtin_schemas();
 std::span<const TablePtr> get_virtual_tables();
 
 // These return null if there is no match.
-TablePtr find_virtual_table(std::string_view name);
+const SchemaDefinition* find_builtin_schema(std::string_view name);
+TablePtr find_virtual_table(std::string_view schema, std::string_view name);
 TablePtr find_virtual_table(ObjectId id);
+
+// Returns the virtual table whose one row is the position of `sequence`.
+TablePtr make_sequence_table(const RelationEntry& sequence);
+// Returns whether `column` is tableoid, which `*` and pg_attribute omit.
+bool is_system_column(const TableDefinition& table, const ColumnDefinition& column);
 
 // Calls `consume_row` with each row of `table`, in the statement's view of the catalog. A row has
 // one value for each column, and is valid during the call. Only the values of `used_columns` are

@@ -47,6 +47,7 @@ TablePtr resolve_table(const ast::CopyFrom& statement, CatalogReader& catalog,
     throw_sql_error(sqlstate::kReadOnlySqlTransaction,
                     "cannot execute COPY FROM in a read-only transaction");
   }
+  catalog.check_schema_usage(statement.table.schema);
   TablePtr table = catalog.get_table({statement.table.schema, statement.table.name});
   if (table->kind != RelationKind::kTable) {
     throw_sql_error(

@@ -314,6 +314,17 @@ void rename_relation(CatalogEditor& editor, const RelationEntry& entry, const st
   table.name = name;
 }
 
+void set_storage_parameters(CatalogEditor& editor, const RelationEntry& entry,
+                            const StorageParameters& changes, LockMode mode) {
+  if (entry.kind != RelationKind::kTable && entry.kind != RelationKind::kIndex) return;
+  TableDefinition& table = editor.edit_table(entry.table_id, mode);
+  Annotations annotations = table.get_annotations(entry.id);
+  for (const auto& [name, value] : changes) annotations.storage_parameters[name] = value;
+  std::erase_if(annotations.storage_parameters,
+                [](const auto& item) { return item.second.empty(); });
+  table.set_annotations(entry.id, std::move(annotations));
+}
+
 TableDefinition& edit_table_or_view(CatalogEditor& editor, const RelationEntry& entry,
                                     LockMode mode) {
   if (entry.kind != RelationKind::kTable && entry.kind != RelationKind::kView) {
@@ -328,6 +339,9 @@ void alter_table(CatalogEditor& editor, const ast::AlterTable& statement) {
   const LockMode mode = get_lock_mode(statement.actions);
   const auto entry =
       lock_altered_relation(editor, statement.kind, statement.name, statement.if_exists, mode);
+  if (entry && !statement.storage_parameters.empty()) {
+    set_storage_parameters(editor, *entry, statement.storage_parameters, mode);
+  }
   if (!entry || statement.actions.empty()) return;
   if (entry->kind != RelationKind::kTable) throw_wrong_kind(entry->name, RelationKind::kTable);
   ActionRunner runner(editor, editor.edit_table(entry->id, mode));
@@ -356,6 +370,12 @@ void set_comment(CatalogEditor& editor, const ast::Comment& statement) {
   if (!statement.column_name.empty()) {
     edit_column(edit_table_or_view(editor, entry, kMode), statement.column_name).comment =
         statement.text;
+  } else if (!statement.constraint_name.empty()) {
+    TableDefinition& table = edit_table_or_view(editor, entry, kMode);
+    if (!has_constraint(table, statement.constraint_name))
+      throw_undefined_constraint(table, statement.constraint_name);
+    table.set_annotations(table.list_constraints().at(statement.constraint_name),
+                          {.constraint_comment = statement.text});
   } else if (entry.kind != statement.kind) {
     throw_wrong_kind(entry.name, statement.kind);
   } else if (entry.kind == RelationKind::kSequence) {

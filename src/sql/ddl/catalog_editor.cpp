@@ -8,7 +8,7 @@ namespace holdfast::sql {
 
 CatalogReader& CatalogEditor::open_reader() {
   flush_changes();
-  return reader_.emplace(get_access(), ReadMode::kLatest);
+  return reader_.emplace(context_, ReadMode::kLatest);
 }
 
 void CatalogEditor::bind_under_locks(
@@ -21,6 +21,7 @@ void CatalogEditor::bind_under_locks(
 
 std::optional<RelationEntry> CatalogEditor::lock_relation(const ast::RelationName& name,
                                                           LockMode mode, WaitPolicy policy) {
+  open_reader().check_schema_usage(name.schema);
   // The name may refer to another relation after the wait, so it is resolved again.
   for (ObjectId locked_id = kNoObject;;) {
     std::optional<RelationEntry> entry = open_reader().find_relation(name.schema, name.name);
@@ -81,14 +82,27 @@ TableDefinition& CatalogEditor::edit_table(const ast::RelationName& name, LockMo
   return edit_table(entry->id, mode);
 }
 
-bool CatalogEditor::is_creation_skipped(const ast::RelationName& name, bool if_not_exists) {
-  if (name.schema == kCatalogSchema) {
-    throw_sql_error(sqlstate::kInsufficientPrivilege,
-                    fmt::format("permission denied to create \"pg_catalog.{}\"", name.name));
+ast::RelationName CatalogEditor::qualify_new_name(ast::RelationName name) {
+  if (name.schema.empty()) {
+    const std::vector<std::string>& path = open_reader().get_search_path();
+    if (path.empty())
+      throw_sql_error(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
+    name.schema = path.front();
   }
-  if (!name.schema.empty() && name.schema != kPublicSchema) throw_undefined_schema(name.schema);
+  if (name.schema == kPublicSchema) return name;
+  get_access().lock_key(kCatalogTree, make_schema_key(name.schema), LockMode::kForKeyShare);
+  const std::optional<SchemaDefinition> schema = open_reader().find_schema(name.schema);
+  if (!schema) throw_undefined_schema(name.schema);
+  if (schema->id < kFirstUserTree) {
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    fmt::format("permission denied to create \"{}.{}\"", name.schema, name.name));
+  }
+  return name;
+}
+
+bool CatalogEditor::is_creation_skipped(const ast::RelationName& name, bool if_not_exists) {
   if (!if_not_exists) return false;
-  const std::string key = make_name_key(name.name);
+  const std::string key = make_name_key(name.schema, name.name);
   flush_changes();
   if (!get_access().read_entry(kCatalogTree, key, ReadMode::kLatest)) {
     // Concurrent statements with IF NOT EXISTS wait here, so that only the first one creates.
@@ -100,28 +114,29 @@ bool CatalogEditor::is_creation_skipped(const ast::RelationName& name, bool if_n
   return true;
 }
 
-ObjectId CatalogEditor::register_relation(const std::string& name, RelationKind kind) {
+ObjectId CatalogEditor::register_relation(const ast::RelationName& name, RelationKind kind) {
   const ObjectId id = get_access().allocate_id();
-  add_name({kind, id, id, name});
+  add_name({kind, id, id, name.name, {{name.schema}}});
   return id;
 }
 
-TableDefinition& CatalogEditor::create_table(const std::string& name, RelationKind kind) {
+TableDefinition& CatalogEditor::create_table(const ast::RelationName& name, RelationKind kind) {
   const ObjectId id = register_relation(name, kind);
   const TreeId tree_id = kind == RelationKind::kTable ? get_access().allocate_id() : kNoObject;
-  return definitions_by_id_[id].definition.emplace<TableDefinition>(
-      TableDefinition{.id = id, .name = name, .kind = kind, .tree_id = tree_id});
+  return definitions_by_id_[id].definition.emplace<TableDefinition>(TableDefinition{
+      .id = id, .name = name.name, .kind = kind, .tree_id = tree_id, .extension = {{name.schema}}});
 }
 
-SequenceDefinition& CatalogEditor::create_sequence(const std::string& name) {
+SequenceDefinition& CatalogEditor::create_sequence(const ast::RelationName& name) {
   const ObjectId id = register_relation(name, RelationKind::kSequence);
   return definitions_by_id_[id].definition.emplace<SequenceDefinition>(
-      SequenceDefinition{.id = id, .name = name});
+      SequenceDefinition{.id = id, .name = name.name, .extension = {{name.schema}}});
 }
 
 void CatalogEditor::add_name(const RelationEntry& entry) {
   const std::string value = encode_value(entry);
-  if (!get_access().insert_entry(kCatalogTree, make_name_key(entry.name), value)) {
+  if (!get_access().insert_entry(kCatalogTree, make_name_key(entry.get_schema_name(), entry.name),
+                                 value)) {
     throw_sql_error(sqlstate::kDuplicateTable,
                     fmt::format("relation \"{}\" already exists", entry.name));
   }
@@ -131,11 +146,12 @@ void CatalogEditor::add_name(const RelationEntry& entry) {
 void CatalogEditor::rename_relation(RelationEntry entry, const std::string& new_name) {
   const std::string old_name = std::exchange(entry.name, new_name);
   add_name(entry);
-  get_access().erase_entry(kCatalogTree, make_name_key(old_name));
+  get_access().erase_entry(kCatalogTree, make_name_key(entry.get_schema_name(), old_name));
 }
 
-void CatalogEditor::remove_name(ObjectId id, std::string_view name) {
-  get_access().erase_entry(kCatalogTree, make_name_key(name));
+void CatalogEditor::remove_name(const RelationEntry& entry) {
+  const ObjectId id = entry.id;
+  get_access().erase_entry(kCatalogTree, make_name_key(entry.get_schema_name(), entry.name));
   get_access().erase_entry(kCatalogTree, make_id_key(id));
   for (const std::string& key : {make_ascii_columns_key(id), make_index_version_key(id)}) {
     if (get_access().read_entry(kCatalogTree, key, ReadMode::kLatest))
@@ -146,7 +162,8 @@ void CatalogEditor::remove_name(ObjectId id, std::string_view name) {
 void CatalogEditor::remove_definition(ObjectId id) {
   EditedDefinition& edited = definitions_by_id_.at(id);
   edited.is_removed = true;
-  std::visit([&](const auto& definition) { remove_name(id, definition.name); }, edited.definition);
+  std::visit([&](const auto& definition) { remove_name(make_relation_entry(definition)); },
+             edited.definition);
   get_access().erase_entry(kCatalogTree, make_definition_key(id));
 }
 

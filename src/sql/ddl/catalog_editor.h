@@ -47,17 +47,19 @@ class CatalogEditor {
   // Throws 42P01 or 42809 unless `name` is a stored table.
   TableDefinition& edit_table(const ast::RelationName& name, LockMode mode);
 
-  // Returns true, after a notice, if CREATE with `if_not_exists` has nothing to do. Throws unless
-  // the schema of `name` is public.
+  // Adds the first schema of the search path unless `name` has one, and locks the schema against
+  // DROP SCHEMA. Throws 3F000 or 42501. The following functions need a name with a schema.
+  ast::RelationName qualify_new_name(ast::RelationName name);
+  // Returns true, after a notice, if CREATE with `if_not_exists` has nothing to do.
   bool is_creation_skipped(const ast::RelationName& name, bool if_not_exists);
   // These allocate the id and register the name. They throw 42P07 if it is taken.
-  TableDefinition& create_table(const std::string& name, RelationKind kind);
-  SequenceDefinition& create_sequence(const std::string& name);
+  TableDefinition& create_table(const ast::RelationName& name, RelationKind kind);
+  SequenceDefinition& create_sequence(const ast::RelationName& name);
   void add_name(const RelationEntry& entry);
   // The caller changes the name in the definition.
   void rename_relation(RelationEntry entry, const std::string& new_name);
 
-  void remove_name(ObjectId id, std::string_view name);
+  void remove_name(const RelationEntry& entry);
   // Precondition: the object has been edited.
   void remove_definition(ObjectId id);
   [[nodiscard]] bool is_removed(ObjectId id) const;
@@ -75,7 +77,7 @@ class CatalogEditor {
   };
 
   StoredDefinition& edit_definition(ObjectId id, LockMode mode);
-  ObjectId register_relation(const std::string& name, RelationKind kind);
+  ObjectId register_relation(const ast::RelationName& name, RelationKind kind);
 
   ExecutionContext& context_;
   std::optional<PrivilegeSet> required_privileges_;

@@ -207,7 +207,7 @@ void rename_constraint(CatalogEditor& editor, TableDefinition& table, const std:
   }
   for (IndexDefinition& index : table.indexes) {
     if (index.constraint_id == kNoObject || index.name != old_name) continue;
-    editor.rename_relation({RelationKind::kIndex, index.id, table.id, old_name}, new_name);
+    editor.rename_relation(make_relation_entry(table, index), new_name);
     index.name = new_name;
   }
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/view_text.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/table_data.h"
@@ -64,8 +65,10 @@ void check_view_columns_kept(const std::vector<ColumnDefinition>& old_columns,
 }  // namespace
 
 void create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
-  if (editor.is_creation_skipped(statement.name, statement.if_not_exists)) return;
-  TableDefinition& table = editor.create_table(statement.name.name, RelationKind::kTable);
+  const ast::RelationName name = editor.qualify_new_name(statement.name);
+  if (editor.is_creation_skipped(name, statement.if_not_exists)) return;
+  TableDefinition& table = editor.create_table(name, RelationKind::kTable);
+  table.set_annotations(table.id, {.storage_parameters = statement.storage_parameters});
   for (const ast::ColumnDeclaration& column : statement.columns) {
     declare_column(editor, table, column);
   }
@@ -74,31 +77,33 @@ void create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
 
 std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
                                              const ast::CreateTableAs& statement) {
-  if (editor.is_creation_skipped(statement.name, statement.if_not_exists)) return std::nullopt;
+  const ast::RelationName name = editor.qualify_new_name(statement.name);
+  if (editor.is_creation_skipped(name, statement.if_not_exists)) return std::nullopt;
   const QueryDescription description = describe_locked_query(editor, *statement.query);
-  TableDefinition& table = editor.create_table(statement.name.name, RelationKind::kTable);
+  TableDefinition& table = editor.create_table(name, RelationKind::kTable);
   append_query_columns(table, description.columns, statement.column_names);
   if (!statement.has_data) return std::nullopt;
   return insert_query_rows(editor, table, statement.query);
 }
 
 void create_view(CatalogEditor& editor, const ast::CreateView& statement) {
-  editor.is_creation_skipped(statement.name, /*if_not_exists=*/false);
+  const ast::RelationName name = editor.qualify_new_name(statement.name);
   BindingRecord record;
   const QueryDescription description = describe_locked_query(editor, *statement.query, &record);
   const std::optional<RelationEntry> old_view =
-      statement.is_replace ? editor.lock_relation(statement.name, LockMode::kAccessExclusive)
-                           : std::nullopt;
+      statement.is_replace ? editor.lock_relation(name, LockMode::kAccessExclusive) : std::nullopt;
   if (old_view && old_view->kind != RelationKind::kView) {
     throw_wrong_kind(old_view->name, RelationKind::kView);
   }
-  TableDefinition& view = old_view ? editor.edit_table(old_view->id)
-                                   : editor.create_table(statement.name.name, RelationKind::kView);
+  TableDefinition& view =
+      old_view ? editor.edit_table(old_view->id) : editor.create_table(name, RelationKind::kView);
   const std::vector<ColumnDefinition> old_columns = std::exchange(view.columns, {});
   append_query_columns(view, description.columns, statement.column_names);
   check_view_columns_kept(old_columns, view);
-  view.view_query = replace_string_literals(statement.query_text, statement.query_location,
-                                            record.resolved_literals);
+  for (const ColumnDefinition& column : old_columns) {
+    view.get_column(column.number).comment = column.comment;
+  }
+  view.view_query = make_stored_view_query(statement, record, editor.open_reader());
 
   clear_view_dependencies(editor, view);
   for (const ViewDependency& dependency : description.dependencies) {

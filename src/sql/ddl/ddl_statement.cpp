@@ -91,7 +91,7 @@ void lock_tables(CatalogEditor& editor, const ast::LockTable& statement) {
     if (!locked_ids.insert(table->id).second) continue;
     for (const ViewDependency& dependency : table->view_dependencies) {
       if (const auto relation = catalog.find_relation(dependency.table_id)) {
-        pending_names.push_back({std::string(kPublicSchema), relation->name});
+        pending_names.push_back({relation->extension->schema, relation->name});
       }
     }
   }

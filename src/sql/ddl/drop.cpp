@@ -66,7 +66,7 @@ class ObjectDropper {
     while (!table.foreign_keys.empty()) drop_foreign_key(table, table.foreign_keys.back().id);
     for (const IndexDefinition& index : table.indexes) {
       drop_referencing_keys(table, index.id, description);
-      editor_.remove_name(index.id, index.name);
+      editor_.remove_name(make_relation_entry(table, index));
       if (!index.is_primary) editor_.get_access().drop_id(index.tree_id);
     }
     for (const ObjectId sequence_id : std::vector(table.owned_sequence_ids)) {
@@ -103,7 +103,7 @@ class ObjectDropper {
     const TableDefinition old_table = table;
     std::erase_if(table.indexes,
                   [&](const IndexDefinition& other) { return other.id == index_id; });
-    editor_.remove_name(index_id, index.name);
+    editor_.remove_name(make_relation_entry(table, index));
     if (index.is_primary) {
       rewrite_table(editor_, old_table, table);
     } else {

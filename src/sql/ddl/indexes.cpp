@@ -70,6 +70,19 @@ std::string choose_index_name(CatalogEditor& editor, const TableDefinition& tabl
                             index.constraint_id != kNoObject ? "key" : "idx");
 }
 
+Annotations make_annotations(const ast::CreateIndex& statement) {
+  Annotations annotations{.storage_parameters = statement.storage_parameters};
+  // PostgreSQL would not restore any other hash index.
+  annotations.is_hash_index = statement.is_hash && !statement.is_unique &&
+                              statement.keys.size() == 1 &&
+                              statement.included_column_names.empty() &&
+                              !statement.keys[0].is_descending && !statement.keys[0].is_nulls_first;
+  if (std::ranges::count(statement.key_clauses, "") < std::ssize(statement.key_clauses)) {
+    annotations.index_key_clauses = statement.key_clauses;
+  }
+  return annotations;
+}
+
 // Completes `index`, adds it to `table` and builds it.
 void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition index,
                const std::vector<std::string>& included_column_names) {
@@ -87,7 +100,7 @@ void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition in
   resolve_index_types(editor, table, index);
   if (index.name.empty()) index.name = choose_index_name(editor, table, index);
   index.id = editor.get_access().allocate_id();
-  editor.add_name({RelationKind::kIndex, index.id, table.id, index.name});
+  editor.add_name(make_relation_entry(table, index));
 
   if (index.is_primary) {
     const TableDefinition old_table = table;
@@ -105,7 +118,9 @@ void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition in
 
 void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
   TableDefinition& table = editor.edit_table(statement.table, LockMode::kShare);
-  if (editor.is_creation_skipped({.name = statement.name}, statement.if_not_exists)) return;
+  if (editor.is_creation_skipped({table.extension->schema, statement.name},
+                                 statement.if_not_exists))
+    return;
   IndexDefinition index{.name = statement.name, .is_unique = statement.is_unique};
   for (const ast::SortItem& item : statement.keys) {
     index.keys.push_back(make_index_key(editor, table, item));
@@ -117,6 +132,7 @@ void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
         make_stored_expression(*statement.predicate, bound.resolved_literals, editor.open_reader());
   }
   add_index(editor, table, std::move(index), statement.included_column_names);
+  table.set_annotations(table.indexes.back().id, make_annotations(statement));
 }
 
 void add_key_constraint(CatalogEditor& editor, TableDefinition& table, const std::string& name,

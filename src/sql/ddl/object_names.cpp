@@ -35,16 +35,13 @@ std::string choose_object_name(CatalogEditor& editor, const TableDefinition& tab
   for (int number = 0;; ++number) {
     std::string name = join_name_parts(
         table.name, column_part, std::string(suffix) + (number == 0 ? "" : std::to_string(number)));
-    if (!has_constraint(table, name) && !catalog.find_relation(kPublicSchema, name)) return name;
+    if (!has_constraint(table, name) && !catalog.find_relation(table.get_schema_name(), name))
+      return name;
   }
 }
 
 bool has_constraint(const TableDefinition& table, std::string_view name) {
-  return std::ranges::count(table.checks, name, &CheckDefinition::name) != 0 ||
-         std::ranges::count(table.foreign_keys, name, &ForeignKeyDefinition::name) != 0 ||
-         std::ranges::any_of(table.indexes, [&](const IndexDefinition& index) {
-           return index.constraint_id != kNoObject && index.name == name;
-         });
+  return table.list_constraints().contains(name);
 }
 
 void check_constraint_name_unused(const TableDefinition& table, std::string_view name) {

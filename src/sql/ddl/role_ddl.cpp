@@ -111,7 +111,7 @@ std::vector<RelationEntry> list_granted_relations(CatalogReader& catalog,
 
 PrivilegeSet get_changed_privileges(const ast::Grant& statement, const RelationEntry& relation) {
   const PrivilegeSet valid_privileges =
-      relation.kind == RelationKind::kSequence ? kSequencePrivileges : kTablePrivileges;
+      relation.kind == RelationKind::kSequence ? kSequencePrivileges : kGrantableTablePrivileges;
   const PrivilegeSet privileges = statement.privileges.value_or(valid_privileges);
   if ((privileges & ~valid_privileges) != 0) {
     throw_sql_error(sqlstate::kInvalidGrantOperation,

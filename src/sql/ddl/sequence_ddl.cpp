@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "sql/catalog/definition_text.h"
+#include "sql/catalog/sequences.h"
 #include "sql/ddl/object_names.h"
 #include "sql/types/type_info.h"
 
@@ -91,8 +92,9 @@ void apply_statement_options(CatalogEditor& editor, SequenceDefinition& sequence
 }  // namespace
 
 void create_sequence(CatalogEditor& editor, const ast::CreateSequence& statement) {
-  if (editor.is_creation_skipped(statement.name, statement.if_not_exists)) return;
-  apply_statement_options(editor, editor.create_sequence(statement.name.name), statement.options);
+  const ast::RelationName name = editor.qualify_new_name(statement.name);
+  if (editor.is_creation_skipped(name, statement.if_not_exists)) return;
+  apply_statement_options(editor, editor.create_sequence(name), statement.options);
 }
 
 void alter_sequence(CatalogEditor& editor, const ast::AlterSequence& statement) {
@@ -114,8 +116,9 @@ void create_column_sequence(CatalogEditor& editor, TableDefinition& table, Colum
   }
   options.type = {.name = std::string(get_type_info(column.type_id).name)};
   SequenceDefinition& sequence = editor.create_sequence(
-      options.sequence_name ? options.sequence_name->name
-                            : choose_object_name(editor, table, {column.name}, "seq"));
+      {table.extension->schema, options.sequence_name
+                                    ? options.sequence_name->name
+                                    : choose_object_name(editor, table, {column.name}, "seq")});
   apply_sequence_options(editor, sequence, options);
   set_sequence_owner(sequence, table, number);
   sequence.is_identity = identity != IdentityKind::kNone;
@@ -135,7 +138,6 @@ SequenceDefinition& edit_identity_sequence(CatalogEditor& editor, const TableDef
                               column.name, table.name));
 }
 
-// CACHE has no effect: values are consecutive, which any cache size permits.
 void apply_sequence_options(CatalogEditor& editor, SequenceDefinition& sequence,
                             const ast::SequenceOptions& options) {
   const bool is_new = sequence.counter_id == kNoObject;
@@ -149,15 +151,14 @@ void apply_sequence_options(CatalogEditor& editor, SequenceDefinition& sequence,
   reject_option_if(options.cache_size.value_or(1) <= 0, "CACHE ({}) must be greater than zero",
                    options.cache_size.value_or(1));
 
+  sequence.extension->cache_size = options.cache_size.value_or(sequence.extension->cache_size);
+
   DataAccess& access = editor.get_access();
   if (is_new || options.restart) {
     restart_sequence(access, sequence,
                      options.restart.value_or(std::nullopt).value_or(sequence.start));
   }
-  const std::int64_t pending_value =
-      access.get_counter(sequence.pending_counter_id).value_or(sequence.first_value);
-  check_within_bounds(sequence, "RESTART",
-                      access.get_counter(sequence.counter_id).value_or(pending_value));
+  check_within_bounds(sequence, "RESTART", get_sequence_position(sequence, access).value);
 }
 
 void restart_sequence(DataAccess& access, SequenceDefinition& sequence, std::int64_t value) {

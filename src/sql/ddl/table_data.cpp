@@ -104,6 +104,7 @@ TableScanner open_scanner(CatalogEditor& editor, const TableDefinition& table) {
 WritePlanPtr bind_storage_plan(CatalogEditor& editor, const TableDefinition& table,
                                const IndexDefinition* secondary_index) {
   TableDefinition storage{table.id, table.name, table.kind, table.tree_id, table.columns};
+  storage.extension->schema = table.extension->schema;
   for (ColumnDefinition& column : storage.columns) column.default_expression.clear();
   if (const IndexDefinition* key = table.find_primary_key()) storage.indexes.push_back(*key);
   if (secondary_index != nullptr) storage.indexes.push_back(*secondary_index);
@@ -259,7 +260,7 @@ std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& ta
   // A data-modifying WITH clause must stay at the top level.
   ast::Query source = *query;
   ast::Query insert{.ctes = std::exchange(source.ctes, {}), .is_recursive = source.is_recursive};
-  insert.body = ast::Insert{.table = {std::string(kPublicSchema), table.name},
+  insert.body = ast::Insert{.table = {table.extension->schema, table.name},
                             .source = std::make_shared<const ast::Query>(std::move(source))};
   StatementPlanPtr plan;
   editor.bind_under_locks([&](const BindingContext& context) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/view_text.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
 #include "sql/planner/planner.h"
@@ -10,17 +11,14 @@
 namespace holdfast::sql {
 namespace {
 
-BindingRecord record_view_binding(CatalogEditor& editor, const TableDefinition& view) {
-  BindingRecord record;
-  BindingContext context = editor.open_binding_context();
-  context.record = &record;
+BindingRecord try_record_binding(CatalogEditor& editor, const TableDefinition& view) {
   try {
-    describe_query(*parse_query("SELECT FROM public." + format_identifier(view.name)), context);
+    return record_view_binding(view, editor.open_reader(), editor.get_context());
   } catch (const SqlException& exception) {
     // The statement may already have dropped another relation that the view needs.
     if (!exception.get_error().sqlstate.code.starts_with("42")) throw;
   }
-  return record;
+  return {};
 }
 
 }  // namespace
@@ -44,7 +42,7 @@ std::vector<TablePtr> find_primary_key_views(CatalogEditor& editor, const TableD
   std::vector<TablePtr> views;
   for (const ObjectId view_id : table.dependent_view_ids) {
     TablePtr view = editor.open_reader().find_table(view_id);
-    if (view && record_view_binding(editor, *view).grouped_table_ids.contains(table.id)) {
+    if (view && try_record_binding(editor, *view).grouped_table_ids.contains(table.id)) {
       views.push_back(std::move(view));
     }
   }
@@ -61,9 +59,9 @@ std::vector<TablePtr> find_regclass_views(CatalogEditor& editor, ObjectId id,
   const std::string lowercase_name = ascii::convert_to_lower(name);
   std::erase_if(views, [&](const TablePtr& view) {
     return view == nullptr || view->id == id ||
-           view->view_query.find_first_of("'$") == std::string::npos ||
+
            ascii::convert_to_lower(view->view_query).find(lowercase_name) == std::string::npos ||
-           !record_view_binding(editor, *view).regclass_ids.contains(id);
+           !try_record_binding(editor, *view).regclass_ids.contains(id);
   });
   return views;
 }

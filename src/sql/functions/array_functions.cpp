@@ -129,6 +129,12 @@ void add_concatenation(FunctionBuilder& builder, std::string_view name, TypeId l
 
 void add_subscript_functions(FunctionBuilder& builder) {
   builder.add_function(
+      "name_subscript", {kName, kInt4}, kChar, [](std::string_view name, std::int64_t index) {
+        if (index < 0 || std::cmp_greater(index, kMaxNameSize)) return Value();
+        return Value::from_string(
+            name.substr(std::min(static_cast<std::size_t>(index), name.size()), 1));
+      });
+  builder.add_function(
       "array_subscript", {kAnyArray, kInt4}, kAnyElement,
       [](const Value& array, int64_t subscript, const CallContext& context) {
         const auto index = static_cast<std::size_t>(subscript - get_first_subscript(context));

@@ -1,6 +1,4 @@
 // Functions of the session, the clock, the random source and the server.
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 
 #include <cmath>
 
@@ -200,27 +198,6 @@ Value format_type(const Value& oid, const Value& modifier) {
       format_type_name(type, static_cast<TypeModifier>(modifier.get_integer())));
 }
 
-// Returns the existing schemas of search_path.
-Value list_schemas(bool includes_implicit, const CallContext& context) {
-  const std::string path = context.execution->session.get_setting("search_path").value_or("public");
-  std::vector<std::string> names;
-  for (const auto item : absl::StrSplit(path, absl::ByAnyChar(", \""))) {
-    const std::string name = absl::AsciiStrToLower(item);
-    if ((name == "public" || name == "pg_catalog") && std::ranges::count(names, name) == 0)
-      names.push_back(name);
-  }
-  if (includes_implicit && std::ranges::count(names, "pg_catalog") == 0)
-    names.insert(names.begin(), "pg_catalog");
-  std::vector<Value> values;
-  std::ranges::transform(names, std::back_inserter(values), Value::from_string);
-  return Value::from_array(std::move(values));
-}
-
-Value get_current_schema(const CallContext& context) {
-  const Value names = list_schemas(/*includes_implicit=*/false, context);
-  return names.get_elements().empty() ? Value() : names.get_elements().front();
-}
-
 void add_information_functions(FunctionBuilder& builder) {
   const auto get_version = [](const CallContext& context) {
     return fmt::format("PostgreSQL {} on x86_64-pc-linux-gnu, 64-bit",
@@ -234,8 +211,7 @@ void add_information_functions(FunctionBuilder& builder) {
     return context.execution->database_name;
   };
   builder.add_function("current_database", {}, kName, get_database, kStable);
-  builder.add_function("current_schema", {}, kName, call_adapted<get_current_schema>, kStable);
-  builder.add_function("current_schemas", {kBool}, kNameArray, call_adapted<list_schemas>, kStable);
+
   const auto get_process_id = [](const CallContext& context) {
     return static_cast<std::int32_t>(context.execution->access.get_session_id());
   };

@@ -2,6 +2,7 @@
 
 // DDL nodes of the syntax tree. See ast.h for the conventions.
 
+#include <map>
 #include "sql/parser/ast_query.h"
 #include "sql/parser/ast_roles.h"
 
@@ -16,6 +17,9 @@ enum class ReferentialAction : std::uint8_t {
   kSetNull,
   kSetDefault,
 };
+
+// The values of WITH (...) by name. They have no effect, and are kept for dumps.
+using StorageParameters = std::map<std::string, std::string>;
 
 namespace ast {
 
@@ -87,6 +91,7 @@ struct CreateTable {
   bool if_not_exists = false;
   std::vector<ColumnDeclaration> columns;
   std::vector<Constraint> constraints;
+  StorageParameters storage_parameters;
 };
 
 // Also SELECT INTO.
@@ -106,6 +111,10 @@ struct CreateIndex {
   std::vector<SortItem> keys;  // A plain column is a ColumnReference.
   std::vector<std::string> included_column_names;
   ExpressionPtr predicate;  // May be null.
+  bool is_hash = false;
+  std::vector<std::string>
+      key_clauses;  // Parallel to `keys`: the text of COLLATE and the operator class.
+  StorageParameters storage_parameters;
 };
 
 struct CreateView {
@@ -195,13 +204,14 @@ using AlterTableAction = std::variant<AddColumn, DropColumn, SetColumnType, SetC
                                       SetColumnNullability, AddIdentity, SetIdentity, DropIdentity,
                                       AddConstraint, DropConstraint, ValidateConstraint>;
 
-// Actions that cannot change a result, such as SET (fillfactor), are left out.
+// Actions that cannot change a result, such as SET STATISTICS, are left out.
 struct AlterTable {
   RelationKind kind;  // ALTER TABLE, INDEX, SEQUENCE or VIEW.
   RelationName name;
   bool if_exists = false;
   std::vector<AlterTableAction> actions;
-  std::vector<RoleName> new_owners;  // OWNER TO, which has no effect.
+  std::vector<RoleName> new_owners;      // OWNER TO, which has no effect.
+  StorageParameters storage_parameters;  // An empty value stands for RESET.
 };
 
 struct Rename {
@@ -217,8 +227,9 @@ struct Rename {
 struct Comment {
   RelationKind kind = RelationKind::kTable;
   RelationName relation;
-  std::string column_name;  // Empty for a comment on the relation.
-  std::string text;         // Empty removes the comment.
+  std::string column_name;      // Empty for a comment on the relation.
+  std::string text;             // Empty removes the comment.
+  std::string constraint_name;  // For COMMENT ON CONSTRAINT.
 };
 
 struct LockTable {

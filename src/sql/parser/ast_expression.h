@@ -154,6 +154,7 @@ struct FunctionCall {
   std::vector<SortItem> order_by;
   ExpressionPtr filter;
   std::optional<Window> window;
+  bool has_special_syntax = false;
 };
 
 // CURRENT_TIMESTAMP, CURRENT_USER and the other functions that have no parentheses.

@@ -9,6 +9,7 @@
 #include <array>
 #include <map>
 
+#include <absl/strings/substitute.h>
 #include "common/fiber.h"
 #include "common/ids.h"
 #include "common/sql_error.h"
@@ -39,6 +40,26 @@ std::string format_type_name(const ast::TypeName& type) {
 }
 
 std::string_view format_negation(bool is_negated) { return is_negated ? "NOT " : ""; }
+
+// Returns a pattern for absl::Substitute, or null. PostgreSQL prints a call as it was written.
+const char* find_special_syntax(const ast::FunctionCall& call) {
+  static const std::map<std::pair<std::string_view, std::size_t>, const char*> kPatterns = {
+      {{"btrim", 1}, "TRIM(BOTH FROM $0)"},
+      {{"btrim", 2}, "TRIM(BOTH $1 FROM $0)"},
+      {{"ltrim", 1}, "TRIM(LEADING FROM $0)"},
+      {{"ltrim", 2}, "TRIM(LEADING $1 FROM $0)"},
+      {{"rtrim", 1}, "TRIM(TRAILING FROM $0)"},
+      {{"rtrim", 2}, "TRIM(TRAILING $1 FROM $0)"},
+      {{"extract", 2}, "EXTRACT($0 FROM $1)"},
+      {{"overlay", 3}, "OVERLAY($0 PLACING $1 FROM $2)"},
+      {{"overlay", 4}, "OVERLAY($0 PLACING $1 FROM $2 FOR $3)"},
+      {{"position", 2}, "POSITION($1 IN $0)"},
+      {{"substring", 2}, "SUBSTRING($0 FROM $1)"},
+      {{"substring", 3}, "SUBSTRING($0 FROM $1 FOR $2)"},
+      {{"timezone", 2}, "($1 AT TIME ZONE $0)"}};
+  const auto entry = kPatterns.find({call.name, call.arguments.size()});
+  return call.has_special_syntax && entry != kPatterns.end() ? entry->second : nullptr;
+}
 
 class ExpressionFormatter {
  public:
@@ -136,6 +157,12 @@ class ExpressionFormatter {
     if (call.is_star || call.is_distinct || call.filter || call.window || !call.order_by.empty()) {
       throw_unsupported("an aggregate or window function in a default, a constraint or an index");
     }
+    if (const char* pattern = find_special_syntax(call)) {
+      std::array<std::string, 4> texts;
+      for (std::size_t index = 0; index < call.arguments.size(); ++index)
+        texts[index] = format_child(call.arguments[index]);
+      return absl::Substitute(pattern, texts[0], texts[1], texts[2], texts[3]);
+    }
     return fmt::format("{}({})", format_identifier(call.name), format_list(call.arguments));
   }
 
@@ -205,6 +232,10 @@ std::string format_identifier(std::string_view name) {
     return text;
   }
   return '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';
+}
+
+std::string format_qualified_name(std::string_view schema, std::string_view name) {
+  return format_identifier(schema) + '.' + format_identifier(name);
 }
 
 std::string format_string_literal(std::string_view text) {

@@ -12,6 +12,7 @@ namespace holdfast::sql {
 
 // Adds quotes unless `name` parses as itself without them.
 std::string format_identifier(std::string_view name);
+std::string format_qualified_name(std::string_view schema, std::string_view name);
 std::string format_string_literal(std::string_view text);
 
 // Called for each node before it is formatted, parents first. If it returns text, that stands for

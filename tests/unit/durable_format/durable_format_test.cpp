@@ -245,10 +245,11 @@ TEST(DurableFormatTest, PinsOtherCatalogEntries) {
                                                                 .id = TreeId{20},
                                                                 .table_id = TreeId{21},
                                                                 .name = "index"});
-  expect_golden_encoding("catalog/keys",
-                         std::array{sql::make_name_key("seats"), sql::make_id_key(kFirstUserTree),
-                                    sql::make_definition_key(kFirstUserTree),
-                                    sql::make_role_key("app"), std::string(sql::kSchemaOwnerKey)});
+  expect_golden_encoding(
+      "catalog/keys",
+      std::array{sql::make_name_key("public", "seats"), sql::make_id_key(kFirstUserTree),
+                 sql::make_definition_key(kFirstUserTree), sql::make_role_key("app"),
+                 std::string(sql::kSchemaOwnerKey)});
 }
 
 TEST(DurableFormatTest, PinsCatalogEnumerations) {

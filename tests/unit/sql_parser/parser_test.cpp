@@ -205,7 +205,7 @@ TEST(SqlTextTest, FormatsExpressionsThatParseToTheSameTree) {
       {"a NOT IN (1, 2.50)", "(a NOT IN (1, 2.50))"},
       {"a LIKE ANY (ARRAY['x%'])", "(a ~~ ANY (ARRAY['x%']))"},
       {"CASE a WHEN 1 THEN true END", "CASE a WHEN 1 THEN true END"},
-      {"extract(year FROM d)", "\"extract\"('year', d)"},
+      {"extract(year FROM d)", "EXTRACT('year' FROM d)"},
       {"CAST(a AS char(3))", "a::bpchar(3)"},
       {"a::timestamp(0)", "a::\"timestamp\"(0)"},
       {"interval '1' day", "'1'::\"interval\"(8)"},

@@ -9,6 +9,7 @@
 
 #include "sql/parser/converter/converter.h"
 #include "sql/parser/converter/storage_options.h"
+#include "sql/parser/sql_text.h"
 
 namespace holdfast::sql::converter {
 namespace {
@@ -122,7 +123,7 @@ std::optional<ast::DdlStatement> Converter::convert_ddl(const Node& node) {
 
 ast::CreateTableAs Converter::convert_create_table_as(const IntoClause& target, const Node& query) {
   reject_feature_if(target.onCommit != ONCOMMIT_NOOP, "ON COMMIT");
-  check_storage_parameters(target.options);
+  convert_storage_parameters(target.options);
   check_tablespace(target.tableSpaceName);
   check_table_access_method(target.accessMethod);
   return {.name = convert_new_relation_name(*target.rel),
@@ -137,15 +138,21 @@ ast::CreateIndex Converter::convert_create_index(const IndexStmt& statement) {
   reject_feature_if(method != "btree" && method != "hash",
                     "index access method \"" + method + "\"");
   reject_feature_if(statement.nulls_not_distinct, "NULLS NOT DISTINCT");
-  check_storage_parameters(statement.options);
   check_tablespace(statement.tableSpace);
   ast::CreateIndex index{.name = copy_string(statement.idxname),
                          .table = convert_relation_name(*statement.relation),
                          .if_not_exists = statement.if_not_exists,
                          .is_unique = statement.unique,
-                         .predicate = convert_expression(statement.whereClause)};
+                         .predicate = convert_expression(statement.whereClause),
+                         .is_hash = method == "hash",
+                         .storage_parameters = convert_storage_parameters(statement.options)};
   for (const IndexElem* key : get_elements<IndexElem>(statement.indexParams)) {
     index.keys.push_back(convert_index_key(*key));
+    std::string& clauses = index.key_clauses.emplace_back();
+    if (key->collation != nullptr)
+      clauses += " COLLATE " + format_identifier(convert_collation(key->collation));
+    if (key->opclass != nullptr)
+      clauses += " " + format_identifier(get_strings(key->opclass).back());
   }
   for (const IndexElem* column : get_elements<IndexElem>(statement.indexIncludingParams)) {
     reject_feature_if(column->name == nullptr, "an expression in INCLUDE");
@@ -156,7 +163,7 @@ ast::CreateIndex Converter::convert_create_index(const IndexStmt& statement) {
 
 ast::CreateView Converter::convert_create_view(const ViewStmt& statement) {
   reject_feature_if(statement.withCheckOption != NO_CHECK_OPTION, "WITH CHECK OPTION");
-  check_storage_parameters(statement.options);
+  convert_storage_parameters(statement.options);
   ast::CreateView view{.name = convert_new_relation_name(*statement.view),
                        .is_replace = statement.replace,
                        .column_names = get_strings(statement.aliases),
@@ -201,6 +208,10 @@ ast::Comment Converter::convert_comment(const CommentStmt& statement) const {
     auto [table, column_name] = make_qualified_column(get_strings(statement.object));
     comment.relation = std::move(table);
     comment.column_name = std::move(column_name);
+  } else if (statement.objtype == OBJECT_TABCONSTRAINT) {
+    auto [table, constraint_name] = make_qualified_column(get_strings(statement.object));
+    comment.relation = std::move(table);
+    comment.constraint_name = std::move(constraint_name);
   } else {
     comment.kind = convert_relation_kind(statement.objtype);
     comment.relation = make_relation_name(get_strings(statement.object));

@@ -324,7 +324,8 @@ ast::ExpressionPtr Converter::convert_function_call(const FuncCall& call) {
       .is_star = call.agg_star,
       .is_distinct = call.agg_distinct,
       .order_by = convert_sort_items(call.agg_order),
-      .filter = convert_expression(call.agg_filter)};
+      .filter = convert_expression(call.agg_filter),
+      .has_special_syntax = call.funcformat == COERCE_SQL_SYNTAX};
   if (call.over != nullptr) {
     // Hiding the named windows from the window's own expressions rules out a reference cycle.
     const std::vector<const WindowDef*> windows = std::exchange(named_windows_, {});

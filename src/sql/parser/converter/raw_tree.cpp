@@ -75,16 +75,24 @@ std::vector<Token> scan_tokens(std::string_view text) {
       nullptr, packed.pbuf.len, reinterpret_cast<const std::uint8_t*>(packed.pbuf.data));
   pg_query_free_scan_result(packed);
   std::vector<Token> tokens;
+  // A token extends to the white space before the next token or comment.
+  const auto close_last_token = [&](std::size_t next_offset) {
+    if (tokens.empty() || tokens.back().end_offset != 0) return;
+    tokens.back().end_offset = text.find_last_not_of(" \t\n\r\f", next_offset - 1) + 1;
+  };
   for (const PgQuery__ScanToken* raw : std::span(result->tokens, result->n_tokens)) {
+    const auto offset = static_cast<std::size_t>(raw->start);
+    close_last_token(offset);
     if (raw->token == PG_QUERY__TOKEN__SQL_COMMENT || raw->token == PG_QUERY__TOKEN__C_COMMENT) {
       continue;
     }
-    Token& token = tokens.emplace_back(Token{static_cast<std::size_t>(raw->start)});
+    Token& token = tokens.emplace_back(Token{offset});
     if (raw->keyword_kind != PG_QUERY__KEYWORD_KIND__NO_KEYWORD) {
       token.keyword = text.substr(token.offset, static_cast<std::size_t>(raw->end - raw->start));
       absl::AsciiStrToLower(&token.keyword);
     }
   }
+  close_last_token(text.size());
   pg_query__scan_result__free_unpacked(result, nullptr);
   return tokens;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/sql_error.h"
+#include "sql/parser/tokens.h"
 
 // Renames PostgreSQL's global type `text`, which every variable of that name would shadow.
 #define text postgresql_text
@@ -75,13 +76,5 @@ inline void reject_feature_if(bool is_used, std::string_view feature) {
 // Returns the argument of an option as text, or "true" if it has none.
 std::string get_option_text(const DefElem& option);
 bool get_option_flag(const DefElem& option);
-
-struct Token {
-  std::size_t offset;
-  std::string keyword;  // In lowercase. Empty unless the token is a keyword.
-};
-
-// Omits comments. Precondition: `text` has parsed.
-std::vector<Token> scan_tokens(std::string_view text);
 
 }  // namespace holdfast::sql::converter

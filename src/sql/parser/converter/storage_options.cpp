@@ -9,10 +9,12 @@
 namespace holdfast::sql::converter {
 namespace {
 
+// pg_dump 18 writes the column option pg_attver when it reads from Debian's PostgreSQL 15.20.
 constexpr auto kTuningParameters = std::to_array<std::string_view>(
     {"deduplicate_items", "fillfactor", "log_autovacuum_min_duration", "n_distinct",
-     "n_distinct_inherited", "parallel_workers", "toast_tuple_target", "user_catalog_table",
-     "vacuum_cleanup_index_scale_factor", "vacuum_index_cleanup", "vacuum_truncate"});
+     "n_distinct_inherited", "parallel_workers", "pg_attver", "toast_tuple_target",
+     "user_catalog_table", "vacuum_cleanup_index_scale_factor", "vacuum_index_cleanup",
+     "vacuum_truncate"});
 
 void check_default_name(const char* name, std::string_view default_name, const std::string& kind) {
   if (name == nullptr || name == default_name) return;
@@ -21,7 +23,8 @@ void check_default_name(const char* name, std::string_view default_name, const s
 
 }  // namespace
 
-void check_storage_parameters(const List* options) {
+StorageParameters convert_storage_parameters(const List* options) {
+  StorageParameters parameters;
   for (const DefElem* option : get_elements<DefElem>(options)) {
     const std::string name = option->defname;
     if (name == "security_invoker" || name == "security_barrier" || name == "oids") {
@@ -32,8 +35,11 @@ void check_storage_parameters(const List* options) {
     } else if (!name.starts_with("autovacuum_") &&
                std::ranges::count(kTuningParameters, name) == 0) {
       throw_sql_error(sqlstate::kInvalidParameterValue, "unrecognized parameter \"" + name + "\"");
+    } else if (option->defnamespace == nullptr) {
+      parameters[name] = get_option_text(*option);
     }
   }
+  return parameters;
 }
 
 void check_tablespace(const char* name) { check_default_name(name, "pg_default", "tablespace"); }

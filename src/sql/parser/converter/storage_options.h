@@ -2,13 +2,14 @@
 
 // Checks the options of DDL that only tune PostgreSQL's storage or planner, and are then dropped.
 
+#include "sql/parser/ast_ddl.h"
 #include "sql/parser/converter/raw_tree.h"
 
 namespace holdfast::sql::converter {
 
 // For WITH (...) and SET (...). Throws 0A000 for a parameter that would change results or
 // privileges, and 22023 for an unknown one.
-void check_storage_parameters(const List* options);
+StorageParameters convert_storage_parameters(const List* options);
 
 // These throw 42704 unless `name` is null or PostgreSQL's default.
 void check_tablespace(const char* name);

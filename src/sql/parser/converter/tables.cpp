@@ -44,11 +44,12 @@ ast::CreateTable Converter::convert_create_table(const CreateStmt& statement) {
   reject_feature_if(statement.inhRelations != nullptr, "table inheritance");
   reject_feature_if(statement.ofTypename != nullptr, "a typed table");
   reject_feature_if(statement.oncommit != ONCOMMIT_NOOP, "ON COMMIT");
-  check_storage_parameters(statement.options);
+
   check_tablespace(statement.tablespacename);
   check_table_access_method(statement.accessMethod);
   ast::CreateTable table{.name = convert_new_relation_name(*statement.relation),
-                         .if_not_exists = statement.if_not_exists};
+                         .if_not_exists = statement.if_not_exists,
+                         .storage_parameters = convert_storage_parameters(statement.options)};
   for (const Node* element : get_elements(statement.tableElts)) {
     reject_feature_if(element->type == T_TableLikeClause, "CREATE TABLE LIKE");
     if (element->type == T_ColumnDef) {
@@ -126,7 +127,7 @@ ast::Constraint Converter::convert_constraint(const Constraint& constraint,
     case CONSTR_UNIQUE:
       reject_feature_if(constraint.nulls_not_distinct, "NULLS NOT DISTINCT");
       reject_feature_if(constraint.indexname != nullptr, "ADD CONSTRAINT USING INDEX");
-      check_storage_parameters(constraint.options);
+      convert_storage_parameters(constraint.options);
       check_tablespace(constraint.indexspace);
       converted.node =
           ast::KeyConstraint{constraint.contype == CONSTR_PRIMARY,
@@ -163,6 +164,14 @@ ast::AlterTable Converter::convert_alter_table(const AlterTableStmt& statement) 
   for (const AlterTableCmd* command : get_elements<AlterTableCmd>(statement.cmds)) {
     if (command->subtype == AT_ChangeOwner) {
       converted.new_owners.push_back(convert_role_name(*command->newowner));
+    } else if (command->subtype == AT_SetRelOptions) {
+      for (const auto& [name, value] : convert_storage_parameters(&cast_node<List>(command->def))) {
+        converted.storage_parameters[name] = value;
+      }
+    } else if (command->subtype == AT_ResetRelOptions) {
+      for (const DefElem* option : get_elements<DefElem>(command->def)) {
+        if (option->defnamespace == nullptr) converted.storage_parameters[option->defname] = "";
+      }
     } else if (auto action = convert_alter_action(*command)) {
       converted.actions.push_back(std::move(*action));
     }
@@ -214,8 +223,8 @@ std::optional<ast::AlterTableAction> Converter::convert_alter_action(const Alter
     case AT_ValidateConstraint:
       return ast::ValidateConstraint{name};
     case AT_SetOptions:
-    case AT_SetRelOptions:
-      check_storage_parameters(&cast_node<List>(command.def));
+
+      convert_storage_parameters(&cast_node<List>(command.def));
       return std::nullopt;
     case AT_SetStatistics:
     case AT_ResetOptions:
@@ -226,7 +235,6 @@ std::optional<ast::AlterTableAction> Converter::convert_alter_action(const Alter
     case AT_SetLogged:
     case AT_SetUnLogged:
     case AT_DropOids:
-    case AT_ResetRelOptions:
     case AT_ReplicaIdentity:
       return std::nullopt;
     case AT_AlterConstraint:

@@ -1,0 +1,92 @@
+#include "sql/catalog/acl_text.h"
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <algorithm>
+#include <array>
+#include "common/sql_error.h"
+
+namespace holdfast::sql {
+namespace {
+
+struct DefaultAcl {
+  std::string_view kind_code;
+  std::string_view owner_letters;
+  std::string_view public_letters;
+};
+
+constexpr auto kDefaultAcls = std::to_array<DefaultAcl>({{"r", "arwdDxt"},
+                                                         {"s", "rwU"},
+                                                         {"n", "UC"},
+                                                         {"d", "CTc", "Tc"},
+                                                         {"T", "U", "U"},
+                                                         {"f", "X", "X"},
+                                                         {"l", "U", "U"},
+                                                         {"L", "rw"},
+                                                         {"F", "U"},
+                                                         {"S", "U"},
+                                                         {"t", "C"},
+                                                         {"c", ""}});
+
+constexpr auto kPrivilegeLetters =
+    std::to_array<std::pair<PrivilegeSet, char>>({{kInsertPrivilege, 'a'},
+                                                  {kSelectPrivilege, 'r'},
+                                                  {kUpdatePrivilege, 'w'},
+                                                  {kDeletePrivilege, 'd'},
+                                                  {kTruncatePrivilege, 'D'},
+                                                  {kReferencesPrivilege, 'x'},
+                                                  {kTriggerPrivilege, 't'},
+                                                  {kUsagePrivilege, 'U'},
+                                                  {kMaintainPrivilege, 'm'}});
+
+std::string quote_role_name(std::string_view name) {
+  const bool is_plain = std::ranges::all_of(
+      name, [](unsigned char byte) { return absl::ascii_isalnum(byte) || byte == '_'; });
+  if (is_plain) return std::string(name);
+  return '"' + absl::StrReplaceAll(std::string(name), {{"\"", "\"\""}}) + '"';
+}
+
+Value make_acl_item(std::string_view grantee_name, std::string_view letters,
+                    std::string_view owner_name) {
+  return Value::from_string(
+      fmt::format("{}={}/{}", grantee_name == kPublicRoleName ? "" : quote_role_name(grantee_name),
+                  letters, quote_role_name(owner_name)));
+}
+
+std::vector<Value> list_default_items(std::string_view kind_code, std::string_view owner_name) {
+  const auto* acl = std::ranges::find(kDefaultAcls, kind_code, &DefaultAcl::kind_code);
+  if (acl == kDefaultAcls.end()) {
+    throw_sql_error(sqlstate::kInvalidParameterValue,
+                    fmt::format("unrecognized object type abbreviation \"{}\"", kind_code));
+  }
+  std::vector<Value> items;
+  if (!acl->public_letters.empty())
+    items.push_back(make_acl_item(kPublicRoleName, acl->public_letters, owner_name));
+  if (!acl->owner_letters.empty())
+    items.push_back(make_acl_item(owner_name, acl->owner_letters, owner_name));
+  return items;
+}
+
+}  // namespace
+
+Value make_default_acl(std::string_view kind_code, std::string_view owner_name) {
+  return Value::from_array(list_default_items(kind_code, owner_name));
+}
+
+Value make_acl(std::string_view kind_code, std::string_view owner_name, ObjectId object_id,
+               std::span<const RoleDefinition> grantees) {
+  std::vector<Value> items;
+  for (const RoleDefinition& grantee : grantees) {
+    const auto entry = grantee.privileges.find(object_id);
+    if (entry == grantee.privileges.end() || grantee.name == owner_name) continue;
+    std::string letters;
+    for (const auto& [privilege, letter] : kPrivilegeLetters) {
+      if ((entry->second & privilege) != 0) letters += letter;
+    }
+    if (items.empty()) items = list_default_items(kind_code, owner_name);
+    items.push_back(make_acl_item(grantee.name, letters, owner_name));
+  }
+  return items.empty() ? Value() : Value::from_array(std::move(items));
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <span>
+#include "sql/catalog/definitions.h"
+
+namespace holdfast::sql {
+
+// Privileges as values of type aclitem[].
+
+// Returns what acldefault() does. Throws 22023 for an unknown `kind_code`.
+Value make_default_acl(std::string_view kind_code, std::string_view owner_name);
+
+// Returns the default ACL followed by the privileges of `grantees` on `object_id`, or NULL if they
+// have none.
+Value make_acl(std::string_view kind_code, std::string_view owner_name, ObjectId object_id,
+               std::span<const RoleDefinition> grantees);
+
+}  // namespace holdfast::sql

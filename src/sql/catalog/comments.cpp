@@ -1,0 +1,29 @@
+#include "sql/catalog/comments.h"
+
+namespace holdfast::sql {
+
+std::vector<ObjectComment> list_comments(CatalogReader& catalog) {
+  std::vector<ObjectComment> comments;
+  for (const TablePtr& table : catalog.list_tables()) {
+    comments.push_back({"pg_class", table->id, table->comment});
+    for (const ColumnDefinition& column : table->columns) {
+      comments.push_back({"pg_class", table->id, column.comment, column.number});
+    }
+    for (const IndexDefinition& index : table->indexes) {
+      comments.push_back({"pg_class", index.id, index.comment});
+    }
+    for (const auto& [name, id] : table->list_constraints()) {
+      comments.push_back({"pg_constraint", id, table->get_annotations(id).constraint_comment});
+    }
+  }
+  for (const SequencePtr& sequence : catalog.list_sequences()) {
+    comments.push_back({"pg_class", sequence->id, sequence->comment});
+  }
+  for (const SchemaDefinition& schema : catalog.list_schemas()) {
+    comments.push_back({"pg_namespace", schema.id, schema.comment});
+  }
+  std::erase_if(comments, [](const ObjectComment& comment) { return comment.text.empty(); });
+  return comments;
+}
+
+}  // namespace holdfast::sql

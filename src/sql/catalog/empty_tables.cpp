@@ -1,0 +1,94 @@
+// The virtual tables about absent features. They have the columns that clients query.
+
+#include <array>
+#include "sql/catalog/virtual_scan.h"
+
+namespace holdfast::sql {
+
+VirtualTableSources get_empty_sources() {
+  static constexpr auto kSources = std::to_array<VirtualTableSource>({
+      {2602, "pg_amop", nullptr, "oid:oid amopfamily:oid"},
+      {2603, "pg_amproc", nullptr, "oid:oid amprocfamily:oid"},
+      {1261, "pg_auth_members", nullptr, "roleid:oid member:oid grantor:oid admin_option:bool"},
+      {2605, "pg_cast", nullptr,
+       "oid:oid castsource:oid casttarget:oid castfunc:oid castcontext:char castmethod:char"},
+      {2607, "pg_conversion", nullptr, "oid:oid conname:name connamespace:oid conowner:oid"},
+      {2964, "pg_db_role_setting", nullptr, "setdatabase:oid setrole:oid setconfig:_text?"},
+      {826, "pg_default_acl", nullptr,
+       "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_aclitem"},
+      {3501, "pg_enum", nullptr, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
+      {3466, "pg_event_trigger", nullptr,
+       "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char "
+       "evttags:_text?"},
+      {3079, "pg_extension", nullptr,
+       "oid:oid extname:name extowner:oid extnamespace:oid extrelocatable:bool extversion:text "
+       "extconfig:_oid? extcondition:_text?"},
+      {2328, "pg_foreign_data_wrapper", nullptr,
+       "oid:oid fdwname:name fdwowner:oid fdwhandler:oid fdwvalidator:oid fdwacl:_aclitem? "
+       "fdwoptions:_text?"},
+      {1417, "pg_foreign_server", nullptr,
+       "oid:oid srvname:name srvowner:oid srvfdw:oid srvtype:text? srvversion:text? "
+       "srvacl:_aclitem? srvoptions:_text?"},
+      {3118, "pg_foreign_table", nullptr, "ftrelid:oid ftserver:oid ftoptions:_text?"},
+      {2611, "pg_inherits", nullptr,
+       "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
+      {3394, "pg_init_privs", nullptr,
+       "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_aclitem"},
+      {2612, "pg_language", nullptr,
+       "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid "
+       "laninline:oid lanvalidator:oid lanacl:_aclitem?"},
+      {2995, "pg_largeobject_metadata", nullptr, "oid:oid lomowner:oid lomacl:_aclitem?"},
+      {2616, "pg_opclass", nullptr,
+       "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcowner:oid opcfamily:oid "
+       "opcintype:oid opcdefault:bool opckeytype:oid"},
+      {2617, "pg_operator", nullptr,
+       "oid:oid oprname:name oprnamespace:oid oprowner:oid oprkind:char oprleft:oid oprright:oid "
+       "oprcode:regproc"},
+      {2753, "pg_opfamily", nullptr,
+       "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid"},
+      {3350, "pg_partitioned_table", nullptr,
+       "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partclass:oidvector"},
+      {3256, "pg_policy", nullptr,
+       "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
+       "polqual:pg_node_tree? polwithcheck:pg_node_tree?"},
+      {1255, "pg_proc", nullptr,
+       "oid:oid proname:name pronamespace:oid proowner:oid prokind:char prolang:oid pronargs:int2 "
+       "proargtypes:oidvector prorettype:oid proacl:_aclitem?"},
+      {6104, "pg_publication", nullptr,
+       "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool pubupdate:bool "
+       "pubdelete:bool pubtruncate:bool pubviaroot:bool"},
+      {6237, "pg_publication_namespace", nullptr, "oid:oid pnpubid:oid pnnspid:oid"},
+      {6106, "pg_publication_rel", nullptr,
+       "oid:oid prpubid:oid prrelid:oid prqual:pg_node_tree? prattrs:int2vector?"},
+      {3541, "pg_range", nullptr, "rngtypid:oid rngsubtype:oid rngmultitypid:oid"},
+      {12008, "pg_seclabels", nullptr,
+       "objoid:oid classoid:oid objsubid:int4 provider:text label:text"},
+      {3592, "pg_shseclabel", nullptr, "objoid:oid classoid:oid provider:text label:text"},
+      {3381, "pg_statistic_ext", nullptr,
+       "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxstattarget:int4 "
+       "stxkeys:int2vector stxkind:_char"},
+      {6100, "pg_subscription", nullptr,
+       "oid:oid subdbid:oid subname:name subowner:oid subenabled:bool subbinary:bool "
+       "substream:bool subtwophasestate:char subdisableonerr:bool subconninfo:text "
+       "subslotname:name? subsynccommit:text subpublications:_text"},
+      {1213, "pg_tablespace", nullptr, "oid:oid spcname:name spcowner:oid"},
+      {3576, "pg_transform", nullptr,
+       "oid:oid trftype:oid trflang:oid trffromsql:regproc trftosql:regproc"},
+      {2620, "pg_trigger", nullptr,
+       "oid:oid tgrelid:oid tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char "
+       "tgisinternal:bool tgconstraint:oid"},
+      {3602, "pg_ts_config", nullptr,
+       "oid:oid cfgname:name cfgnamespace:oid cfgowner:oid cfgparser:oid"},
+      {3600, "pg_ts_dict", nullptr,
+       "oid:oid dictname:name dictnamespace:oid dictowner:oid dicttemplate:oid "
+       "dictinitoption:text?"},
+      {3601, "pg_ts_parser", nullptr,
+       "oid:oid prsname:name prsnamespace:oid prsstart:regproc prstoken:regproc prsend:regproc "
+       "prsheadline:regproc prslextype:regproc"},
+      {3764, "pg_ts_template", nullptr,
+       "oid:oid tmplname:name tmplnamespace:oid tmplinit:regproc tmpllexize:regproc"},
+  });
+  return kSources;
+}
+
+}  // namespace holdfast::sql

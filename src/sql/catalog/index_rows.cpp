@@ -1,0 +1,160 @@
+// The virtual tables about indexes and constraints.
+
+#include <fmt/format.h>
+#include <array>
+#include "sql/catalog/definition_text.h"
+#include "sql/catalog/virtual_scan.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr int kIndexOptionDescending = 1;
+constexpr int kIndexOptionNullsFirst = 2;
+
+Value make_integer_array(const std::vector<ColumnNumber>& numbers) {
+  std::vector<Value> elements;
+  elements.reserve(numbers.size());
+  for (const ColumnNumber number : numbers) elements.push_back(Value::from_integer(number));
+  return Value::from_array(std::move(elements));
+}
+
+struct ConstraintRow {
+  ObjectId id;
+  std::string_view name;
+  std::string_view type_code;
+  std::vector<ColumnNumber> columns;
+  bool is_validated = true;
+  ObjectId index_id = kNoObject;
+  std::string_view check_expression;
+  const ForeignKeyDefinition* foreign_key = nullptr;
+};
+
+void emit_constraint(VirtualScan& scan, const TableDefinition& table, const ConstraintRow& row) {
+  constexpr std::array kActionCodes = {"a", "r", "c", "n", "d"};
+  const ForeignKeyDefinition* key = row.foreign_key;
+  scan.emit_row({{"oid", row.id},
+                 {"conname", row.name},
+                 {"connamespace", scan.get_schema_id(table.get_schema_name())},
+                 {"contype", row.type_code},
+                 {"condeferrable", key && key->is_deferrable},
+                 {"condeferred", key && key->is_initially_deferred},
+                 {"convalidated", row.is_validated},
+                 {"conrelid", table.id},
+                 {"conindid", row.index_id},
+                 {"confrelid", key ? key->referenced_table_id : kNoObject},
+                 {"confupdtype", key ? kActionCodes[to_integer(key->on_update)] : " "},
+                 {"confdeltype", key ? kActionCodes[to_integer(key->on_delete)] : " "},
+                 {"confmatchtype", key ? (key->is_match_full ? "f" : "s") : " "},
+                 {"conislocal", true},
+                 {"connoinherit", row.check_expression.empty()},
+                 {"conkey", row.columns.empty() ? Value() : make_integer_array(row.columns)},
+                 {"confkey", key ? make_integer_array(key->referenced_columns) : Value()},
+                 {"conbin", make_nullable_text(format_stored_expression(
+                                std::string(row.check_expression), scan.catalog))}});
+}
+
+void generate_pg_am(VirtualScan& scan) {
+  scan.emit_row({{"oid", kHeapAccessMethodOid}, {"amname", "heap"}, {"amtype", "t"}});
+  scan.emit_row({{"oid", kBtreeAccessMethodOid}, {"amname", "btree"}, {"amtype", "i"}});
+  scan.emit_row({{"oid", kHashAccessMethodOid}, {"amname", "hash"}, {"amtype", "i"}});
+}
+
+void generate_pg_constraint(VirtualScan& scan) {
+  for (const TablePtr& table : scan.catalog.list_tables()) {
+    for (const IndexDefinition& index : table->indexes) {
+      if (index.constraint_id == kNoObject) continue;
+      emit_constraint(scan, *table,
+                      {.id = index.constraint_id,
+                       .name = index.name,
+                       .type_code = index.is_primary ? "p" : "u",
+                       .columns = get_key_columns(index),
+                       .index_id = index.id});
+    }
+    for (const CheckDefinition& check : table->checks) {
+      emit_constraint(scan, *table,
+                      {.id = check.id,
+                       .name = check.name,
+                       .type_code = "c",
+                       .columns = check.referenced_columns,
+                       .is_validated = check.is_validated,
+                       .check_expression = check.expression});
+    }
+    for (const ForeignKeyDefinition& key : table->foreign_keys) {
+      emit_constraint(scan, *table,
+                      {.id = key.id,
+                       .name = key.name,
+                       .type_code = "f",
+                       .columns = key.columns,
+                       .is_validated = key.is_validated,
+                       .index_id = key.referenced_index_id,
+                       .foreign_key = &key});
+    }
+  }
+}
+
+void generate_pg_index(VirtualScan& scan) {
+  for (const TablePtr& table : scan.catalog.list_tables()) {
+    for (const IndexDefinition& index : table->indexes) {
+      std::vector<Value> options;
+      std::vector<std::string> expressions;
+      for (const IndexKey& key : index.keys) {
+        options.push_back(Value::from_integer((key.is_descending ? kIndexOptionDescending : 0) |
+                                              (key.is_nulls_first ? kIndexOptionNullsFirst : 0)));
+        if (key.column_number == 0)
+          expressions.push_back(format_stored_expression(key.expression, scan.catalog));
+      }
+      const std::vector<ColumnNumber> columns = get_index_columns(index);
+      scan.emit_row({{"indexrelid", index.id},
+                     {"indrelid", table->id},
+                     {"indnatts", columns.size()},
+                     {"indnkeyatts", index.keys.size()},
+                     {"indisunique", index.is_unique},
+                     {"indisprimary", index.is_primary},
+                     {"indimmediate", true},
+                     {"indisvalid", true},
+                     {"indisready", true},
+                     {"indislive", true},
+                     {"indkey", make_integer_array(columns)},
+                     {"indoption", Value::from_array(std::move(options))},
+                     {"indexprs", make_nullable_text(fmt::to_string(fmt::join(expressions, ", ")))},
+                     {"indpred", make_nullable_text(
+                                     format_stored_expression(index.predicate, scan.catalog))}});
+    }
+  }
+}
+
+void generate_pg_indexes(VirtualScan& scan) {
+  for (const TablePtr& table : scan.catalog.list_tables()) {
+    for (const IndexDefinition& index : table->indexes) {
+      scan.emit_row({{"schemaname", table->get_schema_name()},
+                     {"tablename", table->name},
+                     {"indexname", index.name},
+                     {"indexdef",
+                      format_index_definition(*table, index, /*is_pretty=*/false, scan.catalog)}});
+    }
+  }
+}
+
+}  // namespace
+
+VirtualTableSources get_index_sources() {
+  static constexpr auto kSources = std::to_array<VirtualTableSource>({
+      {2601, "pg_am", generate_pg_am, "oid:oid amname:name amhandler:regproc amtype:char"},
+      {2606, "pg_constraint", generate_pg_constraint,
+       "oid:oid conname:name connamespace:oid contype:char condeferrable:bool condeferred:bool "
+       "convalidated:bool conrelid:oid contypid:oid conindid:oid conparentid:oid confrelid:oid "
+       "confupdtype:char confdeltype:char confmatchtype:char conislocal:bool coninhcount:int4 "
+       "connoinherit:bool conkey:_int2? confkey:_int2? conbin:pg_node_tree?"},
+      {2610, "pg_index", generate_pg_index,
+       "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
+       "indnullsnotdistinct:bool indisprimary:bool indisexclusion:bool indimmediate:bool "
+       "indisclustered:bool indisvalid:bool indcheckxmin:bool indisready:bool indislive:bool "
+       "indisreplident:bool indkey:int2vector indoption:int2vector indexprs:pg_node_tree? "
+       "indpred:pg_node_tree?"},
+      {12001, "pg_indexes", generate_pg_indexes,
+       "schemaname:name tablename:name indexname:name tablespace:name? indexdef:text"},
+  });
+  return kSources;
+}
+
+}  // namespace holdfast::sql

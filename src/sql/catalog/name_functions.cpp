@@ -1,0 +1,137 @@
+#include "sql/catalog/name_functions.h"
+#include <charconv>
+#include "sql/catalog/definition_text.h"
+#include "sql/catalog/virtual_tables.h"
+#include "sql/parser/sql_text.h"
+
+namespace holdfast::sql {
+namespace {
+
+// The reg* types. Their text is a name, a number, or "-" for zero.
+
+std::optional<Value> parse_oid_text(std::string_view text) {
+  if (text == "-") return Value::from_integer(0);
+  std::uint32_t oid = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), oid);
+  if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;
+  return Value::from_integer(oid);
+}
+
+Value format_unnamed_oid(const Value& oid) {
+  return Value::from_string(oid.get_integer() == 0 ? "-" : std::to_string(oid.get_integer()));
+}
+
+Value find_regclass(Arguments arguments, const CallContext& context) {
+  const ast::RelationName name = parse_relation_name(arguments[0].get_string());
+  CatalogReader catalog(*context.execution);
+  catalog.check_schema_usage(name.schema);
+  const auto relation = catalog.find_relation(name.schema, name.name);
+  return relation ? Value::from_integer(to_integer(relation->id)) : Value();
+}
+
+Value cast_to_regclass(Arguments arguments, const CallContext& context) {
+  CatalogReader catalog(*context.execution);
+  return Value::from_integer(
+      to_integer(parse_regclass(arguments[0].get_string(), catalog, NameOrigin::kSession)));
+}
+
+Value format_regclass(Arguments arguments, const CallContext& context) {
+  CatalogReader catalog(*context.execution);
+  const auto relation = catalog.find_relation(static_cast<ObjectId>(arguments[0].get_integer()));
+  return relation ? Value::from_string(format_relation_name(*relation, catalog))
+                  : format_unnamed_oid(arguments[0]);
+}
+
+Value is_table_visible(Arguments arguments, const CallContext& context) {
+  CatalogReader catalog(*context.execution);
+  const auto relation = catalog.find_relation(static_cast<ObjectId>(arguments[0].get_integer()));
+  return relation ? Value::from_bool(is_relation_visible(*relation, catalog)) : Value();
+}
+
+Value find_regnamespace(Arguments arguments, const CallContext& context) {
+  const auto schema = CatalogReader(*context.execution)
+                          .find_schema(parse_relation_name(arguments[0].get_string()).name);
+  return schema ? Value::from_integer(to_integer(schema->id)) : Value();
+}
+
+Value parse_regnamespace(Arguments arguments, const CallContext& context) {
+  if (auto oid = parse_oid_text(arguments[0].get_string())) return *oid;
+  Value oid = find_regnamespace(arguments, context);
+  if (oid.is_null()) throw_undefined_schema(parse_relation_name(arguments[0].get_string()).name);
+  return oid;
+}
+
+Value format_regnamespace(Arguments arguments, const CallContext& context) {
+  for (const SchemaDefinition& schema : CatalogReader(*context.execution).list_schemas()) {
+    if (to_integer(schema.id) == arguments[0].get_integer())
+      return Value::from_string(format_identifier(schema.name));
+  }
+  return format_unnamed_oid(arguments[0]);
+}
+
+Value parse_regproc(Arguments arguments, const CallContext& /*context*/) {
+  if (auto oid = parse_oid_text(arguments[0].get_string())) return *oid;
+  if (parse_relation_name(arguments[0].get_string()).name != "array_in") {
+    throw_unsupported("regproc input of a function other than array_in");
+  }
+  return Value::from_integer(kArrayInputFunctionOid);
+}
+
+Value format_regproc(Arguments arguments, const CallContext& /*context*/) {
+  return arguments[0].get_integer() == kArrayInputFunctionOid ? Value::from_string("array_in")
+                                                              : format_unnamed_oid(arguments[0]);
+}
+
+Value list_current_schemas(Arguments arguments, const CallContext& context) {
+  CatalogReader catalog(*context.execution);
+  const bool includes_implicit = !arguments.empty() && arguments[0].get_bool();
+  std::vector<Value> names;
+  std::ranges::transform(
+      includes_implicit ? catalog.list_searched_schemas() : catalog.get_search_path(),
+      std::back_inserter(names), Value::from_string);
+  return Value::from_array(std::move(names));
+}
+
+Value get_current_schema(Arguments arguments, const CallContext& context) {
+  const Value names = list_current_schemas(arguments, context);
+  return names.get_elements().empty() ? Value() : names.get_elements().front();
+}
+
+}  // namespace
+
+ObjectId parse_regclass(std::string_view text, CatalogReader& catalog, NameOrigin origin) {
+  if (const auto oid = parse_oid_text(text)) return static_cast<ObjectId>(oid->get_integer());
+  ast::RelationName name = parse_relation_name(text);
+  if (origin == NameOrigin::kView) {
+    name = qualify_stored_name(std::move(name));
+  } else {
+    catalog.check_schema_usage(name.schema);
+  }
+  if (const auto relation = catalog.find_relation(name.schema, name.name)) return relation->id;
+  if (!name.schema.empty() && !catalog.find_schema(name.schema))
+    throw_undefined_schema(name.schema);
+  throw_undefined_relation(name);
+}
+
+FunctionTable make_name_functions() {
+  using enum TypeId;
+  constexpr Volatility kStable = Volatility::kStable;
+  return {.functions =
+              {
+                  {"to_regclass", {kText}, kRegclass, find_regclass, kStable},
+                  {"to_regnamespace", {kText}, kRegnamespace, find_regnamespace, kStable},
+                  {"pg_table_is_visible", {kOid}, kBool, is_table_visible, kStable},
+                  {"current_schema", {}, kName, get_current_schema, kStable},
+                  {"current_schemas", {kBool}, kNameArray, list_current_schemas, kStable},
+              },
+          .casts = {
+              {kText, kRegclass, CastContext::kImplicit, cast_to_regclass, kStable},
+              {kRegclass, kText, CastContext::kAssignment, format_regclass, kStable},
+              {kText, kRegnamespace, CastContext::kExplicit, parse_regnamespace, kStable},
+              {kRegnamespace, kText, CastContext::kAssignment, format_regnamespace, kStable},
+              {kText, kRegproc, CastContext::kExplicit, parse_regproc, kStable},
+              {kRegproc, kText, CastContext::kAssignment, format_regproc, kStable},
+          }};
+}
+
+}  // namespace holdfast::sql

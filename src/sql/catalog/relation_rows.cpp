@@ -1,0 +1,230 @@
+// The virtual tables about relations and their columns.
+
+#include <fmt/format.h>
+#include <array>
+#include "sql/catalog/authorizer.h"
+#include "sql/catalog/definition_text.h"
+#include "sql/catalog/view_text.h"
+#include "sql/catalog/virtual_scan.h"
+
+namespace holdfast::sql {
+namespace {
+
+Value make_option_array(const StorageParameters& parameters) {
+  std::vector<Value> items;
+  for (const auto& [name, value] : parameters)
+    items.push_back(Value::from_string(fmt::format("{}={}", name, value)));
+  return items.empty() ? Value() : Value::from_array(std::move(items));
+}
+
+std::size_t count_user_columns(const TableDefinition& table) {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      table.columns,
+      [&](const ColumnDefinition& column) { return !is_system_column(table, column); }));
+}
+
+// PostgreSQL enforces foreign keys with triggers, and psql lists them only if this flag is set.
+bool has_triggers(const TableDefinition& table) {
+  return !table.foreign_keys.empty() || !table.referencing_foreign_keys.empty();
+}
+
+void emit_attribute(VirtualScan& scan, ObjectId relation_id, const ColumnDefinition& column,
+                    bool is_ascii = false) {
+  constexpr std::array kIdentityCodes = {"", "d", "a"};
+  const TypeInfo& type = get_type_info(column.type_id);
+  scan.emit_row(
+      {{"attrelid", relation_id},
+       {"attname", column.is_dropped ? fmt::format("........pg.dropped.{}........", column.number)
+                                     : column.name},
+       {"atttypid", column.is_dropped ? TypeId::kUnspecified : column.type_id},
+       {"attstattarget", -1},
+       {"attlen", type.length},
+       {"attnum", column.number},
+       {"attndims", is_array_type(column.type_id) ? 1 : 0},
+       {"atttypmod", column.type_modifier},
+       {"attstorage", get_storage_code(type)},
+       {"attalign", get_alignment_code(type)},
+       {"attnotnull", column.is_not_null},
+       {"atthasdef", has_visible_default(column)},
+       {"atthasmissing", column.missing_value.has_value()},
+       {"attidentity", kIdentityCodes[to_integer(column.identity)]},
+       {"attisdropped", column.is_dropped},
+       {"attislocal", true},
+       {"attcollation", is_ascii ? kAsciiCollationOid : get_collation_oid(column.type_id)}});
+}
+
+void emit_index_attributes(VirtualScan& scan, const TableDefinition& table,
+                           const IndexDefinition& index) {
+  ColumnDefinition attribute;
+  for (const ColumnNumber number : get_index_columns(index)) {
+    const ColumnDefinition source =
+        number != 0
+            ? table.get_column(number)
+            : ColumnDefinition{.name = "expr", .type_id = index.keys[attribute.number].type_id};
+    attribute = {source.name, static_cast<ColumnNumber>(attribute.number + 1), source.type_id,
+                 source.type_modifier};
+    emit_attribute(scan, index.id, attribute);
+  }
+}
+
+// `table` is null for an index or a sequence.
+void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefinition* table,
+                TreeId tree_id, std::size_t column_count, const Annotations& annotations = {}) {
+  constexpr std::array kKindCodes = {"r", "i", "S", "v", "r"};
+  const bool is_virtual = entry.kind == RelationKind::kVirtualTable;
+  const bool is_table = is_virtual || entry.kind == RelationKind::kTable;
+  const int index_method_oid =
+      annotations.is_hash_index ? kHashAccessMethodOid : kBtreeAccessMethodOid;
+  const double row_count =
+      tree_id == kNoObject ? -1
+                           : static_cast<double>(scan.context.access.estimate_entry_count(tree_id));
+  scan.emit_row({{"oid", entry.id},
+                 {"relname", entry.name},
+                 {"relnamespace", scan.get_schema_id(entry.get_schema_name())},
+                 {"relowner", is_virtual ? kInitialRoleId : scan.catalog.get_schema_owner_id()},
+                 {"relam", is_table                             ? kHeapAccessMethodOid
+                           : entry.kind == RelationKind::kIndex ? index_method_oid
+                                                                : 0},
+                 {"relfilenode", tree_id},
+                 {"reltuples", Value::from_float(static_cast<float>(row_count))},
+                 {"relhasindex", table != nullptr && !table->indexes.empty()},
+                 {"relpersistence", "p"},
+                 {"relkind", kKindCodes[to_integer(entry.kind)]},
+                 {"relnatts", column_count},
+                 {"relchecks", table != nullptr ? table->checks.size() : 0},
+                 {"relhasrules", entry.kind == RelationKind::kView},
+                 {"relhastriggers", table != nullptr && has_triggers(*table)},
+                 {"relispopulated", true},
+                 {"relreplident", entry.kind == RelationKind::kTable ? "d" : "n"},
+                 {"relacl", scan.is_column_used("relacl")
+                                ? scan.make_object_acl(
+                                      entry.kind == RelationKind::kSequence ? "s" : "r", entry.id)
+                                : Value()},
+                 {"reloptions", make_option_array(annotations.storage_parameters)}});
+}
+
+void generate_pg_attrdef(VirtualScan& scan) {
+  for (const TablePtr& table : scan.catalog.list_tables()) {
+    for (const ColumnDefinition& column : table->columns) {
+      if (!has_visible_default(column)) continue;
+      scan.emit_row({{"oid", column.default_id},
+                     {"adrelid", table->id},
+                     {"adnum", column.number},
+                     {"adbin", format_stored_expression(column.default_expression, scan.catalog)}});
+    }
+  }
+}
+
+void generate_pg_attribute(VirtualScan& scan) {
+  for (const TablePtr& table : scan.list_all_tables()) {
+    const std::vector<ColumnNumber> ascii_columns = scan.catalog.list_ascii_columns(table->id);
+    for (const ColumnDefinition& column : table->columns) {
+      if (is_system_column(*table, column)) continue;
+      emit_attribute(scan, table->id, column, std::ranges::count(ascii_columns, column.number) > 0);
+    }
+    for (const IndexDefinition& index : table->indexes) emit_index_attributes(scan, *table, index);
+  }
+}
+
+void generate_pg_class(VirtualScan& scan) {
+  for (const TablePtr& table : scan.list_all_tables()) {
+    emit_class(scan, make_relation_entry(*table), table.get(), table->tree_id,
+               count_user_columns(*table), table->get_annotations(table->id));
+    for (const IndexDefinition& index : table->indexes) {
+      emit_class(scan, make_relation_entry(*table, index), nullptr, index.tree_id,
+                 get_index_columns(index).size(), table->get_annotations(index.id));
+    }
+  }
+  for (const SequencePtr& sequence : scan.catalog.list_sequences()) {
+    emit_class(scan, make_relation_entry(*sequence), nullptr, kNoObject, 0);
+  }
+}
+
+void generate_pg_sequence(VirtualScan& scan) {
+  for (const SequencePtr& sequence : scan.catalog.list_sequences()) {
+    scan.emit_row({{"seqrelid", sequence->id},
+                   {"seqtypid", sequence->type_id},
+                   {"seqstart", sequence->start},
+                   {"seqincrement", sequence->increment},
+                   {"seqmax", sequence->maximum},
+                   {"seqmin", sequence->minimum},
+                   {"seqcache", sequence->extension->cache_size},
+                   {"seqcycle", sequence->is_cyclic}});
+  }
+}
+
+void generate_pg_tables(VirtualScan& scan) {
+  const Authorizer& authorizer = scan.context.authorizer;
+  const RoleDefinition owner = authorizer.get_schema_owner(scan.catalog);
+  for (const TablePtr& table : scan.list_all_tables()) {
+    if (table->kind == RelationKind::kView) continue;
+    scan.emit_row(
+        {{"schemaname", table->get_schema_name()},
+         {"tablename", table->name},
+         {"tableowner",
+          (table->kind == RelationKind::kTable ? owner : authorizer.get_initial_role()).name},
+         {"hasindexes", !table->indexes.empty()},
+         {"hastriggers", has_triggers(*table)}});
+  }
+}
+
+void generate_pg_views(VirtualScan& scan) {
+  const RoleDefinition owner = scan.context.authorizer.get_schema_owner(scan.catalog);
+  for (const TablePtr& view : scan.catalog.list_tables()) {
+    if (view->kind != RelationKind::kView) continue;
+    scan.emit_row({{"schemaname", view->get_schema_name()},
+                   {"viewname", view->name},
+                   {"viewowner", owner.name},
+                   {"definition", scan.is_column_used("definition")
+                                      ? format_view_query(*view, scan.catalog, scan.context)
+                                      : ""}});
+  }
+}
+
+void generate_pg_rewrite(VirtualScan& scan) {
+  for (const RelationEntry& relation : scan.catalog.list_relations()) {
+    if (relation.kind != RelationKind::kView) continue;
+    scan.emit_row({{"oid", get_rule_id(relation.id)},
+                   {"rulename", "_RETURN"},
+                   {"ev_class", relation.id},
+                   {"ev_type", "1"},
+                   {"ev_enabled", "O"},
+                   {"is_instead", true}});
+  }
+}
+
+}  // namespace
+
+VirtualTableSources get_relation_sources() {
+  static constexpr auto kSources = std::to_array<VirtualTableSource>({
+      {2604, "pg_attrdef", generate_pg_attrdef,
+       "oid:oid adrelid:oid adnum:int2 adbin:pg_node_tree"},
+      {1249, "pg_attribute", generate_pg_attribute,
+       "attrelid:oid attname:name atttypid:oid attstattarget:int4 attlen:int2 attnum:int2 "
+       "attndims:int4 atttypmod:int4 attstorage:char attcompression:char attnotnull:bool "
+       "atthasdef:bool atthasmissing:bool attidentity:char attgenerated:char attisdropped:bool "
+       "attislocal:bool attinhcount:int4 attcollation:oid attacl:_aclitem? attoptions:_text? "
+       "attfdwoptions:_text? attalign:char attmissingval:_text?"},
+      {1259, "pg_class", generate_pg_class,
+       "oid:oid relname:name relnamespace:oid reltype:oid reloftype:oid relowner:oid relam:oid "
+       "relfilenode:oid reltablespace:oid relpages:int4 reltuples:float4 reltoastrelid:oid "
+       "relhasindex:bool relisshared:bool relpersistence:char relkind:char relnatts:int2 "
+       "relchecks:int2 relhasrules:bool relhastriggers:bool relhassubclass:bool "
+       "relrowsecurity:bool relforcerowsecurity:bool relispopulated:bool relreplident:char "
+       "relispartition:bool relacl:_aclitem? reloptions:_text? relpartbound:pg_node_tree? "
+       "relallvisible:int4 relfrozenxid:oid relminmxid:oid"},
+      {2618, "pg_rewrite", generate_pg_rewrite,
+       "oid:oid rulename:name ev_class:oid ev_type:char ev_enabled:char is_instead:bool"},
+      {2224, "pg_sequence", generate_pg_sequence,
+       "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
+       "seqcache:int8 seqcycle:bool"},
+      {12002, "pg_tables", generate_pg_tables,
+       "schemaname:name tablename:name tableowner:name tablespace:name? hasindexes:bool "
+       "hasrules:bool hastriggers:bool rowsecurity:bool"},
+      {12003, "pg_views", generate_pg_views,
+       "schemaname:name viewname:name viewowner:name definition:text"},
+  });
+  return kSources;
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,227 @@
+#include "sql/catalog/view_text.h"
+#include <fmt/format.h>
+#include <algorithm>
+#include "sql/binder/query_binder.h"
+#include "sql/catalog/definition_text.h"
+#include "sql/catalog/standard_functions.h"
+#include "sql/parser/name_text.h"
+#include "sql/parser/parser.h"
+#include "sql/parser/sql_text.h"
+#include "sql/parser/tokens.h"
+
+namespace holdfast::sql {
+namespace {
+
+// Replaces ranges of tokens, which must not overlap. Tokens are identified by their index.
+class TokenEditor {
+ public:
+  TokenEditor(std::string_view text, ast::Location text_location)
+      : text_(text), text_location_(text_location), tokens_(converter::scan_tokens(text)) {}
+
+  // Calls `visit` with the token and the value of each entry whose location is in the text.
+  template <typename Value, typename Visit>
+  void visit_entries(const std::map<ast::Location, Value>& entries, const Visit& visit) const {
+    for (std::size_t index = 0; index < tokens_.size(); ++index) {
+      const auto entry =
+          entries.find(text_location_ + static_cast<ast::Location>(tokens_[index].offset));
+      if (entry != entries.end()) visit(index, entry->second);
+    }
+  }
+
+  // Returns a keyword in lowercase, and an empty string for an invalid `index`.
+  [[nodiscard]] std::string_view get_token(std::size_t index) const {
+    if (index >= tokens_.size()) return {};
+    const converter::Token& token = tokens_[index];
+    return token.keyword.empty() ? text_.substr(token.offset, token.end_offset - token.offset)
+                                 : token.keyword;
+  }
+
+  // Returns the index after the literal or the possibly qualified name at `index`.
+  [[nodiscard]] std::size_t skip_item(std::size_t index) const {
+    index += get_token(index + 1) == "uescape" ? 3 : 1;
+    return get_token(index) == "." ? skip_item(index + 1) : index;
+  }
+
+  [[nodiscard]] bool has_unqualified_word(const std::string& word) const {
+    for (std::size_t index = 0; index < tokens_.size(); ++index) {
+      if (get_token(index - 1) != "." &&
+          parse_identifier_list(get_token(index), '.') == std::vector{word})
+        return true;
+    }
+    return false;
+  }
+
+  void replace_tokens(std::size_t first_index, std::size_t end_index, std::string text) {
+    replacements_[tokens_[first_index].offset] = {tokens_.at(end_index - 1).end_offset,
+                                                  std::move(text)};
+  }
+  void replace_item(std::size_t index, std::string text) {
+    replace_tokens(index, skip_item(index), std::move(text));
+  }
+
+  // Omits a trailing comment, which would swallow a semicolon.
+  [[nodiscard]] std::string make_text() const {
+    std::string result;
+    // Keeps tokens apart where the original needed no space, as in SELECT*FROM"t".
+    const auto append_piece = [&](std::string_view piece) {
+      const auto is_separator = [](char character) {
+        return std::string_view(" \t\n\r\f(),:[]").find(character) != std::string_view::npos;
+      };
+      if (!result.empty() && !piece.empty() && !is_separator(result.back()) &&
+          !is_separator(piece.front()))
+        result += ' ';
+      result += piece;
+    };
+    std::size_t copied_size = 0;
+    for (const auto& [offset, replacement] : replacements_) {
+      append_piece(text_.substr(copied_size, offset - copied_size));
+      append_piece(replacement.text);
+      copied_size = replacement.end_offset;
+    }
+    append_piece(text_.substr(copied_size, tokens_.back().end_offset - copied_size));
+    return result;
+  }
+
+ private:
+  struct Replacement {
+    std::size_t end_offset;
+    std::string text;
+  };
+
+  std::string_view text_;
+  ast::Location text_location_;
+  std::vector<converter::Token> tokens_;
+  std::map<std::size_t, Replacement> replacements_;
+};
+
+template <typename FormatName>
+void replace_relation_names(TokenEditor& editor, const BindingRecord& record,
+                            CatalogReader& catalog, const FormatName& format_name) {
+  editor.visit_entries(record.from_items,
+                       [&](std::size_t index, const BindingRecord::FromItem& item) {
+                         // A written qualifier stays, because it may distinguish the table from a
+                         // CTE.
+                         const auto relation = catalog.find_relation(item.relation_id);
+                         if (relation && editor.get_token(index + 1) != ".")
+                           editor.replace_item(index, format_name(*relation));
+                       });
+  editor.visit_entries(record.regclass_literals, [&](std::size_t index, ObjectId id) {
+    if (const auto relation = catalog.find_relation(id))
+      editor.replace_item(index, format_string_literal(format_name(*relation)));
+  });
+}
+
+// Gives the newer columns of the table at `index` aliases that the text does not use.
+void alias_newer_columns(TokenEditor& editor, std::size_t index, const TableDefinition& table,
+                         ColumnNumber visible_count, const ast::Alias& alias) {
+  const bool has_natural_join = editor.has_unqualified_word("natural");
+  bool has_conflict = false;
+  std::vector<std::string> names;
+  for (const ColumnDefinition& column : table.columns) {
+    if (column.is_dropped) continue;
+    std::string name =
+        names.size() < alias.column_names.size() ? alias.column_names[names.size()] : column.name;
+    if (column.number > visible_count && (has_natural_join || editor.has_unqualified_word(name))) {
+      name = fmt::format("unused_column_{}_{}", index, column.number);
+      has_conflict = true;
+    }
+    names.push_back(format_identifier(name));
+  }
+  if (!has_conflict) return;
+  std::size_t end_index = editor.skip_item(index);
+  if (editor.get_token(end_index) == "*") ++end_index;
+  if (!alias.name.empty())
+    end_index = editor.skip_item(end_index + (editor.get_token(end_index) == "as" ? 1 : 0));
+  if (!alias.column_names.empty()) end_index += 2 * alias.column_names.size() + 1;
+  editor.replace_tokens(
+      index, end_index,
+      fmt::format("{} {}({})", format_qualified_name(table.get_schema_name(), table.name),
+                  format_identifier(alias.name.empty() ? table.name : alias.name),
+                  fmt::join(names, ", ")));
+}
+
+// Makes the text ignore the columns that the view's tables have gained since it was created.
+void hide_newer_columns(TokenEditor& editor, const TableDefinition& view,
+                        const BindingRecord& record, CatalogReader& catalog) {
+  bool has_newer_column = false;
+  editor.visit_entries(
+      record.from_items, [&](std::size_t index, const BindingRecord::FromItem& item) {
+        const auto dependency =
+            std::ranges::find(view.view_dependencies, item.relation_id, &ViewDependency::table_id);
+        const TablePtr table = catalog.find_table(item.relation_id);
+        if (dependency == view.view_dependencies.end() ||
+            std::ssize(table->columns) == dependency->column_count)
+          return;
+        has_newer_column = true;
+        const std::size_t keyword_index = index - (editor.get_token(index - 1) == "only" ? 2 : 1);
+        if (editor.get_token(keyword_index) != "table") {
+          alias_newer_columns(editor, index, *table, dependency->column_count, item.alias);
+          return;
+        }
+        std::vector<ColumnNumber> numbers;
+        for (const ColumnDefinition& column : table->columns) {
+          if (!column.is_dropped && column.number <= dependency->column_count)
+            numbers.push_back(column.number);
+        }
+        editor.replace_item(keyword_index,
+                            fmt::format("SELECT {} FROM", format_column_names(*table, numbers)));
+      });
+  if (!has_newer_column) return;
+  editor.visit_entries(record.star_expansions, [&](std::size_t index, const std::string& text) {
+    editor.replace_item(index, text);
+  });
+}
+
+// Returns the columns as the query itself names them.
+std::vector<ResultColumn> bind_view_query(const TableDefinition& view,
+                                          const BindingContext& context) {
+  const std::vector<ParsedStatement> statements = parse_statements(view.view_query);
+  BinderState state{.context = context, .is_in_view = true};
+  Scope scope{.state = state, .view = &view};
+  return bind_query(scope, *std::get<ast::QueryPtr>(statements.at(0).statement.node))->columns;
+}
+
+}  // namespace
+
+std::string make_stored_view_query(const ast::CreateView& statement, const BindingRecord& record,
+                                   CatalogReader& catalog) {
+  TokenEditor editor(statement.query_text, statement.query_location);
+  editor.visit_entries(record.resolved_literals, [&](std::size_t index, const std::string& text) {
+    editor.replace_item(index, format_string_literal(text));
+  });
+  replace_relation_names(editor, record, catalog, [](const RelationEntry& relation) {
+    const std::string_view schema = relation.get_schema_name();
+    return qualify_stored_name({.name = relation.name}).schema == schema
+               ? format_identifier(relation.name)
+               : format_qualified_name(schema, relation.name);
+  });
+  return editor.make_text();
+}
+
+BindingRecord record_view_binding(const TableDefinition& view, CatalogReader& catalog,
+                                  ExecutionContext& context) {
+  BindingRecord record;
+  bind_view_query(view, {get_function_registry(), catalog, context, &record});
+  return record;
+}
+
+std::string format_view_query(const TableDefinition& view, CatalogReader& catalog,
+                              ExecutionContext& context) {
+  BindingRecord record;
+  const std::vector<ResultColumn> columns =
+      bind_view_query(view, {get_function_registry(), catalog, context, &record});
+  TokenEditor editor(view.view_query, 0);
+  replace_relation_names(editor, record, catalog, [&](const RelationEntry& relation) {
+    return format_relation_name(relation, catalog);
+  });
+  hide_newer_columns(editor, view, record, catalog);
+  if (std::ranges::equal(columns, view.columns, {}, &ResultColumn::name, &ColumnDefinition::name)) {
+    return editor.make_text();
+  }
+  std::vector<ColumnNumber> numbers;
+  std::ranges::transform(view.columns, std::back_inserter(numbers), &ColumnDefinition::number);
+  return fmt::format("SELECT {0} FROM ({1}) {2}({0})", format_column_names(view, numbers),
+                     editor.make_text(), format_identifier(view.name));
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,119 @@
+#include "sql/catalog/virtual_scan.h"
+#include <algorithm>
+#include "common/check.h"
+#include "sql/catalog/acl_text.h"
+#include "sql/catalog/authorizer.h"
+
+namespace holdfast::sql {
+namespace {
+
+Value make_default_value(const ColumnDefinition& column) {
+  if (!column.is_not_null) return {};
+  switch (get_type_info(column.type_id).family) {
+    case TypeFamily::kInteger:
+      return Value::from_integer(0);
+    case TypeFamily::kFloat:
+      return Value::from_float(0);
+    case TypeFamily::kArray:
+      return Value::from_array({});
+    default:
+      return Value::from_string("");
+  }
+}
+
+}  // namespace
+
+VirtualScan::VirtualScan(const TableDefinition& table, std::span<const ColumnNumber> used_columns,
+                         ExecutionContext& execution_context,
+                         const std::function<void(std::span<const Value>)>& consume_row)
+    : context(execution_context),
+      catalog(context),
+      table_(table),
+      used_columns_(used_columns),
+      consume_row_(consume_row) {
+  std::ranges::transform(table.columns, std::back_inserter(default_row_), make_default_value);
+  if (is_system_column(table, table.columns.back())) {
+    default_row_.back() = Value::from_integer(to_integer(table.id));
+  }
+}
+
+bool VirtualScan::is_column_used(std::string_view name) const {
+  return std::ranges::find(used_columns_, table_.get_column(name).number) != used_columns_.end();
+}
+
+void VirtualScan::emit_row(std::initializer_list<VirtualField> fields) {
+  context.access.check_interrupts();
+  std::vector<Value> row = default_row_;
+  for (const VirtualField& field : fields) {
+    const ColumnDefinition* column = table_.find_column(field.name);
+    HOLDFAST_CHECK(column != nullptr);
+    row[static_cast<std::size_t>(column->number - 1)] = field.value;
+  }
+  consume_row_(row);
+}
+
+std::vector<TablePtr> VirtualScan::list_all_tables() {
+  std::vector<TablePtr> tables = catalog.list_tables();
+  tables.insert(tables.begin(), get_virtual_tables().begin(), get_virtual_tables().end());
+  return tables;
+}
+
+ObjectId VirtualScan::get_schema_id(std::string_view name) {
+  const std::optional<SchemaDefinition> schema = catalog.find_schema(name);
+  return schema ? schema->id : kNoObject;
+}
+
+Value VirtualScan::make_object_acl(std::string_view kind_code, ObjectId id) {
+  if (grantees_.empty()) {
+    owner_name_ = context.authorizer.get_schema_owner(catalog).name;
+    grantees_ = catalog.list_roles();
+    grantees_.push_back({.name = std::string(kPublicRoleName),
+                         .privileges = {{ObjectId{kPublicSchemaOid}, kUsagePrivilege}}});
+  }
+  return make_acl(kind_code, owner_name_, id, grantees_);
+}
+
+Value make_nullable_text(std::string_view text) {
+  return text.empty() ? Value() : Value::from_string(text);
+}
+
+std::vector<ColumnNumber> get_key_columns(const IndexDefinition& index) {
+  std::vector<ColumnNumber> numbers;
+  numbers.reserve(index.keys.size());
+  for (const IndexKey& key : index.keys) numbers.push_back(key.column_number);
+  return numbers;
+}
+
+std::vector<ColumnNumber> get_index_columns(const IndexDefinition& index) {
+  std::vector<ColumnNumber> numbers = get_key_columns(index);
+  numbers.insert(numbers.end(), index.included_columns.begin(), index.included_columns.end());
+  return numbers;
+}
+
+bool has_visible_default(const ColumnDefinition& column) {
+  return !column.is_dropped && !column.default_expression.empty() &&
+         column.identity == IdentityKind::kNone;
+}
+
+int get_collation_oid(TypeId type) {
+  const TypeId scalar_type = is_array_type(type) ? get_element_type(type) : type;
+  return get_type_info(scalar_type).category == TypeCategory::kString ? kDefaultCollationOid : 0;
+}
+
+std::string_view get_storage_code(const TypeInfo& type) {
+  if (type.id == TypeId::kNumeric) return "m";
+  return type.length < 0 ? "x" : "p";
+}
+
+std::string_view get_alignment_code(const TypeInfo& type) {
+  if (type.length == 8 || type.id == TypeId::kInterval) return "d";
+  if (type.length == 2) return "s";
+  return type.length == 4 || type.length == -1 ? "i" : "c";
+}
+
+ObjectId get_rule_id(ObjectId view_id) {
+  constexpr std::uint32_t kRuleIdOffset = 1U << 29;
+  return static_cast<ObjectId>(to_integer(view_id) + kRuleIdOffset);
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,98 @@
+#pragma once
+
+// What the row generators of the virtual tables share.
+
+// PostgreSQL's fixed OIDs.
+inline constexpr int kHeapAccessMethodOid = 2;
+inline constexpr int kBtreeAccessMethodOid = 403;
+inline constexpr int kHashAccessMethodOid = 405;
+inline constexpr int kDefaultCollationOid = 100;
+inline constexpr int kAsciiCollationOid = 950;
+
+#include <concepts>
+#include <initializer_list>
+
+#include "sql/catalog/virtual_tables.h"
+#include "sql/types/type_info.h"
+
+namespace holdfast::sql {
+
+// One named value of a virtual row.
+struct VirtualField {
+  VirtualField(std::string_view column_name, Value field_value)
+      : name(column_name), value(std::move(field_value)) {}
+  VirtualField(std::string_view column_name, std::string_view text)
+      : name(column_name), value(Value::from_string(text)) {}
+  template <std::integral Integer>
+  VirtualField(std::string_view column_name, Integer number)
+      : name(column_name), value(Value::from_integer(static_cast<std::int64_t>(number))) {}
+  template <typename Id>
+    requires std::is_enum_v<Id>
+  VirtualField(std::string_view column_name, Id id) : VirtualField(column_name, to_integer(id)) {}
+
+  std::string_view name;
+  Value value;
+};
+
+// The state of one scan of a virtual table.
+class VirtualScan {
+ public:
+  VirtualScan(const TableDefinition& table, std::span<const ColumnNumber> used_columns,
+              ExecutionContext& execution_context,
+              const std::function<void(std::span<const Value>)>& consume_row);
+
+  // A column that `fields` does not name is NULL, or if it is NOT NULL: false, zero or empty.
+  void emit_row(std::initializer_list<VirtualField> fields);
+  // Lets a generator skip a value that is expensive to compute.
+  [[nodiscard]] bool is_column_used(std::string_view name) const;
+
+  // Returns the virtual tables, then the stored tables and views.
+  std::vector<TablePtr> list_all_tables();
+  ObjectId get_schema_id(std::string_view name);
+  // `kind_code` is that of acldefault().
+  Value make_object_acl(std::string_view kind_code, ObjectId id);
+
+  ExecutionContext& context;
+  CatalogReader catalog;
+
+ private:
+  const TableDefinition& table_;
+  std::span<const ColumnNumber> used_columns_;
+  const std::function<void(std::span<const Value>)>& consume_row_;
+  std::vector<Value> default_row_;
+  // Read by the first call of make_object_acl().
+  std::string owner_name_;
+  std::vector<RoleDefinition> grantees_;
+};
+
+struct VirtualTableSource {
+  std::uint32_t oid;  // PostgreSQL's for a table. For one of its views, from kFirstSystemViewOid.
+  std::string_view name;
+  void (*generate_rows)(VirtualScan&);  // Null if the table is always empty.
+  // Space-separated "name:type". A "?" after the type makes the column nullable.
+  const char* columns;
+  std::string_view schema = kCatalogSchema;
+};
+using VirtualTableSources = std::span<const VirtualTableSource>;
+inline constexpr std::uint32_t kFirstSystemViewOid = 12000;
+
+VirtualTableSources get_activity_sources();
+VirtualTableSources get_database_sources();
+VirtualTableSources get_dependency_sources();
+VirtualTableSources get_empty_sources();
+VirtualTableSources get_index_sources();
+VirtualTableSources get_relation_sources();
+VirtualTableSources get_type_sources();
+
+Value make_nullable_text(std::string_view text);
+std::vector<ColumnNumber> get_key_columns(const IndexDefinition& index);
+// Returns the key columns, then the included ones.
+std::vector<ColumnNumber> get_index_columns(const IndexDefinition& index);
+bool has_visible_default(const ColumnDefinition& column);
+int get_collation_oid(TypeId type);
+std::string_view get_storage_code(const TypeInfo& type);
+std::string_view get_alignment_code(const TypeInfo& type);
+// PostgreSQL defines a view by a rule, and pg_dump orders views by the dependencies of their rules.
+ObjectId get_rule_id(ObjectId view_id);
+
+}  // namespace holdfast::sql

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace holdfast::sql::converter {
+
+struct Token {
+  std::size_t offset;
+  std::size_t end_offset;
+  std::string keyword;  // In lowercase. Empty unless the token is a keyword.
+};
+
+// Omits comments. Precondition: `text` has parsed.
+std::vector<Token> scan_tokens(std::string_view text);
+
+}  // namespace holdfast::sql::converter
