@@ -7,7 +7,7 @@ from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 from history_checker import Allowances
-from holdfast_tools.cluster import SLOWDOWN_FACTOR, wait_until
+from holdfast_tools.cluster import wait_until
 from network_namespaces import list_one_way_links, list_two_way_links
 from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
 from postgres_tools import BookingWorkload, query_column, query_value, start_call
@@ -277,9 +277,7 @@ def test_booking_load_loses_no_transaction_across_consecutive_cuts(networked_clu
     cluster = networked_cluster
     with cluster.network.enter_host(GATEWAYS[1]):
         bookings = BookingWorkload(cluster, service_count=10)
-        # The time bound includes waits for other clients' locks, which an overloaded node prolongs.
-        client_count = max(32 // SLOWDOWN_FACTOR, 1)
-        with bookings.run_pgbench(client_count, think_ms=5), cluster.network.enter_router():
+        with bookings.run_pgbench(client_count=32, think_ms=5), cluster.network.enter_router():
             with run_recorded_workload(cluster.open_connection) as workload:
                 for direction in DIRECTIONS:
                     primary = cluster.find_node("primary")

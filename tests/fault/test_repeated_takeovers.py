@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from holdfast_tools.cluster import wait_until
+from holdfast_tools.cluster import SLOWDOWN_FACTOR, wait_until
 from node_tools import (
     FULL_SUITE_SCALE,
     IS_FULL_SUITE,
@@ -54,12 +54,15 @@ def pause_primary(cluster):
 @pytest.mark.parametrize(
     "cause_takeover", [kill_primary, make_case(pause_primary, is_default=False)]
 )
+@pytest.mark.parametrize("has_quarantine", [False, True] if SLOWDOWN_FACTOR > 1 else [False])
 def test_transaction_stays_open_through_consecutive_takeovers(
-    create_cluster, monkeypatch, cause_takeover
+    create_cluster, monkeypatch, cause_takeover, has_quarantine
 ):
     # By default ASan delays the reuse of freed memory and stack frames, which resembles a leak.
-    asan_options = ":quarantine_size_mb=1:detect_stack_use_after_return=0"
-    monkeypatch.setenv("ASAN_OPTIONS", os.environ.get("ASAN_OPTIONS", "") + asan_options)
+    # It needs that delay to detect a use after free, so each check has its own case.
+    if not has_quarantine:
+        asan_options = ":quarantine_size_mb=1:detect_stack_use_after_return=0"
+        monkeypatch.setenv("ASAN_OPTIONS", os.environ.get("ASAN_OPTIONS", "") + asan_options)
     cluster = create_cluster(buffer_pool="8MB")
     connection, observer = cluster.open_connection(), cluster.open_connection()
     connection.execute("CREATE TABLE takeovers (number int PRIMARY KEY)")
@@ -105,6 +108,8 @@ def test_transaction_stays_open_through_consecutive_takeovers(
     }
     print("peak MiB in each quarter:", peaks)
     for name, (_, second_peak, _, last_peak) in peaks.items():
+        if has_quarantine and name.endswith("memory"):
+            continue
         assert last_peak - second_peak <= MAX_GROWTH_MIB[name], name
 
 
