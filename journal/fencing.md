@@ -84,3 +84,14 @@ stop them, and also every pair during an etcd outage. The lease is therefore on 
 the start of its last finished read, answered or not, and the promoted node waits 3 s. Plain polling is not enough, because a
 resumed process answers the requests in its sockets before its next read. Promotions are compared by `forced_epoch` rather than by
 epoch, since after a restore of etcd the replaced primary can have the higher epoch.
+
+## An etcd that answers but cannot take writes
+
+A member checked with a read that etcd answered, fenced its partner, and then repeated its write for ever. With a NOSPACE alarm or
+an emptied etcd, a pause of 600 ms thus stopped the pair for good.
+
+| probe | outcome |
+|---|---|
+| List the alarms | Not built. It covers one cause. |
+| Write a second key, or the record | Not built. Each probe would add a revision to a database that may be running out of space. |
+| **A compare-and-swap of the record whose comparison cannot hold** | Chosen. etcd 3.4.23 rejects it under a space alarm, and otherwise returns the record, which shows whether that was lost. |

@@ -24,6 +24,14 @@ groups:
         annotations:
           summary: "Gateway {{ $labels.instance }} reaches no primary of pair {{ $labels.pair }}"
 
+      - alert: HoldfastFailoverImpossible
+        expr: holdfast_etcd_writable == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Node {{ $labels.node }} cannot write the record of pair {{ $labels.pair }} in etcd"
+          description: "The next failure would stop the pair. Check etcd's majority, alarms, authentication and data."
+
       - alert: HoldfastCommitsRefused
         expr: sum by (pair) (increase(holdfast_refused_commits_total[5m])) > 0
         labels: {severity: critical}

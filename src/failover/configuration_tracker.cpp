@@ -1,12 +1,21 @@
 #include "failover/configuration_tracker.h"
 
+#include <limits>
+
 namespace holdfast {
+namespace {
+
+constexpr Duration kProbeInterval = std::chrono::seconds(2);
+constexpr std::int64_t kUnusedRevision = std::numeric_limits<std::int64_t>::max();
+
+}  // namespace
 
 ConfigurationTracker::ConfigurationTracker(NodeContext& context, ConfigurationStore& store)
     : context_(context),
       store_(store),
       polling_started_(context.scheduler),
-      poll_task_(context.scheduler.start_task([this] { poll_store(); })) {}
+      poll_task_(context.scheduler.start_task([this] { poll_store(); })),
+      probe_task_(context.scheduler.start_task([this] { probe_periodically(); })) {}
 
 void ConfigurationTracker::set_polling(bool is_polling) {
   is_polling_ = is_polling;
@@ -38,9 +47,43 @@ bool ConfigurationTracker::read_record(Duration timeout) {
 }
 
 bool ConfigurationTracker::check_availability() {
-  const bool has_recent_answer = answer_time_ && context_.loop.get_time() - *answer_time_ <
-                                                     get_tick_interval(context_.options);
-  return has_recent_answer || read_record(context_.options.store_timeout);
+  const bool has_recent_proof = writable_time_ && context_.loop.get_time() - *writable_time_ <
+                                                      get_tick_interval(context_.options);
+  return has_recent_proof || !probe_write(context_.options.store_timeout);
+}
+
+void ConfigurationTracker::probe_periodically() {
+  while (true) {
+    context_.scheduler.sleep_for(write_failure_ ? kProbeInterval / 4 : kProbeInterval);
+    std::optional<std::string> failure = probe_write(kProbeInterval);
+    if (failure && !write_failure_) {
+      // An election must not raise an alert.
+      context_.scheduler.sleep_for(kProbeInterval);
+      failure = probe_write(kProbeInterval);
+    }
+    if (std::exchange(write_failure_, failure) == failure) continue;
+    if (failure) {
+      context_.logger.error("no failover is possible, because {}", *failure);
+    } else {
+      context_.logger.info("the configuration store accepts writes again");
+    }
+  }
+}
+
+// The comparison never holds, so nothing changes. etcd still applies its quota, alarms and
+// permissions to the write, and needs a majority to answer.
+std::optional<std::string> ConfigurationTracker::probe_write(Duration timeout) {
+  const std::optional<VersionedConfiguration> known = latest_;
+  const std::optional<StoredValue> answer =
+      store_.compare_and_swap({.revision = kUnusedRevision}, "probe", timeout);
+  if (!handle_answer(answer)) return "the configuration store does not accept writes";
+  if (known && (answer->revision == 0 ||
+                std::pair(parse_configuration(answer->value).epoch, answer->revision) <
+                    std::pair(known->configuration.epoch, known->revision))) {
+    return "the configuration store has lost the pair's current record";
+  }
+  writable_time_ = context_.loop.get_time();
+  return std::nullopt;
 }
 
 bool ConfigurationTracker::write_configuration(Configuration next, Epoch replaced_epoch) {
@@ -65,7 +108,9 @@ bool ConfigurationTracker::write_configuration(Configuration next, Epoch replace
     }
     context_.scheduler.sleep_for(get_tick_interval(context_.options));
   }
-  return latest_->configuration == next;
+  if (latest_->configuration != next) return false;
+  writable_time_ = context_.loop.get_time();
+  return true;
 }
 
 bool ConfigurationTracker::amend_configuration(Configuration next, Duration timeout) {

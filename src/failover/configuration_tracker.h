@@ -23,8 +23,8 @@ class ConfigurationTracker {
 
   // Reads the record. Suspends, and returns whether the store answered within `timeout`.
   bool read_record(Duration timeout);
-  // Returns whether the store answers, which a node checks before it gives up anything for a
-  // change. Suspends, unless the store has just answered.
+  // Returns whether the record can be written, which a node checks before it gives up anything for
+  // a change. Suspends, unless that has just been shown.
   bool check_availability();
   // Writes `next` over the record of `replaced_epoch`, and returns whether it took effect.
   // Suspends until that is certain, however long it takes: an unanswered write may land later.
@@ -34,6 +34,10 @@ class ConfigurationTracker {
   // returns whether the store answered within `timeout`.
   bool amend_configuration(Configuration next, Duration timeout);
 
+  // Returns why the record cannot be written, according to the last periodic probe.
+  [[nodiscard]] const std::optional<std::string>& get_write_failure() const {
+    return write_failure_;
+  }
   // Returns whether the store has ever answered. Only then does an absent record mean anything.
   [[nodiscard]] bool has_answer() const { return answer_time_.has_value(); }
   [[nodiscard]] const std::optional<VersionedConfiguration>& get_latest() const { return latest_; }
@@ -48,6 +52,9 @@ class ConfigurationTracker {
 
  private:
   void poll_store();
+  void probe_periodically();
+  // Returns why a write would fail. Suspends.
+  std::optional<std::string> probe_write(Duration timeout);
   void set_write_time(Configuration& configuration) const;
   bool handle_answer(const std::optional<StoredValue>& answer);
   void learn_configuration(VersionedConfiguration versioned);
@@ -58,9 +65,12 @@ class ConfigurationTracker {
   StoredValue stored_;  // The stored form of latest_.
   Epoch forced_epoch_{};
   std::optional<TimePoint> answer_time_;
+  std::optional<TimePoint> writable_time_;  // Of the last successful probe or change.
+  std::optional<std::string> write_failure_;
   bool is_polling_ = true;
   Signal polling_started_;
   Task poll_task_;
+  Task probe_task_;
 };
 
 }  // namespace holdfast

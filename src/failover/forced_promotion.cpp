@@ -167,6 +167,10 @@ PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
   Configuration previous{
       .epoch = std::max({latest.epoch, nodes.front().log.end_position.epoch, last_commit.epoch}),
       .data_id = log.data_id};
+  // A node serves only under a record that includes every promotion that it has heard of.
+  for (const NodeInspection& inspection : inspections) {
+    previous.epoch = std::max(previous.epoch, inspection.status.forced_epoch);
+  }
   Settlement settlement;
   // The record then belongs to epochs that began without some of this log's commits.
   const bool was_bypassed = node == complete_node && node != &nodes.front();

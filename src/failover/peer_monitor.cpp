@@ -96,7 +96,9 @@ void PeerMonitor::accept_watcher(const WatchRequest& request,
 StatusMessage PeerMonitor::make_message() const {
   StatusMessage message{.status = make_status_(), .send_time = context_.loop.get_time()};
   for (const auto& [node_name, peer] : peers_) {
-    if (peer.status) message.echoes.push_back({peer.status->member, peer.send_time});
+    if (!peer.status) continue;
+    message.echoes.push_back({peer.status->member, peer.send_time, peer.first_send_time,
+                              message.send_time - peer.first_receive_time});
   }
   return message;
 }
@@ -112,7 +114,8 @@ void PeerMonitor::request_echoes() {
 void PeerMonitor::broadcast_message(const StatusMessage& status_message) {
   broadcast_time_ = context_.loop.get_time();
   const std::string message = encode_value(WatchMessage(status_message));
-  for (const auto& [node_name, peer] : peers_) {
+  for (auto& [node_name, peer] : peers_) {
+    peer.first_send_time.reset();
     // A peer that does not read needs no queue of old statuses.
     if (peer.watcher && peer.watcher->is_open() &&
         peer.watcher->get_unsent_size() <= 16 * message.size()) {
@@ -122,7 +125,10 @@ void PeerMonitor::broadcast_message(const StatusMessage& status_message) {
 }
 
 void PeerMonitor::handle_tick() {
-  for (const auto& [node_name, peer] : peers_) peer.subscription->handle_tick();
+  for (auto& [node_name, peer] : peers_) {
+    peer.subscription->handle_tick();
+    peer.round_trips.advance_time(context_.loop.get_time(), get_latency_interval(context_.options));
+  }
   if (context_.loop.get_time() - broadcast_time_ > get_tick_interval(context_.options) * 3 / 2) {
     broadcast_status();
   }
@@ -132,8 +138,18 @@ void PeerMonitor::handle_status_message(const std::string& node_name, Peer& peer
                                         const StatusMessage& message) {
   handle_status(node_name, peer, message.status);
   peer.send_time = message.send_time;
+  if (!peer.first_send_time) {
+    peer.first_send_time = message.send_time;
+    peer.first_receive_time = context_.loop.get_time();
+  }
   const auto echo = std::ranges::find(message.echoes, context_.self, &StatusEcho::peer);
-  if (echo != message.echoes.end()) peer.echo_time = echo->send_time;
+  if (echo != message.echoes.end()) {
+    peer.echo_time = echo->send_time;
+    if (echo->first_send_time) {
+      peer.round_trips.add_sample(context_.clock.get_time_since(*echo->first_send_time) -
+                                  echo->hold_time);
+    }
+  }
   if (message.requests_echo) broadcast_status();
 }
 
@@ -181,6 +197,15 @@ std::vector<PeerStatus> PeerMonitor::get_live_statuses() const {
     }
   }
   return statuses;
+}
+
+std::vector<PeerLatency> PeerMonitor::list_latencies() const {
+  std::vector<PeerLatency> latencies;
+  latencies.reserve(peers_.size());
+  for (const auto& [node_name, peer] : peers_) {
+    latencies.push_back({node_name, peer.round_trips.get_range()});
+  }
+  return latencies;
 }
 
 PeerActivity PeerMonitor::get_activity() const {

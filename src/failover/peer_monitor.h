@@ -30,6 +30,7 @@ class PeerMonitor {
 
   // Returns the statuses of the peers that were heard within failure_timeout.
   [[nodiscard]] std::vector<PeerStatus> get_live_statuses() const;
+  [[nodiscard]] std::vector<PeerLatency> list_latencies() const;
   [[nodiscard]] PeerActivity get_activity() const;
   // Returns whether the node refused a connection or reported a later incarnation.
   [[nodiscard]] bool is_known_dead(const Member& member) const;
@@ -47,6 +48,9 @@ class PeerMonitor {
     std::optional<PeerStatus> status;
     TimePoint send_time;  // Of `status`.
     std::optional<TimePoint> echo_time;
+    std::optional<TimePoint> first_send_time;  // See StatusEcho.
+    TimePoint first_receive_time;
+    LatencyWindow round_trips;
     bool has_refused = false;  // Since its last status.
     std::deque<Incarnation> ended_incarnations;
     std::unique_ptr<PeerSubscription> subscription;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "failover/configuration.h"
+#include "failover/latency_window.h"
 #include "failover/witnessed_commits.h"
 #include "replication/log_description.h"
 
@@ -15,6 +16,19 @@ namespace holdfast {
 struct HandoverOffer {
   Epoch epoch{};
   std::string cause;
+  std::optional<Member> successor;  // The next standby, unless that is the offering node.
+};
+
+struct PeerLatency {
+  std::string node_name;
+  LatencyRange round_trip;
+};
+
+// A node that was replaced for being slow or silent replaces no working member for a while.
+struct AdmissionBackoff {
+  std::string node_name;
+  Duration duration{};
+  Duration elapsed_time{};
 };
 
 // What a node tells the other nodes of its pair, periodically and after each change of role.
@@ -24,6 +38,10 @@ struct PeerStatus {
   Epoch forced_epoch{};  // Of the last forced promotion that it has heard of.
   bool is_primary = false;
   std::uint32_t heard_client_count = 0;  // Within failure_timeout.
+  LatencyRange sync_latency;
+  std::vector<PeerLatency> peer_latencies;
+  std::vector<AdmissionBackoff> backoffs;
+  std::vector<std::string> successor_names;  // To whom the node resigns. Empty: to any spare.
   LogDescription log;
   std::vector<WitnessedCommit> missing_commits;  // Those that it has heard of, and `log` lacks.
   Lsn witnessed_lsn{};                           // The last commit that it has heard of.
@@ -35,10 +53,13 @@ struct PeerStatus {
   std::uint64_t disk_reserve_size = 0;
 };
 
-// Names the last status that a node has received from a peer.
+// Names the statuses that a node has received from a peer, by their times on the peer's clock.
 struct StatusEcho {
   Member peer;
-  TimePoint send_time;  // On the peer's clock.
+  TimePoint send_time;  // Of the last one.
+  // Of the first one since the previous echo, which has waited longest if this node was paused.
+  std::optional<TimePoint> first_send_time;
+  Duration hold_time{};  // From the receipt of that one to this echo.
 };
 
 // A status on a watch connection.

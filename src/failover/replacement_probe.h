@@ -1,12 +1,15 @@
 #pragma once
 
+#include <memory>
+#include <vector>
+
 #include "failover/peer_monitor.h"
 
 namespace holdfast {
 
-// Finds out whether a member that has lost its partner could form a new pair: a spare must answer
-// it, and its disk must complete a sync. Evidence from before the loss does not count, because the
-// same fault may have ended that too.
+// Finds out whether a member that has lost its partner could form a new pair: a spare, or without
+// one a node of the pool, must answer it, and its disk must complete a sync. Evidence from before
+// the loss does not count, because the same fault may have ended that too.
 class ReplacementProbe {
  public:
   ReplacementProbe(NodeContext& context, PeerMonitor& peers, Member partner);
@@ -21,6 +24,8 @@ class ReplacementProbe {
   PeerMonitor& peers_;
   Member partner_;
   TimePoint start_time_;
+  std::vector<std::unique_ptr<Connection>> pool_connections_;
+  bool has_reached_pool_ = false;
   bool has_synced_disk_ = false;
   Task sync_task_;
 };

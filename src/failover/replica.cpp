@@ -30,6 +30,9 @@ class Replica::Implementation {
 
   void handle_task_failure(const std::exception_ptr& failure);
   void set_peers(std::vector<PeerAddress> peers);
+  void set_pool_addresses(std::vector<std::string> addresses) {
+    options_.pool_addresses = std::move(addresses);
+  }
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] NodeInspection inspect_node() const;
   [[nodiscard]] PeerActivity get_peer_activity() const {
@@ -41,7 +44,9 @@ class Replica::Implementation {
   void add_witnessed_commit(const WitnessedCommit& commit) {
     witnessed_commits_.add_commit(commit);
   }
-  void start_resignation() { switchover_.start_resigning(); }
+  void start_resignation(std::vector<std::string> successor_names) {
+    switchover_.start_resigning(std::move(successor_names));
+  }
   [[nodiscard]] ReplicatedState* get_state() const;
 
  private:
@@ -56,6 +61,7 @@ class Replica::Implementation {
   [[nodiscard]] bool must_wait_for_successor() const;
   void handle_tick();
   void extend_timeout_for_stalled_step();
+  void sample_sync_latency();
   void handle_verification_failure();
   void start_controller();
   void discard_corrupt_data(const std::string& cause);
@@ -68,6 +74,8 @@ class Replica::Implementation {
   bool is_source_silent_ = false;
   RoleLog role_log_{context_};
   SwitchoverPolicy switchover_{context_};
+  AdmissionPolicy admission_{context_};
+  LatencyWindow sync_latencies_;
   Timer tick_timer_;
   ClientServer clients_;
   ReplicaResources resources_;
@@ -131,15 +139,20 @@ ClientServerHandlers Replica::Implementation::make_client_handlers() {
 }
 
 PeerStatus Replica::Implementation::make_peer_status() const {
-  PeerStatus status{.member = context_.self,
-                    .configuration = tracker_.get_latest(),
-                    .forced_epoch = tracker_.get_forced_epoch(),
-                    .is_primary = resources_.get_primary() != nullptr,
-                    .heard_client_count = heard_client_count_,
-                    .log = resources_.describe_log(),
-                    .is_stopping = switchover_.is_stopping(),
-                    .is_resigning = switchover_.is_resigning(),
-                    .handover = switchover_.get_offer()};
+  PeerStatus status{
+      .member = context_.self,
+      .configuration = tracker_.get_latest(),
+      .forced_epoch = tracker_.get_forced_epoch(),
+      .is_primary = resources_.get_primary() != nullptr,
+      .heard_client_count = heard_client_count_,
+      .sync_latency = sync_latencies_.get_range(),
+      .peer_latencies = peers_ ? peers_->list_latencies() : std::vector<PeerLatency>{},
+      .backoffs = admission_.list_backoffs(),
+      .successor_names = switchover_.get_successor_names(),
+      .log = resources_.describe_log(),
+      .is_stopping = switchover_.is_stopping(),
+      .is_resigning = switchover_.is_resigning(),
+      .handover = switchover_.get_offer()};
   if (status.configuration) {
     const Configuration& record = status.configuration->configuration;
     status.missing_commits = witnessed_commits_.list_missing_commits(status.log, record);
@@ -292,6 +305,7 @@ bool Replica::Implementation::must_wait_for_successor() const {
 void Replica::Implementation::handle_tick() {
   tick_timer_.start_after(get_tick_interval(options_));
   context_.clock.record_tick();
+  sample_sync_latency();
   extend_timeout_for_stalled_step();
   heard_client_count_ = clients_.count_heard_clients([&](TimePoint receive_time) {
     return context_.clock.get_time_since(receive_time) < options_.failure_timeout;
@@ -303,6 +317,13 @@ void Replica::Implementation::handle_tick() {
   admin_server_->handle_tick();
   context_.role_event.notify_all();
   handle_verification_failure();
+}
+
+void Replica::Implementation::sample_sync_latency() {
+  if (const LocalData* data = resources_.get_data()) {
+    sync_latencies_.add_sample(data->get_log().take_max_sync_time());
+  }
+  sync_latencies_.advance_time(context_.loop.get_time(), get_latency_interval(options_));
 }
 
 // A step that silenced earlier primaries may silence this one too, and then needs more time to
@@ -334,8 +355,8 @@ void Replica::Implementation::handle_verification_failure() {
 }
 
 void Replica::Implementation::start_controller() {
-  controller_.emplace(context_, resources_, tracker_, *peers_, role_log_, switchover_, fence_,
-                      [this] { return make_peer_status(); });
+  controller_.emplace(context_, resources_, tracker_, *peers_, role_log_, switchover_, admission_,
+                      fence_, [this] { return make_peer_status(); });
 }
 
 void Replica::Implementation::handle_task_failure(const std::exception_ptr& failure) {
@@ -434,7 +455,9 @@ ReplicaStatus Replica::Implementation::get_status() const {
   const StreamReceiver* receiver = resources_.get_receiver();
   const bool is_following = receiver != nullptr && receiver->is_established() &&
                             receiver->get_silence() < options_.failure_timeout;
-  status.is_ready = status.is_cache_warm && !switchover_.is_stopping() &&
+  status.is_store_writable = !tracker_.get_write_failure();
+  status.is_ready = status.is_cache_warm && status.is_store_writable &&
+                    !switchover_.is_stopping() &&
                     (status.is_in_sync || (is_following && status.has_volatile_state));
   return status;
 }
@@ -465,6 +488,10 @@ void Replica::set_peers(std::vector<PeerAddress> peers) {
   implementation_->set_peers(std::move(peers));
 }
 
+void Replica::set_pool_addresses(std::vector<std::string> addresses) {
+  implementation_->set_pool_addresses(std::move(addresses));
+}
+
 PeerActivity Replica::get_peer_activity() const { return implementation_->get_peer_activity(); }
 
 ReplicaStatus Replica::get_status() const { return implementation_->get_status(); }
@@ -485,7 +512,9 @@ void Replica::add_witnessed_commit(const WitnessedCommit& commit) {
   implementation_->add_witnessed_commit(commit);
 }
 
-void Replica::start_resignation() { implementation_->start_resignation(); }
+void Replica::start_resignation(std::vector<std::string> successor_names) {
+  implementation_->start_resignation(std::move(successor_names));
+}
 
 ReplicatedState* Replica::get_state() { return implementation_->get_state(); }
 

@@ -48,6 +48,8 @@ class Replica {
 
   // Replaces ReplicaOptions::peers. The list decides only whom the node talks to, and never a role.
   void set_peers(std::vector<PeerAddress> peers);
+  // In a pair without a spare, the member that reaches one of these addresses has precedence.
+  void set_pool_addresses(std::vector<std::string> addresses);
   // Reports a commit that a node other than the peers has seen.
   void add_witnessed_commit(const WitnessedCommit& commit);
 
@@ -64,9 +66,10 @@ class Replica {
   // no longer a member, no other node could take its role, or shutdown_timeout has passed.
   void start_shutdown(std::function<void()> on_finished);
 
-  // Gives up the role in the same way, but keeps running as a spare. If no other node takes the
-  // role within a few failure timeouts, this one may have it again.
-  void start_resignation();
+  // Gives up the role in the same way, but keeps running as a spare. Has no effect unless one of
+  // `successor_names`, or any spare if there are none, can be admitted within a few failure
+  // timeouts.
+  void start_resignation(std::vector<std::string> successor_names = {});
 
   // Stops serving without a change of roles, and records the last commit in the configuration
   // store. `on_finished` is called as for start_shutdown(), which ends with this step.

@@ -53,6 +53,7 @@ struct ReplicaStatus {
   bool is_cache_warm = false;  // See CacheWarmer::is_warm().
   // The node is a member in sync or a spare that could become one, is warm, and is not stopping.
   bool is_ready = false;
+  bool is_store_writable = true;  // Otherwise no role can change, and the node is not ready.
   std::uint64_t role_change_count = 0;
   std::optional<std::string> primary_name;
   std::optional<std::string> standby_name;

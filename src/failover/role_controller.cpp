@@ -6,17 +6,28 @@
 #include "failover/recovery.h"
 
 namespace holdfast {
+namespace {
+
+// For this long after a switchover, the old primary is preferred, so that the spare stays a spare.
+constexpr int kPreferenceTickCount = 2;
+
+std::optional<std::string> get_cause(const std::optional<MemberReplacement>& replacement) {
+  return replacement ? std::optional(replacement->cause) : std::nullopt;
+}
+
+}  // namespace
 
 RoleController::RoleController(NodeContext& context, ReplicaResources& resources,
                                ConfigurationTracker& tracker, PeerMonitor& peers, RoleLog& role_log,
-                               SwitchoverPolicy& switchover, const PromotionFence& fence,
-                               std::function<PeerStatus()> make_status)
+                               SwitchoverPolicy& switchover, AdmissionPolicy& admission,
+                               const PromotionFence& fence, std::function<PeerStatus()> make_status)
     : context_(context),
       resources_(resources),
       tracker_(tracker),
       peers_(peers),
       role_log_(role_log),
       switchover_(switchover),
+      admission_(admission),
       fence_(fence),
       make_status_(std::move(make_status)),
       creation_time_(context.loop.get_time()),
@@ -44,7 +55,10 @@ void RoleController::run_transitions() {
     transition_start_time_ = context_.loop.get_time();
     log_standby_change();
     update_probe();
-    switchover_.observe_pair(configuration_, make_status_(), peers_.get_live_statuses());
+    const std::vector<PeerStatus> live_peers = peers_.get_live_statuses();
+    admission_.observe_pair(configuration_, live_peers);
+    switchover_.observe_pair(configuration_, make_status_(), live_peers,
+                             get_cause(find_replacement(context_.self)));
     const Transition transition = select_transition(observe_node(), get_timeouts());
     std::visit([this](const auto& step) { this->execute_transition(step); }, transition);
     if (!std::holds_alternative<transition::Remain>(transition)) peers_.broadcast_status();
@@ -69,7 +83,8 @@ Observation RoleController::observe_node() const {
           .is_fence_pending = fence_.is_pending(),
           .has_candidate =
               primary != nullptr && now >= next_admission_time_ && find_candidate() != nullptr,
-          .switchover_cause = switchover_.get_cause()};
+          .switchover_cause = switchover_.get_cause(),
+          .replacement_cause = get_cause(find_replacement(configuration_.standby))};
 }
 
 // A working stream outranks evidence of death, which may be about an earlier process.
@@ -105,7 +120,8 @@ PartnerLoss RoleController::observe_loss() const {
   return {.duration = probe_->get_duration(),
           .has_reached_spare = probe_->has_reached_spare(),
           .has_synced_disk = probe_->has_synced_disk(),
-          .hears_client = count_clients(context_.options.failure_timeout / 2) > count_clients({})};
+          .hears_client = count_clients(context_.options.failure_timeout / 2) > count_clients({}),
+          .has_pool = !context_.options.pool_addresses.empty()};
 }
 
 void RoleController::update_probe() {
@@ -126,8 +142,29 @@ Timeouts RoleController::get_timeouts() const {
 const FollowerFeed* RoleController::find_candidate() const {
   return resources_.get_primary()->find_candidate([this](const Member& member) {
     return !peers_.is_unreachable(member.node_name) &&
-           switchover_.may_admit(member, peers_.get_live_statuses());
+           admission_.may_admit(member, peers_.get_live_statuses());
   });
+}
+
+// Only the primary decides, because only it knows which spare it could admit at once.
+std::optional<MemberReplacement> RoleController::find_replacement(
+    const std::optional<Member>& member) const {
+  const PrimaryStream* primary = resources_.get_primary();
+  if (primary == nullptr || !configuration_.standby) return std::nullopt;
+  const std::vector<PeerStatus> live_peers = peers_.get_live_statuses();
+  const PeerStatus* standby = find_live_member(live_peers, *configuration_.standby);
+  if (standby == nullptr) return std::nullopt;
+  for (const PeerStatus& spare : live_peers) {
+    const auto is_spare = [&](const Member& follower) { return follower == spare.member; };
+    if (&spare == standby || !admission_.is_suitable(spare) ||
+        primary->find_candidate(is_spare) == nullptr)
+      continue;
+    if (auto replacement = select_replacement(make_status_(), *standby, spare,
+                                              context_.options.failure_timeout / 10)) {
+      return replacement->member == member ? replacement : std::nullopt;
+    }
+  }
+  return std::nullopt;
 }
 
 // These two changes are made by the primary, so this node only learns of them.
@@ -167,7 +204,13 @@ void RoleController::execute_transition(const transition::TakeOver& take_over) {
       std::max(data.get_state()->get_published_lsn(), data.get_log().get_flush_marker());
   if (!serve_alone(start_position, published_lsn, kind)) return;
   context_.record_mark(CoverageMark::kTakeoverFinished);
-  if (take_over.is_handover) switchover_.prefer_candidate(configuration_.primary);
+  if (take_over.successor) {
+    admission_.prefer_candidate(*take_over.successor, context_.options.failure_timeout);
+  } else if (take_over.is_handover) {
+    admission_.prefer_candidate(configuration_.primary,
+                                kPreferenceTickCount * get_tick_interval(context_.options));
+  }
+  if (is_silent) admission_.start_backoff(configuration_.primary.node_name);
   role_log_.record_role(
       Role::kPrimary, tracker_.get_epoch(),
       fmt::format("took over at {} in {:.1f} ms, because {}", format_position(start_position),
@@ -178,10 +221,17 @@ void RoleController::execute_transition(const transition::Evict& evict) {
   if (!confirm_transition<transition::Evict>()) return;
   context_.record_mark(CoverageMark::kEvictionStarted);
   set_activity("evicting the standby");
+  const std::optional<MemberReplacement> replacement = begin_replacement(*configuration_.standby);
+  if (!replacement && probe_ && !observe_partner().is_known_dead) {
+    admission_.start_backoff(configuration_.standby->node_name);
+  }
   const Lsn published_lsn = resources_.get_primary()->disable_commits();
   const Position start_position = resources_.get_data()->get_log().sync_entries();
   if (!serve_alone(start_position, published_lsn, EpochKind::kContinuation)) return;
   context_.record_mark(CoverageMark::kEvictionFinished);
+  if (replacement) {
+    admission_.prefer_candidate(replacement->successor, context_.options.failure_timeout);
+  }
   context_.logger.info("epoch {}: evicted the standby in {:.1f} ms, because {}",
                        to_integer(tracker_.get_epoch()), get_elapsed_milliseconds(), evict.cause);
 }
@@ -217,14 +267,17 @@ void RoleController::execute_transition(const transition::Admit&) {
 // If it does not happen, this node takes the role back with the compare-and-swap of an eviction.
 void RoleController::execute_transition(const transition::HandOver& hand_over) {
   if (!confirm_transition<transition::HandOver>()) {
-    switchover_.record_failure("etcd or the standby did not answer");
+    switchover_.record_failure("etcd does not accept writes, or the standby did not answer");
     return;
   }
   const std::string standby_name = configuration_.standby->node_name;
   context_.record_mark(CoverageMark::kHandoverStarted);
   set_activity("handing over to node " + standby_name);
+  HandoverOffer offer{configuration_.epoch, hand_over.cause};
+  if (const auto replacement = begin_replacement(context_.self))
+    offer.successor = replacement->successor;
   resources_.demote_primary();
-  if (!offer_handover(hand_over.cause)) {
+  if (!offer_handover(offer)) {
     wait_for_precedence();
     const Lsn published_lsn = resources_.get_data()->get_state()->get_published_lsn();
     if (serve_alone(resources_.prepare_promotion(), published_lsn, EpochKind::kContinuation)) {
@@ -252,8 +305,8 @@ void RoleController::execute_transition(const transition::Stop& stop) {
   throw std::runtime_error(stop.cause);
 }
 
-// Returns whether the store answers and the same step is still due afterwards. A member that began
-// a change without the store would stop a pair that might have continued.
+// Returns whether the store is writable and the same step is still due afterwards. A member that
+// began a change without the store would stop a pair that might have continued.
 template <typename Step>
 bool RoleController::confirm_transition() {
   if (!tracker_.check_availability()) {
@@ -282,6 +335,16 @@ bool RoleController::serve_alone(Position start_position, Lsn published_lsn, Epo
   return true;
 }
 
+// Returns the replacement for which `member` is about to leave the pair, if there is one.
+std::optional<MemberReplacement> RoleController::begin_replacement(const Member& member) {
+  std::optional<MemberReplacement> replacement = find_replacement(member);
+  if (!replacement) return std::nullopt;
+  context_.record_mark(replacement->is_member_slow ? CoverageMark::kSlowMemberReplaced
+                                                   : CoverageMark::kResignationAccepted);
+  if (replacement->is_member_slow) admission_.start_backoff(member.node_name);
+  return replacement;
+}
+
 // Returns false if the candidate fails or either disk stalls.
 bool RoleController::wait_for_barrier(Position barrier) {
   const TimePoint start_time = context_.loop.get_time();
@@ -298,7 +361,7 @@ bool RoleController::wait_for_barrier(Position barrier) {
 
 // Returns whether the epoch has ended. The offer waits until the standby has the last frame, so
 // that this node's log is a prefix of the next primary's and its state stays usable.
-bool RoleController::offer_handover(const std::string& cause) {
+bool RoleController::offer_handover(const HandoverOffer& offer) {
   StreamSource& source = *resources_.get_source();
   const Member standby = *configuration_.standby;
   const auto has_epoch_ended = [&] { return tracker_.get_epoch() > configuration_.epoch; };
@@ -318,7 +381,7 @@ bool RoleController::offer_handover(const std::string& cause) {
   });
   source.set_observer(nullptr);
   if (!is_drained) return has_epoch_ended();
-  switchover_.set_offer({configuration_.epoch, cause});
+  switchover_.set_offer(offer);
   peers_.broadcast_status();
   return wait_until(4 * context_.options.failure_timeout, has_epoch_ended);
 }

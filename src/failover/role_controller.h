@@ -3,7 +3,9 @@
 #include <optional>
 #include <string>
 
+#include "failover/admission_policy.h"
 #include "failover/configuration_tracker.h"
+#include "failover/member_replacement.h"
 #include "failover/peer_monitor.h"
 #include "failover/promotion_fence.h"
 #include "failover/replacement_probe.h"
@@ -21,7 +23,8 @@ class RoleController {
  public:
   RoleController(NodeContext& context, ReplicaResources& resources, ConfigurationTracker& tracker,
                  PeerMonitor& peers, RoleLog& role_log, SwitchoverPolicy& switchover,
-                 const PromotionFence& fence, std::function<PeerStatus()> make_status);
+                 AdmissionPolicy& admission, const PromotionFence& fence,
+                 std::function<PeerStatus()> make_status);
 
   [[nodiscard]] const std::string& get_activity() const { return activity_; }
   [[nodiscard]] bool needs_operator() const { return needs_operator_; }
@@ -36,6 +39,8 @@ class RoleController {
   [[nodiscard]] PartnerLoss observe_loss() const;
   void update_probe();
   [[nodiscard]] const FollowerFeed* find_candidate() const;
+  [[nodiscard]] std::optional<MemberReplacement> find_replacement(
+      const std::optional<Member>& member) const;
   void log_standby_change();
 
   void execute_transition(const transition::Remain& remain);
@@ -57,7 +62,8 @@ class RoleController {
   bool confirm_transition();
   bool serve_alone(Position start_position, Lsn published_lsn, EpochKind kind);
   bool wait_for_barrier(Position barrier);
-  bool offer_handover(const std::string& cause);
+  bool offer_handover(const HandoverOffer& offer);
+  std::optional<MemberReplacement> begin_replacement(const Member& member);
   void wait_for_precedence();
   void discard_state();
   void set_activity(std::string activity, spdlog::level::level_enum level = spdlog::level::debug);
@@ -70,6 +76,7 @@ class RoleController {
   PeerMonitor& peers_;
   RoleLog& role_log_;
   SwitchoverPolicy& switchover_;
+  AdmissionPolicy& admission_;
   const PromotionFence& fence_;
   std::function<PeerStatus()> make_status_;
   TimePoint creation_time_;

@@ -14,7 +14,6 @@ namespace {
 constexpr const char* kRequestCause = "a switchover was requested";
 constexpr int kBackoffFactor = 40;     // Of failure_timeout.
 constexpr int kResignationFactor = 4;  // Of failure_timeout.
-constexpr int kPreferenceTickCount = 2;
 constexpr Duration kSpaceResignationInterval = std::chrono::minutes(1);
 // After a partition heals, a client's connections return up to its silence_timeout (1 s) apart.
 constexpr Duration kMaxReconnectionSpread = std::chrono::milliseconds(1500);
@@ -39,14 +38,16 @@ void SwitchoverPolicy::start_stopping() {
   context_.role_event.notify_all();
 }
 
-void SwitchoverPolicy::start_resigning() {
+void SwitchoverPolicy::start_resigning(std::vector<std::string> successor_names) {
+  successor_names_ = std::move(successor_names);
   resignation_end_time_ =
       context_.loop.get_time() + kResignationFactor * context_.options.failure_timeout;
   context_.role_event.notify_all();
 }
 
 void SwitchoverPolicy::observe_pair(const Configuration& configuration, const PeerStatus& self,
-                                    const std::vector<PeerStatus>& live_peers) {
+                                    const std::vector<PeerStatus>& live_peers,
+                                    const std::optional<std::string>& replacement_cause) {
   if (requested_epoch_ && (*requested_epoch_ != configuration.epoch || !self.is_primary)) {
     record_failure("the members of the pair changed meanwhile");
   }
@@ -60,8 +61,8 @@ void SwitchoverPolicy::observe_pair(const Configuration& configuration, const Pe
                                   : nullptr;
   cause_ = compare_client_counts(self, standby);
   if (requested_epoch_) cause_ = kRequestCause;
-  if (is_resigning() && standby != nullptr) {
-    cause_ = fmt::format("node {} resigns", self.member.node_name);
+  if (replacement_cause && context_.loop.get_time() >= backoff_end_time_) {
+    cause_ = replacement_cause;
   }
   if (is_stopping_ && standby != nullptr &&
       (standby->is_cache_warm || context_.loop.get_time() >= warming_deadline_)) {
@@ -139,23 +140,6 @@ void SwitchoverPolicy::end_attempt() {
   requested_epoch_.reset();
   client_deficit_time_.reset();
   context_.role_event.notify_all();
-}
-
-void SwitchoverPolicy::prefer_candidate(const Member& member) {
-  preferred_candidate_ = member;
-  preference_end_time_ =
-      context_.loop.get_time() + kPreferenceTickCount * get_tick_interval(context_.options);
-}
-
-bool SwitchoverPolicy::may_admit(const Member& member,
-                                 const std::vector<PeerStatus>& live_peers) const {
-  const PeerStatus* status = find_live_member(live_peers, member);
-  if (status != nullptr && (status->is_stopping || status->is_resigning)) return false;
-  if (member == preferred_candidate_ || context_.loop.get_time() >= preference_end_time_) {
-    return true;
-  }
-  const PeerStatus* preferred = find_live_member(live_peers, preferred_candidate_);
-  return preferred == nullptr || preferred->is_stopping || preferred->is_resigning;
 }
 
 }  // namespace holdfast

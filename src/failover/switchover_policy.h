@@ -9,8 +9,8 @@
 
 namespace holdfast {
 
-// Decides when a working primary hands over, and whom the next primary admits. A handover is due if
-// an operator asks for it, if the node is stopping, or if the standby hears more clients.
+// Decides when a working primary hands over. A handover is due if an operator asks for it, if the
+// node is stopping or should be replaced by a spare, or if the standby hears more clients.
 //
 // The last rule cannot flap. Each such handover strictly raises the number of clients that the
 // primary hears, so it repeats only after the network has changed; one that fails backs off.
@@ -22,26 +22,25 @@ class SwitchoverPolicy {
   void request_switchover(Epoch epoch);
   void start_stopping();
   // Lapses after a few failure timeouts.
-  void start_resigning();
-  // Called before each selection of a transition.
+  void start_resigning(std::vector<std::string> successor_names = {});
+  // Called before each selection of a transition. `replacement_cause` says why a spare should
+  // replace this node.
   void observe_pair(const Configuration& configuration, const PeerStatus& self,
-                    const std::vector<PeerStatus>& live_peers);
+                    const std::vector<PeerStatus>& live_peers,
+                    const std::optional<std::string>& replacement_cause);
 
   // Each of these ends an attempt, and withdraws the offer.
   void record_success();
   void record_failure(std::string cause);
   void set_offer(HandoverOffer offer) { offer_ = std::move(offer); }
 
-  // Briefly reserves the standby's role for the node that has handed over, so that a switchover
-  // swaps the two members and leaves the spare a spare.
-  void prefer_candidate(const Member& member);
-  [[nodiscard]] bool may_admit(const Member& member,
-                               const std::vector<PeerStatus>& live_peers) const;
-
   // Returns why a handover is due or in progress.
   [[nodiscard]] const std::optional<std::string>& get_cause() const { return cause_; }
   [[nodiscard]] const std::optional<HandoverOffer>& get_offer() const { return offer_; }
   [[nodiscard]] const std::string& get_last_failure() const { return last_failure_; }
+  [[nodiscard]] const std::vector<std::string>& get_successor_names() const {
+    return successor_names_;
+  }
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }
   [[nodiscard]] bool is_resigning() const {
     return context_.loop.get_time() < resignation_end_time_;
@@ -65,10 +64,9 @@ class SwitchoverPolicy {
   std::uint32_t previous_client_count_ = 0;
   TimePoint backoff_end_time_;
   TimePoint resignation_end_time_;
+  std::vector<std::string> successor_names_;
   TimePoint next_space_resignation_time_;
   TimePoint warming_deadline_;  // A stopping primary waits until then for a warm standby.
-  Member preferred_candidate_;
-  TimePoint preference_end_time_;
 };
 
 }  // namespace holdfast

@@ -52,15 +52,15 @@ Transition select_as_primary(const Observation& observation, const Configuration
                              to_milliseconds(health.disk_wait_time))};
   }
   if (const PeerStatus* peer = find_live_member(observation.live_peers, standby);
-      peer != nullptr && (peer->is_stopping || peer->is_resigning)) {
-    return Evict{fmt::format("node {} {}", standby.node_name,
-                             peer->is_stopping ? "is stopping" : "resigns")};
+      peer != nullptr && peer->is_stopping) {
+    return Evict{fmt::format("node {} is stopping", standby.node_name)};
   }
   if (!is_partner_lost(health, timeouts) && health.silence < timeouts.failure_timeout / 2) {
     if (is_only_stalled_disk(observation.disk_wait_time, health.disk_wait_time, timeouts)) {
       return Stop{fmt::format("the disk has not answered for {} ms, which exceeds disk_timeout",
                               to_milliseconds(observation.disk_wait_time))};
     }
+    if (observation.replacement_cause) return Evict{*observation.replacement_cause};
     if (observation.switchover_cause) return HandOver{*observation.switchover_cause};
   }
   return Remain{.activity = "serving"};
@@ -73,7 +73,9 @@ Transition select_as_standby(const Observation& observation, const Configuration
   }
   const PeerStatus* primary = find_live_member(observation.live_peers, configuration.primary);
   if (primary != nullptr && primary->handover && primary->handover->epoch == configuration.epoch) {
-    return TakeOver{.cause = primary->handover->cause, .is_handover = true};
+    return TakeOver{.cause = primary->handover->cause,
+                    .is_handover = true,
+                    .successor = primary->handover->successor};
   }
   return Remain{.activity = "mirroring node " + configuration.primary.node_name};
 }
@@ -125,7 +127,7 @@ bool may_replace_partner(const Observation& observation, const Timeouts& timeout
   const PartnerLoss& loss = observation.loss;
   if (health.has_restarted) return true;
   if (loss.has_reached_spare && (loss.has_synced_disk || health.is_known_dead)) return true;
-  int timeout_count = observation.configured_peer_count > 1 ? 2 : 0;
+  int timeout_count = observation.configured_peer_count > 1 || loss.has_pool ? 2 : 0;
   if (!loss.hears_client && !health.is_known_dead) ++timeout_count;
   return loss.duration >= timeout_count * timeouts.failure_timeout;
 }

@@ -5,11 +5,12 @@
 //
 //   Bootstrap   no record   -> (P, none)   every node answers, and is empty or newly restored
 //   Admit       (P, none)   -> (P, F)      by P, once F has the volatile state and has caught up
-//   Evict       (P, S)      -> (P, none)   by P, once S has failed or is stopping
-//   TakeOver    (P, S)      -> (S, none)   by S, once P has failed or has offered a handover
-//   HandOver    (P, S)      -> (P, none)   by P, only if S does not accept the offer in time
-//   Recover     (P, none)   -> (P, none)   by P after a restart, once it has every published commit
-//   Recover     (P, S)      -> (P, none)   by P after both restarted and have the longest log
+//   Evict       (P, S)      -> (P, none)   by P, once S has failed, is stopping or is to be
+//   replaced TakeOver    (P, S)      -> (S, none)   by S, once P has failed or has offered a
+//   handover HandOver    (P, S)      -> (P, none)   by P, only if S does not accept the offer in
+//   time Recover     (P, none)   -> (P, none)   by P after a restart, once it has every published
+//   commit Recover     (P, S)      -> (P, none)   by P after both restarted and have the longest
+//   log
 
 #include <cstdint>
 #include <optional>
@@ -38,6 +39,7 @@ struct PartnerLoss {
   bool has_reached_spare = false;
   bool has_synced_disk = false;
   bool hears_client = false;
+  bool has_pool = false;
 };
 
 struct Timeouts {
@@ -59,6 +61,7 @@ struct Observation {
   bool is_fence_pending = false;                // See PromotionFence.
   bool has_candidate = false;                   // Primary: a follower is ready for admission.
   std::optional<std::string> switchover_cause;  // Primary: why it should hand over.
+  std::optional<std::string> replacement_cause;  // Primary: why a spare should replace its standby.
 };
 
 namespace transition {
@@ -82,6 +85,7 @@ struct Recover {
 struct TakeOver {
   std::string cause;
   bool is_handover = false;
+  std::optional<Member> successor;  // See HandoverOffer.
 };
 struct Evict {
   std::string cause;

@@ -134,12 +134,12 @@ std::optional<StoredValue> EtcdClient::call_etcd(const std::string& path, const 
       const json response = json::parse(result.body);
       check_raft_term(response);
       StoredValue stored = parse_response(response);
-      if (std::exchange(is_failing_, false)) {
+      if (failing_paths_.erase(path) > 0 && failing_paths_.empty()) {
         spdlog::info("etcd at {} answers again", endpoints_[endpoint_index_]);
       }
       return stored;
     } catch (const std::exception& error) {
-      if (!std::exchange(is_failing_, true)) {
+      if (failing_paths_.insert(path).second) {
         spdlog::warn("request to etcd at {} failed: {}", endpoint, error.what());
       }
     }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -79,7 +80,7 @@ class EtcdClient {
   std::vector<std::string> endpoints_;
   std::size_t endpoint_index_ = 0;
   std::int64_t highest_raft_term_ = 0;
-  bool is_failing_ = false;
+  std::set<std::string> failing_paths_;  // Writes may fail while reads succeed.
   std::shared_ptr<Inbox> inbox_;
   HttpClient http_client_;
 };

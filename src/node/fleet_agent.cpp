@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kStepInterval = std::chrono::seconds(1);
 // A node that hears exactly the peers that it expects has little reason to read the directory.
 constexpr int kStepsPerIdleRefresh = 10;
+constexpr std::size_t kMaxPoolAddressCount = 3;
 
 bool is_member(const std::optional<VersionedConfiguration>& record, const std::string& node_name) {
   return record && record->configuration.has_member(node_name);
@@ -29,6 +30,17 @@ Assignment make_assignment(const FleetDirectory& directory, const DirectoryNode&
     assignment.former_pair_names = pair->second.former_names;
   }
   return assignment;
+}
+
+std::vector<std::string> list_pool_addresses(const FleetDirectory& directory,
+                                             const std::string& pair_name) {
+  std::vector<std::string> addresses;
+  for (const DirectoryNode& node : list_candidates(directory, pair_name, std::nullopt)) {
+    if (node.state == NodeState::kUnassigned && addresses.size() < kMaxPoolAddressCount) {
+      addresses.push_back(node.peer_address);
+    }
+  }
+  return addresses;
 }
 
 }  // namespace
@@ -144,6 +156,9 @@ void FleetAgent::follow_directory() {
     survey_other_nodes(assignment.pair_name);
   }
   if (std::exchange(assignment_, assignment) != assignment) handlers_.on_assignment(assignment);
+  if (!assignment.pair_name.empty()) {
+    handlers_.on_pool_addresses(list_pool_addresses(fleet_.get_directory(), assignment.pair_name));
+  }
 }
 
 // Returns whether the primary of this retired node's former pair has all of its commits. The node
@@ -230,9 +245,12 @@ void FleetAgent::check_resignation(const ReplicaReport& report) {
            status.at("epoch") == report.epoch && status.at("ready") == true;
   };
   const auto nodes = list_preferred_members(fleet_.get_directory(), report.view, get_name());
-  if (!nodes.empty() && std::ranges::any_of(fleet_.fetch_statuses(nodes), is_ready)) {
-    handlers_.on_resignation_due(report.epoch);
+  if (nodes.empty()) return;
+  std::vector<std::string> names;
+  for (const nlohmann::json& status : fleet_.fetch_statuses(nodes)) {
+    if (is_ready(status)) names.push_back(status.at("name"));
   }
+  if (!names.empty()) handlers_.on_resignation_due(report.epoch, std::move(names));
 }
 
 }  // namespace holdfast

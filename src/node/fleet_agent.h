@@ -51,7 +51,9 @@ struct FleetAgentHandlers {
   // What the nodes outside the pair have seen. Precedes the first assignment of a member.
   std::function<void(std::vector<WitnessedCommit>)> on_witnessed_commits;
   // The node should give up the role that it has in this epoch; see list_preferred_members().
-  std::function<void(Epoch)> on_resignation_due;
+  std::function<void(Epoch, std::vector<std::string> successor_names)> on_resignation_due;
+  // The peer addresses of the first few nodes that could join the pair.
+  std::function<void(std::vector<std::string>)> on_pool_addresses;
   // The directory refuses the node.
   std::function<void(std::string message)> on_fatal_error;
 };

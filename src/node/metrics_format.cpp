@@ -23,6 +23,7 @@ constexpr auto kNodeMetrics = std::to_array<Metric>({
     {"epoch", "/epoch", "Epoch of the newest configuration that the node knows."},
     {"in_sync", "/in_sync", "Whether the node is a member whose pair can commit."},
     {"ready", "/ready", "Whether the node is a member in sync, or a spare that could become one."},
+    {"etcd_writable", "/etcd_writable", "Whether the node could write its pair's record."},
     {"role_changes_total", "/role_change_count", "Changes of the node's role."},
     {"statements_total", "/requests/statement_count", "Statements that completed."},
     {"errors_total", "/requests/error_count", "Errors sent to sessions."},

@@ -163,14 +163,20 @@ FleetAgentHandlers Node::make_agent_handlers() {
   const auto post_commits = [this](const std::vector<WitnessedCommit>& commits) {
     loop_.post_callback([this, commits] { witnessed_commits_ = commits; });
   };
-  const auto post_resignation = [this](Epoch epoch) {
-    loop_.post_callback([this, epoch] {
-      if (replica_ && replica_->get_status().epoch == epoch) replica_->start_resignation();
+  const auto post_resignation = [this](Epoch epoch, const std::vector<std::string>& names) {
+    loop_.post_callback([this, epoch, names] {
+      if (replica_ && replica_->get_status().epoch == epoch) replica_->start_resignation(names);
+    });
+  };
+  const auto post_pool_addresses = [this](const std::vector<std::string>& addresses) {
+    loop_.post_callback([this, addresses] {
+      if (replica_) replica_->set_pool_addresses(addresses);
     });
   };
   return {.on_assignment = post_assignment,
           .on_witnessed_commits = post_commits,
           .on_resignation_due = post_resignation,
+          .on_pool_addresses = post_pool_addresses,
           .on_fatal_error = [this](const std::string& message) {
             loop_.post_callback([message] { throw std::runtime_error(message); });
           }};

@@ -8,6 +8,8 @@ namespace holdfast {
 // right after marks, and its tests fail if their seeds never reach one.
 enum class CoverageMark : std::uint8_t {
   kPartnerLost,
+  kSlowMemberReplaced,
+  kResignationAccepted,
   kTakeoverStarted,
   kTakeoverFinished,
   kEvictionStarted,

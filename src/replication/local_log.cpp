@@ -57,6 +57,7 @@ void LocalLog::open_wal() {
       context_.scheduler, context_.disk,
       WalOptions{.segment_size = context_.options.wal_segment_size});
   wal_->set_durability_observer([this] {
+    finish_sync_timing();
     update_durable_lsn();
     if (observer_) observer_();
   });
@@ -119,12 +120,16 @@ std::optional<std::size_t> LocalLog::append_frame(FramePointer frame) {
 }
 
 void LocalLog::truncate_after(Lsn lsn) {
+  requested_lsn_ = {};
   wal_->truncate_after(lsn);
   adopt_wal_end();
 }
 
 void LocalLog::request_sync() {
-  if (wal_->get_durable_position() != wal_->get_end_position()) wal_->request_sync();
+  if (wal_->get_durable_position() == wal_->get_end_position()) return;
+  requested_lsn_ = wal_->get_end_position().lsn;
+  if (!sync_start_time_) sync_start_time_ = context_.loop.get_time();
+  wal_->request_sync();
 }
 
 Position LocalLog::sync_entries() {
@@ -132,6 +137,18 @@ Position LocalLog::sync_entries() {
   if (wal_->get_durable_position() != position) wal_->sync_entries();
   update_durable_lsn();
   return position;
+}
+
+Duration LocalLog::take_max_sync_time() {
+  const Duration pending_time =
+      sync_start_time_ ? context_.clock.get_time_since(*sync_start_time_) : Duration{};
+  return std::max(std::exchange(max_sync_time_, {}), pending_time);
+}
+
+void LocalLog::finish_sync_timing() {
+  max_sync_time_ = take_max_sync_time();
+  sync_start_time_.reset();
+  if (get_durable_entry_lsn() < requested_lsn_) sync_start_time_ = context_.loop.get_time();
 }
 
 void LocalLog::update_durable_lsn() {

@@ -27,6 +27,9 @@ class LocalLog {
   void request_sync();
   // Syncs the WAL, and returns the position of its last entry as of the call. Suspends.
   Position sync_entries();
+  // Returns the longest duration of a requested sync since the last call, including one in
+  // progress.
+  Duration take_max_sync_time();
   // `observer` is called after a sync has advanced the durable LSN.
   void set_durability_observer(std::function<void()> observer) { observer_ = std::move(observer); }
 
@@ -58,12 +61,16 @@ class LocalLog {
   void open_wal();
   void adopt_wal_end();
   void update_durable_lsn();
+  void finish_sync_timing();
 
   NodeContext& context_;
   LogDescription description_;
   FrameBuffer frames_;
   std::optional<Lsn> pinned_lsn_;
   Lsn flush_marker_{};
+  Lsn requested_lsn_{};  // The end of the WAL at the last request for a sync.
+  std::optional<TimePoint> sync_start_time_;
+  Duration max_sync_time_{};
   std::function<void()> observer_;
   std::unique_ptr<WriteAheadLog> wal_;
 };

@@ -2,6 +2,7 @@
 
 #include <spdlog/logger.h>
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <string>
@@ -20,6 +21,11 @@ namespace holdfast {
 // The period of heartbeats and of timeout checks. Components get it as a call to handle_tick().
 inline Duration get_tick_interval(const ReplicaOptions& options) {
   return options.failure_timeout / 10;
+}
+
+// The interval of a LatencyWindow. One stall within disk_timeout covers only half of the window.
+inline Duration get_latency_interval(const ReplicaOptions& options) {
+  return std::max(options.failure_timeout, options.disk_timeout / 8);
 }
 
 // What all components of one replica share.

@@ -32,6 +32,8 @@ struct ReplicaOptions {
   std::string client_address;      // Listen address for gateways and other clients.
   std::string peer_address;        // Listen address for the other nodes of the pair.
   std::vector<PeerAddress> peers;  // The other nodes; see Replica::set_peers().
+  // The peer addresses of nodes that could join the pair; see Replica::set_pool_addresses().
+  std::vector<std::string> pool_addresses;
   std::string cluster_secret;
   ExclusiveResources resources;
 

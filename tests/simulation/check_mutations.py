@@ -205,7 +205,13 @@ MUTATIONS = {
             "remain.needs_polling && resources_.get_receiver() == nullptr",
         )
     ],
-    "an isolated node waits longer": [(TRANSITIONS, "(hears_others ? 1 : 2)", "1")],
+    "an isolated node waits longer": [
+        (TRANSITIONS, "loss.duration >= timeout_count *", "loss.duration >= 0 * timeout_count *")
+    ],
+    "a promoted node waits for the fence": [(TRANSITIONS, "observation.is_fence_pending", "false")],
+    "replies wait for a recent read of the record": [
+        (STREAM, "context_.reply_deadline", "TimePoint::max()")
+    ],
     "a handover offer is valid only in its epoch": [
         (TRANSITIONS, "&& primary->handover->epoch == configuration.epoch", "")
     ],

@@ -20,6 +20,8 @@ inline constexpr auto kCoveragePoints = [] {
   using enum CoverageMark;
   return std::to_array<CoveragePoint>({
       {kPartnerLost, "partner lost", 1},
+      {kSlowMemberReplaced, "slow member replaced", 1},
+      {kResignationAccepted, "resignation accepted"},
       {kTakeoverStarted, "takeover started", 1},
       {kTakeoverFinished, "takeover finished", 1},
       {kEvictionStarted, "eviction started", 1},

@@ -8,14 +8,32 @@ namespace holdfast::testing {
 
 const char* get_fault_name(Fault fault) {
   static constexpr std::array<const char*, to_integer(kLastFault) + 1> kNames = {
-      "kill",        "power loss",        "pause",
-      "isolation",   "peer cut",          "connection reset",
-      "switchover",  "shutdown",          "disk stall",
-      "disk errors", "full disk",         "empty disk",
-      "old disk",    "etcd outage",       "client cut",
-      "etcd cut",    "unreliable etcd",   "slow network",
-      "brief cut",   "cut then kill",     "corruption",
-      "kill all",    "power loss of all", "power loss of all with disk loss"};
+      "kill",
+      "power loss",
+      "pause",
+      "isolation",
+      "peer cut",
+      "connection reset",
+      "switchover",
+      "shutdown",
+      "disk stall",
+      "disk errors",
+      "full disk",
+      "empty disk",
+      "old disk",
+      "etcd outage",
+      "client cut",
+      "etcd cut",
+      "unreliable etcd",
+      "slow network",
+      "slow process",
+      "slow disk",
+      "brief cut",
+      "cut then kill",
+      "corruption",
+      "kill all",
+      "power loss of all",
+      "power loss of all with disk loss"};
   return kNames.at(to_integer(fault));
 }
 
@@ -49,6 +67,15 @@ void FaultInjector::run_fault(Fault fault, SimulatedNode& node, Duration duratio
       world_.scheduler.sleep_for(duration);
       node.set_paused(false);
       break;
+    case Fault::kSlowProcess:
+      throttle_process(node, duration);
+      break;
+    case Fault::kSlowDisk: {
+      const Duration latency =
+          world_.generate_duration(std::chrono::milliseconds(80), std::chrono::milliseconds(500));
+      impair_disk(node, {.min_latency = latency, .max_latency = latency * 5 / 4}, duration);
+      break;
+    }
     case Fault::kIsolation:
       etcd_faults.unreachable_hosts.insert(host);
       cut_links(host, other_hosts, false, duration);
@@ -185,6 +212,17 @@ void FaultInjector::cut_links(const std::string& host, const std::vector<std::st
   }
   world_.scheduler.sleep_for(duration);
   for (const std::string& other_host : other_hosts) world_.network.heal_link(host, other_host);
+}
+
+void FaultInjector::throttle_process(SimulatedNode& node, Duration duration) {
+  const Duration period =
+      world_.generate_duration(std::chrono::milliseconds(90), std::chrono::milliseconds(240));
+  for (Duration elapsed{}; elapsed < duration; elapsed += period) {
+    node.set_paused(true);
+    world_.scheduler.sleep_for(period * 19 / 20);
+    node.set_paused(false);
+    world_.scheduler.sleep_for(period / 20);
+  }
 }
 
 void FaultInjector::cut_etcd(const std::vector<std::string>& hosts, Duration duration) {

@@ -30,6 +30,8 @@ enum class Fault : std::uint8_t {
   kEtcdCut,
   kUnreliableEtcd,
   kSlowNetwork,
+  kSlowProcess,  // Paused for 95% of the time.
+  kSlowDisk,
   kBriefCut,     // Between the members, and healed while a slow etcd handles the resulting change.
   kCutThenKill,  // Clients still hear the node after the other nodes have stopped hearing it.
   kCorruption,
@@ -69,6 +71,7 @@ class FaultInjector {
   void damage_disk(Fault fault, SimulatedNode& node);
   void cut_links(const std::string& host, const std::vector<std::string>& other_hosts,
                  bool is_one_way, Duration duration);
+  void throttle_process(SimulatedNode& node, Duration duration);
   void cut_etcd(const std::vector<std::string>& hosts, Duration duration);
   void impair_disk(SimulatedNode& node, const DiskFaults& faults, Duration duration);
   [[nodiscard]] std::vector<std::string> get_node_hosts() const;

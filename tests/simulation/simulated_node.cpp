@@ -116,8 +116,16 @@ void SimulatedNode::set_disk_faults(const DiskFaults& faults) {
 
 bool SimulatedNode::start_switchover() { return process_ && process_->replica.start_switchover(); }
 
-void SimulatedNode::start_resignation() {
-  if (process_) process_->replica.start_resignation();
+void SimulatedNode::start_resignation(std::vector<std::string> successor_names) {
+  if (process_) process_->replica.start_resignation(std::move(successor_names));
+}
+
+void SimulatedNode::set_pool_addresses(std::vector<std::string> addresses) {
+  if (process_) process_->replica.set_pool_addresses(std::move(addresses));
+}
+
+PeerActivity SimulatedNode::get_peer_activity() const {
+  return process_->replica.get_peer_activity();
 }
 
 void SimulatedNode::start_shutdown() {

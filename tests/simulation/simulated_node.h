@@ -34,7 +34,8 @@ class SimulatedNode {
   void stall_data_file(FileOperation operation);
   void set_disk_faults(const DiskFaults& faults);
   bool start_switchover();
-  void start_resignation();
+  void start_resignation(std::vector<std::string> successor_names = {});
+  void set_pool_addresses(std::vector<std::string> addresses);
   // As on SIGTERM: the process exits by itself.
   void start_shutdown();
 
@@ -46,6 +47,8 @@ class SimulatedNode {
   [[nodiscard]] std::uint64_t get_start_count() const { return start_count_; }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] std::optional<ReplicaStatus> get_status() const;
+  // Precondition: is_running().
+  [[nodiscard]] PeerActivity get_peer_activity() const;
 
   // Precondition: the process is running.
   [[nodiscard]] NodeInspection inspect_node() const;

@@ -9,6 +9,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/invariant_monitor.h"
 #include "simulation/restore_injector.h"
+#include "simulation/simulated_fleet.h"
 #include "simulation/stepwise_failure.h"
 #include "simulation/workload.h"
 
@@ -76,6 +77,7 @@ class Simulation {
 
  private:
   std::size_t choose_node_count() {
+    if (scenario_ == Scenario::kLastingFaults) return world_.random.generate_between(3, 4);
     if (scenario_ == Scenario::kOverlappingFaults || scenario_ == Scenario::kSwitchovers ||
         scenario_ == Scenario::kRestores) {
       return world_.random.generate_between(2, 3);
@@ -107,6 +109,9 @@ class Simulation {
         break;
       case Scenario::kStepwiseFailures:
         for (int count = 0; count < 3; ++count) run_stepwise_failure();
+        break;
+      case Scenario::kLastingFaults:
+        run_lasting_fault();
         break;
       case Scenario::kNoStandby:
         run_without_standby();
@@ -160,6 +165,61 @@ class Simulation {
                                           node.get_name(), workload_.statistics.refusal_count,
                                           world_.recovery_count - 1));
     }
+  }
+
+  void run_lasting_fault() {
+    constexpr Duration kReplacementLimit = seconds(5);
+    constexpr Duration kSettlingTime = SimulatedFleet::kReplacementDelay;
+    constexpr Duration kSettledTime = seconds(10);
+    fleet_.emplace(world_, pair_);
+    world_.scheduler.sleep_for(seconds(4));
+    if (!wait_until_healthy()) return;
+    SimulatedNode* node = pair_.find_node(Role::kPrimary);
+    SimulatedNode* partner = pair_.find_node(Role::kStandby);
+    if (world_.random.generate_bool(0.5)) std::swap(node, partner);
+    const std::array names = {node->get_name(), partner->get_name()};
+    workload_.statistics.max_commit_latency = {};
+
+    const Task fault_task = world_.scheduler.start_task([&] {
+      const Duration duration = kReplacementLimit + kSettlingTime + kSettledTime;
+      if (world_.random.generate_bool(0.6)) {
+        injector_.run_fault(
+            world_.random.generate_bool(0.5) ? Fault::kSlowProcess : Fault::kSlowDisk, *node,
+            duration);
+        return;
+      }
+      world_.write_log("faults", fmt::format("one-way cut from {} to {}", names[0], names[1]));
+      world_.network.cut_one_way(names[0], names[1]);
+      world_.scheduler.sleep_for(duration);
+      world_.network.heal_all();
+    });
+    world_.scheduler.sleep_for(kReplacementLimit);
+    const Configuration record = world_.etcd.get_configuration().value();
+    if (record.has_member(names[0]) && record.has_member(names[1])) {
+      world_.report_violation("no member was replaced within 5 s");
+    }
+    world_.scheduler.sleep_for(kSettlingTime);
+    expect_commit_latency_below(seconds(3));
+    const Epoch settled_epoch = world_.etcd.get_configuration()->epoch;
+    world_.scheduler.sleep_for(kSettledTime);
+    expect_commit_latency_below(milliseconds(100));
+    // When its backoff ends, a node that the primary reaches may replace one on a spare host.
+    if (to_integer(world_.etcd.get_configuration()->epoch) > to_integer(settled_epoch) + 2) {
+      world_.report_violation("the roles did not settle");
+    }
+    while (fault_task.is_active()) world_.scheduler.sleep_for(kPollInterval);
+    world_.scheduler.sleep_for(seconds(3));
+    fleet_->stop_agents();
+    world_.scheduler.sleep_for(milliseconds(1500));
+  }
+
+  // Covers the commits since the last call.
+  void expect_commit_latency_below(Duration limit) {
+    const Duration latency = std::exchange(workload_.statistics.max_commit_latency, {});
+    if (latency < limit && workload_.statistics.refusal_count == 0) return;
+    world_.report_violation(fmt::format(
+        "a commit took {} ms, expected under {} ms; {} were refused", latency.count() / 1000,
+        limit.count() / 1000, workload_.statistics.refusal_count));
   }
 
   void run_switchovers() {
@@ -375,6 +435,7 @@ class Simulation {
   Workload workload_;
   FaultInjector injector_;
   StepwiseFailure stepwise_failure_{world_, pair_, workload_.get_client_hosts()};
+  std::optional<SimulatedFleet> fleet_;
   std::list<Task> fault_tasks_;
 };
 

@@ -21,6 +21,9 @@ enum class Scenario : std::uint8_t {
   // One machine fails in several steps, and dies. The others form a pair without it, no session
   // ends, and no commit is refused.
   kStepwiseFailures,
+  // In a fleet with spare hosts and a pool, a member stays slow, or cut off from its partner in one
+  // direction. One is replaced within 5 s, and the roles then settle.
+  kLastingFaults,
   // A pair without a spare loses a member for 8 s. Commits are refused after 5 s, and never appear.
   kNoStandby,
   // Faults of every kind overlap, and some are aimed at role changes, copies and checkpoints.

@@ -37,6 +37,10 @@ TEST(CoverageTest, SeedsReachEveryMark) {
   for (std::uint64_t seed = 1; seed <= kMaxSeedCount && !unreached_names.empty(); ++seed) {
     run_seed(seed, Scenario::kOverlappingFaults);
     if (seed <= kMaxSpecialSeedCount) run_seed(seed, Scenario::kSwitchovers);
+    if (seed <= kMaxSpecialSeedCount &&
+        unreached_names.contains(CoverageMark::kResignationAccepted)) {
+      run_seed(seed, Scenario::kLastingFaults);
+    }
   }
   EXPECT_THAT(unreached_names, ::testing::IsEmpty());
 }

@@ -30,6 +30,17 @@ class PartnerLossTest : public SalesFixture {
     EXPECT_THAT(list_sales(), ElementsAre(1, 2));
   }
 
+  void expect_commit_after_pauses() {
+    for (SimulatedNode* member : {primary, standby}) {
+      member->set_paused(true);
+      cluster.world.clock.run_for(milliseconds(600));
+      member->set_paused(false);
+      cluster.world.clock.run_for(seconds(4));
+    }
+    ASSERT_EQ(client->run_query("COMMIT").command_tag, "COMMIT");
+    for (const auto& node : cluster.pair.nodes) EXPECT_FALSE(node->get_status()->is_ready);
+  }
+
   std::optional<BlockingClient> client;
 };
 
@@ -77,6 +88,29 @@ TEST_P(PartnerLossTest, PrimaryReachesOnlyEtcd) {
   run_monitored(seconds(1));
   spare->start_process();
   expect_commit_after_death(*primary);
+}
+
+TEST_P(PartnerLossTest, PrimaryWithoutASpareLosesTheStandbyAndThePool) {
+  spare->kill_process();
+  for (const auto& [node, partner] : {std::pair(primary, standby), std::pair(standby, primary)}) {
+    node->set_peers({{partner->get_name(), partner->get_name() + ":2"}});
+    node->set_pool_addresses({spare->get_name() + ":2"});
+  }
+  cut_link(*primary, *standby);
+  cut_link(*primary, *spare);
+  run_monitored(seconds(1));
+  primary->kill_process();
+  EXPECT_THAT(client->run_query("SELECT max(id) FROM sales").rows, ElementsAre(ElementsAre(2)));
+}
+
+TEST_P(PartnerLossTest, PairContinuesAfterAPauseWhileEtcdRefusesWrites) {
+  cluster.world.etcd.faults.is_dropping_writes = true;
+  expect_commit_after_pauses();
+}
+
+TEST_P(PartnerLossTest, PairContinuesAfterAPauseWhileEtcdIsEmpty) {
+  cluster.world.etcd.restore_snapshot({StoredValue{}});
+  expect_commit_after_pauses();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PartnerLossTest, ::testing::Range<std::uint64_t>(1, 9));

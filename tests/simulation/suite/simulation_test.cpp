@@ -27,6 +27,10 @@ TEST(SimulationTest, MachineThatFailsInSeveralStepsLosesNothing) {
   expect_no_violations(Scenario::kStepwiseFailures, 20);
 }
 
+TEST(SimulationTest, RolesSettleDuringALastingFault) {
+  expect_no_violations(Scenario::kLastingFaults, 8);
+}
+
 TEST(SimulationTest, CommitsWithoutAStandbyAreRefusedAndNeverAppear) {
   expect_no_violations(Scenario::kNoStandby, 10);
 }

@@ -1,0 +1,76 @@
+#include "failover/admission_policy.h"
+
+#include <algorithm>
+
+#include "failover/transitions.h"
+
+namespace holdfast {
+namespace {
+
+constexpr Duration kMinBackoff = std::chrono::seconds(10);
+constexpr Duration kMaxBackoff = std::chrono::minutes(10);
+// A backoff that began this many of its durations ago is not doubled.
+constexpr int kBackoffExpiryFactor = 6;
+
+}  // namespace
+
+void AdmissionPolicy::observe_pair(const Configuration& configuration,
+                                   const std::vector<PeerStatus>& live_peers) {
+  if (std::exchange(has_standby_, configuration.standby.has_value())) {
+    vacancy_time_ = context_.loop.get_time();
+  }
+  const PeerStatus* primary = find_live_member(live_peers, configuration.primary);
+  if (primary == nullptr) return;
+  for (const AdmissionBackoff& backoff : primary->backoffs) {
+    backoffs_by_node_name_[backoff.node_name] = {context_.loop.get_time() - backoff.elapsed_time,
+                                                 backoff.duration};
+  }
+}
+
+void AdmissionPolicy::start_backoff(const std::string& node_name) {
+  const TimePoint now = context_.loop.get_time();
+  std::erase_if(backoffs_by_node_name_, [&](const auto& entry) {
+    return now - entry.second.start_time > kBackoffExpiryFactor * entry.second.duration;
+  });
+  Backoff& backoff = backoffs_by_node_name_[node_name];
+  backoff = {now, std::clamp(2 * backoff.duration, kMinBackoff, kMaxBackoff)};
+}
+
+void AdmissionPolicy::prefer_candidate(const Member& member, Duration duration) {
+  preferred_candidate_ = member;
+  preference_end_time_ = context_.loop.get_time() + duration;
+}
+
+bool AdmissionPolicy::may_admit(const Member& member,
+                                const std::vector<PeerStatus>& live_peers) const {
+  const TimePoint now = context_.loop.get_time();
+  const PeerStatus* status = find_live_member(live_peers, member);
+  if (status != nullptr && status->is_stopping) return false;
+  const PeerStatus* preferred = find_live_member(live_peers, preferred_candidate_);
+  if (now < preference_end_time_ && preferred != nullptr && !preferred->is_stopping) {
+    return member == preferred_candidate_;
+  }
+  return status == nullptr || is_suitable(*status) ||
+         now - vacancy_time_ >= get_tick_interval(context_.options) ||
+         std::ranges::none_of(live_peers,
+                              [&](const PeerStatus& peer) { return is_suitable(peer); });
+}
+
+bool AdmissionPolicy::is_suitable(const PeerStatus& spare) const {
+  const auto entry = backoffs_by_node_name_.find(spare.member.node_name);
+  return !spare.is_stopping && !spare.is_resigning &&
+         (entry == backoffs_by_node_name_.end() ||
+          context_.loop.get_time() - entry->second.start_time >= entry->second.duration);
+}
+
+std::vector<AdmissionBackoff> AdmissionPolicy::list_backoffs() const {
+  std::vector<AdmissionBackoff> backoffs;
+  backoffs.reserve(backoffs_by_node_name_.size());
+  for (const auto& [node_name, backoff] : backoffs_by_node_name_) {
+    backoffs.push_back(
+        {node_name, backoff.duration, context_.loop.get_time() - backoff.start_time});
+  }
+  return backoffs;
+}
+
+}  // namespace holdfast
