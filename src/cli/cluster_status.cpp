@@ -110,15 +110,15 @@ PairStatus summarize_pair(std::vector<NodeStatus> nodes) {
 }
 
 ClusterStatus fetch_cluster_status(const ClusterLayout& layout, HttpClient& client) {
-  std::vector<HttpRequest> requests;
+  std::vector<std::string> addresses;
   std::map<std::string, std::size_t> indexes_by_node;
   for (const ProcessLayout* process : layout.list_processes()) {
     if (process->kind != ProcessKind::kNode || !find_running_pid(*process)) continue;
-    indexes_by_node[process->name] = requests.size();
-    requests.push_back(
-        {.address = process->get_status_address(), .path = kStatusPath, .timeout = kStatusTimeout});
+    indexes_by_node[process->name] = addresses.size();
+    addresses.push_back(process->get_status_address());
   }
-  const std::vector<HttpResult> results = client.run_requests(std::move(requests));
+  const std::vector<HttpResult> results =
+      client.fetch_from_all(addresses, kStatusPath, kStatusTimeout);
 
   const FleetDirectory directory = read_directory_cache(layout.get_gateways().front().cache_path)
                                        .value_or(layout.build_initial_directory());

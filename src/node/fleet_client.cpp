@@ -19,9 +19,6 @@ using std::chrono::milliseconds;
 constexpr Duration kAttemptTimeout = milliseconds(500);
 constexpr Duration kRetryDelay = milliseconds(50);
 constexpr Duration kMaxConflictDelay = std::chrono::seconds(10);
-constexpr Duration kStatusTimeout = milliseconds(500);
-// One slow TLS handshake must not make a running node count as stopped.
-constexpr int kLivenessAttemptCount = 4;
 
 }  // namespace
 
@@ -92,17 +89,16 @@ bool FleetClient::write_record(const std::string& pair_name, std::int64_t expect
   return stored.value == value;
 }
 
-std::vector<nlohmann::json> FleetClient::fetch_statuses(const std::vector<DirectoryNode>& nodes) {
+std::vector<nlohmann::json> FleetClient::fetch_statuses(const std::vector<DirectoryNode>& nodes,
+                                                        Duration idle_timeout) {
   if (!status_client_) {
     status_client_.emplace(load_tls_context(node_tls_directory_, TlsPurpose::kConnectToNode));
   }
-  std::vector<HttpRequest> requests;
-  requests.reserve(nodes.size());
-  for (const DirectoryNode& node : nodes) {
-    requests.push_back(
-        {.address = node.status_address, .path = kStatusPath, .timeout = kStatusTimeout});
-  }
-  const std::vector<HttpResult> results = status_client_->run_requests(std::move(requests));
+  std::vector<std::string> addresses;
+  addresses.reserve(nodes.size());
+  for (const DirectoryNode& node : nodes) addresses.push_back(node.status_address);
+  const std::vector<HttpResult> results =
+      status_client_->fetch_from_all(addresses, kStatusPath, idle_timeout);
   std::vector<nlohmann::json> statuses(nodes.size());
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     auto status = nlohmann::json::parse(results[index].body, nullptr, /*allow_exceptions=*/false);
@@ -115,13 +111,8 @@ std::vector<nlohmann::json> FleetClient::fetch_statuses(const std::vector<Direct
 
 std::set<std::string> FleetClient::list_live_nodes(const std::vector<DirectoryNode>& nodes) {
   std::set<std::string> names;
-  std::vector<DirectoryNode> silent_nodes = nodes;
-  for (int attempt = 0; attempt < kLivenessAttemptCount && !silent_nodes.empty(); ++attempt) {
-    for (const nlohmann::json& status : fetch_statuses(silent_nodes)) {
-      if (!status.is_null()) names.insert(status.at("name").get<std::string>());
-    }
-    std::erase_if(silent_nodes,
-                  [&](const DirectoryNode& node) { return names.contains(node.name); });
+  for (const nlohmann::json& status : fetch_statuses(nodes, kLivenessTimeout)) {
+    if (!status.is_null()) names.insert(status.at("name").get<std::string>());
   }
   return names;
 }

@@ -35,6 +35,9 @@ struct RecordMove {
 class FleetClient {
  public:
   static constexpr Duration kDefaultTimeout = std::chrono::seconds(10);
+  static constexpr Duration kStatusTimeout = std::chrono::milliseconds(500);
+  // Longer, because a node that misses it counts as stopped.
+  static constexpr Duration kLivenessTimeout = std::chrono::seconds(2);
 
   // `node_tls_directory` has the credentials for the status endpoints, or is empty for plaintext.
   explicit FleetClient(EtcdOptions options, Duration timeout = kDefaultTimeout,
@@ -63,10 +66,11 @@ class FleetClient {
   bool write_record(const std::string& pair_name, std::int64_t expected_revision,
                     const Configuration& record);
 
-  // Asks `nodes` concurrently, each for at most half a second. Returns their status documents in
-  // the same order, with null for each node that does not answer under its name.
-  std::vector<nlohmann::json> fetch_statuses(const std::vector<DirectoryNode>& nodes);
-  // Returns the names of those that answer.
+  // Asks `nodes` concurrently, until none has answered for `idle_timeout`. Returns their status
+  // documents in the same order, with null for each node that does not answer under its name.
+  std::vector<nlohmann::json> fetch_statuses(const std::vector<DirectoryNode>& nodes,
+                                             Duration idle_timeout = kStatusTimeout);
+  // Returns the names of those that answer within kLivenessTimeout.
   std::set<std::string> list_live_nodes(const std::vector<DirectoryNode>& nodes);
 
  private:

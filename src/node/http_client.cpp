@@ -32,12 +32,13 @@ http::request<http::string_body> build_message(const HttpRequest& request) {
   return message;
 }
 
-}  // namespace
-
-class HttpClient::Implementation {
+// Requests in progress and idle connections. They advance while one thread runs get_context().
+class ConnectionPool {
  public:
-  explicit Implementation(std::optional<TlsContext> tls_context)
-      : tls_context_(std::move(tls_context)) {}
+  explicit ConnectionPool(const std::optional<TlsContext>& tls_context)
+      : tls_context_(tls_context) {}
+
+  asio::io_context& get_context() { return context_; }
 
   void start_request(HttpRequest request, std::function<void(HttpResult)> on_result) {
     const TimePoint deadline =
@@ -99,10 +100,19 @@ class HttpClient::Implementation {
     co_return result;
   }
 
-  std::optional<TlsContext> tls_context_;
+  const std::optional<TlsContext>& tls_context_;
   asio::io_context context_;
   std::multimap<std::string, std::unique_ptr<HttpStream>> idle_streams_;
-  AsioThread thread_{context_, "http-client"};
+};
+
+}  // namespace
+
+struct HttpClient::Implementation {
+  explicit Implementation(std::optional<TlsContext> context) : tls_context(std::move(context)) {}
+
+  std::optional<TlsContext> tls_context;
+  ConnectionPool pool{tls_context};
+  AsioThread thread{pool.get_context(), "http-client"};
 };
 
 HttpClient::HttpClient(std::optional<TlsContext> tls_context)
@@ -111,7 +121,7 @@ HttpClient::HttpClient(std::optional<TlsContext> tls_context)
 HttpClient::~HttpClient() = default;
 
 void HttpClient::send_request(HttpRequest request, std::function<void(HttpResult)> on_result) {
-  implementation_->start_request(std::move(request), std::move(on_result));
+  implementation_->pool.start_request(std::move(request), std::move(on_result));
 }
 
 std::future<HttpResult> HttpClient::send_request(HttpRequest request) {
@@ -122,20 +132,30 @@ std::future<HttpResult> HttpClient::send_request(HttpRequest request) {
   return future;
 }
 
-std::vector<HttpResult> HttpClient::run_requests(std::vector<HttpRequest> requests) {
+std::vector<HttpResult> HttpClient::fetch_from_all(const std::vector<std::string>& addresses,
+                                                   const std::string& path, Duration idle_timeout) {
   constexpr std::size_t kWindowSize = 16;
-  // Longer than the CPU time of a handshake. It bounds the delay that a silent server adds.
-  constexpr std::chrono::milliseconds kMaxStartInterval{10};
-  std::vector<std::future<HttpResult>> futures;
-  for (HttpRequest& request : requests) {
-    if (futures.size() >= kWindowSize) {
-      futures[futures.size() - kWindowSize].wait_for(kMaxStartInterval);
+  // Bounds the delay that a silent server in the window adds to the next request.
+  constexpr std::chrono::milliseconds kMaxStartDelay{10};
+  // Limits a server that keeps sending.
+  constexpr std::chrono::seconds kRequestTimeout{10};
+  std::vector<HttpResult> results(addresses.size(), {.error = "no response within idle_timeout"});
+  std::size_t pending_count = 0;
+  ConnectionPool pool(implementation_->tls_context);
+  const auto run_handlers = [&](std::size_t max_pending_count, Duration timeout) {
+    while (pending_count > max_pending_count && pool.get_context().run_one_for(timeout) > 0) {
     }
-    futures.push_back(send_request(std::move(request)));
+  };
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    run_handlers(kWindowSize - 1, kMaxStartDelay);
+    ++pending_count;
+    pool.start_request({.address = addresses[index], .path = path, .timeout = kRequestTimeout},
+                       [&, index](HttpResult result) {
+                         results[index] = std::move(result);
+                         --pending_count;
+                       });
   }
-  std::vector<HttpResult> results;
-  results.reserve(futures.size());
-  for (std::future<HttpResult>& future : futures) results.push_back(future.get());
+  run_handlers(0, idle_timeout);
   return results;
 }
 

@@ -37,12 +37,14 @@ class HttpClient {
   // idempotent: it is repeated if a kept-alive connection turns out to be closed.
   void send_request(HttpRequest request, std::function<void(HttpResult)> on_result);
   std::future<HttpResult> send_request(HttpRequest request);
-  // Returns the results in the order of `requests`. They overlap, but start gradually, so that a
-  // request's timeout is not spent on the TLS handshakes of all the others.
-  std::vector<HttpResult> run_requests(std::vector<HttpRequest> requests);
+  // Sends GET `path` to all `addresses` concurrently, and returns the results in the same order.
+  // It runs on the calling thread, and gives up after `idle_timeout` without an event on any
+  // connection. So the caller's own TLS handshakes and waits for a core use up no server's time.
+  std::vector<HttpResult> fetch_from_all(const std::vector<std::string>& addresses,
+                                         const std::string& path, Duration idle_timeout);
 
  private:
-  class Implementation;
+  struct Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
 

@@ -4,13 +4,14 @@ import json
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import psycopg
 import pytest
 from holdfast_tools.cluster import Node, run_holdfast, wait_until
 from node_tools import FULL_SUITE_ONLY, FULL_SUITE_SCALE, expect_log_text, wait_until_settled
-from postgres_tools import query_value
+from postgres_tools import query_value, start_call
 from recorded_workload import run_recorded_workload
 
 
@@ -121,6 +122,19 @@ def test_commands_reach_hundreds_of_nodes_with_tls(create_cluster):
     )
     for command in [["status"], ["cluster", "status"]]:
         assert "unreachable" not in run_admin_command(cluster, *command)
+
+
+@pytest.mark.parametrize("command", ["status", "cluster status"])
+def test_status_waits_while_answers_keep_arriving(create_cluster, command):
+    cluster = create_cluster(pool_nodes=12, buffer_pool="8MB")
+    pids = [node["pid"] for node in cluster.fetch_status()["pool"]]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    output = start_call(run_admin_command, cluster, *command.split())
+    for pid in pids:
+        time.sleep(0.1)
+        os.kill(pid, signal.SIGCONT)
+    assert "unreachable" not in output.result()
 
 
 def test_two_pairs_never_claim_the_same_node(create_cluster):
