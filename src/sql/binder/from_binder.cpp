@@ -47,15 +47,20 @@ void apply_alias(ScopeRelation& relation, const ast::Alias& alias) {
   }
 }
 
+// Gives `columns` the collations and the record fields of the outputs of `query`.
+void inherit_output_properties(std::vector<ScopeColumn>& columns, const BoundQuery& query) {
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    const Expression& output = *query.outputs[index];
+    columns[index].value =
+        copy_record_fields(apply_collation(columns[index].value, output.collation), output);
+  }
+}
+
 ScopeRelation make_query_relation(Scope& scope, BoundQueryPtr query, std::string_view name) {
   QueryRelation node{.query = std::move(query)};
   std::vector<ScopeColumn> columns =
       allocate_columns(scope.state.statement, name, node.query->columns, node.slots);
-  for (std::size_t index = 0; index < columns.size(); ++index) {
-    const Expression& output = *node.query->outputs[index];
-    columns[index].value =
-        copy_record_fields(apply_collation(columns[index].value, output.collation), output);
-  }
+  inherit_output_properties(columns, *node.query);
   return {.name = std::string(name),
           .columns = std::move(columns),
           .relation = make_relation(std::move(node))};
@@ -113,8 +118,11 @@ ScopeRelation bind_cte_reference(Scope& scope, const Scope& owner, ScopeCte& ent
     node.dependency =
         import_outer_value(scope, owner, make_slot(cte.dependency_slot, TypeId::kBool));
   }
+  std::vector<ScopeColumn> columns =
+      allocate_columns(scope.state.statement, name, entry.columns, node.scan.slots);
+  if (!node.scan.is_work_table) inherit_output_properties(columns, *cte.query);
   return {.name = std::string(name),
-          .columns = allocate_columns(scope.state.statement, name, entry.columns, node.scan.slots),
+          .columns = std::move(columns),
           .relation = make_relation(std::move(node))};
 }
 
