@@ -18,6 +18,8 @@ namespace {
 constexpr double kMaxKeyCombinationCount = 10'000;
 // The most OR branches of one table that are considered for scans of their own.
 constexpr std::size_t kMaxBranchCount = 32;
+// Planning is quadratic in the branches, but a full scan with FOR UPDATE may lock the whole table.
+constexpr std::size_t kMaxLockingBranchCount = 256;
 
 struct KeyColumn {
   ExpressionPtr expression;
@@ -336,12 +338,16 @@ std::optional<ScanPath> plan_branch_scans(PlannerState& state, const TableRelati
     ScanPath scan =
         std::ranges::min(plan_tree_scans(state, table, branch_conditions, {}), {}, get_scan_cost);
     result.path.total_cost += scan.path.total_cost;
-    if (result.path.total_cost >= alternative.total_cost) return std::nullopt;
+    const double compared_cost = table.lock ? scan.path.total_cost : result.path.total_cost;
+    if (compared_cost >= alternative.total_cost) return std::nullopt;
     result.key_input_slots.merge(scan.key_input_slots);
     node.inputs.push_back({scan.path.plan});
     conditions.push_back(make_not(
         make_expression(ExpressionKind::kCoalesce, TypeId::kBool, {branch, make_boolean(false)})));
   }
+  // The sum of guessed range sizes may exceed the table, but the ranges lock only a part of it.
+  if (table.lock)
+    result.path.total_cost = std::min(result.path.total_cost, alternative.total_cost / 2);
   result.path = attach_plan(result.path, std::move(node));
   return result;
 }
@@ -356,7 +362,7 @@ std::vector<ScanPath> plan_scans(PlannerState& state, const TableRelation& table
       (table.lock && table.lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked)) {
     return scans;
   }
-  std::size_t remaining_branch_count = kMaxBranchCount;
+  std::size_t remaining_branch_count = table.lock ? kMaxLockingBranchCount : kMaxBranchCount;
   for (std::size_t index = 0; index < conditions.size(); ++index) {
     const Expression& condition = *conditions[index];
     if (condition.kind != ExpressionKind::kOr || condition.is_volatile() ||

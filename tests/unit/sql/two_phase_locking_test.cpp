@@ -48,6 +48,18 @@ TEST_F(TwoPhaseLockingTest, ALookupLocksAnAbsentKey) {
   EXPECT_FALSE(is_blocked("INSERT INTO seats VALUES (2, 6)"));
 }
 
+TEST_F(TwoPhaseLockingTest, ManyAlternativeRangesLockOnlyTheirOwnKeys) {
+  std::string condition = "coach = 1 AND seat BETWEEN 0 AND 5";
+  for (int seat = 20; seat < 800; seat += 20) {
+    condition += " OR coach = 1 AND seat BETWEEN " + std::to_string(seat) + " AND " +
+                 std::to_string(seat + 5);
+  }
+  EXPECT_EQ(
+      session.run_script("SELECT * FROM seats WHERE " + condition + " FOR UPDATE").rows.size(), 40);
+  EXPECT_TRUE(is_blocked("INSERT INTO seats VALUES (1, 785)"));
+  EXPECT_FALSE(is_blocked("DELETE FROM seats WHERE coach = 1 AND seat = 10"));
+}
+
 TEST_F(TwoPhaseLockingTest, ARowListLocksOnlyItsOwnKeys) {
   for (const int pair_count : {2, 33, 500}) {
     SCOPED_TRACE(pair_count);
