@@ -1,3 +1,4 @@
+#include "sql/executor/locked_rows.h"
 #include "sql/executor/plan_executor.h"
 
 namespace holdfast::sql {
@@ -14,6 +15,16 @@ class JoinOperator : public NodeOperator<Node> {
         outer_(executor.build_operator(*node.outer)),
         inner_(executor.build_operator(*node.inner)) {}
 
+  // PostgreSQL omits all matches of an outer row or none, so only the first one can decide.
+  void append_outer_locked_rows(std::string& locked_rows) const {
+    const std::size_t initial_size = locked_rows.size();
+    outer_.append_locked_rows(locked_rows);
+    const JoinKind kind = this->node_.kind;
+    const bool affects_other_rows = match_count_ > 1 || kind == JoinKind::kRight ||
+                                    kind == JoinKind::kFull || kind == JoinKind::kRightSemi;
+    if (affects_other_rows && locked_rows.size() > initial_size) forbid_row_omission(locked_rows);
+  }
+
   void start_outer_rows() {
     has_outer_row_ = false;
     outer_.start_rows();
@@ -25,17 +36,17 @@ class JoinOperator : public NodeOperator<Node> {
     while (true) {
       if (!has_outer_row_) {
         if (!outer_.read_next()) return false;
-        has_match_ = false;
+        match_count_ = 0;
         derived.start_matches();
       }
       if (derived.read_next_match()) {
-        has_match_ = true;
+        ++match_count_;
         has_outer_row_ = kind != JoinKind::kSemi && kind != JoinKind::kAnti;
         if (kind != JoinKind::kAnti) return true;
         continue;
       }
       has_outer_row_ = false;
-      if (!has_match_ &&
+      if (match_count_ == 0 &&
           (kind == JoinKind::kLeft || kind == JoinKind::kFull || kind == JoinKind::kAnti)) {
         this->set_slots_to_null(this->node_.inner_slots);
         return true;
@@ -46,7 +57,7 @@ class JoinOperator : public NodeOperator<Node> {
   Operator& outer_;
   Operator& inner_;
   bool has_outer_row_ = false;
-  bool has_match_ = false;
+  std::uint64_t match_count_ = 0;  // Of the current outer row.
 };
 
 class NestedLoopOperator final : public JoinOperator<NestedLoopNode, NestedLoopOperator> {
@@ -61,6 +72,15 @@ class NestedLoopOperator final : public JoinOperator<NestedLoopNode, NestedLoopO
   void expect_row_count(std::uint64_t row_count) override { outer_.expect_row_count(row_count); }
   void start_rows() override { start_outer_rows(); }
   bool read_next() override { return read_joined_row(); }
+
+  void append_locked_rows(std::string& locked_rows) const override {
+    append_outer_locked_rows(locked_rows);
+    const std::size_t outer_size = locked_rows.size();
+    if (match_count_ > 0) inner_.append_locked_rows(locked_rows);
+    if (node_.kind != JoinKind::kInner && locked_rows.size() > outer_size) {
+      forbid_row_omission(locked_rows);
+    }
+  }
 
   void start_matches() { inner_.start_rows(); }
 
@@ -81,6 +101,10 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
         arena_(runtime_),
         first_rows_(runtime_),
         other_rows_(runtime_) {}
+
+  void append_locked_rows(std::string& locked_rows) const override {
+    if (!unmatched_row_index_) append_outer_locked_rows(locked_rows);
+  }
 
   void start_rows() override {
     if (!node_.is_inner_reusable) finish_execution();

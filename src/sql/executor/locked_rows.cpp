@@ -9,6 +9,7 @@ struct LockedRow {
   TreeId tree_id{};
   std::string_view key;
   WriteId write_id_limit{};
+  bool forbids_omission = false;  // If set, the entry is only a marker.
 };
 
 }  // namespace
@@ -18,12 +19,29 @@ void append_locked_row(std::string& locked_rows, TreeId tree_id, std::string_vie
   append_encoded(locked_rows, LockedRow{tree_id, key, access.get_write_id_limit()});
 }
 
+void forbid_row_omission(std::string& locked_rows) {
+  append_encoded(locked_rows, LockedRow{.forbids_omission = true});
+}
+
 bool has_written_locked_row(std::string_view locked_rows, DataAccess& access) {
+  bool has_written = false;
+  bool forbids_omission = false;
   for (Decoder decoder(locked_rows); !decoder.is_at_end();) {
     const auto row = decoder.read_value<LockedRow>();
-    if (access.has_written_key(row.tree_id, row.key, row.write_id_limit)) return true;
+    if (row.forbids_omission) {
+      forbids_omission = true;
+    } else if (!has_written) {
+      has_written = access.has_written_key(row.tree_id, row.key, row.write_id_limit);
+    }
   }
-  return false;
+  if (has_written && forbids_omission) {
+    throw SqlException(
+        {.sqlstate = sqlstate::kFeatureNotSupported,
+         .message = "cannot omit a row that the transaction wrote after the cursor locked it",
+         .detail = "Other rows of the stored result depend on it through LIMIT or a join.",
+         .hint = "Fetch the row before writing it."});
+  }
+  return has_written;
 }
 
 }  // namespace holdfast::sql

@@ -21,7 +21,11 @@ class DeferringRowSink : public RowSink {
 void append_locked_row(std::string& locked_rows, TreeId tree_id, std::string_view key,
                        const DataAccess& access);
 
-// Returns whether the transaction has since updated or deleted one of `locked_rows`. May suspend.
+// Records that omitting the result row would also change other rows, as under a LIMIT.
+void forbid_row_omission(std::string& locked_rows);
+
+// Returns whether the transaction has since updated or deleted one of `locked_rows`. Throws 0A000
+// in place of true after forbid_row_omission(). May suspend.
 bool has_written_locked_row(std::string_view locked_rows, DataAccess& access);
 
 }  // namespace holdfast::sql

@@ -112,14 +112,18 @@ std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosi
   root_->start_rows();
   while (root_->read_next()) {
     ++row_count;
-    if (!can_pause) report_locked_rows(sink);
-    if (plan_->columns && !write_output_row(sink) && can_pause) {
+    if (!plan_->columns) continue;
+    evaluate_output_row();
+    if (!can_pause) {
+      write_or_buffer_row(sink);
+    } else if (!sink.write_row(output_row_)) {
       position_.tree_id = get_scanned_tree(*plan_->resumable_scan);
       position_.last_key = current_key_;
       *position = position_;
       break;
     }
   }
+  if (is_limit_reached_.has_value()) write_limited_rows(sink);
   // A CTE reads only earlier ones, so in reverse order the discarded rows have no reader left.
   for (std::size_t index = ctes_.size(); index-- > 0;) {
     if (plan_->ctes[index].is_data_modifying) ctes_[index].drain_source();
@@ -127,15 +131,33 @@ std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosi
   return row_count;
 }
 
-void PlanExecutor::report_locked_rows(RowSink& sink) {
+void PlanExecutor::write_or_buffer_row(RowSink& sink) {
   locked_rows_.clear();
   root_->append_locked_rows(locked_rows_);
-  if (locked_rows_.empty()) return;
-  if (auto* deferring_sink = dynamic_cast<DeferringRowSink*>(&sink))
-    deferring_sink->set_locked_rows(locked_rows_);
+  if (!is_limit_reached_.has_value()) return write_row_with_locks(sink);
+  std::string row;
+  for (const Value& value : output_row_) append_stored_value(row, value);
+  limited_rows_.append_row(row.append(locked_rows_));
 }
 
-inline bool PlanExecutor::write_output_row(RowSink& sink) {
+void PlanExecutor::write_row_with_locks(RowSink& sink) {
+  auto* deferring_sink = locked_rows_.empty() ? nullptr : dynamic_cast<DeferringRowSink*>(&sink);
+  if (deferring_sink != nullptr) deferring_sink->set_locked_rows(locked_rows_);
+  sink.write_row(output_row_);
+}
+
+void PlanExecutor::write_limited_rows(RowSink& sink) {
+  for (std::size_t index = 0; index < limited_rows_.get_row_count(); ++index) {
+    runtime_.check_interrupts();
+    std::string_view row = limited_rows_.get_row(index);
+    for (Value& value : output_row_) read_stored_value(row, value);
+    locked_rows_ = row;
+    if (is_limit_reached_ == true) forbid_row_omission(locked_rows_);
+    write_row_with_locks(sink);
+  }
+}
+
+inline void PlanExecutor::evaluate_output_row() {
   const std::span<Value> row = output_row_;
   const Value* const* leaves = output_leaves_.data();
   for (std::size_t index = 0; index < row.size(); ++index) {
@@ -145,7 +167,6 @@ inline bool PlanExecutor::write_output_row(RowSink& sink) {
       evaluator_.assign_value(row[index], *plan_->root.outputs[index]);
     }
   }
-  return sink.write_row(row);
 }
 
 void PlanExecutor::release_buffers() {
@@ -155,6 +176,7 @@ void PlanExecutor::release_buffers() {
   }
   for (CteBuffer& cte : ctes_) cte.clear();
   for (RowBuffer& work_table : work_tables_) work_table.clear();
+  if (std::exchange(is_limit_reached_, std::nullopt).has_value()) limited_rows_.clear();
   for (Value& value : output_row_) value.assign_null();
   evaluator_.clear_values();
 }

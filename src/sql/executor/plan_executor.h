@@ -83,13 +83,19 @@ class PlanExecutor final : private SubqueryEvaluator {
   // The key of the resumable scan's row. It must stay valid until that scan is advanced.
   void set_current_key(std::string_view key) { current_key_ = key; }
   [[nodiscard]] bool is_resuming() const { return is_resuming_; }
+  // A LIMIT calls this from append_locked_rows(), if it counts locked rows.
+  void report_limit(bool is_reached) {
+    is_limit_reached_ = is_reached || is_limit_reached_ == true;
+  }
 
  private:
   Value evaluate_subquery(const Expression& expression) override;
   std::uint64_t run_execution(RowSink& sink, std::optional<ResumePosition>* position);
   std::uint64_t produce_rows(RowSink& sink, std::optional<ResumePosition>* position);
-  void report_locked_rows(RowSink& sink);
-  bool write_output_row(RowSink& sink);
+  void evaluate_output_row();
+  void write_or_buffer_row(RowSink& sink);
+  void write_row_with_locks(RowSink& sink);
+  void write_limited_rows(RowSink& sink);
   void release_buffers();
 
   StatementPlanPtr plan_;
@@ -105,6 +111,9 @@ class PlanExecutor final : private SubqueryEvaluator {
   std::vector<Value> output_row_;
   std::string locked_rows_;                  // Of `output_row_`.
   std::vector<const Value*> output_leaves_;  // Evaluator::find_leaf_value() of each output.
+  // Locked rows under a LIMIT wait here until it is known whether the limit is reached.
+  RowBuffer limited_rows_{runtime_};
+  std::optional<bool> is_limit_reached_;
   std::vector<OperatorPtr> operators_;
   Operator* root_ = nullptr;
 };

@@ -1,5 +1,6 @@
 // The operators that hold no more than their current row.
 
+#include "sql/executor/locked_rows.h"
 #include "sql/executor/plan_executor.h"
 
 namespace holdfast::sql {
@@ -28,6 +29,12 @@ class GenerateOperator final : public NodeOperator<GenerateNode> {
       : NodeOperator(node, executor),
         input_(node.input ? &executor.build_operator(*node.input) : nullptr),
         generators_(node.calls.size()) {}
+
+  void append_locked_rows(std::string& locked_rows) const override {
+    const std::size_t initial_size = locked_rows.size();
+    if (input_ != nullptr) input_->append_locked_rows(locked_rows);
+    if (ordinality_ > 1 && locked_rows.size() > initial_size) forbid_row_omission(locked_rows);
+  }
 
   void start_rows() override {
     finish_execution();
@@ -149,7 +156,11 @@ class LimitOperator final : public NodeOperator<LimitNode> {
                                  : own_remaining_row_count_) {}
 
   void append_locked_rows(std::string& locked_rows) const override {
+    const std::size_t initial_size = locked_rows.size();
     input_.append_locked_rows(locked_rows);
+    if (remaining_row_count_ && locked_rows.size() > initial_size) {
+      executor_.report_limit(remaining_row_count_ == 0);
+    }
   }
 
   void start_rows() override {
@@ -198,6 +209,10 @@ class AppendOperator final : public NodeOperator<AppendNode> {
     for (const RowSource& input : node.inputs) {
       inputs_.push_back(&executor.build_operator(*input.plan));
     }
+  }
+
+  void append_locked_rows(std::string& locked_rows) const override {
+    inputs_[input_index_]->append_locked_rows(locked_rows);
   }
 
   void start_rows() override {
