@@ -29,3 +29,9 @@ is told which columns the query uses.
 | `pg_locks` joined with itself to find blockers | 7.5 s | 30 ms |
 
 A catalog scan generates all its rows before it returns one, which is why `LIMIT` does not help.
+
+## Cost at the peak
+
+With 40,000 sessions and 3 million locks,
+on a heavily loaded 32-core machine, reading `pg_locks` took 1.4 to 4.4 s, and joining the other two 0.1 s. The longest statement of
+another session meanwhile took 52 ms.

@@ -77,3 +77,20 @@ The first corruption tests waited for "installed the data copy" anywhere in the 
 follower logs that when the cluster is created, so the tests went on before the damage was detected,
 and three of them failed when a later detection changed the roles. They now read only the output after
 the fault.
+
+## Results of the disk fault and repeated takeover tests
+
+The figures are from one or two runs on a 32-core machine, at a load average of 90 to 130. Memory was measured with glibc's
+allocator; the program uses jemalloc on huge pages, so its resident size differs.
+
+| case | result |
+|---|---|
+| A member's reads or syncs stall | It is replaced; the longest statement takes 2.0 to 2.1 s |
+| A node's disk returns errors | It exits; the longest statement takes under 0.3 s |
+| A page, the superblocks or a WAL segment is damaged, or a file is truncated or missing, on a running or stopped node | Repaired from a peer, with every acknowledged commit |
+| The primary dies part-way through UPDATE, COPY, CREATE INDEX, a rollback, FETCH, a pipeline or a multi-statement query on 24 MiB, or around a deadlock | The complete result is unchanged |
+| 190 MiB of updates while the spare is absent, with `wal_retention_size` 16MB | The members keep 48 to 64 MiB of WAL files |
+| A member of a pair without a spare restarts with 48 MiB of data, or with an empty disk | In sync 0.3 to 0.6 s after the kill; no commit is refused |
+| 200 takeovers by SIGKILL, with one transaction open throughout | Per node, 34 MiB of memory and 32 to 33 MiB of files in every quarter |
+| 200 takeovers by SIGSTOP, so that no process restarts | 39 MiB of memory in the first quarter and 41 MiB in the last; 34 to 39 MiB of files |
+| Takeover with data of three times the buffer pool and a hot set that is only read | Hit ratio 96.3 to 96.5% before, and 96.1 to 96.4% in the first 3,000 lookups after |

@@ -61,3 +61,16 @@ would not have helped: `replacement_delay` is 5 minutes.
 - Two fault runs were void, because distributing files took longer than the 20 s before the start time. `--start-time` refuses
   to start late, which kept them from looking valid. In one history, of the first pause of the leader, recording began 1 s after
   the fault.
+
+## The same fleet on one machine
+
+The same 64 pairs, as 192 nodes on 20 cores that other jobs kept at a load average of 90 to 100, ran 6,000 statements/s on
+4,000 sessions, with 40 services each. No run lost or refused anything. The longest stall was 0.32 s without a fault, 0.21 s
+with one primary killed, 0.43 s with all killed, and 0.66 s with the etcd leader and a primary paused.
+
+## Notes on the rate runs
+
+- In each run at the peak, one of the ten load machines had a p99 of 42 to 45 ms, and the others 17 to 31 ms.
+- The busiest pair saturates at 16,000 to 21,000 statements/s on its two cores, with or without the rest of the fleet.
+- At 600,000, even small pairs have a p99 of seconds: at 50 ms a statement, 40,000 sessions are too few, and arrivals wait
+  for one. So 510,000 is a limit of the whole setup, not of the pairs alone.

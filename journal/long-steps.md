@@ -138,3 +138,19 @@ Single runs on a loaded machine. Adding two numerics of 32,000 digits took 19 ms
 a sum of 200,000 numerics of 26 digits went from 0.32 to 0.40 s. Comparisons now read the digits without converting them. The key
 of a `jsonb` value rescanned each container at every level, which stalled a node for 9 s on 11 MB nested 250 deep; it now takes two
 passes, which still do not yield.
+
+## Delays of other sessions on a shared machine
+
+| statement | longest delay of another session, three runs |
+|---|---|
+| INSERT of a 16 MiB parameter | 225 to 313 ms |
+| INSERT of a 60 MiB parameter | 489 to 945 ms |
+| 10 MiB multi-row INSERT | 154 to 205 ms |
+| 16 MiB `jsonb` parameter | 73 to 107 ms |
+| `replace()` of a computed 60 MB string | 80 to 91 ms |
+| 2 MiB chain of `OR` | 272 to 301 ms |
+| `array_agg` and `jsonb_agg` of 2 million rows | 223 to 342 ms |
+
+The other session ran `SELECT 1` every millisecond. The three nodes of `holdfast cluster start`
+shared a 32-core virtual machine with other work (load average 60 to 90). The delay is mostly page
+faults, whose cost depends on the host.

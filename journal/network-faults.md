@@ -48,3 +48,19 @@ fault test.
   primary, so a client that ignores this status waits indefinitely.
 - A FATAL error was expected to reach the application with its SQLSTATE. psycopg 3.1 drops it when the connection
   closes at the same time.
+
+## Stalls on a shared machine
+
+The stall is the longest statement that does not wait for a lock. The ranges cover all directions of a cut and two to four
+runs, on a 32-core machine that other jobs kept at a load average of 25 to 100.
+
+| fault | result | stall |
+|---|---|---|
+| The primary is paused for 4 s | Takeover | 0.3 to 0.4 s |
+| The primary is cut off from everything for 4 s, in one or both directions | Takeover | 0.3 to 0.6 s |
+| The members are cut off from each other | One replaces the other with the spare | 0.3 to 0.5 s |
+| The primary is cut off from all gateways | Handover | 0.6 to 1.0 s |
+| The primary is cut off from etcd, or etcd is electing, paused or down | No role change | Under 0.2 s |
+| The primary dies while every etcd request takes 300 ms | Takeover | 1.0 to 1.1 s |
+| The primary and one etcd member, also the leader, are cut off together (election timeout 500 ms) | Takeover | 0.3 to 1.6 s |
+| A gateway is killed or cut off | Its locks are released after 10.1 s or 11.1 s | Under 0.3 s on other gateways |

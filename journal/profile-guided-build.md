@@ -74,3 +74,13 @@ ordering by itself, `-fno-plt` and clang with a profile exceeded its build timeo
   if its fingerprint matches the sources; otherwise a test run would silently replace it.
 - LTO reported one ODR violation: GCC 12 names the fields of an inline coroutine's frame differently in
   each translation unit. `HttpStream::start_tls` moved to a source file.
+
+## Build times and untrained code
+
+| Step | What it does | Seconds on 32 cores |
+|---|---|---|
+| Instrumented build | Compiles with `-fprofile-generate` | 113 |
+| Training run | Starts a pair, a spare and a gateway on free loopback ports from 22000, runs the workload, and removes the cluster | 22 |
+| Final build | Compiles with the profile and `-flto` | 53 |
+
+Code that the training does not execute gets less inlining: the worst measured case took 26% longer than in the plain build.

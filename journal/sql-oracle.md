@@ -77,3 +77,30 @@ which uses the same table, did not gain (271 to 398 before, 423 to 432 after, an
 
 **jsonb containment.** Objects are now merged in key order instead of through a map for each row. That took 257 ms, against
 322 and 324 in earlier runs that did not alternate with it. It remains slower than PostgreSQL's 162 ms, because jsonb is stored as text.
+
+## Query times on a shared machine
+
+Median of five runs in milliseconds, on a 32-core AMD EPYC that was overloaded with other work, so times vary by a factor of two
+between runs. PostgreSQL 15 had fresh statistics, and no parallel workers or JIT.
+
+```
+PYTHONPATH=python:tests/support python3 tests/sql/time_queries.py 10000 1000000
+```
+
+| Query | Holdfast, 10,000 rows | PostgreSQL | Holdfast, 1,000,000 rows | PostgreSQL |
+|---|--:|--:|--:|--:|
+| Join for one customer | 0.65 | 0.61 | 0.50 | 0.83 |
+| `OR` on two indexes | 0.19 | 0.38 | 0.23 | 0.57 |
+| `timestamp` < `timestamptz` | 0.17 | 0.15 | 0.21 | 0.31 |
+| `LIKE` with a computed prefix | 0.13 | 0.37 | 0.73 | 27.2 |
+| Keyset page | 0.31 | 0.55 | 0.42 | 0.45 |
+| Latest 20 with a join | 0.34 | 0.69 | 0.61 | 1.0 |
+| `IN` on an unindexed column | 1.8 | 3.8 | 132 | 413 |
+| Unindexed correlated subquery | 5.7 | 41.9 | 565 | 4,160 |
+| `count(*)` | 0.88 | 1.1 | 47.0 | 72.2 |
+| Sum by day | 3.1 | 4.6 | 210 | 598 |
+| Join and group | 3.9 | 6.2 | 615 | 864 |
+| Top 10 by an unindexed column | 3.6 | 3.6 | 123 | 166 |
+| Sum for a common indexed value | 3.0 | 3.0 | 147 | 187 |
+| Top 10 customers | 3.1 | 4.5 | 437 | 1,539 |
+| `jsonb` containment | 3.0 | 3.8 | 257 | 162 |

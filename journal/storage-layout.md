@@ -4,7 +4,7 @@
 
 One thread owns all trees, and no step of it may take much more than 200 µs. The data (16 million
 rows, about 1 GB, up to several GB) may exceed the pool. Checkpoints run beside traffic, and tasks
-can be cancelled at any suspension. `docs/data-format.md` describes the result.
+can be cancelled at any suspension. `docs/development/data-format.md` describes the result.
 
 ## Decisions
 

@@ -65,3 +65,14 @@ docs/failover.md has the table. At 1,000 statements/s the command reported 10 to
 takeover took 7 ms and the admission 4 ms. At 20,000 statements/s the machine was too busy to separate a switchover from
 scheduling delay: the command reported 18 to 395 ms, and runs without any switchover stalled as long. That rate needs a repeat on
 idle cores.
+
+## Stalls on a shared machine
+
+These are the longest statements, COMMIT included, in runs of `holdfast bench --think-time 100ms` with 10 switchovers each. All
+processes shared 20 cores with other jobs, at a load average of 65 to 85. No run had an abort, a refusal or a wrong answer.
+
+| sessions | statements/s | longest statement |
+|---|---|---|
+| 625, one pair's share of the peak | 1,000 | 24, 38 and 39 ms |
+| 15,000 | 5,000 | 44 ms |
+| 2,000 | 20,000 | 199, 321 and 428 ms; alternate runs without a switchover had 322, 377 and 1,084 ms |

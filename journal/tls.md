@@ -81,3 +81,15 @@ remove it.
 pgbench shared the overloaded cores, and pays for TLS too. The gateway's profile is flat, with 20% in
 OpenSSL. An idle TLS session takes 17 KiB in the gateway. The plaintext path was not timed against the
 commit before TLS, because this noise would hide a few null checks.
+
+## Cost on a shared machine
+
+Measured with `cluster start --tls` against a default cluster, on a heavily loaded 32-core virtual machine:
+
+| | plaintext | TLS |
+|---|---|---|
+| Commit after SIGKILL of the primary, median of 21 | 20 ms | 29 ms |
+| CPU time of a point SELECT (`pgbench -M prepared -c 64`) on the primary, median of 3 | 9 µs | 11 µs |
+| The same in the gateway | 11 µs | 23 µs |
+
+An idle TLS session takes 17 KiB in the gateway.

@@ -21,7 +21,7 @@ struct WeightedDatabase {
   std::uint64_t weight = 1;
 };
 
-// docs/benchmarking.md describes the options.
+// bench/README.md describes the options.
 struct BenchmarkOptions {
   ConnectionUri uri;
   std::vector<WeightedDatabase> databases;  // Empty means the database of `uri`.

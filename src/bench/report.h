@@ -16,7 +16,7 @@ struct RunResult {
   std::vector<std::int64_t> locked_row_counts;
 };
 
-// Writes the JSON that docs/benchmarking.md describes. `options.databases` names the databases.
+// Writes the JSON that bench/README.md describes. `options.databases` names the databases.
 void write_result(std::ostream& output, const BenchmarkOptions& options, const RunResult& result);
 std::string format_report(const BenchmarkOptions& options, const Statistics& statistics);
 // Writes CSV with a header, and one line for each kTimelineInterval.

@@ -13,7 +13,7 @@ struct NodeMeasurements {
   std::uint64_t resident_memory_size = 0;
 };
 
-// Returns the document of the status endpoint. docs/configuration.md lists its fields.
+// Returns the document of the status endpoint. docs/monitoring.md lists its fields.
 nlohmann::json format_status(const ReplicaOptions& options, const ReplicaStatus& status,
                              const NodeMeasurements& measurements);
 

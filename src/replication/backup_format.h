@@ -2,7 +2,7 @@
 
 // A backup is the magic "HOLDBACK" and a sequence of records: a BackupHeader, the chunks of a
 // checkpoint, the WAL entries after it, and a BackupTrailer. Each record has a checksum that also
-// covers all earlier ones. docs/data-format.md gives the layout.
+// covers all earlier ones. docs/development/data-format.md gives the layout.
 
 #include <cstdint>
 #include <istream>

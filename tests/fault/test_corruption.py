@@ -19,7 +19,7 @@ from node_tools import (
 )
 from recorded_workload import run_recorded_workload
 
-# From docs/data-format.md.
+# From docs/development/data-format.md.
 SUPERBLOCK_OFFSETS = [0, 4096]
 FIRST_PAYLOAD_OFFSET = 4096 + 56
 ACTIVE_FLAG_OFFSET = 25  # If the segment number is below 128.

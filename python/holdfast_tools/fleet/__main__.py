@@ -1,4 +1,4 @@
-"""Sets up, loads and checks one machine's part of a fleet. See docs/benchmarking.md."""
+"""Sets up, loads and checks one machine's part of a fleet. See bench/README.md."""
 
 import argparse
 import os
