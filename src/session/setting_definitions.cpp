@@ -95,6 +95,14 @@ OptionalText normalize_date_style(std::string_view value) {
   return is_day_first ? "ISO, DMY" : "ISO, MDY";
 }
 
+OptionalText normalize_interval_style(std::string_view value) {
+  const std::string style = convert_to_lowercase(value);
+  if (style == "postgres_verbose" || style == "sql_standard") {
+    throw_unsupported(fmt::format("IntervalStyle \"{}\"", style));
+  }
+  return style == "postgres" || style == "iso_8601" ? OptionalText(style) : std::nullopt;
+}
+
 OptionalText normalize_search_path(std::string_view value) {
   auto names = sql::parse_identifier_list(value, ',');
   if (!names) return std::nullopt;
@@ -124,7 +132,6 @@ OptionalText require_value(std::string_view value) {
 
 constexpr std::string_view kOn = "on";
 constexpr std::string_view kOff = "off";
-constexpr std::string_view kPostgres = "postgres";
 constexpr std::string_view kHex = "hex";
 
 OptionalText normalize_message_level(std::string_view value) {
@@ -147,7 +154,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"idle_in_transaction_session_timeout", "0", normalize_duration},
     {"in_hot_standby", kOff, nullptr, true},
     {"integer_datetimes", kOn, nullptr, true},
-    {"IntervalStyle", kPostgres, require_value<kPostgres>, true},
+    {"IntervalStyle", "postgres", normalize_interval_style, true},
     {"is_superuser", kOff, nullptr, true},
     {"lc_collate", "C", nullptr},
     {"lc_ctype", "C.UTF-8", nullptr},

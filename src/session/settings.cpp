@@ -87,6 +87,7 @@ sql::FormatSettings SessionFormat::copy_with_time(WallTime time) const {
   return {.time_zone = *time_zone,
           .extra_float_digits = extra_float_digits,
           .is_day_first = is_day_first,
+          .has_iso_intervals = has_iso_intervals,
           .transaction_time = time};
 }
 
@@ -150,7 +151,8 @@ const ParsedSettings& Settings::get_parsed_values() const {
         .format = {.time_zone = zone ? std::optional(zone->time_zone) : std::nullopt,
                    .time_zone_name = get_value("timezone"),
                    .extra_float_digits = std::stoi(get_value("extra_float_digits")),
-                   .is_day_first = get_value("datestyle").ends_with("DMY")},
+                   .is_day_first = get_value("datestyle").ends_with("DMY"),
+                   .has_iso_intervals = get_value("intervalstyle") == "iso_8601"},
         .statement_timeout = *parse_duration_setting(get_value("statement_timeout")),
         .lock_timeout = *parse_duration_setting(get_value("lock_timeout")),
         .idle_in_transaction_timeout =

@@ -31,6 +31,7 @@ struct SessionFormat {
   std::string time_zone_name;
   int extra_float_digits;
   bool is_day_first;
+  bool has_iso_intervals;
 };
 
 // The settings that the engine reads for each statement. A zero timeout means none.

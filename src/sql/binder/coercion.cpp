@@ -75,7 +75,8 @@ Expression make_cast_call(const Function& function, const ExpressionPtr& operand
 // The lookup puts the relation in the plan's read set, so nextval needs none for each row.
 ExpressionPtr bind_regclass_constant(BinderState& state, const Expression& literal) {
   const ObjectId id = parse_regclass(literal.constant.get_string(), state.context.catalog,
-                                     state.is_in_view ? NameOrigin::kView : NameOrigin::kSession);
+                                     state.is_in_view ? NameOrigin::kView : NameOrigin::kSession,
+                                     state.context.execution.database_name);
   state.has_regclass_constant = true;
   if (BindingRecord* record = state.context.record) {
     record->regclass_ids.insert(id);

@@ -45,6 +45,12 @@ std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& 
     if (!definition.predicate.empty()) {
       index.predicate = bind_boolean(scope, *parse_expression(definition.predicate), "WHERE");
     }
+    const auto is_stable = [](const ExpressionPtr& expression) {
+      return expression && expression->volatility != Volatility::kImmutable;
+    };
+    index.depends_on_interval_style =
+        is_stable(index.predicate) || std::ranges::any_of(index.keys, is_stable);
+    index.is_outdated |= index.depends_on_interval_style;
   }
   return indexes;
 }

@@ -83,6 +83,8 @@ struct BoundIndex {
   ExpressionList keys;       // Parallel to definition->keys. A plain column is a kSlot.
   ExpressionPtr predicate;   // Null unless the index is partial.
   bool is_outdated = false;  // Its entries must not be read (catalog/index_versions.h).
+  // It casts an interval to text, which was immutable before IntervalStyle could be set.
+  bool depends_on_interval_style = false;
 };
 
 // A foreign key and both of its tables, which may be the same.

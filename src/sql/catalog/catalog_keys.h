@@ -11,6 +11,7 @@
 //   'S'        Present once a schema has been created.
 //   'r' name   RoleDefinition
 //   'o'        The RoleId of the schema's owner. Absent: the initial role.
+//   'x' name   The ObjectId of an extension (extensions.h).
 
 #include <string>
 #include <string_view>
@@ -37,6 +38,7 @@ inline std::string make_definition_key(ObjectId id) { return 'd' + encode_value(
 inline std::string make_ascii_columns_key(ObjectId id) { return 'c' + encode_value(id); }
 inline std::string make_index_version_key(ObjectId id) { return 'v' + encode_value(id); }
 inline std::string make_role_key(std::string_view name) { return 'r' + std::string(name); }
+inline std::string make_extension_key(std::string_view name) { return 'x' + std::string(name); }
 inline constexpr std::string_view kSchemaOwnerKey = "o";
 inline constexpr std::string_view kSchemaMarkerKey = "S";
 

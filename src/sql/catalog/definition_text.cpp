@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "sql/catalog/constant_text.h"
 #include "sql/parser/name_text.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
@@ -86,9 +87,8 @@ std::string format_index_keys(const TableDefinition& table, const IndexDefinitio
 }
 
 std::string format_referential_action(std::string_view event, ReferentialAction action) {
-  constexpr std::array kNames = {"", "RESTRICT", "CASCADE", "SET NULL", "SET DEFAULT"};
   if (action == ReferentialAction::kNoAction) return "";
-  return fmt::format(" ON {} {}", event, kNames[to_integer(action)]);
+  return fmt::format(" ON {} {}", event, get_referential_action_name(action));
 }
 
 std::string_view format_validity(bool is_validated) { return is_validated ? "" : " NOT VALID"; }
@@ -157,17 +157,22 @@ std::set<ObjectId> get_relation_references(const std::string& stored_text) {
   return ids;
 }
 
-std::string format_stored_expression(const std::string& stored_text, CatalogReader& catalog) {
+std::string format_stored_expression(const std::string& stored_text, CatalogReader& catalog,
+                                     const FormatSettings& settings) {
   return reformat_expression(stored_text, [&](const ast::Expression& node) -> OptionalText {
     const std::optional<ObjectId> id = find_relation_reference(node);
     const std::optional<RelationEntry> relation = id ? catalog.find_relation(*id) : std::nullopt;
-    if (!relation) return std::nullopt;
+    if (!relation) return format_constant(node, settings);
     return format_string_literal(format_relation_name(*relation, catalog)) + "::regclass";
   });
 }
 
-ast::RelationName parse_relation_name(std::string_view text) {
-  const auto names = parse_identifier_list(text, '.');
+ast::RelationName parse_relation_name(std::string_view text, std::string_view database_name) {
+  auto names = parse_identifier_list(text, '.');
+  if (names && names->size() == 3 && !database_name.empty()) {
+    if (names->front() != database_name) throw_unsupported("a cross-database reference");
+    names->erase(names->begin());
+  }
   if (!names || names->empty() || names->size() > 2 || std::ranges::count(*names, "") > 0) {
     throw_sql_error(sqlstate::kInvalidName, "invalid name syntax");
   }
@@ -236,6 +241,11 @@ OptionalText format_constraint_definition(const TableDefinition& table, ObjectId
   }
   const ForeignKeyDefinition* key = table.find_foreign_key(constraint_id);
   return key != nullptr ? format_foreign_key(table, *key, catalog) : std::nullopt;
+}
+
+std::string_view get_referential_action_name(ReferentialAction action) {
+  constexpr std::array kNames = {"NO ACTION", "RESTRICT", "CASCADE", "SET NULL", "SET DEFAULT"};
+  return kNames[to_integer(action)];
 }
 
 std::string_view remove_outer_parentheses(std::string_view text) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog_reader.h"
+#include "sql/types/format_settings.h"
 
 namespace holdfast::sql {
 
@@ -25,11 +26,13 @@ std::string make_nextval_expression(ObjectId sequence_id);
 std::string rename_expression_column(const std::string& stored_text, std::string_view old_name,
                                      std::string_view new_name);
 std::set<ObjectId> get_relation_references(const std::string& stored_text);
-// Replaces OIDs with names.
-std::string format_stored_expression(const std::string& stored_text, CatalogReader& catalog);
+// Replaces OIDs with names, and prints constants with `settings`.
+std::string format_stored_expression(const std::string& stored_text, CatalogReader& catalog,
+                                     const FormatSettings& settings = {});
 
-// Parses the text input of regclass: a name that may be quoted and qualified. Throws 42602.
-ast::RelationName parse_relation_name(std::string_view text);
+// Parses the text input of regclass: a name that may be quoted and qualified. Throws 42602, or
+// 0A000 if it names a database other than `database_name`.
+ast::RelationName parse_relation_name(std::string_view text, std::string_view database_name = {});
 
 // Qualifies the name unless the search path finds `relation`.
 std::string format_relation_name(const RelationEntry& relation, CatalogReader& catalog);
@@ -48,6 +51,8 @@ std::string format_index_definition(const TableDefinition& table, const IndexDef
 std::optional<std::string> format_constraint_definition(const TableDefinition& table,
                                                         ObjectId constraint_id, bool is_pretty,
                                                         CatalogReader& catalog);
+
+std::string_view get_referential_action_name(ReferentialAction action);
 
 // Removes the parentheses that enclose all of a formatted expression, if there are any.
 std::string_view remove_outer_parentheses(std::string_view text);

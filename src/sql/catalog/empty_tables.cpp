@@ -20,9 +20,6 @@ VirtualTableSources get_empty_sources() {
       {3466, "pg_event_trigger", nullptr,
        "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char "
        "evttags:_text?"},
-      {3079, "pg_extension", nullptr,
-       "oid:oid extname:name extowner:oid extnamespace:oid extrelocatable:bool extversion:text "
-       "extconfig:_oid? extcondition:_text?"},
       {2328, "pg_foreign_data_wrapper", nullptr,
        "oid:oid fdwname:name fdwowner:oid fdwhandler:oid fdwvalidator:oid fdwacl:_aclitem? "
        "fdwoptions:_text?"},
@@ -38,9 +35,9 @@ VirtualTableSources get_empty_sources() {
        "oid:oid lanname:name lanowner:oid lanispl:bool lanpltrusted:bool lanplcallfoid:oid "
        "laninline:oid lanvalidator:oid lanacl:_aclitem?"},
       {2995, "pg_largeobject_metadata", nullptr, "oid:oid lomowner:oid lomacl:_aclitem?"},
-      {2616, "pg_opclass", nullptr,
-       "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcowner:oid opcfamily:oid "
-       "opcintype:oid opcdefault:bool opckeytype:oid"},
+      {12100, "pg_matviews", nullptr,
+       "schemaname:name matviewname:name matviewowner:name tablespace:name? hasindexes:bool "
+       "ispopulated:bool definition:text"},
       {2617, "pg_operator", nullptr,
        "oid:oid oprname:name oprnamespace:oid oprowner:oid oprkind:char oprleft:oid oprright:oid "
        "oprcode:regproc"},
@@ -48,6 +45,9 @@ VirtualTableSources get_empty_sources() {
        "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid"},
       {3350, "pg_partitioned_table", nullptr,
        "partrelid:oid partstrat:char partnatts:int2 partdefid:oid partclass:oidvector"},
+      {12101, "pg_policies", nullptr,
+       "schemaname:name tablename:name policyname:name permissive:text roles:_name cmd:text "
+       "qual:text? with_check:text?"},
       {3256, "pg_policy", nullptr,
        "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
        "polqual:pg_node_tree? polwithcheck:pg_node_tree?"},

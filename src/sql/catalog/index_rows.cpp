@@ -4,6 +4,7 @@
 #include <array>
 #include "sql/catalog/definition_text.h"
 #include "sql/catalog/virtual_scan.h"
+#include "sql/types/operator_classes.h"
 
 namespace holdfast::sql {
 namespace {
@@ -92,6 +93,41 @@ void generate_pg_constraint(VirtualScan& scan) {
   }
 }
 
+// Each class exists for both access methods. PostgreSQL has no fixed OIDs for most of them.
+std::int64_t get_operator_class_oid(const OperatorClass& entry, bool is_hash) {
+  constexpr std::int64_t kFirstOid = 10000;
+  return kFirstOid + 2 * (&entry - get_operator_classes().data()) + (is_hash ? 1 : 0);
+}
+
+void generate_pg_opclass(VirtualScan& scan) {
+  for (const OperatorClass& entry : get_operator_classes()) {
+    for (const bool is_hash : {false, true}) {
+      scan.emit_row({{"oid", get_operator_class_oid(entry, is_hash)},
+                     {"opcmethod", is_hash ? kHashAccessMethodOid : kBtreeAccessMethodOid},
+                     {"opcname", entry.name},
+                     {"opcnamespace", kCatalogSchemaOid},
+                     {"opcowner", kInitialRoleId},
+                     {"opcintype", entry.input_type},
+                     {"opcdefault", entry.is_default}});
+    }
+  }
+}
+
+Value list_key_operator_classes(const TableDefinition& table, const IndexDefinition& index) {
+  Annotations annotations = table.get_annotations(index.id);
+  annotations.index_key_clauses.resize(index.keys.size());
+  std::vector<Value> oids;
+  for (const IndexKey& key : index.keys) {
+    const auto* entry = find_declared_operator_class(annotations.index_key_clauses[oids.size()]);
+    if (entry == nullptr || get_type_info(key.type_id).category != TypeCategory::kString) {
+      entry = find_default_operator_class(key.type_id);
+    }
+    oids.push_back(Value::from_integer(
+        entry == nullptr ? 0 : get_operator_class_oid(*entry, annotations.is_hash_index)));
+  }
+  return Value::from_array(std::move(oids));
+}
+
 void generate_pg_index(VirtualScan& scan) {
   for (const TablePtr& table : scan.catalog.list_tables()) {
     for (const IndexDefinition& index : table->indexes) {
@@ -115,6 +151,7 @@ void generate_pg_index(VirtualScan& scan) {
                      {"indisready", true},
                      {"indislive", true},
                      {"indkey", make_integer_array(columns)},
+                     {"indclass", list_key_operator_classes(*table, index)},
                      {"indoption", Value::from_array(std::move(options))},
                      {"indexprs", make_nullable_text(fmt::to_string(fmt::join(expressions, ", ")))},
                      {"indpred", make_nullable_text(
@@ -149,10 +186,14 @@ VirtualTableSources get_index_sources() {
        "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
        "indnullsnotdistinct:bool indisprimary:bool indisexclusion:bool indimmediate:bool "
        "indisclustered:bool indisvalid:bool indcheckxmin:bool indisready:bool indislive:bool "
-       "indisreplident:bool indkey:int2vector indoption:int2vector indexprs:pg_node_tree? "
+       "indisreplident:bool indkey:int2vector indclass:oidvector indoption:int2vector "
+       "indexprs:pg_node_tree? "
        "indpred:pg_node_tree?"},
       {12001, "pg_indexes", generate_pg_indexes,
        "schemaname:name tablename:name indexname:name tablespace:name? indexdef:text"},
+      {2616, "pg_opclass", generate_pg_opclass,
+       "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcowner:oid opcfamily:oid "
+       "opcintype:oid opcdefault:bool opckeytype:oid"},
   });
   return kSources;
 }

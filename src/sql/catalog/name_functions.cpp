@@ -1,8 +1,10 @@
 #include "sql/catalog/name_functions.h"
 #include <charconv>
 #include "sql/catalog/definition_text.h"
+#include "sql/catalog/virtual_scan.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/parser/sql_text.h"
+#include "sql/types/ascii.h"
 
 namespace holdfast::sql {
 namespace {
@@ -22,7 +24,8 @@ Value format_unnamed_oid(const Value& oid) {
 }
 
 Value find_regclass(Arguments arguments, const CallContext& context) {
-  const ast::RelationName name = parse_relation_name(arguments[0].get_string());
+  const ast::RelationName name =
+      parse_relation_name(arguments[0].get_string(), context.execution->database_name);
   CatalogReader catalog(*context.execution);
   catalog.check_schema_usage(name.schema);
   const auto relation = catalog.find_relation(name.schema, name.name);
@@ -31,8 +34,8 @@ Value find_regclass(Arguments arguments, const CallContext& context) {
 
 Value cast_to_regclass(Arguments arguments, const CallContext& context) {
   CatalogReader catalog(*context.execution);
-  return Value::from_integer(
-      to_integer(parse_regclass(arguments[0].get_string(), catalog, NameOrigin::kSession)));
+  return Value::from_integer(to_integer(parse_regclass(
+      arguments[0].get_string(), catalog, NameOrigin::kSession, context.execution->database_name)));
 }
 
 Value format_regclass(Arguments arguments, const CallContext& context) {
@@ -82,6 +85,33 @@ Value format_regproc(Arguments arguments, const CallContext& /*context*/) {
                                                               : format_unnamed_oid(arguments[0]);
 }
 
+constexpr std::string_view kArrayInputSignature = "array_in(cstring,oid,integer)";
+
+Value parse_regprocedure(Arguments arguments, const CallContext& /*context*/) {
+  if (auto oid = parse_oid_text(arguments[0].get_string())) return *oid;
+  std::string signature = ascii::convert_to_lower(arguments[0].get_string());
+  std::erase(signature, ' ');
+  if (signature.starts_with("pg_catalog.")) signature.erase(0, signature.find('.') + 1);
+  if (signature != kArrayInputSignature) {
+    throw_unsupported("regprocedure input other than " + std::string(kArrayInputSignature));
+  }
+  return Value::from_integer(kArrayInputFunctionOid);
+}
+
+Value format_regprocedure(Arguments arguments, const CallContext& /*context*/) {
+  return arguments[0].get_integer() == kArrayInputFunctionOid
+             ? Value::from_string(kArrayInputSignature)
+             : format_unnamed_oid(arguments[0]);
+}
+
+// Every collation is in pg_catalog.
+Value is_collation_visible(Arguments arguments, const CallContext& /*context*/) {
+  const std::int64_t oid = arguments[0].get_integer();
+  const bool is_known =
+      oid == kDefaultCollationOid || oid == kAsciiCollationOid || oid == kPosixCollationOid;
+  return is_known ? Value::from_bool(true) : Value();
+}
+
 Value list_current_schemas(Arguments arguments, const CallContext& context) {
   CatalogReader catalog(*context.execution);
   const bool includes_implicit = !arguments.empty() && arguments[0].get_bool();
@@ -99,9 +129,10 @@ Value get_current_schema(Arguments arguments, const CallContext& context) {
 
 }  // namespace
 
-ObjectId parse_regclass(std::string_view text, CatalogReader& catalog, NameOrigin origin) {
+ObjectId parse_regclass(std::string_view text, CatalogReader& catalog, NameOrigin origin,
+                        std::string_view database_name) {
   if (const auto oid = parse_oid_text(text)) return static_cast<ObjectId>(oid->get_integer());
-  ast::RelationName name = parse_relation_name(text);
+  ast::RelationName name = parse_relation_name(text, database_name);
   if (origin == NameOrigin::kView) {
     name = qualify_stored_name(std::move(name));
   } else {
@@ -121,6 +152,7 @@ FunctionTable make_name_functions() {
                   {"to_regclass", {kText}, kRegclass, find_regclass, kStable},
                   {"to_regnamespace", {kText}, kRegnamespace, find_regnamespace, kStable},
                   {"pg_table_is_visible", {kOid}, kBool, is_table_visible, kStable},
+                  {"pg_collation_is_visible", {kOid}, kBool, is_collation_visible, kStable},
                   {"current_schema", {}, kName, get_current_schema, kStable},
                   {"current_schemas", {kBool}, kNameArray, list_current_schemas, kStable},
               },
@@ -131,6 +163,8 @@ FunctionTable make_name_functions() {
               {kRegnamespace, kText, CastContext::kAssignment, format_regnamespace, kStable},
               {kText, kRegproc, CastContext::kExplicit, parse_regproc, kStable},
               {kRegproc, kText, CastContext::kAssignment, format_regproc, kStable},
+              {kText, kRegprocedure, CastContext::kExplicit, parse_regprocedure, kStable},
+              {kRegprocedure, kText, CastContext::kAssignment, format_regprocedure, kStable},
           }};
 }
 

@@ -4,6 +4,7 @@
 #include <array>
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/definition_text.h"
+#include "sql/catalog/sequences.h"
 #include "sql/catalog/view_text.h"
 #include "sql/catalog/virtual_scan.h"
 
@@ -78,29 +79,31 @@ void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefini
   const double row_count =
       tree_id == kNoObject ? -1
                            : static_cast<double>(scan.context.access.estimate_entry_count(tree_id));
-  scan.emit_row({{"oid", entry.id},
-                 {"relname", entry.name},
-                 {"relnamespace", scan.get_schema_id(entry.get_schema_name())},
-                 {"relowner", is_virtual ? kInitialRoleId : scan.catalog.get_schema_owner_id()},
-                 {"relam", is_table                             ? kHeapAccessMethodOid
-                           : entry.kind == RelationKind::kIndex ? index_method_oid
-                                                                : 0},
-                 {"relfilenode", tree_id},
-                 {"reltuples", Value::from_float(static_cast<float>(row_count))},
-                 {"relhasindex", table != nullptr && !table->indexes.empty()},
-                 {"relpersistence", "p"},
-                 {"relkind", kKindCodes[to_integer(entry.kind)]},
-                 {"relnatts", column_count},
-                 {"relchecks", table != nullptr ? table->checks.size() : 0},
-                 {"relhasrules", entry.kind == RelationKind::kView},
-                 {"relhastriggers", table != nullptr && has_triggers(*table)},
-                 {"relispopulated", true},
-                 {"relreplident", entry.kind == RelationKind::kTable ? "d" : "n"},
-                 {"relacl", scan.is_column_used("relacl")
-                                ? scan.make_object_acl(
-                                      entry.kind == RelationKind::kSequence ? "s" : "r", entry.id)
-                                : Value()},
-                 {"reloptions", make_option_array(annotations.storage_parameters)}});
+  scan.emit_row(
+      {{"oid", entry.id},
+       {"relname", entry.name},
+       {"relnamespace", scan.get_schema_id(entry.get_schema_name())},
+       {"relowner", is_virtual ? kInitialRoleId : scan.catalog.get_schema_owner_id()},
+       {"relam", is_table                             ? kHeapAccessMethodOid
+                 : entry.kind == RelationKind::kIndex ? index_method_oid
+                                                      : 0},
+       {"relfilenode", tree_id},
+       {"reltuples", Value::from_float(static_cast<float>(row_count))},
+       {"relhasindex", table != nullptr && !table->indexes.empty()},
+       {"relpersistence", "p"},
+       {"relkind",
+        table != nullptr && is_listed_as_view(*table) ? "v" : kKindCodes[to_integer(entry.kind)]},
+       {"relnatts", column_count},
+       {"relchecks", table != nullptr ? table->checks.size() : 0},
+       {"relhasrules", entry.kind == RelationKind::kView},
+       {"relhastriggers", table != nullptr && has_triggers(*table)},
+       {"relispopulated", true},
+       {"relreplident", entry.kind == RelationKind::kTable ? "d" : "n"},
+       {"relacl",
+        scan.is_column_used("relacl")
+            ? scan.make_object_acl(entry.kind == RelationKind::kSequence ? "s" : "r", entry.id)
+            : Value()},
+       {"reloptions", make_option_array(annotations.storage_parameters)}});
 }
 
 void generate_pg_attrdef(VirtualScan& scan) {
@@ -110,7 +113,8 @@ void generate_pg_attrdef(VirtualScan& scan) {
       scan.emit_row({{"oid", column.default_id},
                      {"adrelid", table->id},
                      {"adnum", column.number},
-                     {"adbin", format_stored_expression(column.default_expression, scan.catalog)}});
+                     {"adbin", format_stored_expression(column.default_expression, scan.catalog,
+                                                        scan.context.format_settings)}});
     }
   }
 }
@@ -153,11 +157,32 @@ void generate_pg_sequence(VirtualScan& scan) {
   }
 }
 
+void generate_pg_sequences(VirtualScan& scan) {
+  const RoleDefinition owner = scan.context.authorizer.get_schema_owner(scan.catalog);
+  for (const SequencePtr& sequence : scan.catalog.list_sequences()) {
+    const SequencePosition position = get_sequence_position(*sequence, scan.context.access);
+    const bool has_last_value =
+        position.is_called &&
+        has_any_privilege(scan.context, sequence->id, kSelectPrivilege | kUsagePrivilege);
+    scan.emit_row({{"schemaname", sequence->get_schema_name()},
+                   {"sequencename", sequence->name},
+                   {"sequenceowner", owner.name},
+                   {"data_type", sequence->type_id},
+                   {"start_value", sequence->start},
+                   {"min_value", sequence->minimum},
+                   {"max_value", sequence->maximum},
+                   {"increment_by", sequence->increment},
+                   {"cycle", sequence->is_cyclic},
+                   {"cache_size", sequence->extension->cache_size},
+                   {"last_value", has_last_value ? Value::from_integer(position.value) : Value()}});
+  }
+}
+
 void generate_pg_tables(VirtualScan& scan) {
   const Authorizer& authorizer = scan.context.authorizer;
   const RoleDefinition owner = authorizer.get_schema_owner(scan.catalog);
   for (const TablePtr& table : scan.list_all_tables()) {
-    if (table->kind == RelationKind::kView) continue;
+    if (is_listed_as_view(*table)) continue;
     scan.emit_row(
         {{"schemaname", table->get_schema_name()},
          {"tablename", table->name},
@@ -218,6 +243,10 @@ VirtualTableSources get_relation_sources() {
       {2224, "pg_sequence", generate_pg_sequence,
        "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
        "seqcache:int8 seqcycle:bool"},
+      {12103, "pg_sequences", generate_pg_sequences,
+       "schemaname:name sequencename:name sequenceowner:name data_type:regtype start_value:int8 "
+       "min_value:int8 max_value:int8 increment_by:int8 cycle:bool cache_size:int8 "
+       "last_value:int8?"},
       {12002, "pg_tables", generate_pg_tables,
        "schemaname:name tablename:name tableowner:name tablespace:name? hasindexes:bool "
        "hasrules:bool hastriggers:bool rowsecurity:bool"},

@@ -7,8 +7,9 @@ namespace holdfast::sql {
 namespace {
 
 void generate_pg_collation(VirtualScan& scan) {
-  for (const auto& [oid, name] : {std::pair{kDefaultCollationOid, "default"},
-                                  std::pair{kAsciiCollationOid, "C"}, std::pair{951, "POSIX"}}) {
+  for (const auto& [oid, name] :
+       {std::pair{kDefaultCollationOid, "default"}, std::pair{kAsciiCollationOid, "C"},
+        std::pair{kPosixCollationOid, "POSIX"}}) {
     scan.emit_row({{"oid", oid},
                    {"collname", name},
                    {"collnamespace", kCatalogSchemaOid},

@@ -90,6 +90,11 @@ std::vector<ColumnNumber> get_index_columns(const IndexDefinition& index) {
   return numbers;
 }
 
+bool is_listed_as_view(const TableDefinition& table) {
+  return table.kind == RelationKind::kVirtualTable ? to_integer(table.id) >= kFirstSystemViewOid
+                                                   : table.kind == RelationKind::kView;
+}
+
 bool has_visible_default(const ColumnDefinition& column) {
   return !column.is_dropped && !column.default_expression.empty() &&
          column.identity == IdentityKind::kNone;

@@ -8,6 +8,7 @@ inline constexpr int kBtreeAccessMethodOid = 403;
 inline constexpr int kHashAccessMethodOid = 405;
 inline constexpr int kDefaultCollationOid = 100;
 inline constexpr int kAsciiCollationOid = 950;
+inline constexpr int kPosixCollationOid = 951;
 
 #include <concepts>
 #include <initializer_list>
@@ -82,12 +83,15 @@ VirtualTableSources get_dependency_sources();
 VirtualTableSources get_empty_sources();
 VirtualTableSources get_index_sources();
 VirtualTableSources get_relation_sources();
+VirtualTableSources get_statistics_sources();
 VirtualTableSources get_type_sources();
 
 Value make_nullable_text(std::string_view text);
 std::vector<ColumnNumber> get_key_columns(const IndexDefinition& index);
 // Returns the key columns, then the included ones.
 std::vector<ColumnNumber> get_index_columns(const IndexDefinition& index);
+// Also true for a virtual table that is a view in PostgreSQL.
+bool is_listed_as_view(const TableDefinition& table);
 bool has_visible_default(const ColumnDefinition& column);
 int get_collation_oid(TypeId type);
 std::string_view get_storage_code(const TypeInfo& type);

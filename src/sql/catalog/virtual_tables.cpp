@@ -6,6 +6,7 @@
 #include <array>
 
 #include "common/check.h"
+#include "sql/catalog/information_schema.h"
 #include "sql/catalog/sequences.h"
 #include "sql/catalog/virtual_scan.h"
 #include "sql/types/type_info.h"
@@ -53,7 +54,10 @@ const VirtualCatalog& get_virtual_catalog() {
              get_dependency_sources(),
              get_empty_sources(),
              get_index_sources(),
+             get_information_schema_constraint_sources(),
+             get_information_schema_relation_sources(),
              get_relation_sources(),
+             get_statistics_sources(),
              get_type_sources(),
          }) {
       for (const VirtualTableSource& source : sources) {
@@ -75,6 +79,7 @@ std::span<const SchemaDefinition> get_builtin_schemas() {
   static const auto kSchemas = std::to_array<SchemaDefinition>({
       {ObjectId{kCatalogSchemaOid}, std::string(kCatalogSchema), "system catalog schema"},
       {ObjectId{kPublicSchemaOid}, std::string(kPublicSchema), "standard public schema"},
+      {ObjectId{kInformationSchemaOid}, std::string(kInformationSchema)},
   });
   return kSchemas;
 }

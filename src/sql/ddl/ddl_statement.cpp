@@ -10,9 +10,11 @@
 #include "sql/ddl/alter_table.h"
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/extension_ddl.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/role_ddl.h"
 #include "sql/ddl/sequence_ddl.h"
+#include "sql/parser/parser.h"
 
 namespace holdfast::sql {
 namespace {
@@ -23,6 +25,7 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
                                            "DROP VIEW"};
   static constexpr std::array kAlterTags = {"ALTER TABLE", "ALTER INDEX", "ALTER SEQUENCE",
                                             "ALTER VIEW"};
+  static constexpr std::array kExtensionTags = {"CREATE EXTENSION", "DROP EXTENSION", "COMMENT"};
   return std::visit(
       Overloaded{
           [](const ast::CreateTable&) { return "CREATE TABLE"; },
@@ -41,6 +44,10 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
           [](const ast::DropRole&) { return "DROP ROLE"; },
           [](const ast::Grant& grant) { return grant.is_revoke ? "REVOKE" : "GRANT"; },
           [](const ast::SetSchemaOwner&) { return "ALTER SCHEMA"; },
+          [](const ast::ChangeExtensions& change) {
+            return kExtensionTags[to_integer(change.action)];
+          },
+          [](const ast::DoBlock&) { return "DO"; },
           [](const ast::LockTable&) { return "LOCK TABLE"; },
           [](const ast::Vacuum& vacuum) { return vacuum.is_analyze_only ? "ANALYZE" : "VACUUM"; }},
       statement);
@@ -112,6 +119,33 @@ void check_vacuum_tables(CatalogEditor& editor, const ast::Vacuum& statement) {
   }
 }
 
+// Returns whether `statement` can fail with 42710 only before its first write.
+bool detects_duplicate_before_writing(const ast::DdlStatement& statement) {
+  const auto* alter = std::get_if<ast::AlterTable>(&statement);
+  if (alter == nullptr) return get_command_tag(statement) == "CREATE TYPE";
+  return alter->actions.size() == 1 && alter->storage_parameters.empty() &&
+         std::holds_alternative<ast::AddConstraint>(alter->actions.front());
+}
+
+void execute_do_block(const ast::DoBlock& block, ExecutionContext& context) {
+  try {
+    const std::vector<ParsedStatement> statements = parse_statements(block.statement_text);
+    const auto* statement = statements.size() == 1
+                                ? std::get_if<ast::DdlStatement>(&statements.front().statement.node)
+                                : nullptr;
+    // Any other statement would need a subtransaction.
+    if (statement == nullptr || !detects_duplicate_before_writing(*statement)) {
+      throw_unsupported(ast::DoBlock::kOtherForms);
+    }
+    execute_ddl_statement(*statement, context);
+  } catch (const SqlException& exception) {
+    SqlError error = exception.get_error();
+    if (error.sqlstate == sqlstate::kDuplicateObject) return;
+    error.position = 0;  // It refers to `statement_text`.
+    throw SqlException(std::move(error));
+  }
+}
+
 }  // namespace
 
 ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
@@ -147,6 +181,8 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
                         [&](const ast::DropRole& node) { drop_roles(editor, node); },
                         [&](const ast::Grant& node) { change_privileges(editor, node); },
                         [&](const ast::SetSchemaOwner& node) { set_schema_owner(editor, node); },
+                        [&](const ast::ChangeExtensions& node) { change_extensions(editor, node); },
+                        [&](const ast::DoBlock& node) { execute_do_block(node, context); },
                         [&](const ast::LockTable& node) { lock_tables(editor, node); },
                         [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }},
              statement);

@@ -11,6 +11,7 @@
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parser/parser.h"
+#include "sql/types/operator_classes.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -70,15 +71,31 @@ std::string choose_index_name(CatalogEditor& editor, const TableDefinition& tabl
                             index.constraint_id != kNoObject ? "key" : "idx");
 }
 
-Annotations make_annotations(const ast::CreateIndex& statement) {
+// PostgreSQL's definition of an index omits a default operator class.
+void remove_default_operator_class(std::string& key_clauses, TypeId type) {
+  const OperatorClass* declared_class = find_declared_operator_class(key_clauses);
+  if (declared_class == nullptr || !declared_class->is_default) return;
+  if (declared_class != find_default_operator_class(type)) {
+    throw_sql_error(sqlstate::kDatatypeMismatch,
+                    fmt::format("operator class \"{}\" does not accept data type {}",
+                                declared_class->name, format_type_name(type)));
+  }
+  key_clauses.resize(key_clauses.rfind(' '));
+}
+
+Annotations make_annotations(const ast::CreateIndex& statement, const IndexDefinition& index) {
   Annotations annotations{.storage_parameters = statement.storage_parameters};
   // PostgreSQL would not restore any other hash index.
   annotations.is_hash_index = statement.is_hash && !statement.is_unique &&
                               statement.keys.size() == 1 &&
                               statement.included_column_names.empty() &&
                               !statement.keys[0].is_descending && !statement.keys[0].is_nulls_first;
-  if (std::ranges::count(statement.key_clauses, "") < std::ssize(statement.key_clauses)) {
-    annotations.index_key_clauses = statement.key_clauses;
+  std::vector<std::string> clauses = statement.key_clauses;
+  for (std::size_t key_index = 0; key_index < clauses.size(); ++key_index) {
+    remove_default_operator_class(clauses[key_index], index.keys[key_index].type_id);
+  }
+  if (std::ranges::count(clauses, "") < std::ssize(clauses)) {
+    annotations.index_key_clauses = std::move(clauses);
   }
   return annotations;
 }
@@ -132,7 +149,7 @@ void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
         make_stored_expression(*statement.predicate, bound.resolved_literals, editor.open_reader());
   }
   add_index(editor, table, std::move(index), statement.included_column_names);
-  table.set_annotations(table.indexes.back().id, make_annotations(statement));
+  table.set_annotations(table.indexes.back().id, make_annotations(statement, table.indexes.back()));
 }
 
 void add_key_constraint(CatalogEditor& editor, TableDefinition& table, const std::string& name,

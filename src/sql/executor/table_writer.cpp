@@ -7,6 +7,7 @@
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/row_locking.h"
+#include "sql/types/format_settings.h"
 
 namespace holdfast::sql {
 
@@ -252,6 +253,11 @@ void TableWriter::encode_new_entries(std::string_view key, std::span<const Value
 void TableWriter::encode_index_entry(std::size_t index, std::string_view row_key,
                                      std::span<const Value> row, IndexEntry& entry) {
   const BoundIndex& bound_index = plan_->indexes[index];
+  if (bound_index.depends_on_interval_style &&
+      runtime_.get_context().format_settings.has_iso_intervals) {
+    throw_unsupported("IntervalStyle iso_8601 with index \"" + bound_index.definition->name +
+                      "\", which casts an interval to text,");
+  }
   entry.is_present = evaluator_.test_condition(bound_index.predicate);
   if (!entry.is_present) return;
 

@@ -6,6 +6,7 @@
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/functions/function_registry.h"
+#include "sql/parser/name_text.h"
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
 #include "sql/types/format_settings.h"
@@ -23,7 +24,8 @@ using enum CastContext;
 
 // A cast to a later type is implicit; one to an earlier type is an assignment cast.
 constexpr std::array kNumberTypes = {kInt2, kInt4, kInt8, kNumeric, kFloat4, kFloat8};
-constexpr std::array kOidTypes = {kOid, kRegclass, kRegnamespace, kRegproc, kRegtype};
+constexpr std::array kOidTypes = {kOid,     kRegclass,     kRegnamespace,
+                                  kRegproc, kRegprocedure, kRegtype};
 
 Value cast_number(const Value& value, TypeId source_type, TypeId target_type) {
   if (is_integer_type(source_type)) {
@@ -71,6 +73,12 @@ void add_number_casts(FunctionBuilder& builder) {
 // Accepts an OID, a catalog name or an SQL name, and ignores any type modifier.
 std::int64_t parse_regtype(std::string_view text) {
   if (const auto oid = ascii::parse_number<std::uint32_t>(text)) return *oid;
+  // A quoted name is a typname, never an SQL name such as `integer`.
+  if (const auto names = parse_identifier_list(text, '.');
+      names && text.ends_with('"') &&
+      (names->size() == 1 || (names->size() == 2 && names->front() == "pg_catalog"))) {
+    return static_cast<std::int64_t>(get_type_by_name(names->back()));
+  }
   std::string name = ascii::convert_to_lower(ascii::trim_spaces(text));
   if (name.starts_with("pg_catalog.")) name.erase(0, name.find('.') + 1);
   if (const std::size_t index = name.find('('); index != std::string::npos) {

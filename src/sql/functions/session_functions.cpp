@@ -241,6 +241,7 @@ void add_session_functions(FunctionBuilder& builder) {
   add_information_functions(builder);
   builder.add_function("random", {}, kFloat8, call_adapted<generate_fraction>, kVolatile);
   builder.add_function("gen_random_uuid", {}, kUuid, call_adapted<generate_uuid>, kVolatile);
+  builder.add_function("uuid_generate_v4", {}, kUuid, call_adapted<generate_uuid>, kVolatile);
   builder.add_function("current_setting", {kText}, kText, get_setting, kStable);
   builder.add_function("current_setting", {kText, kBool}, kText, get_setting, kStable);
   builder.add_function("set_config", {kText, kText, kBool}, kText, set_setting, kVolatile)

@@ -248,11 +248,27 @@ struct Vacuum {
   std::vector<Table> tables;
 };
 
+// CREATE EXTENSION, DROP EXTENSION or COMMENT ON EXTENSION, whose text is not kept.
+struct ChangeExtensions {
+  enum class Action : std::uint8_t { kCreate, kDrop, kComment };
+  Action action;
+  std::vector<std::string> names;
+  bool is_conditional = false;  // IF NOT EXISTS or IF EXISTS.
+};
+
+// DO 'BEGIN statement; EXCEPTION WHEN duplicate_object THEN NULL; END', which stands in for the IF
+// NOT EXISTS clause that CREATE TYPE and ADD CONSTRAINT lack.
+struct DoBlock {
+  static constexpr std::string_view kOtherForms =
+      "DO, except to ignore duplicate_object for one CREATE TYPE or ADD CONSTRAINT,";
+  std::string statement_text;  // Not yet parsed.
+};
+
 // The statements that ddl/ddl_statement.h runs.
 using DdlStatement =
     std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSequence, AlterSequence,
-                 Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum, CreateRole,
-                 AlterRole, DropRole, Grant, SetSchemaOwner>;
+                 Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum, ChangeExtensions,
+                 DoBlock, CreateRole, AlterRole, DropRole, Grant, SetSchemaOwner>;
 
 }  // namespace ast
 }  // namespace holdfast::sql

@@ -12,7 +12,7 @@ struct Token {
   std::string keyword;  // In lowercase. Empty unless the token is a keyword.
 };
 
-// Omits comments. Precondition: `text` has parsed.
+// Omits comments. Throws 42601 for a malformed token.
 std::vector<Token> scan_tokens(std::string_view text);
 
 }  // namespace holdfast::sql::converter

@@ -11,12 +11,12 @@
 
 namespace holdfast::sql {
 
-// The session settings that affect values. Output always has DateStyle ISO and IntervalStyle
-// postgres.
+// The session settings that affect values. Output always has DateStyle ISO.
 struct FormatSettings {
   absl::TimeZone time_zone;  // Defaults to UTC.
   int extra_float_digits = 1;
-  bool is_day_first = false;  // DateStyle DMY: the input "01/02/2024" is in February.
+  bool is_day_first = false;       // DateStyle DMY: the input "01/02/2024" is in February.
+  bool has_iso_intervals = false;  // IntervalStyle iso_8601 instead of postgres.
   // The start of the transaction. Without it, inputs such as 'now' and 'today' fail with 0A000.
   std::optional<WallTime> transaction_time;
 

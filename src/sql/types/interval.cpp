@@ -255,6 +255,11 @@ TypeModifier pack_interval_modifier(std::int32_t field_mask,
   return modifier;
 }
 
+std::optional<std::int32_t> find_interval_precision(TypeModifier modifier) {
+  const std::int32_t precision = modifier & kFullPrecision;
+  return precision == kFullPrecision ? std::nullopt : std::optional(precision);
+}
+
 std::string format_interval_modifier(TypeModifier modifier) {
   std::string text;
   const auto [first, last] = get_field_range(modifier);
@@ -262,8 +267,8 @@ std::string format_interval_modifier(TypeModifier modifier) {
     text.append(" ").append(first->name);
     if (last != first) text.append(" to ").append(last->name);
   }
-  const std::int32_t precision = modifier & kFullPrecision;
-  return precision == kFullPrecision ? text : fmt::format("{}({})", text, precision);
+  const std::optional<std::int32_t> precision = find_interval_precision(modifier);
+  return precision ? fmt::format("{}({})", text, *precision) : text;
 }
 
 Interval truncate_interval(Interval interval, TimeUnit unit) {
@@ -310,6 +315,33 @@ void append_interval(std::string& output, const Interval& interval) {
   const auto bits = static_cast<std::uint64_t>(interval.microseconds);
   if (interval.microseconds < 0) output.push_back('-');
   append_time_of_day(output, interval.microseconds < 0 ? 0 - bits : bits);
+}
+
+void append_iso_interval(std::string& output, const Interval& interval) {
+  const auto append_field = [&](std::int64_t number, char unit) {
+    if (number == 0) return;
+    ascii::append_integer(output, number);
+    output.push_back(unit);
+  };
+  output.push_back('P');
+  append_field(interval.months / 12, 'Y');
+  append_field(interval.months % 12, 'M');
+  append_field(interval.days, 'D');
+  if (interval.microseconds == 0) {
+    if (output.back() == 'P') output.append("T0S");
+    return;
+  }
+  output.push_back('T');
+  append_field(interval.microseconds / kMicrosecondsPerHour, 'H');
+  append_field(interval.microseconds % kMicrosecondsPerHour / kMicrosecondsPerMinute, 'M');
+  const std::int64_t microseconds = std::abs(interval.microseconds % kMicrosecondsPerMinute);
+  if (microseconds == 0) return;
+  output +=
+      fmt::format("{}{}.{:06}", interval.microseconds < 0 ? "-" : "",
+                  microseconds / kMicrosecondsPerSecond, microseconds % kMicrosecondsPerSecond);
+  output.resize(output.find_last_not_of('0') + 1);
+  if (output.back() == '.') output.pop_back();
+  output.push_back('S');
 }
 
 }  // namespace holdfast::sql

@@ -28,6 +28,7 @@ Interval truncate_interval(Interval interval, TimeUnit unit);
 
 // `field_mask` is the grammar's encoding of a clause such as DAY TO SECOND.
 TypeModifier pack_interval_modifier(std::int32_t field_mask, std::optional<std::int32_t> precision);
+std::optional<std::int32_t> find_interval_precision(TypeModifier modifier);
 // Returns the text that follows the type name, such as " day to second(3)".
 std::string format_interval_modifier(TypeModifier modifier);
 Interval apply_interval_modifier(Interval interval, TypeModifier modifier);
@@ -37,5 +38,7 @@ Interval apply_interval_modifier(Interval interval, TypeModifier modifier);
 Interval parse_interval(std::string_view text, TypeModifier modifier = kNoTypeModifier);
 // Uses IntervalStyle postgres.
 void append_interval(std::string& output, const Interval& interval);
+// Uses IntervalStyle iso_8601.
+void append_iso_interval(std::string& output, const Interval& interval);
 
 }  // namespace holdfast::sql

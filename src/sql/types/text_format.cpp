@@ -244,6 +244,7 @@ void append_text_value(std::string& output, TypeId type, const Value& value,
     case kTimestampTz:
       return append_datetime(output, type, value.get_integer(), settings.time_zone);
     case kInterval:
+      if (settings.has_iso_intervals) return append_iso_interval(output, value.get_interval());
       return append_interval(output, value.get_interval());
     default:
       break;
@@ -267,7 +268,7 @@ bool is_text_format_session_dependent(TypeId type) {
   const TypeInfo& info = get_type_info(type);
   if (info.family == TypeFamily::kArray) return is_text_format_session_dependent(info.element_type);
   return info.category == TypeCategory::kDateTime || info.family == TypeFamily::kFloat ||
-         info.family == TypeFamily::kRecord;
+         info.family == TypeFamily::kInterval || info.family == TypeFamily::kRecord;
 }
 
 }  // namespace holdfast::sql

@@ -55,6 +55,7 @@ enum class TypeId : std::uint32_t {
   kIntervalArray = 1187,
   kNumericArray = 1231,
   kNumeric = 1700,
+  kRegprocedure = 2202,
   kRegclass = 2205,
   kRegtype = 2206,
   kRegclassArray = 2210,

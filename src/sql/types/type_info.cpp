@@ -57,6 +57,7 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   {kInterval, "interval", "interval", 16, Category::kTimespan, Family::kInterval, true,
    kIntervalArray},
   {kNumeric, "numeric", "numeric", -1, Category::kNumeric, Family::kNumeric, false, kNumericArray},
+  {kRegprocedure, "regprocedure", "regprocedure", 4, Category::kNumeric, Family::kInteger},
   {kRegclass, "regclass", "regclass", 4, Category::kNumeric, Family::kInteger, false,
    kRegclassArray},
   {kRegtype, "regtype", "regtype", 4, Category::kNumeric, Family::kInteger, false, kRegtypeArray},
@@ -189,7 +190,8 @@ int get_array_lower_bound(TypeId type) { return type == kInt2Vector || type == k
 bool is_integer_type(TypeId type) { return type == kInt2 || type == kInt4 || type == kInt8; }
 
 bool is_oid_alias_type(TypeId type) {
-  return type == kRegclass || type == kRegnamespace || type == kRegproc || type == kRegtype;
+  return type == kRegclass || type == kRegnamespace || type == kRegproc || type == kRegprocedure ||
+         type == kRegtype;
 }
 
 bool is_comparable_type(TypeId type) {

@@ -98,6 +98,9 @@ class Converter {
   [[nodiscard]] ast::RelationName convert_new_relation_name(const RangeVar& relation) const;
   [[nodiscard]] RelationKind convert_relation_kind(ObjectType type) const;
 
+  // extensions.cpp
+  static std::optional<ast::DdlStatement> convert_extension_statement(const Node& node);
+
   // roles.cpp
   [[nodiscard]] std::optional<ast::DdlStatement> convert_role_statement(const Node& node) const;
   [[nodiscard]] ast::Grant convert_grant(const GrantStmt& statement) const;

@@ -18,6 +18,8 @@ std::string get_builtin_name(const List* list, std::string_view object_kind, Sql
   const std::string_view schema =
       names.back().starts_with("_pg_") ? "information_schema" : "pg_catalog";
   if (names.size() == 1 || (names.size() == 2 && names.front() == schema)) return names.back();
+  // PostgreSQL's dumps name the schema of the extension uuid-ossp.
+  if (names == std::vector<std::string>{"public", "uuid_generate_v4"}) return names.back();
   throw_sql_error(sqlstate, std::string(object_kind) + " " + names[names.size() - 2] + "." +
                                 names.back() + " does not exist");
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sql/parser/converter/converter.h"
+#include "sql/types/operator_classes.h"
 
 namespace holdfast::sql::converter {
 namespace {
@@ -301,7 +302,7 @@ ast::SortItem Converter::convert_index_key(const IndexElem& element) {
   if (element.collation != nullptr) convert_collation(element.collation);
   if (element.opclass != nullptr) {
     const std::string name = get_strings(element.opclass).back();
-    reject_feature_if(!name.ends_with("_pattern_ops") || element.opclassopts != nullptr,
+    reject_feature_if(find_operator_class(name) == nullptr || element.opclassopts != nullptr,
                       "operator class \"" + name + "\"");
   }
   return make_sort_item(element.name != nullptr

@@ -70,7 +70,11 @@ bool get_option_flag(const DefElem& option) {
 
 std::vector<Token> scan_tokens(std::string_view text) {
   const PgQueryScanResult packed = pg_query_scan(std::string(text).c_str());
-  HOLDFAST_CHECK(packed.error == nullptr);
+  if (packed.error != nullptr) {
+    std::string message = packed.error->message;
+    pg_query_free_scan_result(packed);
+    throw_sql_error(sqlstate::kSyntaxError, std::move(message));
+  }
   PgQuery__ScanResult* result = pg_query__scan_result__unpack(
       nullptr, packed.pbuf.len, reinterpret_cast<const std::uint8_t*>(packed.pbuf.data));
   pg_query_free_scan_result(packed);
