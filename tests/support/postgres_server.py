@@ -1,6 +1,5 @@
 """Runs a private PostgreSQL server with the locale C.UTF-8."""
 
-import fcntl
 import os
 import shutil
 import signal
@@ -10,11 +9,10 @@ import tempfile
 from contextlib import contextmanager
 from pathlib import Path
 
-import pytest
-from holdfast_tools.cluster import REPOSITORY_ROOT, wait_until
+from conda_environment import install_conda_packages
+from holdfast_tools.cluster import wait_until
 
 BINARY_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
-POSTGRES_18_PREFIX = REPOSITORY_ROOT / "build/postgresql-18"
 HOST_AUTHENTICATION_RULES = """
 local all all trust
 host all trusted 127.0.0.1/32 trust
@@ -24,19 +22,7 @@ host all all 127.0.0.1/32 scram-sha-256
 
 def install_postgres_18():
     """Return the binary directory of conda-forge's PostgreSQL 18, or skip the calling test."""
-    marker_path = POSTGRES_18_PREFIX / "installed"
-    POSTGRES_18_PREFIX.parent.mkdir(exist_ok=True)
-    with POSTGRES_18_PREFIX.with_suffix(".lock").open("w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        if not marker_path.exists():
-            if not shutil.which("micromamba"):
-                pytest.skip("installing PostgreSQL 18 from conda-forge requires micromamba on PATH")
-            shutil.rmtree(POSTGRES_18_PREFIX, ignore_errors=True)
-            command = ["micromamba", "create", "--yes", "--quiet", "--prefix", POSTGRES_18_PREFIX]
-            command += ["--override-channels", "--channel=conda-forge", "postgresql=18"]
-            subprocess.run(command, check=True)
-            marker_path.touch()
-    return POSTGRES_18_PREFIX / "bin"
+    return install_conda_packages("postgresql-18", ["postgresql=18"])
 
 
 def expose_installation(binary_directory, directory):
