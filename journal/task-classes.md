@@ -19,6 +19,22 @@ holds locks. Strict priority would let busy transactions starve searches, so eve
 new request. The ratio is reasoned, not measured: it exceeds the statement count of a booking, so under
 overload transactions end faster than they begin.
 
+`bench/saturated-restart --duration-s 35` ran three times with each build, alternately, on 32 cores with
+a load average of 50 to 66. The builds also differ in other changes, so only the large differences count.
+
+| | 0.1.0 | with task classes |
+|---|---|---|
+| Restarted spare ready after, s | 29.7, 20.2, 11.0 | 2.6, 2.2, 2.1 |
+| Its share of the primary's cache then | 90%, 86%, 83% | 100% each ([readiness](warm-cache.md#readiness)) |
+| Open transactions at 20 s | 2,476, 2,422, 2,448 | 169, 2,058, 1,415 |
+| p99 of the fetch that waits for locks, ms | 836, 1,114, 979 | 250, 453, 401 |
+| p99 of the other statements, ms | 143, 229, 179 | 465, 573, 569 |
+| Statements/s | 43,213, 28,629, 36,477 | 39,473, 31,449, 31,943 |
+| Aborts, refusals, errors | 0 | 0 |
+
+The price is in the fifth row: under overload, searches and BEGIN now do nearly all of the queueing. The
+rates are not comparable, because only the new build finished its three restarts during the load.
+
 ## Slices
 
 `yield_if_due` read the clock at every 32nd call. With a regular expression of 300 ms per row, that is

@@ -19,7 +19,8 @@ TEST_F(CpuTimeTickerTest, EndsASliceAfterAFewExpensiveCalls) {
   Timer timer(loop, [&] { has_yielded = true; });
   run_task([&] {
     timer.start_soon();
-    for (; !has_yielded; ++call_count) {
+    while (!has_yielded) {
+      ++call_count;
       const auto end_time = get_thread_cpu_time() + std::chrono::milliseconds(25);
       while (get_thread_cpu_time() < end_time) {
       }
