@@ -19,6 +19,7 @@ void AdmissionPolicy::observe_pair(const Configuration& configuration,
   if (std::exchange(has_standby_, configuration.standby.has_value())) {
     vacancy_time_ = context_.loop.get_time();
   }
+  if (has_standby_) preference_end_time_ = {};
   const PeerStatus* primary = find_live_member(live_peers, configuration.primary);
   if (primary == nullptr) return;
   for (const AdmissionBackoff& backoff : primary->backoffs) {

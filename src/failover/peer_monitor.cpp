@@ -95,10 +95,13 @@ void PeerMonitor::accept_watcher(const WatchRequest& request,
 
 StatusMessage PeerMonitor::make_message() const {
   StatusMessage message{.status = make_status_(), .send_time = context_.loop.get_time()};
+  // A status is due after two ticks. A longer hold is a pause, which the round trip must show.
+  const Duration max_hold_time = get_tick_interval(context_.options) * 9 / 4;
   for (const auto& [node_name, peer] : peers_) {
     if (!peer.status) continue;
-    message.echoes.push_back({peer.status->member, peer.send_time, peer.first_send_time,
-                              message.send_time - peer.first_receive_time});
+    message.echoes.push_back(
+        {peer.status->member, peer.send_time, peer.first_send_time,
+         std::min(message.send_time - peer.first_receive_time, max_hold_time)});
   }
   return message;
 }

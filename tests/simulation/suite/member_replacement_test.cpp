@@ -63,6 +63,18 @@ TEST_P(MemberReplacementTest, BackoffDoesNotDelayTheReplacementOfAFailedMember) 
   EXPECT_LT(run_commits(seconds(1)), milliseconds(150));
 }
 
+TEST_P(MemberReplacementTest, StandbyThatIsPausedHalfOfTheTimeLeavesThePair) {
+  // It receives a status before each pause.
+  const Task task = cluster.world.scheduler.start_task([this] {
+    for (bool is_paused = true;; is_paused = !is_paused) {
+      standby->set_paused(is_paused);
+      cluster.world.scheduler.sleep_for(milliseconds(100));
+    }
+  });
+  run_commits(seconds(4));
+  EXPECT_EQ(cluster.pair.find_node(Role::kSpare), standby);
+}
+
 TEST_P(MemberReplacementTest, NoRoleChangesWhenEveryDiskIsSlow) {
   const Epoch epoch = get_configuration().epoch;
   run_commits(seconds(4));
