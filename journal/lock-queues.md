@@ -49,6 +49,19 @@ Visits for each of 20,000 waiters in `lock_queue_cost_test.cpp`:
 Not logarithmic: a waiter at the head of a queue is attached to any one holder, so m heads behind k
 holders can take m times k reconsiderations, in bounded steps.
 
+## Through a takeover
+
+`bench/mass-takeover queue`, with 20,000 waiters and 20,000 `SKIP LOCKED` sessions. Three runs at a load
+average of 38 to 54 on 32 cores, without an error, in ms:
+
+| measure | runs |
+|---|---|
+| Longest unrelated statement while 4,000 waiters a second arrive | 20, 12, 17 |
+| The same while 4,000 statements a second skip their rows | 11, 36, 14 |
+| The same while all waiters are granted and commit | 12, 7, 13 |
+| From the kill to the first of 20,000 simultaneous `SKIP LOCKED` replies | 71, 83, 95 |
+| To the last of them | 2,056, 1,960, 2,262 |
+
 ## The uncontended path
 
 Instructions for one acquisition and release beside 1,000 other locks, counted by callgrind:
