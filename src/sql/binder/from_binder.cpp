@@ -139,6 +139,14 @@ void hide_newer_columns(const TableDefinition& view, const TableDefinition& tabl
   relation.columns.erase(first_newer, relation.columns.end());
 }
 
+void hide_generated_columns(const TableDefinition& table,
+                            const std::vector<std::string>& copied_names, ScopeRelation& relation) {
+  for (const std::string& name : copied_names) std::ignore = table.get_copyable_column(name);
+  std::erase_if(relation.columns, [&](const ScopeColumn& column) {
+    return table.find_generated_column(table.get_column(column.name).number) != nullptr;
+  });
+}
+
 // Returns null unless `name` is a sequence.
 TablePtr find_sequence_table(Scope& scope, const ast::RelationName& name) {
   const BindingContext& context = scope.state.context;
@@ -169,6 +177,7 @@ ScopeRelation bind_node(Scope& scope, const ast::TableReference& node, const ast
   ScopeRelation relation = table->kind == RelationKind::kView
                                ? bind_view(scope, *table, name)
                                : bind_table(scope, table, alias.name);
+  if (node.copied_column_names) hide_generated_columns(*table, *node.copied_column_names, relation);
   if (scope.view != nullptr) hide_newer_columns(*scope.view, *table, relation);
   if (name != table->name) scope.from_names.push_back(table->name);
   return relation;

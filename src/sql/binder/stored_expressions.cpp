@@ -64,4 +64,16 @@ ExpressionList bind_checks(BinderState& state, const TableDefinition& table, Slo
   return checks;
 }
 
+ExpressionList bind_generations(BinderState& state, const TableDefinition& table, Slot first_slot) {
+  Scope scope = make_row_scope(state, table, first_slot, "column generation expressions");
+  ExpressionList values;
+  for (const GeneratedColumn& generated : table.extension->generated_columns) {
+    const ColumnDefinition& column = table.get_column(generated.number);
+    values.push_back(
+        coerce_to_column(state, bind_expression(scope, *parse_expression(generated.expression)),
+                         {column.type_id, column.type_modifier}, column.name, ast::kNoLocation));
+  }
+  return values;
+}
+
 }  // namespace holdfast::sql

@@ -13,6 +13,7 @@ namespace holdfast::sql {
 ExpressionPtr bind_column_default(BinderState& state, const ColumnDefinition& column);
 std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& table,
                                      Slot first_slot);
+ExpressionList bind_generations(BinderState& state, const TableDefinition& table, Slot first_slot);
 ExpressionList bind_checks(BinderState& state, const TableDefinition& table, Slot first_slot);
 
 }  // namespace holdfast::sql

@@ -73,7 +73,8 @@ ResolvedType resolve_type_name(const ast::TypeName& name) {
 WritePlanPtr bind_write_plan(TablePtr table, const BindingContext& context) {
   BinderState state{.context = context};
   const Slot first_slot = allocate_row_slots(state.statement, *table, {});
-  WritePlan plan{.checks = bind_checks(state, *table, first_slot),
+  WritePlan plan{.generations = bind_generations(state, *table, first_slot),
+                 .checks = bind_checks(state, *table, first_slot),
                  .indexes = bind_indexes(state, *table, first_slot)};
   for (const ColumnDefinition& column : table->columns) {
     plan.defaults.push_back(bind_column_default(state, column));

@@ -101,6 +101,7 @@ struct WritePlan {
   // Parallel to table->columns, and cast to the column's type and modifier. A column without a
   // default, or a dropped one, has a NULL constant. They read no column.
   ExpressionList defaults;
+  ExpressionList generations;       // Parallel to the table's generated columns, and cast likewise.
   ExpressionList checks;            // Parallel to table->checks. Only false is a violation.
   std::vector<BoundIndex> indexes;  // Parallel to table->indexes.
   std::vector<BoundForeignKey> foreign_keys;              // Parallel to the table's.

@@ -72,6 +72,14 @@ ExpressionPtr bind_column_value(Scope& scope, const ColumnDefinition& column, co
        .hint = std::move(hint)});
 }
 
+void reject_generated_column(const TableDefinition& table, const ColumnDefinition& column,
+                             fmt::format_string<const std::string&> message) {
+  if (table.find_generated_column(column.number) == nullptr) return;
+  throw SqlException({.sqlstate = sqlstate::kGeneratedAlways,
+                      .message = fmt::format(message, column.name),
+                      .detail = fmt::format("Column \"{}\" is a generated column.", column.name)});
+}
+
 // The right side of one item of SET.
 struct AssignedRow {
   std::vector<RowItem> items;
@@ -119,6 +127,9 @@ std::vector<ColumnAssignment> bind_assignments(Scope& scope, const TableDefiniti
       if (std::ranges::count(assignments, column.number, &ColumnAssignment::column_number) > 0) {
         throw_sql_error(sqlstate::kSyntaxError,
                         fmt::format("multiple assignments to same column \"{}\"", column.name));
+      }
+      if (!is_default(*row.items[index].node)) {
+        reject_generated_column(table, column, "column \"{}\" can only be updated to DEFAULT");
       }
       assignments.push_back(bind_assignment(scope, column, row.items[index]));
     }
@@ -230,6 +241,8 @@ class InsertBinder {
   }
 
   void check_accepts_value(const ColumnDefinition& column) const {
+    reject_generated_column(*table_, column,
+                            "cannot insert a non-DEFAULT value into column \"{}\"");
     if (column.identity != IdentityKind::kAlways ||
         node_.overriding != ast::Insert::Overriding::kNone) {
       return;

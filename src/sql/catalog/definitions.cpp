@@ -24,6 +24,20 @@ const ColumnDefinition& TableDefinition::get_column(std::string_view column_name
       fmt::format("column \"{}\" of relation \"{}\" does not exist", column_name, name));
 }
 
+const ColumnDefinition& TableDefinition::get_copyable_column(std::string_view column_name) const {
+  const ColumnDefinition& column = get_column(column_name);
+  if (find_generated_column(column.number) == nullptr) return column;
+  throw SqlException({.sqlstate = sqlstate::kInvalidColumnReference,
+                      .message = fmt::format("column \"{}\" is a generated column", column_name),
+                      .detail = "Generated columns cannot be used in COPY."});
+}
+
+const GeneratedColumn* TableDefinition::find_generated_column(ColumnNumber number) const {
+  const auto column =
+      std::ranges::find(extension->generated_columns, number, &GeneratedColumn::number);
+  return column == extension->generated_columns.end() ? nullptr : &*column;
+}
+
 const IndexDefinition* TableDefinition::find_primary_key() const {
   return !indexes.empty() && indexes.front().is_primary ? &indexes.front() : nullptr;
 }

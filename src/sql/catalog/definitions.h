@@ -127,9 +127,19 @@ struct Annotations {
   bool operator==(const Annotations&) const = default;
 };
 
+// A stored column that each write computes. Its ColumnDefinition has no default expression.
+struct GeneratedColumn {
+  ColumnNumber number = 0;
+  std::string expression;
+  std::vector<ColumnNumber> referenced_columns;  // None of them is generated.
+
+  bool operator==(const GeneratedColumn&) const = default;
+};
+
 struct TableExtension {
   std::string schema{kPublicSchema};
   std::map<ObjectId, Annotations> annotations;
+  std::vector<GeneratedColumn> generated_columns;
 
   bool operator==(const TableExtension&) const = default;
 };
@@ -170,8 +180,11 @@ struct TableDefinition {
   // Throws 42703 if there is no such column.
   [[nodiscard]] const ColumnDefinition& get_column(std::string_view column_name) const;
 
+  // Also throws 42P10 if the column is generated.
+  [[nodiscard]] const ColumnDefinition& get_copyable_column(std::string_view column_name) const;
   // These return nullptr if there is no match. Dropped columns never match.
   [[nodiscard]] const ColumnDefinition* find_column(std::string_view column_name) const;
+  [[nodiscard]] const GeneratedColumn* find_generated_column(ColumnNumber number) const;
   [[nodiscard]] const IndexDefinition* find_primary_key() const;
   [[nodiscard]] const IndexDefinition* find_index(ObjectId index_id) const;
   [[nodiscard]] const ForeignKeyDefinition* find_foreign_key(ObjectId constraint_id) const;

@@ -30,7 +30,7 @@ bool has_triggers(const TableDefinition& table) {
 }
 
 void emit_attribute(VirtualScan& scan, ObjectId relation_id, const ColumnDefinition& column,
-                    bool is_ascii = false) {
+                    bool is_ascii = false, bool is_generated = false) {
   constexpr std::array kIdentityCodes = {"", "d", "a"};
   const TypeInfo& type = get_type_info(column.type_id);
   scan.emit_row(
@@ -46,7 +46,8 @@ void emit_attribute(VirtualScan& scan, ObjectId relation_id, const ColumnDefinit
        {"attstorage", get_storage_code(type)},
        {"attalign", get_alignment_code(type)},
        {"attnotnull", column.is_not_null},
-       {"atthasdef", has_visible_default(column)},
+       {"atthasdef", has_visible_default(column) || is_generated},
+       {"attgenerated", is_generated ? "s" : ""},
        {"atthasmissing", column.missing_value.has_value()},
        {"attidentity", kIdentityCodes[to_integer(column.identity)]},
        {"attisdropped", column.is_dropped},
@@ -109,12 +110,15 @@ void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefini
 void generate_pg_attrdef(VirtualScan& scan) {
   for (const TablePtr& table : scan.catalog.list_tables()) {
     for (const ColumnDefinition& column : table->columns) {
-      if (!has_visible_default(column)) continue;
-      scan.emit_row({{"oid", column.default_id},
-                     {"adrelid", table->id},
-                     {"adnum", column.number},
-                     {"adbin", format_stored_expression(column.default_expression, scan.catalog,
-                                                        scan.context.format_settings)}});
+      const GeneratedColumn* generated = table->find_generated_column(column.number);
+      if (!has_visible_default(column) && generated == nullptr) continue;
+      scan.emit_row(
+          {{"oid", column.default_id},
+           {"adrelid", table->id},
+           {"adnum", column.number},
+           {"adbin", format_stored_expression(
+                         generated != nullptr ? generated->expression : column.default_expression,
+                         scan.catalog, scan.context.format_settings)}});
     }
   }
 }
@@ -124,7 +128,8 @@ void generate_pg_attribute(VirtualScan& scan) {
     const std::vector<ColumnNumber> ascii_columns = scan.catalog.list_ascii_columns(table->id);
     for (const ColumnDefinition& column : table->columns) {
       if (is_system_column(*table, column)) continue;
-      emit_attribute(scan, table->id, column, std::ranges::count(ascii_columns, column.number) > 0);
+      emit_attribute(scan, table->id, column, std::ranges::count(ascii_columns, column.number) > 0,
+                     table->find_generated_column(column.number) != nullptr);
     }
     for (const IndexDefinition& index : table->indexes) emit_index_attributes(scan, *table, index);
   }

@@ -70,10 +70,11 @@ std::vector<FieldTarget> resolve_targets(const ast::CopyFrom& statement,
       throw_sql_error(sqlstate::kDuplicateColumn,
                       fmt::format("column \"{}\" specified more than once", column.name));
     }
-    targets.push_back({&table.get_column(column.name)});
+    targets.push_back({&table.get_copyable_column(column.name)});
   }
   for (const ColumnDefinition& column : table.columns) {
-    if (statement.columns.empty() && !column.is_dropped) targets.push_back({&column});
+    if (column.is_dropped || table.find_generated_column(column.number) != nullptr) continue;
+    if (statement.columns.empty()) targets.push_back({&column});
   }
   const auto set_flags = [&](const std::vector<std::string>& names, bool FieldTarget::* flag,
                              std::string_view option_name) {

@@ -9,6 +9,7 @@
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/generated_columns.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/sequence_ddl.h"
@@ -54,7 +55,14 @@ class ActionRunner {
       return;
     }
     check_column_name_unused(table_, action.column.name);
-    fill_new_column(table_.get_column(declare_column(editor_, table_, action.column)));
+    const ColumnNumber number = declare_column(editor_, table_, action.column);
+    if (action.column.generation) {
+      add_generation(editor_, table_, number, *action.column.generation);
+      rewrite_table(editor_, TableDefinition(table_), table_,
+                    ColumnConversion{number, bind_generation(editor_, table_, number)});
+    } else {
+      fill_new_column(table_.get_column(number));
+    }
     add_constraints(editor_, table_, action.constraints);
   }
 
@@ -70,6 +78,12 @@ class ActionRunner {
                           .detail = fmt::format("View {} depends on column \"{}\".",
                                                 views.front()->name, column.name)});
     }
+    reject_column_if(!find_dependent_columns(table_, column.number).empty(), column,
+                     sqlstate::kFeatureNotSupported,
+                     "is used by a generated column, so its type cannot be altered");
+    const bool is_generated = table_.find_generated_column(column.number) != nullptr;
+    reject_column_if(is_generated && action.conversion, column, sqlstate::kInvalidColumnDefinition,
+                     "is a generated column, so USING cannot be specified");
     const ColumnConversion conversion{column.number, bind_conversion(action, column, type)};
     const bool was_ascii =
         std::ranges::count(editor_.open_reader().list_ascii_columns(table_.id), column.number) > 0;
@@ -83,6 +97,7 @@ class ActionRunner {
     column.type_modifier = type.type_modifier;
     set_column_collation(editor_, table_.id, column, action.collation);
     for (IndexDefinition& index : table_.indexes) resolve_index_types(editor_, table_, index);
+    if (is_generated) bind_generation(editor_, table_, column.number);
     if (is_rewrite) rewrite_table(editor_, old_table, table_, conversion);
     revalidate_column_constraints(editor_, table_, column.number);
   }
@@ -90,6 +105,8 @@ class ActionRunner {
   void operator()(const ast::SetColumnDefault& action) {
     ColumnDefinition& column = edit_column(table_, action.column_name);
     reject_identity_column(column);
+    reject_column_if(table_.find_generated_column(column.number) != nullptr, column,
+                     sqlstate::kSyntaxError, "is a generated column");
     set_column_default(editor_, column, action.default_value);
   }
 
@@ -116,8 +133,9 @@ class ActionRunner {
                      "must be declared NOT NULL before identity can be added");
     reject_column_if(column.identity != IdentityKind::kNone, column, kState,
                      "is already an identity column");
-    reject_column_if(!column.default_expression.empty(), column, kState,
-                     "already has a default value");
+    reject_column_if(!column.default_expression.empty() ||
+                         table_.find_generated_column(column.number) != nullptr,
+                     column, kState, "already has a default value");
     create_column_sequence(editor_, table_, column.number, action.identity.options,
                            action.identity.kind);
   }
@@ -141,6 +159,16 @@ class ActionRunner {
     column.identity = IdentityKind::kNone;
     column.default_expression.clear();
     drop_sequence(editor_, sequence_id);
+  }
+
+  void operator()(const ast::DropExpression& action) {
+    const ColumnDefinition& column = table_.get_column(action.column_name);
+    if (remove_generation(table_, column.number)) return;
+    reject_column_if(!action.if_exists, column, sqlstate::kObjectNotInPrerequisiteState,
+                     "is not a stored generated column");
+    editor_.send_notice(
+        fmt::format("column \"{}\" of relation \"{}\" is not a stored generated column, skipping",
+                    column.name, table_.name));
   }
 
   void operator()(const ast::AddConstraint& action) {
@@ -285,6 +313,7 @@ void rename_column(CatalogEditor& editor, TableDefinition& table, const std::str
   const auto rename_in = [&](std::string& text) {
     text = rename_expression_column(text, old_name, new_name);
   };
+  for (GeneratedColumn& other : table.extension->generated_columns) rename_in(other.expression);
   for (CheckDefinition& check : table.checks) rename_in(check.expression);
   for (IndexDefinition& index : table.indexes) {
     rename_in(index.predicate);

@@ -43,7 +43,8 @@ ColumnDefinition& append_column(TableDefinition& table, const std::string& name,
 ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
                             const ast::ColumnDeclaration& declaration) {
   const std::optional<TypeId> serial_type = find_serial_type(declaration.type);
-  if (serial_type && (declaration.default_value || declaration.identity)) {
+  if (serial_type &&
+      (declaration.default_value || declaration.identity || declaration.generation)) {
     throw_sql_error(
         sqlstate::kSyntaxError,
         fmt::format("multiple default values specified for column \"{}\" of table \"{}\"",

@@ -114,6 +114,19 @@ void check_foreign_key_types(const TableDefinition& table, const TableDefinition
   }
 }
 
+void check_actions_on_generated_columns(const TableDefinition& table,
+                                        const ForeignKeyDefinition& key) {
+  using enum ReferentialAction;
+  const bool assigns_columns = (key.on_update != kNoAction && key.on_update != kRestrict) ||
+                               key.on_delete == kSetNull || key.on_delete == kSetDefault;
+  for (const ColumnNumber number : key.columns) {
+    if (!assigns_columns || table.find_generated_column(number) == nullptr) continue;
+    throw_sql_error(
+        sqlstate::kSyntaxError,
+        "invalid referential action for foreign key constraint containing generated column");
+  }
+}
+
 void add_foreign_key(CatalogEditor& editor, TableDefinition& table,
                      const ast::Constraint& constraint) {
   const auto& declaration = std::get<ast::ForeignKeyConstraint>(constraint.node);
@@ -132,6 +145,7 @@ void add_foreign_key(CatalogEditor& editor, TableDefinition& table,
       .is_deferrable = declaration.is_deferrable,
       .is_initially_deferred = declaration.is_initially_deferred,
       .is_validated = constraint.is_validated};
+  check_actions_on_generated_columns(table, key);
   resolve_referenced_key(referenced_table, declaration.referenced_column_names, key);
   if (key.columns.size() != key.referenced_columns.size()) {
     throw_sql_error(sqlstate::kInvalidForeignKey,

@@ -5,6 +5,7 @@
 #include "sql/catalog/view_text.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/generated_columns.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
@@ -71,6 +72,10 @@ void create_table(CatalogEditor& editor, const ast::CreateTable& statement) {
   table.set_annotations(table.id, {.storage_parameters = statement.storage_parameters});
   for (const ast::ColumnDeclaration& column : statement.columns) {
     declare_column(editor, table, column);
+  }
+  for (const ast::ColumnDeclaration& column : statement.columns) {
+    if (!column.generation) continue;
+    add_generation(editor, table, table.get_column(column.name).number, *column.generation);
   }
   add_constraints(editor, table, statement.constraints);
 }

@@ -9,6 +9,7 @@
 #include "sql/catalog/definition_text.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/create_table.h"
+#include "sql/ddl/generated_columns.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
@@ -124,7 +125,12 @@ class ObjectDropper {
     const auto has_column = [&](const std::vector<ColumnNumber>& numbers) {
       return std::ranges::count(numbers, number) != 0;
     };
+    for (const ColumnNumber dependent : find_dependent_columns(table, number)) {
+      require_cascade(describe_column(table, table.get_column(dependent).name), target_);
+      drop_column(table, dependent);
+    }
     drop_dependent_views(find_column_views(editor_, table, number), target_);
+    remove_generation(table, number);
     std::erase_if(table.checks, [&](const CheckDefinition& check) {
       return has_column(check.referenced_columns);
     });

@@ -122,7 +122,7 @@ void check_not_null(const TableDefinition& table, const ColumnDefinition& column
 }
 
 // Reports a duplicate primary key in the wording of an index build.
-void insert_rewritten_row(TableWriter& writer, std::span<const Value> row) {
+void insert_rewritten_row(TableWriter& writer, std::span<Value> row) {
   try {
     writer.insert_row(row);
   } catch (SqlException& exception) {

@@ -41,8 +41,8 @@ Value TableWriter::evaluate_default(ColumnNumber column_number) {
   return evaluator_.evaluate_expression(*plan_->defaults[get_column_index(column_number)]);
 }
 
-void TableWriter::insert_row(std::span<const Value> row) {
-  check_constraints(row);
+void TableWriter::insert_row(std::span<Value> row) {
+  complete_row(row);
   encode_new_entries({}, row);
   for (std::size_t tree_index = 0; tree_index < tree_ids_.size(); ++tree_index) {
     insert_new_entry(tree_index, row);
@@ -52,8 +52,8 @@ void TableWriter::insert_row(std::span<const Value> row) {
 }
 
 std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
-    std::span<const Value> row, std::span<const std::size_t> arbiter_indexes) {
-  check_constraints(row);
+    std::span<Value> row, std::span<const std::size_t> arbiter_indexes) {
+  complete_row(row);
   encode_new_entries({}, row);
   // The insertion is the atomic test. The read before it waits for no lock on an existing row.
   do {
@@ -107,9 +107,9 @@ bool TableWriter::insert_arbiter_entries(std::span<const std::size_t> arbiter_in
 }
 
 void TableWriter::update_row(std::string_view key, std::span<const Value> old_row,
-                             std::span<const Value> new_row) {
+                             std::span<Value> new_row) {
   DataAccess& access = runtime_.get_access();
-  check_constraints(new_row);
+  complete_row(new_row);
   encode_new_entries(key, new_row);
   const IndexEntry& row_entry = new_entries_[0];
   // Foreign key checks rely on kForUpdate for the removal of any unique key.
@@ -188,11 +188,22 @@ void TableWriter::insert_index_entry(std::size_t index, std::string_view entry_k
 }
 
 void TableWriter::clear_values() {
-  if (has_index_expressions_ || !plan_->checks.empty()) evaluator_.clear_values();
+  if (has_index_expressions_ || !plan_->checks.empty() || !plan_->generations.empty()) {
+    evaluator_.clear_values();
+  }
   for (IndexEntry& entry : new_entries_) {
     trim_scratch_string(entry.key);
     trim_scratch_string(entry.value);
   }
+}
+
+void TableWriter::complete_row(std::span<Value> row) {
+  if (!plan_->generations.empty()) evaluator_.load_table_row(row);
+  for (std::size_t index = 0; index < plan_->generations.size(); ++index) {
+    row[get_column_index(get_table().extension->generated_columns[index].number)] =
+        evaluator_.evaluate_expression(*plan_->generations[index]);
+  }
+  check_constraints(row);
 }
 
 void TableWriter::check_constraints(std::span<const Value> row) {

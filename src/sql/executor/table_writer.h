@@ -49,17 +49,16 @@ class TableWriter {
   [[nodiscard]] const RowFormat& get_row_format() const { return format_; }
 
   Value evaluate_default(ColumnNumber column_number);
-  // Tests NOT NULL and CHECK, as each write does.
-  void check_constraints(std::span<const Value> row);
+  // Computes the generated columns, and tests NOT NULL and CHECK. Each write does this.
+  void complete_row(std::span<Value> row);
 
-  void insert_row(std::span<const Value> row);
+  void insert_row(std::span<Value> row);
   // Like insert_row, but if the row conflicts in one of `arbiter_indexes`, which are indexes of
   // TableDefinition::indexes, it leaves no entry and returns the other row, which it does not lock.
-  std::optional<Conflict> insert_row_unless_conflict(std::span<const Value> row,
+  std::optional<Conflict> insert_row_unless_conflict(std::span<Value> row,
                                                      std::span<const std::size_t> arbiter_indexes);
   // Precondition of both: the row `key` is locked, and `old_row` is its latest version.
-  void update_row(std::string_view key, std::span<const Value> old_row,
-                  std::span<const Value> new_row);
+  void update_row(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row);
   void delete_row(std::string_view key, std::span<const Value> old_row);
 
   // For CREATE INDEX. `index` is the position of a secondary index in TableDefinition::indexes.
@@ -75,6 +74,7 @@ class TableWriter {
   void clear_values();
 
  private:
+  void check_constraints(std::span<const Value> row);
   // Fills `new_entries_`. `key` is the row's current key, or empty for a new row.
   void encode_new_entries(std::string_view key, std::span<const Value> row);
   void encode_index_entry(std::size_t index, std::string_view row_key, std::span<const Value> row,

@@ -103,7 +103,7 @@ class WriteOperator : public NodeOperator<Node> {
           this->evaluator_.evaluate_expression(*assignment.value);
     }
     if (is_row_written(key)) {
-      writer_.check_constraints(new_row);  // As PostgreSQL does.
+      writer_.complete_row(new_row);  // As PostgreSQL does.
       return false;
     }
     writer_.update_row(key, get_row(old_row_slot), new_row);
@@ -139,7 +139,7 @@ class InsertOperator final : public WriteOperator<InsertNode> {
 
  private:
   // Returns whether a row was written.
-  bool insert_or_resolve_conflict(std::span<const Value> row, const ConflictAction& action) {
+  bool insert_or_resolve_conflict(std::span<Value> row, const ConflictAction& action) {
     while (const std::optional<TableWriter::Conflict> conflict =
                writer_.insert_row_unless_conflict(row, action.arbiter_indexes)) {
       const std::optional<Entry> existing_row = lock_conflicting_row(*conflict, action);

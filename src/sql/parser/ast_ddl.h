@@ -53,7 +53,8 @@ struct ColumnDeclaration {
   bool is_not_null = false;
   ExpressionPtr default_value;  // May be null.
   std::optional<Identity> identity;
-  std::string collation;  // Empty without COLLATE.
+  std::string collation;     // Empty without COLLATE.
+  ExpressionPtr generation;  // GENERATED ALWAYS AS (...) STORED. May be null.
 };
 
 // PRIMARY KEY or UNIQUE.
@@ -188,6 +189,11 @@ struct DropIdentity {
   std::string column_name;
   bool if_exists = false;
 };
+struct DropExpression {
+  std::string column_name;
+  bool if_exists = false;
+};
+
 struct AddConstraint {
   Constraint constraint;
 };
@@ -200,9 +206,10 @@ struct ValidateConstraint {
   std::string constraint_name;
 };
 
-using AlterTableAction = std::variant<AddColumn, DropColumn, SetColumnType, SetColumnDefault,
-                                      SetColumnNullability, AddIdentity, SetIdentity, DropIdentity,
-                                      AddConstraint, DropConstraint, ValidateConstraint>;
+using AlterTableAction =
+    std::variant<AddColumn, DropColumn, SetColumnType, SetColumnDefault, SetColumnNullability,
+                 AddIdentity, SetIdentity, DropIdentity, DropExpression, AddConstraint,
+                 DropConstraint, ValidateConstraint>;
 
 // Actions that cannot change a result, such as SET STATISTICS, are left out.
 struct AlterTable {

@@ -29,6 +29,8 @@ using FromItemPtr = std::shared_ptr<const FromItem>;
 // A table, a view or a CTE.
 struct TableReference {
   RelationName name;
+  // Present for `COPY table (columns) TO`, which omits generated columns.
+  std::optional<std::vector<std::string>> copied_column_names;
 };
 
 struct DerivedTable {

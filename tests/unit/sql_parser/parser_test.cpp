@@ -103,7 +103,6 @@ TEST(ParserTest, NamesUnsupportedFeatures) {
       {"CREATE TEMP TABLE t (a int)", "temporary"},
       {"CREATE TABLE t (a int) PARTITION BY RANGE (a)", "partitioning"},
       {"CREATE TABLE t (a int UNIQUE DEFERRABLE)", "deferrable"},
-      {"CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED)", "generated column"},
       {"CREATE INDEX ON t USING gin (a)", "gin"},
       {"SELECT a FROM t GROUP BY ROLLUP (a)", "ROLLUP"},
       {"SELECT a FROM t ORDER BY a FETCH FIRST 1 ROW WITH TIES", "WITH TIES"},

@@ -147,8 +147,8 @@ ast::QueryPtr make_table_query(ast::RelationName table,
   if (select.items.empty()) {
     select.items.push_back({ast::make_expression(ast::ColumnReference{.is_star = true})});
   }
-  select.from.push_back(
-      std::make_shared<const ast::FromItem>(ast::FromItem{ast::TableReference{std::move(table)}}));
+  select.from.push_back(std::make_shared<const ast::FromItem>(
+      ast::FromItem{ast::TableReference{std::move(table), column_names}}));
   return std::make_shared<const ast::Query>(ast::Query{.body = std::move(select)});
 }
 

@@ -91,6 +91,11 @@ ast::ColumnDeclaration Converter::convert_column(const ColumnDef& column,
         declaration.identity = convert_identity(*constraint);
         declaration.is_not_null = true;
         break;
+      case CONSTR_GENERATED:
+        reject_conflict_if(declaration.generation != nullptr,
+                           "multiple generation clauses specified");
+        declaration.generation = convert_expression(constraint->raw_expr);
+        break;
       case CONSTR_ATTR_DEFERRABLE:
       case CONSTR_ATTR_DEFERRED:
         make_deferrable(previous_constraint, constraint->contype == CONSTR_ATTR_DEFERRED);
@@ -106,6 +111,9 @@ ast::ColumnDeclaration Converter::convert_column(const ColumnDef& column,
                        "conflicting NULL/NOT NULL declarations");
     reject_conflict_if(declaration.default_value && declaration.identity,
                        "both default and identity specified");
+    reject_conflict_if(
+        declaration.generation && (declaration.default_value || declaration.identity),
+        "both generation expression and default or identity specified");
   }
   return declaration;
 }
@@ -145,8 +153,7 @@ ast::Constraint Converter::convert_constraint(const Constraint& constraint,
           .on_delete = convert_referential_action(constraint.fk_del_action)};
       break;
     default:
-      throw_unsupported(constraint.contype == CONSTR_GENERATED ? "a generated column"
-                                                               : "an exclusion constraint");
+      throw_unsupported("an exclusion constraint");
   }
   if (constraint.deferrable) make_deferrable(&converted, constraint.initdeferred);
   return converted;
@@ -216,6 +223,8 @@ std::optional<ast::AlterTableAction> Converter::convert_alter_action(const Alter
     }
     case AT_DropIdentity:
       return ast::DropIdentity{name, command.missing_ok};
+    case AT_DropExpression:
+      return ast::DropExpression{name, command.missing_ok};
     case AT_AddConstraint:
       return ast::AddConstraint{convert_constraint(cast_node<Constraint>(command.def), nullptr)};
     case AT_DropConstraint:
@@ -253,8 +262,8 @@ std::optional<ast::AlterTableAction> Converter::convert_alter_action(const Alter
       throw_unsupported("table inheritance");
     default:
       throw_unsupported(
-          "ALTER TABLE of triggers, rules, generated columns, tablespaces, access methods, row "
-          "types or foreign options");
+          "ALTER TABLE of triggers, rules, tablespaces, access methods, row types or foreign "
+          "options");
   }
 }
 
