@@ -49,6 +49,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [The catalog is entries of an ordinary tree](catalog-as-rows.md)
 - [A statement or cursor that meets its own writes](own-writes-in-a-statement.md)
 - [Indexes on functions that change](index-versions.md)
+- [Dumps](dumps.md)
 - [Regular expressions](regular-expressions.md)
 - [COPY input that does not fit its table](copy-input.md)
 

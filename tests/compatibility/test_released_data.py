@@ -8,6 +8,8 @@ import tarfile
 import psycopg
 import pytest
 from node_tools import kill_and_restart, kill_nodes
+from dump_tools import DumpTools, read_contents
+from postgres_server import BINARY_DIRECTORY, run_postgres
 from released_data import (
     COMPATIBILITY_DIRECTORY,
     DIRECTORY_KEY,
@@ -136,3 +138,17 @@ def test_released_data_is_complete(create_cluster, tmp_path, open_cluster, relea
     with cluster.open_connection() as connection:
         check_writes(connection)
         check_expression_indexes(connection)
+
+
+@pytest.mark.parametrize("release_directory", RELEASE_DIRECTORIES, ids=lambda path: path.name)
+def test_released_data_moves_to_postgres(create_cluster, tmp_path, release_directory):
+    cluster = restore_backup(create_cluster, release_directory, tmp_path)
+    with run_postgres() as server_uri:
+        tools = DumpTools(BINARY_DIRECTORY, server_uri)
+        # The upgrade step that rebuilds expression indexes.
+        tools.run_psql(
+            cluster.uri, "-cDELETE FROM customers WHERE false; DELETE FROM subscribers WHERE false"
+        )
+        tools.run_psql(server_uri, "-cCREATE ROLE app; CREATE ROLE migrations")
+        copy_uri = tools.copy_database(cluster.uri, tools.create_database(), tmp_path / "dump.sql")
+        assert read_contents(copy_uri) == read_contents(cluster.uri)
