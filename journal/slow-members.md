@@ -22,7 +22,8 @@ and the next one by a latency that it rarely exceeded. So a shared disk that slo
 The first version timed a sync from the last appended frame instead of from its request. Under load it never saw a slow disk, and
 12 of 40 seeds of the `lasting` scenario failed.
 In 3 of 500 later seeds, pauses of about 200 ms kept in phase with the statuses. The node received one just before each pause, and
-the pause counted as hold time. The hold time is now capped at about the status interval.
+the pause counted as hold time. The hold time is now capped at about the status interval. In 1 of the next 800, round trips of
+400 ms left every second interval without a sample, so a sample now counts for the intervals that it spans.
 
 ## Resignations
 

@@ -20,6 +20,13 @@ void LatencyWindow::add_sample(Duration latency) {
 void LatencyWindow::advance_time(TimePoint now, Duration interval) {
   if (now < interval_end_time_) return;
   interval_end_time_ = std::max(interval_end_time_, now - interval / 2) + interval;
+  // A latency of several intervals leaves them without samples of their own.
+  Duration remaining_time = current_maximum_.value_or(Duration{});
+  for (auto earlier = maxima_.rbegin();
+       earlier != maxima_.rend() && !*earlier && remaining_time > interval / 2; ++earlier) {
+    *earlier = current_maximum_;
+    remaining_time -= interval;
+  }
   maxima_.push_back(std::exchange(current_maximum_, std::nullopt));
   if (maxima_.size() > kIntervalCount) maxima_.pop_front();
 
