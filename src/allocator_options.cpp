@@ -6,7 +6,8 @@ const char* malloc_conf =
     // A killed process closes its sockets only after the kernel has freed its pages. With 4 KiB
     // pages, a large heap delays the standby's takeover until the failure timeout.
     "thp:always,"
-    // Each arena occupies huge pages of its own, and one thread makes nearly all allocations.
+    // Each arena occupies huge pages of its own, and a primary frees most messages on another
+    // thread.
     "narenas:1,"
     // The page faults of a fresh block take ten times as long as the copy that fills it, so freed
     // blocks of every size are kept for reuse. Another thread returns them within a minute.

@@ -81,6 +81,7 @@ class EngineBenchmark final : private PrimaryHost {
     messages_.push_back(std::move(message));
   }
   void wait_for_stream_capacity() override {}
+  [[nodiscard]] bool has_stream_capacity() const override { return true; }
   [[nodiscard]] bool has_crashed_peer(const TaskLabel&) const override { return false; }
 
   // Lets the engine run, seals its frame and publishes the commits in it.

@@ -187,7 +187,7 @@ class SqlBenchmark {
   PageStore pages_;
   TransactionManager transactions_;
   Interrupts interrupts_;
-  SqlProcessor processor_{transactions_};
+  SqlProcessor processor_{transactions_.scheduler, transactions_.memory_budget};
   StatelessSession session_;
   SystemRandom random_;
   FormatSettings format_settings_;

@@ -231,6 +231,12 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                   replica.wal_retention_size),
       define_size("disk_reserve", "Free disk space below which writes are refused",
                   replica.disk_reserve_size),
+      define_scalar(
+          "workers", "COUNT",
+          append_default("Threads for sessions; 0 runs them on the write thread",
+                         std::to_string(node.worker_count)),
+          node.worker_count,
+          [](const std::string& text) { return parse_integer(text, 0, kMaxWorkerCount); }),
       define_polling(node.polling_mode),
       define_log_level(command.log_level),
   };

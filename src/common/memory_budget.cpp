@@ -5,6 +5,28 @@
 #include "common/sql_error.h"
 
 namespace holdfast {
+namespace {
+
+constexpr std::ptrdiff_t kMaxThreadCounterSize = std::ptrdiff_t{64} << 10;
+
+std::size_t get_thread_number() {
+  static std::atomic<std::size_t> thread_count = 0;
+  thread_local const std::size_t number = thread_count++;
+  return number;
+}
+
+}  // namespace
+
+std::size_t MemoryBudget::get_used_size() const {
+  const Counter& counter = thread_counters_[get_thread_number() % kThreadCounterCount];
+  return std::max<std::ptrdiff_t>(total_.size + counter.size, 0);
+}
+
+void MemoryBudget::add_size(std::ptrdiff_t size) {
+  Counter& counter = thread_counters_[get_thread_number() % kThreadCounterCount];
+  if (std::abs(counter.size += size) >= kMaxThreadCounterSize)
+    total_.size += counter.size.exchange(0);
+}
 
 void MemoryBudget::check_growth(std::string_view consumer_name, std::size_t consumer_size) const {
   const std::size_t used_size = get_used_size();

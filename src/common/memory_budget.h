@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstddef>
-#include <functional>
 #include <limits>
 #include <string_view>
-#include <utility>
+
+#include "common/latch.h"
 
 namespace holdfast {
 
@@ -12,21 +14,21 @@ namespace holdfast {
 //
 // Accounting never fails, because followers must hold whatever the primary held. Instead a consumer
 // calls check_growth() where a statement can still fail.
+//
+// Thread-safe. A thread sees its own charges exactly, and those of each other thread within 64 KiB.
 class MemoryBudget {
  public:
   // A consumer up to this size may use the last eighth of the budget, so that ordinary transactions
   // continue while large ones are refused.
   static constexpr std::size_t kSmallConsumerSize = std::size_t{256} << 10;
 
-  // `get_uncharged_size` returns the memory in use that no MemoryCharge covers.
-  explicit MemoryBudget(std::function<std::size_t()> get_uncharged_size)
-      : get_uncharged_size_(std::move(get_uncharged_size)) {}
+  MemoryBudget() = default;
   MemoryBudget(const MemoryBudget&) = delete;
   MemoryBudget& operator=(const MemoryBudget&) = delete;
 
   void set_limit(std::size_t limit) { limit_ = limit; }
   [[nodiscard]] std::size_t get_limit() const { return limit_; }
-  [[nodiscard]] std::size_t get_used_size() const { return charged_size_ + get_uncharged_size_(); }
+  [[nodiscard]] std::size_t get_used_size() const;
   // Throws 53200 if the budget has no room for a consumer that has grown to `consumer_size`.
   // `consumer_name`, such as "transaction", appears in the error.
   void check_growth(std::string_view consumer_name, std::size_t consumer_size) const;
@@ -34,9 +36,17 @@ class MemoryBudget {
  private:
   friend class MemoryCharge;
 
-  std::function<std::size_t()> get_uncharged_size_;
+  static constexpr std::size_t kThreadCounterCount = 32;
+
+  struct alignas(kFalseSharingSize) Counter {
+    std::atomic<std::ptrdiff_t> size = 0;
+  };
+
+  void add_size(std::ptrdiff_t size);
+
   std::size_t limit_ = std::numeric_limits<std::size_t>::max();
-  std::size_t charged_size_ = 0;
+  Counter total_;
+  std::array<Counter, kThreadCounterCount> thread_counters_;  // Not yet in `total_`.
 };
 
 // One consumer's part of a budget, which must outlive it.
@@ -47,10 +57,14 @@ class MemoryCharge {
   MemoryCharge& operator=(const MemoryCharge&) = delete;
   ~MemoryCharge() { set_size(0); }
 
-  [[nodiscard]] std::size_t get_size() const { return size_; }
-  void set_size(std::size_t size) { budget_.charged_size_ += size - std::exchange(size_, size); }
+  [[nodiscard]] std::size_t get_size() const { return load_relaxed(size_); }
+  void set_size(std::size_t size) {
+    if (size == size_) return;
+    budget_.add_size(static_cast<std::ptrdiff_t>(size - size_));
+    store_relaxed(size_, size);
+  }
   void check_growth(std::string_view consumer_name) const {
-    budget_.check_growth(consumer_name, size_);
+    budget_.check_growth(consumer_name, get_size());
   }
 
  private:

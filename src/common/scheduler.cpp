@@ -30,6 +30,7 @@ constexpr Duration kJobInterruptInterval = std::chrono::milliseconds(10);
 struct TaskCancellation {};
 
 thread_local const TaskLabel* running_task_label = nullptr;
+thread_local const Scheduler* running_scheduler = nullptr;
 
 const TaskLabel* get_pointer(const std::optional<TaskLabel>& label) {
   return label ? &*label : nullptr;
@@ -134,6 +135,10 @@ void Scheduler::run_job(std::function<void(const std::atomic<bool>&)> job,
     if (check_interrupts) check_interrupts();
   }
   if (state->failure) std::rethrow_exception(std::exchange(state->failure, nullptr));
+}
+
+void Scheduler::assert_own_thread() const {
+  HOLDFAST_CHECK(running_scheduler == nullptr || running_scheduler == this);
 }
 
 void Scheduler::suspend_in(TaskList& list) {
@@ -267,7 +272,9 @@ void Scheduler::resume_task(TaskState& task) {
   TaskState* const caller = std::exchange(current_task_, &task);
   task.is_running = true;
   const TaskLabel* const caller_label = std::exchange(running_task_label, get_pointer(task.label));
+  const Scheduler* const caller_scheduler = std::exchange(running_scheduler, this);
   task.fiber.resume();
+  running_scheduler = caller_scheduler;
   running_task_label = caller_label;
   task.is_running = false;
   current_task_ = caller;

@@ -125,6 +125,8 @@ class Scheduler {
                const std::function<void()>& check_interrupts);
 
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+  // Aborts if the caller is a task of another scheduler, and so may be on another thread.
+  void assert_own_thread() const;
 
  private:
   friend class Signal;

@@ -58,7 +58,7 @@ void cancel_request(Session& session, SequenceNumber number) {
   } else if (has_unfinished_work(session) && number <= last_number &&
              number >= session.attachment->continued_number.value_or(last_number)) {
     session.progress.edit().is_cancel_requested = true;
-    session.interrupts.raise_error(make_cancel_error());
+    session.handle->raise_error(make_cancel_error());
   }
 }
 

@@ -15,29 +15,24 @@ class Engine final : public ReplicatedState {
   Engine(Scheduler& scheduler, Random& random, EngineOptions options, PageStore& pages,
          std::string_view checkpoint)
       : options_(std::move(options)),
+        random_(random),
         transactions_(scheduler, pages, checkpoint),
-        // Cached syntax trees count against the budget, so they get at most a sixteenth of it.
-        sql_(transactions_,
-             {.cache_capacity_bytes = std::min(sql::ProcessorOptions{}.cache_capacity_bytes,
-                                               options_.limits.total_memory_limit / 8),
-              .statement_memory_limit = options_.limits.statement_memory_limit,
-              .initial_role_name = options_.initial_role_name}),
-        environment_{.transactions = transactions_,
-                     .sql = sql_,
-                     .statement_pool = statement_pool_,
-                     .random = random,
-                     .database_name = options_.database_name,
-                     .statement_memory_limit = options_.limits.statement_memory_limit,
-                     .mark_changed = [this](Session& session) { mirror_.mark_changed(session); },
-                     .signal_session =
-                         [this](Session& sender, bool is_administrator, SessionId session_id,
-                                sql::SessionSignal signal) {
-                           return server_->signal_session(sender, is_administrator, session_id,
-                                                          signal);
-                         },
-                     .find_next_session = [this](SessionId id) { return sessions_.find_next(id); }},
+        statement_pools_(std::max<std::size_t>(options_.worker_threads.size(), 1)),
         commits_(transactions_, options_.standby_wait_timeout),
-        mirror_(transactions_, sessions_, statement_pool_) {
+        mirror_(transactions_, sessions_, statement_pools_) {
+    // Cached syntax trees count against the budget, so they get at most a sixteenth of it.
+    const sql::ProcessorOptions processor_options{
+        .cache_capacity_bytes =
+            std::min(sql::ProcessorOptions{}.cache_capacity_bytes,
+                     options_.limits.total_memory_limit / 8 / statement_pools_.size()),
+        .statement_memory_limit = options_.limits.statement_memory_limit,
+        .initial_role_name = options_.initial_role_name};
+    while (processors_.size() < statement_pools_.size()) {
+      WorkerThread* thread =
+          options_.worker_threads.empty() ? nullptr : options_.worker_threads[processors_.size()];
+      processors_.emplace_back(thread != nullptr ? thread->get_scheduler() : scheduler,
+                               transactions_.memory_budget, processor_options);
+    }
     transactions_.transaction_memory_limit = options_.limits.transaction_memory_limit;
     transactions_.memory_budget.set_limit(options_.limits.total_memory_limit);
   }
@@ -62,13 +57,16 @@ class Engine final : public ReplicatedState {
   }
 
   EngineStatistics get_statistics() const override {
+    transactions_.charge_memory();
+    RequestStatistics requests = earlier_statistics_;
+    if (server_) requests += server_->sum_statistics();
     return {.session_count = sessions_.get_session_count(),
             .transaction_count = transactions_.locks.get_state().get_transaction_count(),
             .lock_count = transactions_.locks.get_state().get_lock_count(),
             .waiter_count = transactions_.locks.get_state().get_waiter_count(),
             .used_memory_size = transactions_.memory_budget.get_used_size(),
             .total_memory_limit = options_.limits.total_memory_limit,
-            .requests = environment_.statistics};
+            .requests = requests};
   }
 
   std::optional<WallTime> find_oldest_transaction_time() const override {
@@ -92,6 +90,7 @@ class Engine final : public ReplicatedState {
       }
       transactions_.scheduler.yield_if_due();
     }
+    transactions_.charge_memory();
   }
 
   void preload_pages(std::string_view records) override {
@@ -124,12 +123,15 @@ class Engine final : public ReplicatedState {
     if (is_recovery) mirror_.discard_state();
     transactions_.set_record_writer(host.get_record_writer());
     transactions_.wait_for_stream_capacity = [&host] { host.wait_for_stream_capacity(); };
-    mirror_.set_record_writer(host.get_record_writer());
-    if (kind == EpochKind::kTakeoverAfterSilence) count_stall();
+
+    if (kind == EpochKind::kTakeoverAfterSilence) count_stall(host.get_record_writer());
     transactions_.versions.start_epoch({published_lsn, is_recovery});
     commits_.set_commits_enabled(false);
 
-    if (!server_) server_.emplace(host, options_, environment_, sessions_, mirror_, commits_);
+    if (!server_) {
+      server_.emplace(SessionServer::Resources{host, options_, random_, transactions_, commits_,
+                                               sessions_, processors_, statement_pools_});
+    }
   }
 
   void set_commits_enabled(bool is_enabled) override { commits_.set_commits_enabled(is_enabled); }
@@ -141,19 +143,19 @@ class Engine final : public ReplicatedState {
   void publish_commits(Lsn lsn) override { transactions_.versions.publish_commits(lsn); }
 
   void finish_frame() override {
-    // Sessions come first: the purge horizon assumes that followers know of closed cursors.
-    mirror_.finish_frame();
-    transactions_.versions.finish_frame();
+    transactions_.charge_memory();
+    transactions_.versions.finish_frame(server_->finish_frame());
   }
 
   void start_image_round(std::function<void()> pause_round) override {
-    mirror_.start_image_round(std::move(pause_round));
+    server_->start_image_round(std::move(pause_round));
   }
 
-  void mirror_all_changes() override { mirror_.mark_all_changes(); }
+  void stop_serving() override { server_->stop_serving(); }
 
   void become_follower() override {
-    mirror_.become_follower();
+    mirror_.mark_complete();
+    earlier_statistics_ += server_->sum_statistics();
     server_.reset();
     transactions_.locks.get_state().drop_primary_state();
     transactions_.wait_for_stream_capacity = [] {};
@@ -177,12 +179,15 @@ class Engine final : public ReplicatedState {
            transactions_.locks.get_state().find_waiter(session.id) == nullptr;
   }
 
-  void count_stall() {
+  void count_stall(RecordWriter& writer) {
+    HOLDFAST_CHECK(!server_);
+    SessionEncoder encoder(transactions_.scheduler.get_loop(), writer, 0);
     for (Session* session : sessions_.list_sessions()) {
       if (!is_running_step(*session) || session->progress->stall_count > kMaxStallCount) continue;
       ++session->progress.edit().stall_count;
-      mirror_.mark_changed(*session);
+      encoder.mark_changed(*session);
     }
+    encoder.append_marked_changes();
   }
 
   void apply_data_record(const DataRecord& record, Lsn lsn) {
@@ -192,10 +197,12 @@ class Engine final : public ReplicatedState {
   }
 
   EngineOptions options_;
+  Random& random_;
   TransactionManager transactions_;
-  sql::SqlProcessor sql_;
-  StatementPool statement_pool_;
-  SessionEnvironment environment_;
+  // One element for each worker.
+  std::deque<sql::SqlProcessor> processors_;
+  std::vector<StatementPool> statement_pools_;
+  RequestStatistics earlier_statistics_;  // Of the former terms as primary.
   CommitCoordinator commits_;
   SessionTable sessions_;
   SessionMirror mirror_;

@@ -5,6 +5,7 @@
 
 #include "common/random.h"
 #include "common/scheduler.h"
+#include "common/worker_thread.h"
 #include "engine/engine_limits.h"
 #include "engine/replicated_state.h"
 #include "protocol/scram.h"
@@ -28,9 +29,13 @@ struct EngineOptions {
   Duration commit_outcome_retention = std::chrono::minutes(10);
 
   EngineLimits limits;
+
+  // These may differ between the nodes. Without any, the sessions run on the write thread.
+  std::vector<WorkerThread*> worker_threads;
 };
 
-// Returns a factory of SQL engines. `scheduler` and `random` must outlive the engines.
+// Returns a factory of SQL engines. `scheduler`, `random` and the worker threads must outlive the
+// engines. All threads use `random`.
 ReplicatedStateFactory make_engine_factory(Scheduler& scheduler, Random& random,
                                            EngineOptions options);
 

@@ -20,16 +20,16 @@ std::size_t get_reserved_session_count(const EngineLimits& limits) {
 
 }  // namespace
 
-LoginRole read_login_role(const EngineOptions& options, SessionEnvironment& environment,
+LoginRole read_login_role(const EngineOptions& options, TransactionManager& transactions,
                           const std::string& user) {
-  const sql::Authorizer& authorizer = environment.sql.get_authorizer();
+  const sql::Authorizer authorizer(options.initial_role_name);
   if (user == options.initial_role_name) {
     return {authorizer.get_initial_role(), options.initial_role_verifier};
   }
   sql::RoleDefinition role;
   if (user.size() <= kMaxRoleNameSize) {
-    Interrupts interrupts(environment.transactions.scheduler);
-    DataAccess access(environment.transactions, SessionId{}, interrupts);
+    Interrupts interrupts(transactions.scheduler);
+    DataAccess access(transactions, SessionId{}, interrupts);
     sql::CatalogReader catalog(access, ReadMode::kLatest);
     role = authorizer.find_role(catalog, user).value_or(role);
   }

@@ -15,7 +15,7 @@ struct LoginRole {
 
 // Reads the committed role named `user`, and may suspend. For an unknown user or one without a
 // password, the verifier has a plausible salt and accepts no proof.
-LoginRole read_login_role(const EngineOptions& options, SessionEnvironment& environment,
+LoginRole read_login_role(const EngineOptions& options, TransactionManager& transactions,
                           const std::string& user);
 
 // Throws SqlException if `role` may not open a session beside `session_count` others.

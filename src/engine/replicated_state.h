@@ -36,6 +36,7 @@ class PrimaryHost {
   virtual void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) = 0;
   // Backpressure: suspends the calling task while the WAL or the standby is too far behind.
   virtual void wait_for_stream_capacity() = 0;
+  [[nodiscard]] virtual bool has_stream_capacity() const = 0;
   // Returns whether another node has reported that it crashed in a task with `label`.
   [[nodiscard]] virtual bool has_crashed_peer(const TaskLabel& label) const = 0;
 };
@@ -101,12 +102,13 @@ class ReplicatedState {
   // Appends the records that are deferred to the end of a frame. Called just before sealing.
   virtual void finish_frame() = 0;
   // Starts, or restarts, writing an image of every session into the stream, in a task
-  // that calls `pause_round` after each record and does not otherwise suspend.
+  // that calls `pause_round` after each record.
   virtual void start_image_round(std::function<void()> pause_round) = 0;
-  // Puts every session change that followers lack into the frame being built.
-  virtual void mirror_all_changes() = 0;
-  // Cancels all execution, and leaves the state that a follower has after the last sealed frame.
-  // Precondition: mirror_all_changes() was called and its frame sealed, and no task has run since.
+  // Cancels all execution, and puts every session change that followers lack into the frame being
+  // built.
+  virtual void stop_serving() = 0;
+  // Leaves the state that a follower has after the last sealed frame.
+  // Precondition: stop_serving() was called and its frame sealed, and no task has run since.
   virtual void become_follower() = 0;
 
   virtual void handle_message(ClientId client_id, ClientMessage message) = 0;

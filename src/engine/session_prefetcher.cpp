@@ -31,11 +31,9 @@ void SessionPrefetcher::start_session(Session& session) {
   }
 }
 
-void SessionPrefetcher::prefetch_referenced_state(Session& session) const {
-  transactions_.locks.get_state().prefetch_session(session.id);
-  transactions_.versions.get_table().prefetch_transaction(session.id);
-  const std::string& output = session.reply.get_output();
-  prefetch_memory(output.data(), std::min(output.capacity(), kPrefetchedMessageSize));
+void SessionPrefetcher::prefetch_referenced_state(const Session& session) {
+  const std::string_view reply = session.reply.get_accepted_bytes();
+  prefetch_memory(reply.data(), std::min(reply.size(), kPrefetchedMessageSize));
   session.portals.prefetch_first_slot();
   session.portal_positions.prefetch_first_slot();
   if (!session.queued_request) return;

@@ -10,17 +10,13 @@ namespace holdfast {
 // Between two requests of a session, those of thousands of others have evicted it.
 class SessionPrefetcher {
  public:
-  explicit SessionPrefetcher(const TransactionManager& transactions)
-      : transactions_(transactions) {}
-
   // Called when the session's task is created, and when it starts.
   void enqueue_session(Session& session);
   void start_session(Session& session);
 
  private:
-  void prefetch_referenced_state(Session& session) const;
+  static void prefetch_referenced_state(const Session& session);
 
-  const TransactionManager& transactions_;
   boost::intrusive::list<
       Session,
       boost::intrusive::member_hook<Session, decltype(Session::start_hook), &Session::start_hook>,

@@ -1,6 +1,7 @@
 #include "engine/session_table.h"
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 
 #include "engine/engine_limits.h"
 
@@ -11,28 +12,27 @@ constexpr std::size_t kMinSlotCount = 1024;
 constexpr std::uint32_t kIdCount = 1U << 31;
 static_assert(2 * kMaxSessionCount < kSessionSlotCount);
 
-template <typename Map>
-Session* find_or_null(const Map& map, const typename Map::key_type& key) {
-  const auto entry = map.find(key);
-  return entry == map.end() ? nullptr : entry->second;
-}
-
 }  // namespace
+
+SessionRoute make_route(Session& session) {
+  return {&session, session.id, boost::endian::load_big_u64(session.identity->token_hash.data())};
+}
 
 Session& SessionTable::insert_session(std::unique_ptr<Session> session) {
   Session& result = *session;
   last_id_ = result.id;
-  sessions_by_token_[result.identity->token] = &result;
+  sessions_by_token_[result.identity->token] = make_route(result);
   sessions_by_open_call_[result.identity->open_call] = &result;
   sessions_.get_or_create_value(result.id) = std::move(session);
   return result;
 }
 
-void SessionTable::erase_session(SessionId session_id) {
-  const std::unique_ptr<Session> session = std::move(*sessions_.find_value(session_id));
+std::unique_ptr<Session> SessionTable::erase_session(SessionId session_id) {
+  std::unique_ptr<Session> session = std::move(*sessions_.find_value(session_id));
   sessions_.erase_value(session_id);
   sessions_by_token_.erase(session->identity->token);
   sessions_by_open_call_.erase(session->identity->open_call);
+  return session;
 }
 
 void SessionTable::clear_sessions() {
@@ -44,12 +44,14 @@ Session* SessionTable::find_by_id(SessionId session_id) const {
   return session == nullptr ? nullptr : session->get();
 }
 
-Session* SessionTable::find_by_token(const SessionToken& token) const {
-  return find_or_null(sessions_by_token_, token);
+const SessionRoute* SessionTable::find_by_token(const SessionToken& token) const {
+  const auto entry = sessions_by_token_.find(token);
+  return entry == sessions_by_token_.end() ? nullptr : &entry->second;
 }
 
 Session* SessionTable::find_by_open_call(std::pair<ClientId, CallId> open_call) const {
-  return find_or_null(sessions_by_open_call_, open_call);
+  const auto entry = sessions_by_open_call_.find(open_call);
+  return entry == sessions_by_open_call_.end() ? nullptr : entry->second;
 }
 
 Session* SessionTable::find_next(SessionId session_id) const {

@@ -11,13 +11,28 @@
 
 namespace holdfast {
 
-// Owns a node's sessions. The find functions return nullptr if there is no match.
+// Depends only on this node's `worker_count`, so the nodes of a pair may differ in it.
+inline std::size_t get_worker_index(SessionId session_id, std::size_t worker_count) {
+  return get_slot_number(session_id) % worker_count;
+}
+
+// What the write thread needs to pass a request on, without reading the session's memory.
+struct SessionRoute {
+  Session* session;
+  SessionId session_id;
+  std::uint64_t token_hash_prefix;
+};
+
+SessionRoute make_route(Session& session);
+
+// Owns a node's sessions, on the write thread. On a primary, that thread reads only their ids and
+// identities; the rest belongs to their workers. The find functions return nullptr if there is no
+// match.
 class SessionTable {
  public:
   // Precondition: the session has its identity.
   Session& insert_session(std::unique_ptr<Session> session);
-  // Cancels the session's task, which must not be the caller.
-  void erase_session(SessionId session_id);
+  std::unique_ptr<Session> erase_session(SessionId session_id);
   void clear_sessions();
 
   // Returns whether any session has the slot of `session_id`.
@@ -25,7 +40,7 @@ class SessionTable {
     return sessions_.is_slot_used(get_slot_number(session_id));
   }
   [[nodiscard]] Session* find_by_id(SessionId session_id) const;
-  [[nodiscard]] Session* find_by_token(const SessionToken& token) const;
+  [[nodiscard]] const SessionRoute* find_by_token(const SessionToken& token) const;
   [[nodiscard]] Session* find_by_open_call(std::pair<ClientId, CallId> open_call) const;
   // Returns the session that follows `session_id` in slot order, or the first one for the id 0.
   // `session_id` may have ended, so an iteration may suspend.
@@ -39,7 +54,7 @@ class SessionTable {
 
  private:
   SessionMap<std::unique_ptr<Session>> sessions_;
-  absl::flat_hash_map<SessionToken, Session*> sessions_by_token_;
+  absl::flat_hash_map<SessionToken, SessionRoute> sessions_by_token_;
   absl::flat_hash_map<std::pair<ClientId, CallId>, Session*> sessions_by_open_call_;
   SessionId last_id_{};
 };

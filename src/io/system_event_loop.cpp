@@ -100,7 +100,7 @@ void PolledDescriptor::leave_poll_set() {
   }
 }
 
-// Callbacks from other threads. Only the first of a batch signals the eventfd.
+// Callbacks from other threads. They signal the eventfd only while the loop blocks.
 class SystemEventLoop::CallbackQueue final : public PolledDescriptor {
  public:
   explicit CallbackQueue(SystemEventLoop& loop) : PolledDescriptor(loop) {
@@ -111,22 +111,44 @@ class SystemEventLoop::CallbackQueue final : public PolledDescriptor {
   }
 
   void push_callback(std::function<void()> callback) {
-    std::unique_lock lock(mutex_);
-    const bool was_empty = callbacks_.empty();
-    callbacks_.push_back(std::move(callback));
-    lock.unlock();
-    if (was_empty) eventfd_write(get_descriptor(), 1);
+    {
+      const std::lock_guard lock(latch_);
+      callbacks_.push_back(std::move(callback));
+    }
+    if (state_.exchange(State::kPosted) == State::kBlocked) eventfd_write(get_descriptor(), 1);
+  }
+
+  [[nodiscard]] bool has_callbacks() const { return state_ == State::kPosted; }
+  // Calls `block` unless there are callbacks.
+  void block_if_empty(absl::FunctionRef<void()> block) {
+    State state = State::kEmpty;
+    if (!state_.compare_exchange_strong(state, State::kBlocked)) return;
+    block();
+    state = State::kBlocked;
+    state_.compare_exchange_strong(state, State::kEmpty);
+  }
+
+  void run_callbacks() {
+    if (!has_callbacks()) return;
+    state_ = State::kEmpty;
+    std::vector<std::function<void()>> callbacks = std::move(spare_callbacks_);
+    {
+      const std::lock_guard lock(latch_);
+      callbacks.swap(callbacks_);
+    }
+    for (const auto& callback : callbacks) callback();
+    callbacks.clear();
+    spare_callbacks_ = std::move(callbacks);
   }
 
  private:
-  void handle_events(std::uint32_t /*events*/) override {
-    std::unique_lock lock(mutex_);
-    const auto callbacks = std::exchange(callbacks_, {});
-    lock.unlock();
-    for (const auto& callback : callbacks) callback();
-  }
+  enum class State : std::uint8_t { kEmpty, kPosted, kBlocked };
 
-  std::mutex mutex_;
+  void handle_events(std::uint32_t /*events*/) override {}
+
+  std::vector<std::function<void()>> spare_callbacks_;
+  alignas(kFalseSharingSize) std::atomic<State> state_ = State::kEmpty;
+  Latch latch_;
   std::vector<std::function<void()>> callbacks_;
 };
 
@@ -148,6 +170,7 @@ SystemEventLoop::~SystemEventLoop() = default;
 void SystemEventLoop::run_until_stopped() {
   const CpuTimeTicker ticker;
   is_stopping_ = false;
+  wake_time_ = get_time();
   flush_descriptors();
   while (!is_stopping_) run_iteration();
 }
@@ -207,7 +230,9 @@ void SystemEventLoop::run_iteration() {
   iteration_count_.store(get_iteration_count() + 1, std::memory_order_relaxed);
   const TimePoint now = get_time();
   if (sweep_event_count_ == 0) sweep_start_time_ = now;
+  busy_time_.store(get_busy_time() + (now - wake_time_), std::memory_order_relaxed);
   const int event_count = wait_for_events(get_poll_timeout_ms(now));
+  wake_time_ = get_time();
   if (event_count < 0) {
     if (errno == EINTR) return;  // Such as after SIGCONT.
     throw_system_error("cannot poll descriptors");
@@ -221,6 +246,7 @@ void SystemEventLoop::run_iteration() {
       descriptor->handle_events(event.events);
     }
   }
+  callback_queue_->run_callbacks();
   flush_descriptors();
 
   // Successive polls rotate through the ready descriptors.
@@ -237,6 +263,8 @@ void SystemEventLoop::run_iteration() {
 int SystemEventLoop::wait_for_events(int timeout_ms) {
   int result = 0;
   const auto poll_descriptors = [&](int poll_timeout_ms) {
+    // The only descriptor of a worker is the eventfd, which just ends a block.
+    if (poll_timeout_ms == 0 && descriptor_count_ == 1) return false;
     result = epoll_wait(epoll_descriptor_.get_value(), events_.data(), kMaxEventsPerPoll,
                         poll_timeout_ms);
     return result != 0;
@@ -245,8 +273,8 @@ int SystemEventLoop::wait_for_events(int timeout_ms) {
     poll_descriptors(0);
   } else {
     poll_then_block(
-        polling_policy_, [&] { return poll_descriptors(0); },
-        [&] { poll_descriptors(timeout_ms); });
+        polling_policy_, [&] { return poll_descriptors(0) || callback_queue_->has_callbacks(); },
+        [&] { callback_queue_->block_if_empty([&] { poll_descriptors(timeout_ms); }); });
   }
   return result;
 }

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "common/latch.h"
 #include "io/file_descriptor.h"
 #include "io/polling_policy.h"
 
@@ -81,8 +82,8 @@ class PolledDescriptor : public boost::intrusive::list_base_hook<
 // A timer expires only after every descriptor has been polled since its deadline. So after a
 // process pause, a timeout never precedes input that arrived during the pause.
 //
-// Thread safety: only post_callback, request_stop and get_iteration_count may be called from
-// another thread.
+// Thread safety: only post_callback, request_stop, get_iteration_count and get_busy_time may be
+// called from another thread.
 class SystemEventLoop final : public EventLoop {
  public:
   explicit SystemEventLoop(PollingMode polling_mode = PollingMode::kOff);
@@ -99,6 +100,11 @@ class SystemEventLoop final : public EventLoop {
   // Increases before each poll.
   [[nodiscard]] std::uint64_t get_iteration_count() const {
     return iteration_count_.load(std::memory_order_relaxed);
+  }
+
+  // Returns the total time outside waiting and polling.
+  [[nodiscard]] Duration get_busy_time() const {
+    return busy_time_.load(std::memory_order_relaxed);
   }
 
   TimePoint get_time() override;
@@ -150,8 +156,10 @@ class SystemEventLoop final : public EventLoop {
 
   bool is_stopping_ = false;
   std::unique_ptr<BackgroundSet> background_set_;
-  std::unique_ptr<CallbackQueue> callback_queue_;
+  TimePoint wake_time_;
+  std::atomic<Duration> busy_time_{};
   std::atomic<std::uint64_t> iteration_count_ = 0;
+  alignas(kFalseSharingSize) std::unique_ptr<CallbackQueue> callback_queue_;
   std::unique_ptr<JobThreads> job_threads_;  // Started by the first job.
 };
 

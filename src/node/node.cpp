@@ -19,6 +19,7 @@
 #include "io/system_disk.h"
 #include "io/system_event_loop.h"
 #include "io/system_random.h"
+#include "io/system_worker_thread.h"
 #include "io/tcp_acceptor.h"
 #include "io/tcp_network.h"
 #include "io/termination_signals.h"
@@ -114,6 +115,7 @@ class Node {
   MemoryPrefaulter prefaulter_{loop_, scheduler_};
   TcpNetwork network_{loop_, options_.tls_directory, options_.replica.client_address};
   SystemRandom random_;
+  std::deque<SystemWorkerThread> workers_;
   std::optional<EtcdConfigurationStore> configuration_store_;
   std::optional<Replica> replica_;
   std::optional<StepWatchdog> watchdog_;
@@ -216,6 +218,13 @@ void Node::start_reading_stored_log() {
 }
 
 void Node::start_replica() {
+  while (workers_.size() < options_.worker_count) {
+    workers_.emplace_back(loop_, fmt::format("worker-{}", workers_.size() + 1),
+                          options_.replica.failure_timeout / 2, kMaxStepCpuTime);
+  }
+  EngineOptions engine_options = make_engine_options(options_);
+  for (SystemWorkerThread& worker : workers_) engine_options.worker_threads.push_back(&worker);
+
   stored_log_task_ = {};
   stored_log_ = {};
   agent_->set_stored_log({});
@@ -227,7 +236,7 @@ void Node::start_replica() {
                                       .random = random_,
                                       .configuration_store = *configuration_store_,
                                       .create_state = make_engine_factory(
-                                          scheduler_, random_, make_engine_options(options_)),
+                                          scheduler_, random_, std::move(engine_options)),
                                       .on_fatal_error = exit_with_error},
                    options_.replica);
   for (const WitnessedCommit& commit : witnessed_commits_) replica_->add_witnessed_commit(commit);
@@ -250,6 +259,7 @@ NodeMeasurements Node::take_measurements() {
 void Node::report_to_agent() {
   if (!replica_ || is_stopping_) return;
   report_timer_.start_after(kReportInterval);
+  for (SystemWorkerThread& worker : workers_) worker.wait_if_stuck();
   const ReplicaStatus status = replica_->get_status();
   PeerActivity activity = replica_->get_peer_activity();
   agent_->set_report({.view = {options_.replica.pair_name, status.primary_name, status.standby_name,
@@ -273,6 +283,12 @@ void Node::handle_signal(StopMode mode) {
 }
 
 }  // namespace
+
+std::size_t choose_worker_count(std::size_t core_count) {
+  // The write thread saturates before more workers do; see journal/session-workers.md.
+  constexpr std::size_t kMaxDefaultCount = 6;
+  return std::min(core_count / 3, kMaxDefaultCount);
+}
 
 void run_node(NodeOptions options) {
   start_address_space_holder();

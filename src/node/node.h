@@ -4,6 +4,7 @@
 #include <string>
 
 #include "engine/engine_limits.h"
+#include "io/cpu_limits.h"
 #include "io/polling_policy.h"
 #include "node/etcd_client.h"
 #include "replication/replica_options.h"
@@ -12,6 +13,11 @@ namespace holdfast {
 
 // The activity of a node until etcd has told it whether it has a pair.
 inline constexpr const char* kRegisteringActivity = "registering in the fleet directory";
+
+inline constexpr std::size_t kMaxWorkerCount = 64;
+
+// Returns 0 if the sessions should share the write thread.
+std::size_t choose_worker_count(std::size_t core_count);
 
 struct NodeOptions {
   ReplicaOptions replica;  // run_node sets the logger, the pair and the peers.
@@ -28,6 +34,7 @@ struct NodeOptions {
   std::string user = "holdfast";
   std::string password;
   PollingMode polling_mode = choose_polling_mode();
+  std::size_t worker_count = choose_worker_count(get_usable_core_count());
 };
 
 // Runs one node, in the pool or in the pair that the fleet directory names, until SIGTERM or

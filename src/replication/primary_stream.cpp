@@ -157,7 +157,7 @@ void PrimaryStream::stop_serving() {
 }
 
 void PrimaryStream::demote_state() {
-  state_.mirror_all_changes();
+  state_.stop_serving();
   seal_sync_frame();
   stop_serving();
   data_.get_store().set_residency_observer(nullptr);

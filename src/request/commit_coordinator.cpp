@@ -31,32 +31,39 @@ void CommitCoordinator::set_commits_enabled(bool is_enabled) {
   for (const auto& [session_id, signal] : waiters_) signal->notify_all();
 }
 
-void CommitCoordinator::commit_transaction(Session& session, TimePoint start_time) {
-  Signal& signal = session.interrupts.get_signal();
-  waiters_[session.id] = &signal;
-  const absl::Cleanup unregister = [&] { waiters_.erase(session.id); };
+bool CommitCoordinator::commit_transaction(SessionId session_id, Interrupts& interrupts,
+                                           TimePoint start_time,
+                                           absl::FunctionRef<void()> prepare) {
+  if (transactions_.versions.get_table().find_transaction(session_id) == nullptr) return false;
+  // The preparation does not count as waiting.
+  const Duration remaining_time =
+      start_time + standby_wait_timeout_ - transactions_.scheduler.get_loop().get_time();
+  if (!is_prepared(session_id)) prepare();
 
-  const TimePoint deadline = start_time + standby_wait_timeout_;
+  Signal& signal = interrupts.get_signal();
+  waiters_[session_id] = &signal;
+  const absl::Cleanup unregister = [&] { waiters_.erase(session_id); };
+
+  const TimePoint deadline = transactions_.scheduler.get_loop().get_time() + remaining_time;
   while (const Transaction* transaction =
-             transactions_.versions.get_table().find_transaction(session.id)) {
+             transactions_.versions.get_table().find_transaction(session_id)) {
     if (transaction->is_committing()) {
       signal.wait_for_notification();
       continue;
     }
-    session.interrupts.throw_if_raised();
+    interrupts.throw_if_raised();
     if (is_enabled_) {
-      transactions_.versions.append_commit(session.id);
+      transactions_.versions.append_commit(session_id);
     } else if (transactions_.scheduler.get_loop().get_time() < deadline) {
       signal.wait_until_deadline(deadline);
     } else {
       throw SqlException(make_standby_timeout_error(standby_wait_timeout_));
     }
   }
-}
-
-bool CommitCoordinator::has_pending_commit(SessionId session_id) const {
-  const Transaction* transaction = transactions_.versions.get_table().find_transaction(session_id);
-  return transaction != nullptr && transaction->is_committing();
+  // Only locks and reserved write sets are left. A repeated step finds no writes, and needs
+  // neither.
+  transactions_.roll_back_transaction(session_id);
+  return true;
 }
 
 }  // namespace holdfast

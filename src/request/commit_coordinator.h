@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "session/session.h"
+#include "txn/transaction_manager.h"
 
 namespace holdfast {
 
@@ -17,15 +17,18 @@ class CommitCoordinator {
 
   void set_commits_enabled(bool is_enabled);
 
+  // Write thread. Calls `prepare` unless the transaction is prepared, and ends the transaction.
+  // Returns whether it had writes.
+  //
   // Returns once the session's writes are published. Throws, with no commit record pending, if the
   // session is interrupted or has no standby `standby_wait_timeout` after `start_time`.
-  void commit_transaction(Session& session, TimePoint start_time);
+  bool commit_transaction(SessionId session_id, Interrupts& interrupts, TimePoint start_time,
+                          absl::FunctionRef<void()> prepare);
 
   // Returns whether the transaction has stored its outcome, which is its last write.
   [[nodiscard]] bool is_prepared(SessionId session_id) const {
     return transactions_.versions.has_written_system_tree(session_id, kCommitOutcomeTree);
   }
-  [[nodiscard]] bool has_pending_commit(SessionId session_id) const;
 
  private:
   TransactionManager& transactions_;

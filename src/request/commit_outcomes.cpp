@@ -15,8 +15,8 @@ SessionToken hash_session_token(const SessionToken& token) {
 }
 
 void store_commit_outcome(DataAccess& access, const SessionToken& token_hash,
-                          const CommitOutcome& outcome) {
-  access.put_entry(kCommitOutcomeTree, encode_value(token_hash), encode_value(outcome));
+                          std::string_view encoded_outcome) {
+  access.put_entry(kCommitOutcomeTree, encode_value(token_hash), encoded_outcome);
 }
 
 std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transactions,

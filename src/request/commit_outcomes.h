@@ -24,7 +24,7 @@ SessionToken hash_session_token(const SessionToken& token);
 
 // These may suspend.
 void store_commit_outcome(DataAccess& access, const SessionToken& token_hash,
-                          const CommitOutcome& outcome);
+                          std::string_view encoded_outcome);
 std::optional<CommitOutcome> find_commit_outcome(TransactionManager& transactions,
                                                  const SessionToken& token_hash);
 

@@ -4,12 +4,10 @@
 
 #include <fmt/core.h>
 
-#include "common/check.h"
-#include "common/disk.h"
 #include "session/sent_signals.h"
 #include "session/stall_limit.h"
 #include "sql/types/utf8.h"
-#include "storage/storage_error.h"
+#include "txn/unexpected_exception.h"
 
 namespace holdfast {
 namespace {
@@ -34,10 +32,10 @@ RequestRunner::RequestRunner(SessionEnvironment& environment, CommitCoordinator&
     : environment_(environment),
       commits_(commits),
       session_(session),
-      loop_(environment.transactions.scheduler.get_loop()),
+      loop_(environment.scheduler.get_loop()),
       block_(environment, session),
       binder_(environment, session),
-      statement_timer_(loop_, [this] { session_.interrupts.raise_error(make_timeout_error()); }) {
+      statement_timer_(loop_, [this] { session_.handle->raise_error(make_timeout_error()); }) {
   if (environment.spare_buffers.empty()) return;
   session.reply.get_output().swap(environment.spare_buffers.back());
   environment.spare_buffers.pop_back();
@@ -68,10 +66,11 @@ void RequestRunner::start_request(Request request) {
 }
 
 void RequestRunner::undo_step() {
-  if (!commits_.is_prepared(session_.id)) {
-    environment_.transactions.versions.reserve_writes(session_.id,
-                                                      session_.progress->first_write_id);
-  }
+  session_.handle->call_write_thread([&](Interrupts&) {
+    if (commits_.is_prepared(session_.id)) return;
+    session_.handle->get_link().get_manager().versions.reserve_writes(
+        session_.id, session_.progress->first_write_id);
+  });
   session_.reply.discard_output();
   session_.discard_unfinished_chunks();
   session_.has_unsettled_advisory_locks = true;
@@ -81,24 +80,23 @@ void RequestRunner::undo_step() {
 
 void RequestRunner::run_request() {
   const RequestProgress& progress = *session_.progress;
-  if (progress.is_cancel_requested) session_.interrupts.raise_error(make_cancel_error());
+  if (progress.is_cancel_requested) session_.handle->raise_error(make_cancel_error());
   while (session_.is_request_in_progress() && !session_.attachment->is_closing) {
     std::unique_ptr<SqlError> error;  // GCC would zero-fill a std::optional at every step.
+    bool is_stale = false;
     try {
       run_step();
     } catch (const sql::StaleSnapshotException&) {
+      is_stale = true;
+    } catch (SqlException& exception) {
+      error = std::make_unique<SqlError>(std::move(exception.get_error()));
+    } catch (const std::exception& exception) {
+      handle_unexpected_exception(exception);
+    }
+    if (is_stale) {
       command_size_ = 0;
       undo_step();
       continue;
-    } catch (SqlException& exception) {
-      error = std::make_unique<SqlError>(std::move(exception.get_error()));
-    } catch (const DiskError&) {
-      throw;
-    } catch (const CorruptionError&) {
-      throw;
-    } catch (const std::exception& exception) {
-      // The step may have left a tree or the stream half changed, so the standby's state is better.
-      abort_on_failed_check(exception.what(), __FILE__, __LINE__);
     }
     if (error) handle_error(std::move(*error));
     finish_step();
@@ -112,7 +110,7 @@ void RequestRunner::run_request() {
                session_.reply.get_size_with_output() >= kChunkSize) {
       finish_reply(ReplyStatus::kPartial);
     } else if (!regenerable_rows_) {  // Otherwise the rows could be mirrored after all.
-      environment_.transactions.scheduler.yield_if_due();
+      environment_.scheduler.yield_if_due();
     }
   }
 }
@@ -135,18 +133,14 @@ void RequestRunner::run_step() {
 }
 
 void RequestRunner::finish_step() {
-  environment_.transactions.finish_step(session_.id);
-  session_.settle_advisory_locks(environment_.transactions.locks);
+  session_.settle_advisory_locks();
+  session_.handle->finish_step(session_.transaction->keeps_every_lock());
   forget_sent_signals(session_);
   RequestProgress& progress = session_.progress.edit();
   progress.message_offset += std::exchange(command_size_, 0);
-  VersionStore& versions = environment_.transactions.versions;
-  progress.first_write_id = versions.get_next_write_id();
+  progress.first_write_id = session_.handle->get_next_write_id();
   progress.stall_count = 0;
-  // Ends the reservations of a repeated step.
-  if (!session_.transaction->keeps_every_lock()) {
-    versions.roll_back_writes(session_.id, progress.first_write_id);
-  }
+
   command_type_.reset();
   running_portal_name_.reset();
   command_text_ = {};
@@ -156,7 +150,7 @@ void RequestRunner::finish_step() {
 
 void RequestRunner::finish_reply(ReplyStatus status) {
   session_.reply.finish_reply(status);
-  session_.interrupts.clear_error();
+  session_.handle->get_interrupts().clear_error();
   if (status == ReplyStatus::kPartial) return;
 
   if (auto& rows = regenerable_rows_) {
@@ -186,7 +180,7 @@ void RequestRunner::handle_error(SqlError error) {
   regenerable_rows_.reset();
   session_.reply.discard_rows();
   postgres::append_error(session_.reply.get_output(), error);
-  session_.interrupts.clear_error();
+  session_.handle->get_interrupts().clear_error();
   restart_timeout();
   session_.discard_unfinished_chunks();
   session_.copy_in.reset();

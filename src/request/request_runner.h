@@ -77,7 +77,8 @@ class RequestRunner {
   void end_implicit_transaction();
   void start_commit(CommitState commit);
   void commit_transaction();
-  void prepare_commit();
+  // Returns false if there are none.
+  bool commit_writes();
   [[nodiscard]] bool is_commit_last_in_request() const;
   void send_ready_for_query();
 

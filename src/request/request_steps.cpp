@@ -28,9 +28,9 @@ void RequestRunner::run_command() {
   if (command.replaces_unnamed_statement()) session_.statements.erase("");
   if (!is_sync) admit_work();
   if (command.size > MemoryBudget::kSmallConsumerSize) {
-    environment_.transactions.memory_budget.check_growth("message", command.size);
+    environment_.memory_budget.check_growth("message", command.size);
     // Receiving and mirroring the message has taken a long step already.
-    environment_.transactions.scheduler.yield_now();
+    environment_.scheduler.yield_now();
   }
   dispatch_command(command);
 }
@@ -142,7 +142,7 @@ void RequestRunner::execute_stored_portal(Execution execution) {
 }
 
 bool RequestRunner::run_without_rows(const Portal& portal, const Execution& execution) {
-  session_.interrupts.throw_if_raised();
+  session_.handle->get_interrupts().throw_if_raised();
   session_.latest_statement = portal.source;
   const std::optional<sql::Statement>& statement = binder_.get_statement(*portal.source);
   if (statement && find_command<sql::ExecuteCommand>(*statement) != nullptr) {
@@ -266,7 +266,7 @@ void RequestRunner::load_copy_data() {
   }
   if (data.empty() && !is_last) return;
   admit_work();
-  session_.interrupts.throw_if_raised();
+  session_.handle->get_interrupts().throw_if_raised();
 
   if (session_.progress->query) get_script();
   CopyInState copy = **session_.copy_in;
@@ -337,14 +337,7 @@ void RequestRunner::commit_transaction() {
     return;
   }
   statement_timer_.cancel();
-  if (environment_.transactions.versions.get_table().find_transaction(session_.id) != nullptr) {
-    const TimePoint preparation_start_time = loop_.get_time();
-    if (!commits_.is_prepared(session_.id)) prepare_commit();
-    // The time before the request reached a primary counts as waiting; its execution does not.
-    const RequestProgress& progress = *session_.progress;
-    commits_.commit_transaction(session_, session_.request_start_time +
-                                              progress.timeout_start_offset - progress.initial_age +
-                                              (loop_.get_time() - preparation_start_time));
+  if (session_.handle->get_summary().has_writes && commit_writes()) {
     is_reply_implied_by_commit_ = is_commit_last_in_request();
     ++environment_.statistics.commit_count;
   }
@@ -360,19 +353,32 @@ void RequestRunner::commit_transaction() {
   }
 }
 
-void RequestRunner::prepare_commit() {
-  if (std::optional<SqlError> refusal = find_refusal()) throw SqlException(std::move(*refusal));
+bool RequestRunner::commit_writes() {
   CommitOutcome outcome{loop_.get_wall_time(), session_.reply.get_sequence_number(),
                         std::string(session_.reply.get_accepted_bytes())};
   outcome.reply += session_.progress->commit.pending_output;
   if (is_commit_last_in_request()) {
     postgres::append_ready_for_query(outcome.reply, postgres::TransactionStatus::kIdle);
   }
+  const std::string encoded_outcome = encode_value(outcome);
+  const SessionToken token_hash = session_.identity->token_hash;
+  const bool is_refused = find_refusal().has_value();
+  // The time before the request reached a primary counts as waiting; its execution does not.
+  const TimePoint start_time = session_.request_start_time +
+                               session_.progress->timeout_start_offset -
+                               session_.progress->initial_age;
+
   StatementScope scope(environment_, session_, Purpose::kQuery);
-  if (scope.get_context().access.has_written_tree(kDeferredCheckTree)) {
-    environment_.sql.check_deferred_constraints(scope.get_context());
-  }
-  store_commit_outcome(scope.get_context().access, session_.identity->token_hash, outcome);
+  DataAccess& access = scope.get_context().access;
+  return access.run_on_write_thread([&] {
+    return commits_.commit_transaction(
+        access.get_session_id(), access.get_interrupts(), start_time, [&] {
+          if (is_refused) throw SqlException(*find_refusal());
+          if (access.has_written_tree(kDeferredCheckTree))
+            environment_.sql.check_deferred_constraints(scope.get_context());
+          store_commit_outcome(access, token_hash, encoded_outcome);
+        });
+  });
 }
 
 bool RequestRunner::is_commit_last_in_request() const {

@@ -40,15 +40,20 @@ bool StoringSink::write_row(std::span<const sql::Value> row) {
            .hint = "Request the rows in several queries."});
     }
     session_.memory_charge.check_growth("session");
-    environment_.transactions.wait_for_stream_capacity();
+    context_.access.wait_for_stream_capacity();
   }
 }
 
 void StoringSink::store_chunk() {
   stored_size_ += chunk_.size();
-  session_.row_chunks.edit(session_.counters->row_chunk_count + chunk_count_++) =
-      std::exchange(chunk_, {});
-  environment_.mark_changed(session_);
+  const auto move_chunk = [&] {
+    session_.row_chunks.edit(session_.counters->row_chunk_count + chunk_count_++) =
+        std::exchange(chunk_, {});
+    environment_.mark_changed(session_);
+  };
+  context_.access.is_on_write_thread()
+      ? environment_.directory.run_on_owner(session_.id, move_chunk)
+      : move_chunk();
 }
 
 std::optional<StoredRows> StoringSink::finish_storing(bool must_keep_columns) {

@@ -84,7 +84,7 @@ sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldVal
     const WallTime time = session_.transaction->block_state == BlockState::kIdle
                               ? session_.progress->arrival_time
                               : session_.transaction->start_time;
-    return sql::parse_input_value(environment_.transactions.scheduler, type, *bytes,
+    return sql::parse_input_value(environment_.scheduler, type, *bytes,
                                   is_text ? sql::InputFormat::kText : sql::InputFormat::kBinary,
                                   session_.get_settings().format.copy_with_time(time));
   }

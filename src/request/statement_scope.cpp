@@ -68,14 +68,14 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
                                ConcurrencyMode mode, const AccessOptions& options)
     : environment_(environment),
       session_(session),
-      access_(environment.transactions, session.id, session.interrupts, options),
+      access_(*session.handle, options),
       format_settings_(
           session.get_settings().format.copy_with_time(session.transaction->start_time)),
       context_{.access = access_,
                .session = *this,
                .authorizer = environment.sql.get_authorizer(),
                .random = environment.random,
-               .loop = environment.transactions.scheduler.get_loop(),
+               .loop = environment.scheduler.get_loop(),
                .format_settings = format_settings_,
                .concurrency_mode = mode,
                .is_read_only = session.transaction->is_read_only,
@@ -94,15 +94,15 @@ StatementScope::~StatementScope() {
   for (const auto& [lock, count] : changed_lock_counts_) {
     if (count == 0) {
       session_.advisory_lock_counts.erase(lock);
+      session_.released_advisory_locks.push_back(lock);
     } else {
       session_.advisory_lock_counts.edit(lock) = count;
     }
-    session_.has_unsettled_advisory_locks = true;
   }
 }
 
 ReadView StatementScope::get_view() const {
-  return {context_.concurrency_mode, access_.get_snapshot().get_lsn(), access_.get_write_id_limit(),
+  return {context_.concurrency_mode, access_.get_snapshot_lsn(), access_.get_write_id_limit(),
           access_.get_savepoint_number()};
 }
 
@@ -119,8 +119,8 @@ void StatementScope::fix_transaction_view() {
   TransactionState& transaction = session_.transaction.edit();
   transaction.concurrency_mode = context_.concurrency_mode;
   if (context_.concurrency_mode == ConcurrencyMode::kTransactionSnapshot) {
-    transaction.snapshot_lsn = access_.get_snapshot().get_lsn();
-    session_.snapshot_pin = access_.get_snapshot();
+    transaction.snapshot_lsn = access_.get_snapshot_lsn();
+    session_.snapshot_pin = session_.handle->get_link().pin_snapshot(access_.get_snapshot_lsn());
   }
 }
 
@@ -189,15 +189,19 @@ void StatementScope::release_all_advisory_locks() {
 }
 
 bool StatementScope::signal_session(SessionId session_id, sql::SessionSignal signal) {
-  return environment_.signal_session(session_, sql::is_administrator(context_), session_id, signal);
+  return access_.run_on_write_thread([&] {
+    return environment_.directory.signal_session(session_, sql::is_administrator(context_),
+                                                 session_id, signal);
+  });
 }
 
 void StatementScope::visit_sessions(const std::function<void(const sql::SessionActivity&)>& visit) {
-  for (SessionId id{}; const Session* session = environment_.find_next_session(id);) {
-    id = session->id;
-    visit(describe_activity(*session, context_.loop));
-    access_.check_interrupts();
-  }
+  access_.run_on_write_thread([&] {
+    environment_.directory.visit_activities([&](const sql::SessionActivity& activity) {
+      visit(activity);
+      access_.check_interrupts();
+    });
+  });
 }
 
 void StatementScope::send_notice(std::string_view severity, const SqlError& notice) {

@@ -54,7 +54,7 @@ void TransactionBlock::create_savepoint(const std::string& name) {
   require_block("SAVEPOINT", false);
   session_.check_new_object(session_.savepoints.get_slots().size(), "savepoints");
   session_.savepoints.edit(++session_.counters.edit().savepoint_count) = {
-      name, transactions_.versions.get_next_write_id(), session_.settings->assigned,
+      name, session_.handle->get_next_write_id(), session_.settings->assigned,
       session_.transaction->is_read_only};
 }
 
@@ -95,16 +95,16 @@ void TransactionBlock::roll_back_to_savepoint(const std::string& name) {
 void TransactionBlock::undo_since_savepoint(std::uint64_t serial) {
   const WriteId first_write_id = session_.savepoints.find(serial)->first_write_id;
   if (session_.transaction->keeps_every_lock()) {
-    transactions_.versions.reserve_writes(session_.id, first_write_id);
+    session_.handle->reserve_writes(first_write_id);
     return;
   }
-  transactions_.roll_back_to_savepoint(session_.id, first_write_id,
-                                       session_.transaction->get_savepoint_number(serial));
+  session_.handle->roll_back_to_savepoint(first_write_id,
+                                          session_.transaction->get_savepoint_number(serial));
 }
 
 void TransactionBlock::finish_commit(bool is_chained) {
   // Only locks and reserved write sets are left.
-  transactions_.roll_back_transaction(session_.id);
+  session_.handle->roll_back_transaction();
   if (!session_.settings->assigned.local_values.empty()) {
     session_.settings.edit().restore_values({session_.settings->assigned.session_values, {}});
   }
@@ -113,7 +113,7 @@ void TransactionBlock::finish_commit(bool is_chained) {
 }
 
 void TransactionBlock::roll_back(bool is_chained) {
-  transactions_.roll_back_transaction(session_.id);
+  session_.handle->roll_back_transaction();
   const TransactionState& transaction = *session_.transaction;
   if (transaction.initial_settings) {
     session_.settings.edit().restore_values(*transaction.initial_settings);
@@ -140,7 +140,7 @@ void TransactionBlock::fail_transaction() {
   // ROLLBACK.
   const auto& savepoints = session_.savepoints.get_slots();
   if (savepoints.empty()) {
-    transactions_.roll_back_transaction(session_.id);
+    session_.handle->roll_back_transaction();
   } else {
     undo_since_savepoint(savepoints.rbegin()->first);
   }

@@ -13,7 +13,7 @@ namespace holdfast {
 class TransactionBlock {
  public:
   TransactionBlock(SessionEnvironment& environment, Session& session)
-      : environment_(environment), transactions_(environment.transactions), session_(session) {}
+      : environment_(environment), session_(session) {}
 
   // Starts an implicit transaction unless there is a transaction.
   void start_if_idle();
@@ -48,7 +48,7 @@ class TransactionBlock {
   void end_transaction(bool is_chained);
 
   SessionEnvironment& environment_;
-  TransactionManager& transactions_;
+
   Session& session_;
 };
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <functional>
 
 #include "common/event_loop.h"
 
@@ -26,6 +27,16 @@ struct LatencyHistogram {
 
 // What an engine has done as primary since it was built.
 struct RequestStatistics {
+  void operator+=(const RequestStatistics& other) {
+    statement_count += other.statement_count;
+    error_count += other.error_count;
+    commit_count += other.commit_count;
+    refused_commit_count += other.refused_commit_count;
+    std::ranges::transform(request_latency.bucket_counts, other.request_latency.bucket_counts,
+                           request_latency.bucket_counts.begin(), std::plus{});
+    request_latency.total_duration += other.request_latency.total_duration;
+  }
+
   std::uint64_t statement_count = 0;  // Completed without an error.
   std::uint64_t error_count = 0;
   std::uint64_t commit_count = 0;          // Of transactions that wrote.

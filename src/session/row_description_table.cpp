@@ -17,14 +17,15 @@ std::optional<std::uint32_t> RowDescriptionTable::intern_message(std::string_vie
   const auto entry = indexes_by_message_.find(absl::string_view(message.data(), message.size()));
   if (entry != indexes_by_message_.end()) return entry->second;
   if (indexes_by_message_.size() == kMaxEntryCount) forget_sent_entries();
-  const auto index = static_cast<std::uint32_t>(indexes_by_message_.size());
+  const auto index =
+      static_cast<std::uint32_t>(worker_index_ * kMaxEntryCount + indexes_by_message_.size());
   indexes_by_message_.emplace(std::string(message), index);
   new_entry_ = {index, message};
   return index;
 }
 
 void RowDescriptionTable::apply_entry(const Entry& entry) {
-  if (entry.index >= kMaxEntryCount) {
+  if (entry.index >= kMaxWorkerCount * kMaxEntryCount) {
     throw DecodeError(fmt::format("row description index {} is out of range", entry.index));
   }
   if (entry.index >= received_messages_.size()) received_messages_.resize(entry.index + 1);

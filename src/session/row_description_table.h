@@ -19,6 +19,11 @@ class RowDescriptionTable {
     std::string_view message;
   };
 
+  static constexpr std::size_t kMaxWorkerCount = 64;
+
+  // Each worker of a primary has its own range of indexes.
+  explicit RowDescriptionTable(std::size_t worker_index = 0) : worker_index_(worker_index) {}
+
   // Primary.
 
   // Returns nothing if `message` is too large for the table.
@@ -34,6 +39,7 @@ class RowDescriptionTable {
   [[nodiscard]] std::string_view get_message(std::uint32_t index) const;
 
  private:
+  std::size_t worker_index_;
   absl::flat_hash_map<std::string, std::uint32_t> indexes_by_message_;
   std::optional<Entry> new_entry_;
   std::vector<std::string> received_messages_;

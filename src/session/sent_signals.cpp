@@ -5,20 +5,21 @@
 namespace holdfast {
 
 void record_sent_signal(Session& sender, const SignalMessage& message) {
-  sender.attachment.edit().sent_signals.push_back(message);
+  sender.sent_signals.edit(sender.sent_signals.get_slots().size()) = message;
 }
 
 void start_repeating_signals(Session& sender) {
-  sender.unrepeated_signal_count = sender.attachment->sent_signals.size();
+  sender.unrepeated_signal_count = sender.sent_signals.get_slots().size();
 }
 
-bool take_repeated_signal(Session& sender, SessionId session_id, sql::SessionSignal signal) {
-  if (sender.unrepeated_signal_count == 0) return false;
-  const std::vector<SignalMessage>& messages = sender.attachment->sent_signals;
-  const SignalMessage& expected = messages[messages.size() - sender.unrepeated_signal_count];
-  if (expected.session_id != session_id || expected.signal != signal) return false;
+std::optional<SignalMessage> take_repeated_signal(Session& sender, SessionId session_id,
+                                                  sql::SessionSignal signal) {
+  if (sender.unrepeated_signal_count == 0) return std::nullopt;
+  const SignalMessage& expected = *sender.sent_signals.find(sender.sent_signals.get_slots().size() -
+                                                            sender.unrepeated_signal_count);
+  if (expected.session_id != session_id || expected.signal != signal) return std::nullopt;
   --sender.unrepeated_signal_count;
-  return true;
+  return expected;
 }
 
 void check_signals_repeated(const Session& sender) {
@@ -28,13 +29,13 @@ void check_signals_repeated(const Session& sender) {
        .message = "could not restart a statement that has cancelled or terminated sessions",
        .detail = fmt::format("It had sent {} signals, and now selects other sessions. No further "
                              "signal was sent.",
-                             sender.attachment->sent_signals.size()),
+                             sender.sent_signals.get_slots().size()),
        .hint = "Check pg_stat_activity before repeating the statement."});
 }
 
 void forget_sent_signals(Session& sender) {
-  if (sender.attachment->sent_signals.empty()) return;
-  sender.attachment.edit().sent_signals = std::vector<SignalMessage>();
+  if (sender.sent_signals.get_slots().empty()) return;
+  sender.sent_signals.erase_from(0);
   sender.unrepeated_signal_count = 0;
 }
 

@@ -6,26 +6,25 @@ namespace holdfast {
 
 namespace {
 
-std::optional<Snapshot> pin_view(VersionStore& versions, const PortalPosition* position) {
+std::optional<Snapshot> pin_view(WorkerLink& link, const PortalPosition* position) {
   // A locking cursor reads the latest versions, so it keeps no old ones alive.
   if (position == nullptr || !position->view ||
       position->view->mode == sql::ConcurrencyMode::kTwoPhaseLocking) {
     return std::nullopt;
   }
-  return versions.restore_snapshot(position->view->snapshot_lsn);
+  return link.pin_snapshot(position->view->snapshot_lsn);
 }
 
 }  // namespace
 
-void Session::restore_primary_state() {
-  if (std::exchange(is_primary_state_restored, true)) return;
+void Session::restore_primary_state(WorkerLink& link) {
+  handle.emplace(link, id, transaction->block_state != BlockState::kIdle);
   if (transaction->block_state == BlockState::kIdle) return;
-  if (transaction->snapshot_lsn)
-    snapshot_pin = versions.restore_snapshot(*transaction->snapshot_lsn);
+  if (transaction->snapshot_lsn) snapshot_pin = link.pin_snapshot(*transaction->snapshot_lsn);
   for (const auto& [name, portal] : portals.get_slots()) {
     if (!portal.value.is_held ||
         portal.value.savepoint_serial > transaction->first_savepoint_serial) {
-      transaction_portals[name] = pin_view(versions, portal_positions.find(name));
+      transaction_portals[name] = pin_view(link, portal_positions.find(name));
     }
   }
 }
@@ -41,7 +40,7 @@ void Session::store_portal(const std::string& name, Portal portal) {
 void Session::set_portal_position(const std::string& name, const PortalPosition& position) {
   portal_positions.edit(name) = position;
   if (const auto entry = transaction_portals.find(name); entry != transaction_portals.end()) {
-    entry->second = pin_view(versions, &position);
+    entry->second = pin_view(handle->get_link(), &position);
   }
 }
 
@@ -90,11 +89,21 @@ std::string_view Session::get_query_text() const {
   return postgres::decode_query(postgres::take_frontend_message(input).body);
 }
 
-void Session::settle_advisory_locks(LockTable& locks) {
+void Session::settle_advisory_locks() {
+  if (!released_advisory_locks.empty()) {
+    handle->post_effect([locks = std::exchange(released_advisory_locks, {})](
+                            TransactionManager& manager, SessionId session_id) {
+      for (const auto& [key, mode] : locks)
+        manager.locks.release_advisory_lock(session_id, key, mode);
+    });
+  }
   if (!std::exchange(has_unsettled_advisory_locks, false)) return;
-  locks.release_advisory_locks_if(id, [this](const LockRequest& lock) {
-    return advisory_lock_counts.find(std::pair(std::string(lock.target.begin), lock.mode)) ==
-           nullptr;
+  handle->post_effect([held_locks = advisory_lock_counts.get_sorted_keys()](
+                          TransactionManager& manager, SessionId session_id) {
+    manager.locks.release_advisory_locks_if(session_id, [&](const LockRequest& lock) {
+      return !std::ranges::binary_search(held_locks,
+                                         std::pair(std::string(lock.target.begin), lock.mode));
+    });
   });
 }
 
@@ -102,9 +111,11 @@ void Session::drop_primary_state() {
   task = {};
   idle_timer.reset();
   snapshot_pin.reset();
-  interrupts.clear_error();
+  handle.reset();
+  released_advisory_locks.clear();
+  start_hook.unlink();
   transaction_portals.clear();
-  is_primary_state_restored = false;
+
   latest_statement.reset();
   has_unsettled_advisory_locks = false;
   queued_request.reset();

@@ -11,27 +11,37 @@
 #include "common/random.h"
 #include "session/request_statistics.h"
 #include "session/session_state.h"
-#include "txn/transaction_manager.h"
+#include "txn/transaction_handle.h"
 
 namespace holdfast {
 
 struct Session;
 
-// What all sessions of a node share.
+// Reaches the sessions of all workers from a call on the write thread. Each function may suspend.
+class SessionDirectory {
+ public:
+  virtual ~SessionDirectory() = default;
+
+  // Runs `function`, which neither suspends nor throws, on the worker of the session.
+  virtual void run_on_owner(SessionId session_id, absl::FunctionRef<void()> function) = 0;
+  // See SessionServices::signal_session(). An administrator may signal the sessions of any role.
+  virtual bool signal_session(Session& sender, bool is_administrator, SessionId session_id,
+                              sql::SessionSignal signal) = 0;
+  virtual void visit_activities(const std::function<void(const sql::SessionActivity&)>& visit) = 0;
+};
+
+// What all sessions of a worker share.
 struct SessionEnvironment {
-  TransactionManager& transactions;
+  Scheduler& scheduler;
+  MemoryBudget& memory_budget;
   sql::SqlProcessor& sql;
   StatementPool& statement_pool;
   Random& random;
   std::string database_name;
   std::size_t statement_memory_limit;
-  // Schedules the session's changes for the frame that is being built.
+  // Schedules the session's changes for the batch that is being built.
   std::function<void(Session&)> mark_changed;
-  // See SessionServices::signal_session(). An administrator may signal the sessions of any role.
-  std::function<bool(Session& sender, bool is_administrator, SessionId, sql::SessionSignal)>
-      signal_session;
-  // See SessionTable::find_next().
-  std::function<const Session*(SessionId)> find_next_session;
+  SessionDirectory& directory;
   RequestStatistics statistics;
   // For the output of steps. Unlike a buffer of the session, these are in the CPU cache.
   std::vector<std::string> spare_buffers;
@@ -49,14 +59,11 @@ struct EarlyCancel {
 
 // The mirrored state of a session, and what this node derives from it.
 struct Session : SessionState {
-  Session(TransactionManager& transactions, SessionId session_id)
-      : id(session_id),
-        versions(transactions.versions),
-        interrupts(transactions.scheduler),
-        memory_charge(transactions.memory_budget) {}
+  Session(MemoryBudget& memory_budget, SessionId session_id)
+      : id(session_id), memory_charge(memory_budget) {}
 
-  // Derives the snapshot pins and `transaction_portals` from the mirrored state, once on a primary.
-  void restore_primary_state();
+  // Creates the handle, the snapshot pins and `transaction_portals`.
+  void restore_primary_state(WorkerLink& link);
   // Replaces the statement of a portal that has not started.
   void store_portal(const std::string& name, Portal portal);
   // Precondition: the snapshot of the position, if any, has been pinned until this step.
@@ -70,7 +77,7 @@ struct Session : SessionState {
   void forget_transaction();
   // Releases the advisory locks whose count is zero, including any that an unfinished step
   // took on an earlier primary.
-  void settle_advisory_locks(LockTable& locks);
+  void settle_advisory_locks();
   // Throws 54000 if `count` of `description`, such as "savepoints", leaves no room for another, and
   // 53200 if the node's memory budget does not.
   void check_new_object(std::size_t count, std::string_view description) const;
@@ -88,24 +95,28 @@ struct Session : SessionState {
   [[nodiscard]] const ParsedSettings& get_settings() const { return settings->get_parsed_values(); }
 
   const SessionId id;
-  VersionStore& versions;
-  std::optional<Snapshot> snapshot_pin;  // Of the transaction.
+  std::optional<TransactionHandle> handle;  // Present once a worker has adopted the session.
+  std::optional<Snapshot> snapshot_pin;     // Of the transaction.
   // The portals that the transaction has opened, each with the pin of its snapshot.
   std::map<std::string, std::optional<Snapshot>, std::less<>> transaction_portals;
-  bool is_primary_state_restored = false;
+
   StatementPointer latest_statement;  // For pg_stat_activity.
-  Interrupts interrupts;
+
   MemoryCharge memory_charge;  // For the state as it was last mirrored.
 
   // On this node's clock: the start of the request in progress, or else the end of the last one.
   TimePoint request_start_time;
   bool is_marked_changed = false;
-  bool has_unsettled_advisory_locks = false;
+  bool has_unsettled_advisory_locks = false;  // Beyond those in `released_advisory_locks`.
+  std::vector<std::pair<std::string, LockMode>> released_advisory_locks;
 
   // Primary only.
   std::optional<Request> queued_request;
+  bool is_queued_request_throttled = false;
+  bool is_queued_request_refused = false;
+  bool has_ended = false;  // The write thread will remove the session.
   std::unique_ptr<EarlyCancel> early_cancel;
-  std::size_t unrepeated_signal_count = 0;  // A suffix of Attachment::sent_signals.
+  std::size_t unrepeated_signal_count = 0;  // A suffix of `sent_signals`.
   bool is_regenerating_reply = false;       // The task will answer a repeated request.
   bool is_terminated = false;  // By pg_terminate_backend(). It only selects the final error.
   std::unique_ptr<Timer> idle_timer;

@@ -1,10 +1,14 @@
 #include "session/session_activity.h"
 
+#include "sql/types/utf8.h"
+
 namespace holdfast {
 namespace {
 
 using sql::ActivityState;
 using sql::ActivityWait;
+
+constexpr std::size_t kMaxStatementTextSize = 1024;
 
 // A session is also active between the parts of a large reply, and between those of a COPY.
 bool is_active(const Session& session) {
@@ -28,7 +32,12 @@ ActivityWait get_wait(const Session& session) {
 
 std::string_view get_statement_text(const Session& session) {
   if (session.progress->query) return session.get_query_text();
-  return session.latest_statement ? std::string_view(session.latest_statement->text) : "";
+  if (session.latest_statement) return session.latest_statement->text;
+  // A new primary may not have restarted the command yet.
+  const auto name = postgres::peek_bound_statement_name(
+      std::string_view(*session.request).substr(session.progress->message_offset));
+  const StatementPointer* statement = name ? session.statements.find(*name) : nullptr;
+  return statement != nullptr ? std::string_view((*statement)->text) : "";
 }
 
 }  // namespace
@@ -46,7 +55,8 @@ sql::SessionActivity describe_activity(const Session& session, EventLoop& loop) 
           session.is_request_in_progress()
               ? session.progress->arrival_time
               : loop.get_wall_time() - (loop.get_time() - session.request_start_time),
-      .statement_text = get_statement_text(session)};
+      .statement_text =
+          std::string(sql::truncate_utf8(get_statement_text(session), kMaxStatementTextSize))};
   if (session.transaction->block_state != BlockState::kIdle) {
     activity.transaction_start_time = session.transaction->start_time;
   }

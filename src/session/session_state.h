@@ -48,7 +48,6 @@ struct Attachment {
   SequenceNumber cancelled_number{};  // A request that was cancelled before it started.
   // While requests continue a partial reply or a COPY: the request that started it.
   std::optional<SequenceNumber> continued_number;
-  std::vector<SignalMessage> sent_signals;  // By the unfinished step; see sent_signals.h.
 };
 
 // What a query sees.
@@ -206,6 +205,7 @@ struct SessionState {
     visit(state.statements), visit(state.query_text), visit(state.counters);
     visit(state.row_chunks), visit(state.savepoints), visit(state.settings), visit(state.copy_in);
     visit(state.advisory_lock_counts), visit(state.attachment), visit(state.identity);
+    visit(state.sent_signals);
   }
 
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
@@ -230,6 +230,7 @@ struct SessionState {
   MirroredMap<std::uint64_t, Savepoint> savepoints;  // By serial, from 1.
   Mirrored<SequenceValues> sequences;
   MirroredMap<std::pair<std::string, LockMode>, std::uint64_t> advisory_lock_counts;
+  MirroredMap<std::uint64_t, SignalMessage> sent_signals;  // In order, from 0; see sent_signals.h.
 
   Mirrored<std::string> request;     // The payload of the request in progress.
   Mirrored<std::string> query_text;  // Of a simple Query whose COPY spans requests.

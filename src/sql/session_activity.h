@@ -16,11 +16,11 @@ enum class ActivityState : std::uint8_t { kActive, kIdle, kInTransaction, kInFai
 // What a session waits for, apart from locks.
 enum class ActivityWait : std::uint8_t { kNone, kClientRead, kClientWrite, kCommit };
 
-// What pg_stat_activity shows of one session. The views are valid until the task suspends.
+// What pg_stat_activity shows of one session.
 struct SessionActivity {
   SessionId session_id;
   RoleId role_id;
-  std::string_view user_name;
+  std::string user_name;
   std::string application_name;
   ActivityState state;
   ActivityWait wait;
@@ -29,7 +29,7 @@ struct SessionActivity {
   // The arrival of the request in progress, or else the end of the last one.
   WallTime state_change_time;
   // The running statement, or else the latest one on this primary. It may contain a password.
-  std::string_view statement_text;
+  std::string statement_text;
 };
 
 }  // namespace holdfast::sql

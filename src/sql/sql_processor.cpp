@@ -90,7 +90,8 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
   const auto is_contended = [&](const TableLock& lock) {
     return access.is_key_contended(kTableLockSpace, encode_value(lock.table_id), lock.mode);
   };
-  if (context.is_sole_query && std::ranges::none_of(plan.get_plan().table_locks, is_contended)) {
+  if (context.is_sole_query && (!access.has_exclusive_table_request() ||
+                                std::ranges::none_of(plan.get_plan().table_locks, is_contended))) {
     return true;
   }
   for (const TableLock& lock : plan.get_plan().table_locks) {
@@ -110,6 +111,15 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
                     "could not serialize access due to a concurrent change of a table definition");
   }
   return false;
+}
+
+// A worker pays a round trip for each write and each lock request.
+bool belongs_on_write_thread(const StatementPlan& plan, ConcurrencyMode mode) {
+  const PlanEffects& effects = plan.effects;
+  if (effects.uses_shared_state || plan.command != CommandKind::kSelect || has_nested_write(plan))
+    return true;
+  return mode == ConcurrencyMode::kTwoPhaseLocking ? effects.may_read_many_ranges
+                                                   : effects.locks_rows;
 }
 
 }  // namespace
@@ -160,10 +170,10 @@ std::string_view Statement::get_text() const { return data_->text; }
 
 std::size_t Statement::get_script_offset() const { return data_->script_offset; }
 
-SqlProcessor::SqlProcessor(TransactionManager& transactions, const ProcessorOptions& options)
+SqlProcessor::SqlProcessor(Scheduler& scheduler, MemoryBudget& memory_budget,
+                           const ProcessorOptions& options)
     : statements_(std::make_unique<StatementCache>(
-          ParseResources{transactions.scheduler, transactions.memory_budget,
-                         options.statement_memory_limit},
+          ParseResources{scheduler, memory_budget, options.statement_memory_limit},
           options.cache_capacity_bytes / 2, statistics_)),
       plans_(std::make_unique<PlanCache>(options.cache_capacity_bytes / 2, statistics_)),
       authorizer_(std::make_unique<Authorizer>(options.initial_role_name)) {}
@@ -267,27 +277,46 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
   const std::shared_ptr<const StatementData> data = statement.data_;
   const ast::Statement& syntax = data->shape->syntax;
   if (const auto* ddl = std::get_if<ast::DdlStatement>(&syntax.node)) {
-    return execute_ddl_statement(*ddl, context);
+    return context.access.run_on_write_thread([&] { return execute_ddl_statement(*ddl, context); });
   }
   if (const auto* set_constraints = std::get_if<ast::SetConstraints>(&syntax.node)) {
-    set_constraint_modes(*set_constraints, context);
+    context.access.run_on_write_thread([&] { set_constraint_modes(*set_constraints, context); });
     return {.command_tag = "SET CONSTRAINTS"};
   }
 
   std::optional<ResumePosition> position = decode_position(resume_position);
   const auto* explain = std::get_if<ast::Explain>(&syntax.node);
   const bool is_executed = explain == nullptr || explain->is_analyze;
-  BoundPlan bound;
-  do {
-    bound = bind_plan(*data, parameter_types,
-                      position ? std::optional(position->tree_id) : std::nullopt, context);
-  } while (is_executed && !lock_tables(*bound.plan, syntax, position.has_value(), context));
+  if (context.concurrency_mode == ConcurrencyMode::kTwoPhaseLocking)
+    context.access.release_snapshot();
+  while (true) {
+    BoundPlan bound =
+        bind_plan(*data, parameter_types,
+                  position ? std::optional(position->tree_id) : std::nullopt, context);
+    bound.set_parameters(parameters);
+    ExecutionResult result;
+    const auto lock_and_run = [&] {
+      if (is_executed && !lock_tables(*bound.plan, syntax, position.has_value(), context))
+        return false;
+      result = run_plan(bound, syntax, position, context, sink);
+      return true;
+    };
+    const bool has_run = belongs_on_write_thread(bound.plan->get_plan(), context.concurrency_mode)
+                             ? context.access.run_on_write_thread(lock_and_run)
+                             : lock_and_run();
+    if (!has_run) continue;
+    if (position) result.resume_position = encode_value(*position);
+    bound.plan->release_executor(std::move(bound.executor));
+    return result;
+  }
+}
 
+ExecutionResult SqlProcessor::run_plan(BoundPlan& bound, const ast::Statement& syntax,
+                                       std::optional<ResumePosition>& position,
+                                       ExecutionContext& context, RowSink& sink) {
   const StatementPlan& plan = bound.plan->get_plan();
-  bound.set_parameters(parameters);
-
   ExecutionResult result;
-  if (explain != nullptr) {
+  if (const auto* explain = std::get_if<ast::Explain>(&syntax.node)) {
     check_all_privileges(context, plan.required_privileges);
     result = run_explain(bound, explain->is_analyze, explain_plan(plan, *explain), context, sink);
   } else if (const auto* copy = std::get_if<ast::CopyTo>(&syntax.node)) {
@@ -302,8 +331,6 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
               bound.executor->execute_plan(context, sink, &position)};
     if (plan.is_repeatable) result.repeatable_tree_id = get_scanned_tree(*plan.resumable_scan);
   }
-  if (position) result.resume_position = encode_value(*position);
-  bound.plan->release_executor(std::move(bound.executor));
   return result;
 }
 
@@ -342,8 +369,10 @@ std::uint64_t SqlProcessor::load_copy_data(const Statement& statement, std::stri
                                            std::string_view data, bool is_last,
                                            ExecutionContext& context) {
   const std::shared_ptr<const StatementShape> shape = statement.data_->shape;
-  return load_copy_piece(std::get<ast::CopyFrom>(shape->syntax.node), state, data, is_last,
-                         context);
+  return context.access.run_on_write_thread([&] {
+    return load_copy_piece(std::get<ast::CopyFrom>(shape->syntax.node), state, data, is_last,
+                           context);
+  });
 }
 
 std::vector<std::optional<std::string>> SqlProcessor::evaluate_arguments(

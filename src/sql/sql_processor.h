@@ -23,7 +23,11 @@ enum class StatementKind : std::uint8_t {
 
 class PlanCache;
 class StatementCache;
+struct ResumePosition;
 struct StatementData;
+namespace ast {
+struct Statement;
+}
 
 // One parsed statement. Immutable for its users, and cheap to copy. Only the SqlProcessor that
 // parsed it may run it.
@@ -111,13 +115,14 @@ struct ProcessorOptions {
   std::string initial_role_name = "holdfast";
 };
 
-// The entry point of the SQL layer. It holds only caches, so a node that becomes primary needs
-// nothing from its predecessor. Many tasks may be suspended in it at once. Every function must be
-// called from a task, and throws SqlException.
+// The entry point of the SQL layer, one for each worker. It holds only caches, so a node that
+// becomes primary needs nothing from its predecessor. Many tasks may be suspended in it at once.
+// Every function must be called from a task, and throws SqlException.
 class SqlProcessor {
  public:
-  // `transactions` provides the scheduler and the memory budget, and must outlive every Statement.
-  explicit SqlProcessor(TransactionManager& transactions, const ProcessorOptions& options = {});
+  // `memory_budget` must outlive every Statement.
+  SqlProcessor(Scheduler& scheduler, MemoryBudget& memory_budget,
+               const ProcessorOptions& options = {});
   ~SqlProcessor();
 
   [[nodiscard]] CacheStatistics get_cache_statistics() const;
@@ -184,6 +189,9 @@ class SqlProcessor {
 
   BoundPlan bind_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
                       std::optional<TreeId> resumed_tree_id, ExecutionContext& context);
+  static ExecutionResult run_plan(BoundPlan& bound, const ast::Statement& syntax,
+                                  std::optional<ResumePosition>& position,
+                                  ExecutionContext& context, RowSink& sink);
   static ExecutionResult run_explain(BoundPlan& bound, bool is_analyze,
                                      std::vector<std::string> lines, ExecutionContext& context,
                                      RowSink& sink);

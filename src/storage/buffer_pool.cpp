@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <mutex>
 #include <utility>
 
 #include "common/check.h"
@@ -66,6 +67,8 @@ void BufferPool::stage_frame(FrameIndex index) {
 }
 
 FrameIndex BufferPool::allocate_page(PageKind kind) {
+  const std::lock_guard lock(structure_latch_);
+
   const FrameIndex index = assign_frame(map_.allocate_page_id(), kind);
   begin_modification(index);
   ++layout_version_;
@@ -84,6 +87,8 @@ void BufferPool::free_page(PageId page_id) {
 }
 
 FrameIndex BufferPool::assign_frame(PageId page_id, PageKind kind) {
+  const std::lock_guard lock(structure_latch_);
+
   const FrameIndex index = acquire_frame();
   FrameState& frame = frames_[index];
   frame.page_id = page_id;
@@ -115,14 +120,15 @@ FrameIndex BufferPool::acquire_frame() {
 }
 
 void BufferPool::demote_frame(FrameIndex index) {
-  frames_[index].usage_count = 0;
+  set_usage_count(index, 0);
   if (demoted_frames_.size() == capacity_) demoted_frames_.pop_front();
   demoted_frames_.push_back(index);
 }
 
 void BufferPool::demote_scanned_frame(FrameIndex index) {
   FrameState& frame = frames_[index];
-  if (std::exchange(frame.was_prefetched, false) && frame.usage_count <= 1) demote_frame(index);
+  if (std::exchange(frame.was_prefetched, false) && get_usage_count(index) <= 1)
+    demote_frame(index);
 }
 
 FrameIndex BufferPool::choose_victim() {
@@ -147,6 +153,8 @@ FrameIndex BufferPool::choose_victim() {
 }
 
 void BufferPool::detach_frame(FrameIndex index) {
+  const std::lock_guard lock(structure_latch_);
+
   FrameState& frame = frames_[index];
   map_.set_frame_index(frame.page_id, kNoFrame);
   frame.page_id = kNoPage;
@@ -189,6 +197,7 @@ void BufferPool::prefetch_page(PageId page_id, PageKind kind) {
 }
 
 FrameIndex BufferPool::start_load(PageId page_id, PageKind kind) {
+  const std::lock_guard lock(structure_latch_);
   const FrameIndex index = assign_frame(page_id, kind);
   frames_[index].is_loading = true;
   ++frames_[index].pin_count;
@@ -225,6 +234,7 @@ void BufferPool::finish_load(FrameIndex index) {
     verify_page(map_.get_location(frame.page_id), get_page(index));
     if (frame.kind == PageKind::kTreeNode) observer_(ResidencyHint::Kind::kLoaded, index);
   }
+  const std::lock_guard lock(structure_latch_);
   frame.is_loading = false;
   --load_count_;
   unpin_frame(index);

@@ -14,6 +14,7 @@
 #include "storage/page_map.h"
 #include "storage/page_store.h"
 #include "storage/semaphore.h"
+#include "storage/structure_latch.h"
 #include "storage/worker_group.h"
 
 namespace holdfast::storage {
@@ -36,6 +37,7 @@ struct FrameState {
   PageId page_id;
   Generation dirty_generation;  // Zero if the page is clean.
   std::uint16_t pin_count;
+  Latch leaf_latch;  // Guards the content of a leaf against a TreeReader.
   std::uint8_t usage_count;
   bool is_loading;
   bool was_prefetched;
@@ -81,16 +83,22 @@ class BufferPool {
       return kNoFrame;
     return index;
   }
-  // Like find_frame, but reads the page map only to correct a wrong hint. The caller's reads of the
+  // Like find_frame, but reads the page map only after a wrong hint. The caller's reads of the
   // page therefore overlap with the validation.
-  [[nodiscard]] FrameIndex resolve_reference(PageReference& reference) const {
-    if (reference.frame_hint > frame_count_ ||
-        frames_[reference.frame_hint].page_id != reference.page_id) [[unlikely]] {
-      reference.frame_hint = map_.get_frame_index(reference.page_id);
+  [[nodiscard]] FrameIndex follow_reference(const PageReference& reference) const {
+    const FrameIndex hint = load_relaxed(reference.frame_hint);
+    if (hint > frame_count_ || frames_[hint].page_id != reference.page_id ||
+        frames_[hint].is_loading) [[unlikely]] {
+      return find_frame(reference.page_id);
     }
-    if (frames_[reference.frame_hint].is_loading) [[unlikely]]
-      return kNoFrame;
-    return reference.frame_hint;
+    return hint;
+  }
+  // Also corrects the hint, which only the store's thread may do.
+  [[nodiscard]] FrameIndex resolve_reference(PageReference& reference) const {
+    const FrameIndex index = follow_reference(reference);
+    if (index != reference.frame_hint) [[unlikely]]
+      store_relaxed(reference.frame_hint, index);
+    return index;
   }
   [[nodiscard]] PageReference get_reference(FrameIndex index) const {
     return {frames_[index].page_id, index};
@@ -103,7 +111,8 @@ class BufferPool {
     return page_memory_.contains_address(address);
   }
   void record_access(FrameIndex index) const {
-    if (frames_[index].usage_count < kMaxUsageCount) ++frames_[index].usage_count;
+    if (const std::uint8_t count = get_usage_count(index); count < kMaxUsageCount)
+      set_usage_count(index, count + 1);
   }
   void record_leaf_access(FrameIndex index) const {
     if (is_hot(index)) [[likely]]
@@ -112,9 +121,9 @@ class BufferPool {
     if (is_hot(index)) observer_(ResidencyHint::Kind::kHot, index);
   }
   [[nodiscard]] bool is_hot(FrameIndex index) const {
-    return frames_[index].usage_count == kMaxUsageCount;
+    return get_usage_count(index) == kMaxUsageCount;
   }
-  void mark_hot(FrameIndex index) const { frames_[index].usage_count = kMaxUsageCount; }
+  void mark_hot(FrameIndex index) const { set_usage_count(index, kMaxUsageCount); }
   // Makes the frame the next victim, unless it is accessed first.
   void demote_frame(FrameIndex index);
   // Demotes a frame that a long scan has passed, if only the scan used it. The scan thereby reuses
@@ -126,6 +135,8 @@ class BufferPool {
   }
   // Changes whenever a page is allocated, freed or evicted.
   [[nodiscard]] std::uint64_t get_layout_version() const { return layout_version_; }
+
+  [[nodiscard]] StructureLatch& get_structure_latch() { return structure_latch_; }
 
   // Returns the dirty frame of a new page with unspecified content.
   FrameIndex allocate_page(PageKind kind);
@@ -162,6 +173,13 @@ class BufferPool {
  private:
   static constexpr std::uint8_t kMaxUsageCount = 3;
 
+  // A TreeReader counts its uses of inner nodes itself. A lost update is harmless.
+  [[nodiscard]] std::uint8_t get_usage_count(FrameIndex index) const {
+    return load_relaxed(frames_[index].usage_count);
+  }
+  void set_usage_count(FrameIndex index, std::uint8_t count) const {
+    store_relaxed(frames_[index].usage_count, count);
+  }
   void begin_modification(FrameIndex index);
   void stage_frame(FrameIndex index);
   std::size_t stage_selected_pages(std::size_t max_count,
@@ -191,6 +209,8 @@ class BufferPool {
   MappedMemory frame_memory_;
   FrameState* frames_;
   FrameIndex frame_count_ = 0;
+  // Readers use only the fields above.
+  alignas(kFalseSharingSize) StructureLatch structure_latch_;
   FrameIndex clock_index_ = 0;
   std::vector<FrameIndex> free_frames_;
   std::deque<FrameIndex> demoted_frames_;

@@ -46,6 +46,10 @@ void PageStore::prefetch_entries(std::span<const TreeKey> keys) const {
   components_->trees.prefetch_entries(keys);
 }
 
+void PageStore::record_accesses(const LeafAccesses& accesses) {
+  components_->trees.record_accesses(accesses);
+}
+
 void PageStore::drop_tree(TreeId tree_id) { components_->trees.drop_tree(tree_id); }
 
 std::uint64_t PageStore::get_entry_count(TreeId tree_id) const {

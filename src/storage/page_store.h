@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/disk.h"
 #include "common/ids.h"
@@ -58,6 +59,12 @@ struct ResidencyHint {
   std::string_view key;
 };
 
+// What a TreeReader has read.
+struct LeafAccesses {
+  std::uint64_t hit_count = 0;
+  std::vector<std::uint32_t> cold_frames;  // Their usage count is below the maximum.
+};
+
 struct TreeKey {
   TreeId tree_id;
   std::string_view key;
@@ -87,6 +94,8 @@ class PageStore {
   // waits for memory about as long as one seek. Seeks are fastest in the order of `keys`, and
   // for at most 16 keys. Invalidates nothing, and ignores absent pages.
   void prefetch_entries(std::span<const TreeKey> keys) const;
+
+  void record_accesses(const LeafAccesses& accesses);
 
   // Empties the tree at once; its pages are freed in the background. Idempotent.
   void drop_tree(TreeId tree_id);
@@ -130,6 +139,7 @@ class PageStore {
  private:
   friend class CheckpointExporter;
   friend class TreeCursor;
+  friend class TreeReader;
   friend class TreeSlot;
 
   std::unique_ptr<storage::StoreComponents> components_;

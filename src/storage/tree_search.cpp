@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <optional>
+#include <shared_mutex>
 #include <utility>
 
 #include "common/check.h"
@@ -9,6 +10,8 @@ namespace holdfast::storage {
 namespace {
 
 constexpr std::size_t kReadAheadLeafCount = 32;
+// Sizes the prefetches of a TreeReader.
+constexpr std::size_t kTypicalLeafEntryCount = 160;
 
 bool is_forward_mode(SeekMode mode) { return mode != SeekMode::kBefore && mode != SeekMode::kLast; }
 
@@ -108,7 +111,7 @@ void TreeSet::prefetch_entries(std::span<const TreeKey> keys) {
       for (Descent& descent : std::span(storage).first(count)) {
         TreeNode& node = *descent.node;
         descent.reference = &node.get_child(choose_child(node, {descent.key, SeekMode::kExact}));
-        prefetch_child(*descent.tree, node, *descent.reference);
+        prefetch_child(node, *descent.reference, descent.tree->leaf_entry_count);
       }
     }
   }
@@ -147,6 +150,49 @@ MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& reques
     break;
   }
   return {};
+}
+
+bool TreeSet::visit_latched_leaf(TreeId tree_id, const SeekRequest& request,
+                                 absl::FunctionRef<void(const LeafPosition&)> visit) {
+  const auto tree = trees_.find(tree_id);
+  if (tree == trees_.end()) return true;
+  Path path;
+  for (PageReference* subtree = &tree->second.root; subtree != nullptr;
+       subtree = step_to_adjacent_subtree(path, is_forward_mode(request.mode))) {
+    if (extend_path<Caller::kReader>(tree->second, path, *subtree, request) != kNoPage)
+      return false;
+    const FrameIndex frame = path.steps[path.length - 1].frame;
+    const std::shared_lock lock(pool_.get_frame(frame).leaf_latch);
+    const LeafPosition position = search_leaf(frame, request);
+    if (!position.has_entry && request.mode != SeekMode::kExact) continue;
+    if (request.is_sequential)
+      get_node(find_next_sibling(path)).prefetch_leaf(kTypicalLeafEntryCount);
+    visit(position);
+    break;
+  }
+  return true;
+}
+
+void TreeSet::prefetch_leaf(const TreeKey& key) {
+  const auto tree = trees_.find(key.tree_id);
+  if (tree == trees_.end()) return;
+  Path path;
+  extend_path<Caller::kReader>(tree->second, path, tree->second.root, {key.key, SeekMode::kExact});
+}
+
+std::uint64_t TreeSet::estimate_entry_count(TreeId tree_id) const {
+  const auto tree = trees_.find(tree_id);
+  return tree == trees_.end() ? 0 : load_relaxed(tree->second.estimated_entry_count);
+}
+
+void TreeSet::record_accesses(const LeafAccesses& accesses) {
+  hit_count_ += accesses.hit_count;
+  for (const FrameIndex index : accesses.cold_frames) {
+    // The frame may hold another page by now.
+    const FrameState& frame = pool_.get_frame(index);
+    if (frame.page_id != kNoPage && !frame.is_loading && frame.kind == PageKind::kTreeNode)
+      pool_.record_leaf_access(index);
+  }
 }
 
 inline bool TreeSet::try_remembered_leaves(Tree& tree, const SeekRequest& request,
@@ -200,10 +246,13 @@ LeafPosition TreeSet::search_leaf(FrameIndex frame, const SeekRequest& request) 
 }
 
 // Descends from `start` to a leaf. Returns the first page that is not resident, or kNoPage.
+template <TreeSet::Caller kCaller>
 PageId TreeSet::extend_path(const Tree& tree, Path& path, PageReference& start,
                             const SeekRequest& request) const {
+  constexpr bool kIsReader = kCaller == Caller::kReader;
   for (PageReference* reference = &start;;) {
-    const FrameIndex frame = pool_.resolve_reference(*reference);
+    const FrameIndex frame =
+        kIsReader ? pool_.follow_reference(*reference) : pool_.resolve_reference(*reference);
     if (frame == kNoFrame) return reference->page_id;
     TreeNode& node = get_node(frame);
     if (node.is_leaf()) {
@@ -214,20 +263,21 @@ PageId TreeSet::extend_path(const Tree& tree, Path& path, PageReference& start,
     const std::uint32_t child_index = choose_child(node, request);
     path.steps[path.length++] = {frame, child_index};
     reference = &node.get_child(child_index);
-    prefetch_child(tree, node, *reference);
+    prefetch_child(node, *reference, kIsReader ? kTypicalLeafEntryCount : tree.leaf_entry_count);
   }
 }
 
 // Turns the dependent cache misses of validating the hint and searching the child into parallel
 // ones.
-inline void TreeSet::prefetch_child(const Tree& tree, const TreeNode& parent,
-                                    PageReference child) const {
-  if (child.frame_hint > pool_.get_frame_count()) return;
-  __builtin_prefetch(&pool_.get_frame(child.frame_hint).page_id);
+inline void TreeSet::prefetch_child(const TreeNode& parent, const PageReference& child,
+                                    std::size_t leaf_entry_count) const {
+  const FrameIndex hint = load_relaxed(child.frame_hint);
+  if (hint > pool_.get_frame_count()) return;
+  __builtin_prefetch(&pool_.get_frame(hint).page_id);
   if (parent.get_level() == 1) {
-    get_node(child.frame_hint).prefetch_leaf(tree.leaf_entry_count);
+    get_node(hint).prefetch_leaf(leaf_entry_count);
   } else {
-    get_node(child.frame_hint).prefetch_samples();
+    get_node(hint).prefetch_samples();
   }
 }
 
@@ -280,6 +330,7 @@ TreeSet::Path TreeSet::get_resident_path(Tree& tree, std::string_view key) const
 void TreeSet::add_tree(const TreeDescriptor& descriptor) {
   trees_[descriptor.tree_id] = {descriptor.tree_id,
                                 {descriptor.root_page_id, kNoFrame},
+                                descriptor.entry_count,
                                 descriptor.entry_count,
                                 descriptor.may_have_overflow};
 }

@@ -42,6 +42,16 @@ class TreeSet {
   // See PageStore::prefetch_entries.
   void prefetch_entries(std::span<const TreeKey> keys);
 
+  // These three serve a TreeReader, which holds its structure latch.
+
+  // Calls `visit` under the latch of the leaf at which `request` ends, unless the tree has no
+  // further entry. Returns false if a page is not resident.
+  bool visit_latched_leaf(TreeId tree_id, const SeekRequest& request,
+                          absl::FunctionRef<void(const LeafPosition&)> visit);
+  void prefetch_leaf(const TreeKey& key);
+  [[nodiscard]] std::uint64_t estimate_entry_count(TreeId tree_id) const;
+
+  void record_accesses(const LeafAccesses& accesses);
   // `position` is the result of a kExact seek for `key`, with no change or eviction since.
   void put_entry(TreeId tree_id, std::string_view key, LeafPosition position,
                  std::string_view value);
@@ -64,10 +74,14 @@ class TreeSet {
   static constexpr std::size_t kMaxHeight = kMaxOperationPageCount / 2;
   static constexpr std::size_t kMaxPrefetchBatchSize = 16;
 
+  enum class Caller : std::uint8_t { kStoreThread, kReader };
+
   struct Tree {
     TreeId id{};
     PageReference root{};
-    std::uint64_t entry_count = 0;
+    std::uint64_t estimated_entry_count = 0;
+    // Readers use only the fields above, which seldom change.
+    alignas(kCacheLineSize) std::uint64_t entry_count = 0;
     bool may_have_overflow = false;
     // A slowly decaying maximum over the leaves of recent descents. Sizes their prefetches.
     std::uint32_t leaf_entry_count = 0;
@@ -97,9 +111,11 @@ class TreeSet {
   bool try_leaf(FrameIndex frame, bool is_last, const SeekRequest& request,
                 LeafPosition& position) const;
   [[nodiscard]] LeafPosition search_leaf(FrameIndex frame, const SeekRequest& request) const;
+  template <Caller kCaller = Caller::kStoreThread>
   PageId extend_path(const Tree& tree, Path& path, PageReference& start,
                      const SeekRequest& request) const;
-  void prefetch_child(const Tree& tree, const TreeNode& parent, PageReference child) const;
+  void prefetch_child(const TreeNode& parent, const PageReference& child,
+                      std::size_t leaf_entry_count) const;
   PageReference* step_to_adjacent_subtree(Path& path, bool is_forward) const;
   [[nodiscard]] FrameIndex find_next_sibling(const Path& path) const;
   void read_ahead(const Path& path, bool is_forward);
@@ -109,6 +125,7 @@ class TreeSet {
   void pin_path(const Path& path, BufferPool::PinSet& pins) const;
   TreeNode& modify_node(FrameIndex frame);
   FrameIndex create_root(Tree& tree, std::size_t level);
+  static void set_entry_count(Tree& tree, std::uint64_t entry_count);
   void store_entry(Tree& tree, LeafPosition position, const NodeEntry& entry);
   void split_path(Tree& tree, std::size_t index, NodeEntry entry);
   void rebalance_path(Tree& tree, const Path& path);
@@ -118,7 +135,7 @@ class TreeSet {
   OverflowStore& overflow_store_;
   PageReclaimer& reclaimer_;
   absl::flat_hash_map<TreeId, Tree> trees_;
-  std::uint64_t drop_count_ = 0;
+  alignas(kFalseSharingSize) std::uint64_t drop_count_ = 0;
   std::uint64_t hit_count_ = 0;
   std::uint64_t miss_count_ = 0;
 };

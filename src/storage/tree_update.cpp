@@ -1,3 +1,4 @@
+#include <mutex>
 #include <string>
 
 #include "common/check.h"
@@ -22,6 +23,8 @@ void TreeSet::put_entry(TreeId tree_id, std::string_view key, LeafPosition posit
     put_entry(tree_id, std::string(key), position, std::string(value));
     return;
   }
+  std::unique_lock structure_lock(pool_.get_structure_latch(), std::defer_lock);
+  if (position.frame == kNoFrame) structure_lock.lock();
   Tree& tree = trees_[tree_id];
   if (position.frame == kNoFrame) {
     tree.id = tree_id;
@@ -39,19 +42,29 @@ void TreeSet::put_entry(TreeId tree_id, std::string_view key, LeafPosition posit
 }
 
 void TreeSet::store_entry(Tree& tree, LeafPosition position, const NodeEntry& entry) {
+  pool_.mark_dirty(position.frame);
+  TreeNode& leaf = get_node(position.frame);
+  std::unique_lock leaf_lock(pool_.get_frame(position.frame).leaf_latch);
   if (position.has_entry) {
     // Replacement keeps the entry indexes, and thereby the positions of cursors.
-    pool_.mark_dirty(position.frame);
-    TreeNode& leaf = get_node(position.frame);
     reclaimer_.add_overflow_value(leaf.get_entry(position.index));
     if (leaf.try_replace_entry(position.index, entry)) return;
-    leaf.erase_entry(position.index);
   } else {
-    ++tree.entry_count;
+    set_entry_count(tree, tree.entry_count + 1);
+    if (modify_node(position.frame).try_insert_entry(position.index, entry)) return;
   }
-  if (!modify_node(position.frame).try_insert_entry(position.index, entry)) {
-    split_path(tree, position.index, entry);
-  }
+  // A reader holds its structure latch while it waits for the leaf.
+  leaf_lock.unlock();
+  const std::lock_guard structure_lock(pool_.get_structure_latch());
+  if (position.has_entry) modify_node(position.frame).erase_entry(position.index);
+  if (!leaf.try_insert_entry(position.index, entry)) split_path(tree, position.index, entry);
+}
+
+void TreeSet::set_entry_count(Tree& tree, std::uint64_t entry_count) {
+  tree.entry_count = entry_count;
+  const auto [low_count, high_count] = std::minmax(entry_count, tree.estimated_entry_count);
+  if (high_count - low_count > entry_count / 64)
+    store_relaxed(tree.estimated_entry_count, entry_count);
 }
 
 // Inserts `entry` at `index` of its full leaf, and splits the leaf and its full ancestors.
@@ -88,9 +101,17 @@ void TreeSet::erase_entry(TreeId tree_id, std::string_view key, LeafPosition pos
   Tree& tree = trees_.at(tree_id);
   TreeNode& leaf = modify_node(position.frame);
   reclaimer_.add_overflow_value(leaf.get_entry(position.index));
-  leaf.erase_entry(position.index);
-  --tree.entry_count;
-  if (leaf.get_used_size() < kUnderfullSize) rebalance_path(tree, get_resident_path(tree, key));
+  set_entry_count(tree, tree.entry_count - 1);
+  // No reader may see an empty leaf.
+  const bool is_last_entry = leaf.get_entry_count() == 1;
+  if (!is_last_entry) {
+    const std::lock_guard leaf_lock(pool_.get_frame(position.frame).leaf_latch);
+    leaf.erase_entry(position.index);
+    if (leaf.get_used_size() >= kUnderfullSize) return;
+  }
+  const std::lock_guard structure_lock(pool_.get_structure_latch());
+  if (is_last_entry) leaf.erase_entry(position.index);
+  rebalance_path(tree, get_resident_path(tree, key));
 }
 
 // Frees empty nodes, and merges underfull ones with a sibling that is resident.
@@ -145,6 +166,7 @@ void TreeSet::drop_tree(TreeId tree_id) {
   reclaimer_.add_root({tree->second.may_have_overflow ? GarbageRoot::Kind::kTreeWithOverflow
                                                       : GarbageRoot::Kind::kTree,
                        tree->second.root.page_id});
+  const std::lock_guard structure_lock(pool_.get_structure_latch());
   trees_.erase(tree);
   ++drop_count_;
 }

@@ -43,6 +43,12 @@ class RecordWriter {
     mark_pending();
   }
 
+  // `records` is the content of another writer.
+  void append_records(std::string_view records) {
+    records_ += records;
+    mark_pending();
+  }
+
   // Requests that the frame be sealed soon, even if it has no records yet.
   void mark_pending() {
     if (!std::exchange(is_pending_, true)) on_pending_();

@@ -29,9 +29,6 @@ void check_entry_size(std::string_view key, std::string_view value) {
   }
 }
 
-// No stored key is longer than kMaxKeySize, so one more byte preserves every comparison with one.
-std::string_view truncate_bound(std::string_view key) { return key.substr(0, kMaxKeySize + 1); }
-
 // Big-endian, so that new transactions share the end of the lock index. Seven bytes fit its key
 // head.
 std::string encode_transaction_id(WriteId transaction_id) {
@@ -72,18 +69,6 @@ void check_disk_space(const DiskSpace& space, const WriteRecord& record, std::si
 
 }  // namespace
 
-DataAccess::DataAccess(TransactionManager& manager, SessionId session_id, Interrupts& interrupts,
-                       const AccessOptions& options)
-    : manager_(manager),
-      session_id_(session_id),
-      interrupts_(interrupts),
-      snapshot_lsn_(options.snapshot_lsn.value_or(manager.versions.get_published_lsn())),
-      snapshot_(manager.versions.restore_snapshot(snapshot_lsn_)),
-      owns_snapshot_(!options.snapshot_lsn),
-      write_id_limit_(options.write_id_limit.value_or(manager.versions.get_next_write_id())),
-      lock_timeout_(options.lock_timeout),
-      savepoint_number_(options.savepoint_number) {}
-
 DataAccess::Resolution DataAccess::resolve_version(TreeId tree_id, std::string_view stored_entry,
                                                    ReadMode mode, Entry& entry,
                                                    std::unique_ptr<ChainPosition>& position) const {
@@ -97,21 +82,9 @@ DataAccess::Resolution DataAccess::resolve_version(TreeId tree_id, std::string_v
   for (std::size_t version_count = 1; !stored_entry.empty(); ++version_count) {
     const Version version = decode_version(stored_entry);
     const WriteSet* write_set = table.find_write_set(version.write_id);
-    bool is_visible = write_set == nullptr;
-    if (is_visible || write_set->state == WriteState::kRolledBack) {
-      // Decided already.
-    } else if (write_set->state == WriteState::kPublished) {
-      const bool is_newer = write_set->commit_lsn > snapshot_lsn_;
-      is_visible = !is_newer || mode != ReadMode::kSnapshot;
-      entry.is_newer_than_snapshot = is_visible && is_newer;
-    } else if (write_set->session_id == session_id_) {
-      const bool is_current = write_set->id >= write_id_limit_;
-      is_visible = !write_set->is_undone() && (!is_current || mode == ReadMode::kCurrent);
-      entry.is_from_current_command = is_visible && is_current;
-    } else if (mode != ReadMode::kSnapshot && mode != ReadMode::kLatest) {
-      return {Resolution::Kind::kBlocked, write_set};
-    }
-    if (is_visible) {
+    const Visibility visibility = get_visibility(write_set, mode, kNoSnapshotLsn, entry);
+    if (visibility == Visibility::kBlocked) return {Resolution::Kind::kBlocked, write_set};
+    if (visibility == Visibility::kVisible) {
       entry.value = version.payload;
       return {version.is_tombstone ? Resolution::Kind::kAbsent : Resolution::Kind::kVisible, {}};
     }
@@ -134,6 +107,7 @@ std::string_view DataAccess::resume_chain(TreeId tree_id, std::string_view store
 }
 
 std::optional<Entry> DataAccess::read_entry(TreeId tree_id, std::string_view key, ReadMode mode) {
+  if (!is_on_write_thread()) return copy_entry(tree_id, key, mode);
   Entry entry{.key = key};
   TreeCursor& cursor = point_cursor_.emplace(manager_.versions.get_pages(), tree_id);
   return find_entry(cursor, tree_id, mode, entry) ? std::optional(entry) : std::nullopt;
@@ -162,6 +136,7 @@ bool DataAccess::find_entry(TreeCursor& cursor, TreeId tree_id, ReadMode mode, E
 }
 
 bool DataAccess::has_changed_since_snapshot(TreeId tree_id, std::string_view key) {
+  HOLDFAST_CHECK(is_on_write_thread());
   TreeCursor cursor(manager_.versions.get_pages(), tree_id);
   Entry entry{.key = key};
   find_entry(cursor, tree_id, ReadMode::kLatest, entry);
@@ -170,6 +145,10 @@ bool DataAccess::has_changed_since_snapshot(TreeId tree_id, std::string_view key
 }
 
 bool DataAccess::has_written_key(TreeId tree_id, std::string_view key, WriteId first_write_id) {
+  if (!is_on_write_thread()) {
+    return may_have_written_key(tree_id, key, first_write_id) &&
+           run_on_write_thread([&] { return has_written_key(tree_id, key, first_write_id); });
+  }
   const TransactionTable& table = manager_.versions.get_table();
   if (!table.has_open_writes(session_id_, first_write_id)) return false;
   TreeCursor cursor(manager_.versions.get_pages(), tree_id);
@@ -241,6 +220,7 @@ bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view ke
 }
 
 WriteId DataAccess::get_current_write_id() {
+  HOLDFAST_CHECK(is_on_write_thread());
   if (current_write_id_) return *current_write_id_;
   const WriteSet& write_set = manager_.versions.open_write_set(session_id_, savepoint_number_);
   current_write_id_ = write_set.id;
@@ -253,7 +233,7 @@ WriteId DataAccess::get_current_write_id() {
 
 void DataAccess::advance_command() {
   current_write_id_.reset();
-  write_id_limit_ = manager_.versions.get_next_write_id();
+  write_id_limit_ = get_next_write_id();
 }
 
 // All waiters for a transaction wake at once, so only the first in the key's queue waits for it.
@@ -303,9 +283,12 @@ void DataAccess::wait_for_transaction(WriteId transaction_id, ReadMode mode) {
 
 bool DataAccess::lock_key(TreeId space, std::string_view key, LockMode mode, WaitPolicy policy,
                           LockScope scope) {
-  account_for_record(key.size());
   const LockRequest request{space, mode, scope, LockTarget::make_key(truncate_bound(key)),
                             scope == LockScope::kSession ? SavepointNumber{} : savepoint_number_};
+  if (!is_on_write_thread()) {
+    return request_lock(request, [&] { return lock_key(space, key, mode, policy, scope); });
+  }
+  account_for_record(key.size());
   // Whoever has locked a key that this transaction inserted is waiting for the transaction.
   if (manager_.locks.get_state().get_waiter_count() > 0 &&
       manager_.locks.is_contended(session_id_, request) &&
@@ -319,6 +302,9 @@ bool DataAccess::lock_entry(TreeId tree_id, std::string_view key, LockMode mode,
                             WaitPolicy policy) {
   const LockRequest request{tree_id, mode, LockScope::kTransaction, LockTarget::make_key(key),
                             savepoint_number_};
+  if (!is_on_write_thread()) {
+    return request_lock(request, [&] { return lock_entry(tree_id, key, mode, policy); });
+  }
   if (key.size() <= kMaxKeySize && can_meet_implicit_locks(request, policy)) {
     TreeCursor cursor(manager_.versions.get_pages(), tree_id);
     std::set<SessionId> writer_ids;
@@ -332,8 +318,11 @@ bool DataAccess::lock_range(TreeId space, const KeyRange& range, LockMode mode, 
   target.begin = truncate_bound(target.begin);
   target.end = truncate_bound(target.end);
   if (!target.extends_to(target.begin)) return true;
-  account_for_record(target.begin.size() + target.end.size());
   const LockRequest request{space, mode, LockScope::kTransaction, target, savepoint_number_};
+  if (!is_on_write_thread()) {
+    return request_lock(request, [&] { return lock_range(space, range, mode, policy); });
+  }
+  account_for_record(target.begin.size() + target.end.size());
   const LockState& locks = manager_.locks.get_state();
   if (locks.is_search_slow(session_id_, request)) {
     locks.wait_for_cleanup([this](Duration duration) { sleep_for(duration); });
@@ -350,6 +339,11 @@ bool DataAccess::lock_range(TreeId space, const KeyRange& range, LockMode mode, 
     }
   }
   return acquire_lock(request, policy);
+}
+
+bool DataAccess::is_key_contended(TreeId space, std::string_view key, LockMode mode) {
+  const LockRequest request{space, mode, LockScope::kTransaction, LockTarget::make_key(key)};
+  return run_on_write_thread([&] { return manager_.locks.is_contended(session_id_, request); });
 }
 
 // A reader that held its lock while it waited for a writer would deadlock with that writer's next
@@ -383,7 +377,7 @@ void DataAccess::make_lock_explicit(TreeId tree_id, const TreeCursor& cursor,
 
 bool DataAccess::acquire_lock(const LockRequest& request, WaitPolicy policy) {
   const LockResult result =
-      manager_.locks.acquire_lock(session_id_, request, policy, interrupts_.get_signal());
+      manager_.locks.acquire_lock(session_id_, request, policy, thread_.interrupts->get_signal());
   if (result == LockResult::kQueued) wait_for_grant();
   return result != LockResult::kUnavailable;
 }
@@ -391,13 +385,13 @@ bool DataAccess::acquire_lock(const LockRequest& request, WaitPolicy policy) {
 // On an error the queue entry remains, until the session ends the statement.
 void DataAccess::wait_for_grant() {
   while (const Waiter* waiter = manager_.locks.get_state().find_waiter(session_id_)) {
-    interrupts_.throw_if_raised();
+    thread_.interrupts->throw_if_raised();
     manager_.scheduler.check_stack_for_long_wait();
     const TimePoint deadline = waiter->enqueue_time + lock_timeout_;
     if (lock_timeout_ == Duration::zero()) {
-      interrupts_.get_signal().wait_for_notification();
+      thread_.interrupts->get_signal().wait_for_notification();
     } else if (manager_.scheduler.get_loop().get_time() < deadline) {
-      interrupts_.get_signal().wait_until_deadline(deadline);
+      thread_.interrupts->get_signal().wait_until_deadline(deadline);
     } else {
       throw_sql_error(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
     }
@@ -405,6 +399,7 @@ void DataAccess::wait_for_grant() {
 }
 
 void DataAccess::account_for_record(std::size_t size) {
+  HOLDFAST_CHECK(is_on_write_thread());
   const bool is_first_record = unchecked_record_size_ == 0;
   unchecked_record_size_ += size + kRecordOverhead;
   if (unchecked_record_size_ >= kRecordSizePerCheck) {
@@ -424,18 +419,23 @@ void DataAccess::account_for_record(std::size_t size) {
                                memory_size, manager_.transaction_memory_limit),
          .hint = "Split the work into several transactions."});
   }
+  manager_.charge_memory();
   manager_.memory_budget.check_growth("transaction", memory_size);
 }
 
 void DataAccess::refresh_snapshot() {
   if (!owns_snapshot_ || (snapshot_lsn_ == kNoSnapshotLsn && !keeps_snapshot_)) return;
-  snapshot_ = manager_.versions.take_snapshot();
-  snapshot_lsn_ = snapshot_.get_lsn();
+  snapshot_lsn_ = get_published_lsn();
+  *thread_.snapshot = pin_snapshot();
+}
+
+Lsn DataAccess::get_snapshot_lsn() const {
+  return snapshot_lsn_ == kNoSnapshotLsn ? Lsn{} : snapshot_lsn_;
 }
 
 void DataAccess::release_snapshot() {
   if (keeps_snapshot_ || !owns_snapshot_) return;
-  snapshot_.release_versions();
+  thread_.snapshot->reset();
   snapshot_lsn_ = kNoSnapshotLsn;
 }
 
@@ -448,8 +448,8 @@ TreeId DataAccess::allocate_id() { return manager_.versions.allocate_id(get_curr
 
 void DataAccess::drop_id(TreeId id) { manager_.versions.drop_id(get_current_write_id(), id); }
 
-std::optional<std::int64_t> DataAccess::get_counter(TreeId id) const {
-  return manager_.versions.get_counter(id);
+std::optional<std::int64_t> DataAccess::get_counter(TreeId id) {
+  return run_on_write_thread([&] { return manager_.versions.get_counter(id); });
 }
 
 void DataAccess::set_counter(TreeId id, std::optional<std::int64_t> value) {
@@ -458,16 +458,8 @@ void DataAccess::set_counter(TreeId id, std::optional<std::int64_t> value) {
   manager_.versions.set_counter(id, value);
 }
 
-std::uint64_t DataAccess::estimate_entry_count(TreeId tree_id) const {
-  return manager_.versions.get_pages().get_entry_count(tree_id);
-}
-
-std::optional<std::uint64_t> DataAccess::get_stable_catalog_version() const {
-  if (manager_.versions.is_snapshot_expired(snapshot_lsn_)) return std::nullopt;
-  return manager_.versions.get_table().get_stable_catalog_version();
-}
-
 bool DataAccess::has_written_tree(TreeId tree_id) const {
+  HOLDFAST_CHECK(is_on_write_thread());
   return manager_.versions.has_written_system_tree(session_id_, tree_id);
 }
 
@@ -475,8 +467,8 @@ void DataAccess::sleep_for(Duration duration) {
   manager_.scheduler.check_stack_for_long_wait();
   const TimePoint deadline = manager_.scheduler.get_loop().get_time() + duration;
   do {
-    interrupts_.throw_if_raised();
-  } while (interrupts_.get_signal().wait_until_deadline(deadline));
+    thread_.interrupts->throw_if_raised();
+  } while (thread_.interrupts->get_signal().wait_until_deadline(deadline));
 }
 
 Scanner::Scanner(DataAccess& access, TreeId tree_id, KeyRange range, ScanDirection direction,
@@ -487,8 +479,8 @@ Scanner::Scanner(DataAccess& access, TreeId tree_id, KeyRange range, ScanDirecti
       range_(std::move(range)),
       direction_(direction),
       mode_(mode),
-      cursor_(access.manager_.versions.get_pages(), tree_id),
-      is_finished_(range_.is_empty()) {}
+      is_finished_(range_.is_empty()),
+      cursor_(access.manager_.versions.get_pages(), tree_id) {}
 
 bool Scanner::seek_to_start() {
   is_positioned_ = true;
@@ -534,7 +526,9 @@ bool Scanner::resolve_entry() {
   }
   is_positioned_ = false;
   cursor_.end_run();
-  if (resolution.kind == Kind::kBlocked) {
+  if (resolution.kind == Kind::kBlocked && stops_at_writer_) {
+    is_finished_ = has_stopped_at_writer_ = true;
+  } else if (resolution.kind == Kind::kBlocked) {
     access_.wait_for_transaction(resolution.blocking_write_set->transaction_id, mode_);
   }
   return false;

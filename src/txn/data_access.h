@@ -8,6 +8,7 @@
 
 #include "common/event_loop.h"
 #include "storage/tree_access.h"
+#include "txn/entry_buffer.h"
 #include "txn/key_range.h"
 #include "txn/lock_mode.h"
 #include "txn/system_trees.h"
@@ -29,15 +30,13 @@ enum class ReadMode : std::uint8_t {
 
 enum class ScanDirection : std::uint8_t { kForward, kBackward };
 
-// The key and the value are valid until the next call to the DataAccess or any of its scanners.
-struct Entry {
-  std::string_view key;
-  std::string_view value;
-  // Another transaction wrote this version and published it after the statement's snapshot.
-  bool is_newer_than_snapshot = false;
-  // Only a kCurrent read can set this.
-  bool is_from_current_command = false;
-};
+class TransactionHandle;
+struct WriteThreadView;
+
+// No stored key is longer than kMaxKeySize, so one more byte preserves every comparison with one.
+inline std::string_view truncate_bound(std::string_view key) {
+  return key.substr(0, kMaxKeySize + 1);
+}
 
 struct AccessOptions {
   // The transaction's or the cursor's snapshot. Absent: the statement takes its own.
@@ -51,19 +50,38 @@ struct AccessOptions {
 // One statement's view of the transactional key-value store; everything that SQL stores or locks
 // goes through it. Any call may suspend the task, and may throw SqlException for a cancel, a
 // timeout, a deadlock, an expired snapshot or a limit. The caller never undoes anything.
+//
+// On a worker, reads run there and lock requests go to the write thread. The functions that write
+// must be called inside run_on_write_thread().
 class DataAccess {
  public:
+  // For a task of the write thread.
   DataAccess(TransactionManager& manager, SessionId session_id, Interrupts& interrupts,
-             const AccessOptions& options = {});
+             const AccessOptions& options = {})
+      : DataAccess(manager, nullptr, session_id, interrupts, options) {}
+  // For a task of the handle's worker. May suspend.
+  DataAccess(TransactionHandle& handle, const AccessOptions& options);
   DataAccess(const DataAccess&) = delete;
   DataAccess& operator=(const DataAccess&) = delete;
+
+  [[nodiscard]] bool is_on_write_thread() const { return thread_.handle == nullptr; }
+  // Returns `function()`. See WorkerLink::Call for what the function may use.
+  template <typename Function>
+  auto run_on_write_thread(const Function& function) -> decltype(function()) {
+    if (is_on_write_thread()) return function();
+    if constexpr (std::is_void_v<decltype(function())>) {
+      call_write_thread(function);
+    } else {
+      std::optional<decltype(function())> result;
+      call_write_thread([&] { result.emplace(function()); });
+      return std::move(*result);
+    }
+  }
 
   std::optional<Entry> read_entry(TreeId tree_id, std::string_view key, ReadMode mode);
   // Makes reads, writes and scans that start at `keys` faster, if they follow soon. Worthwhile for
   // two or more unrelated keys. Never suspends, and leaves every Entry valid.
-  void prefetch_entries(std::span<const TreeKey> keys) const {
-    manager_.versions.get_pages().prefetch_entries(keys);
-  }
+  void prefetch_entries(std::span<const TreeKey> keys) const;
   // Returns whether another transaction has written or erased `key` and published that after the
   // statement's snapshot.
   bool has_changed_since_snapshot(TreeId tree_id, std::string_view key);
@@ -94,10 +112,9 @@ class DataAccess {
   bool lock_range(TreeId space, const KeyRange& range, LockMode mode,
                   WaitPolicy policy = WaitPolicy::kWait);
   // Returns whether another session holds or awaits a lock that conflicts with `mode` on `key`.
-  [[nodiscard]] bool is_key_contended(TreeId space, std::string_view key, LockMode mode) const {
-    return manager_.locks.is_contended(
-        session_id_, {space, mode, LockScope::kTransaction, LockTarget::make_key(key)});
-  }
+  [[nodiscard]] bool is_key_contended(TreeId space, std::string_view key, LockMode mode);
+  // See LockState. Never suspends.
+  [[nodiscard]] bool has_exclusive_table_request() const;
   // Replaces the snapshot with the latest one if it belongs to this statement alone, as after a
   // wait for a table lock under READ COMMITTED. Has no effect on a transaction's or a cursor's
   // snapshot.
@@ -116,8 +133,9 @@ class DataAccess {
   // read them.
   void drop_id(TreeId id);
 
-  // Counters are durable, ignore transactions and never suspend. They back sequences.
-  [[nodiscard]] std::optional<std::int64_t> get_counter(TreeId id) const;
+  // Counters are durable and ignore transactions. They back sequences. On the write thread, these
+  // two never suspend.
+  [[nodiscard]] std::optional<std::int64_t> get_counter(TreeId id);
   void set_counter(TreeId id, std::optional<std::int64_t> value);
 
   // Counts the entries of all transactions, including erased ones not yet purged. For planning.
@@ -130,22 +148,30 @@ class DataAccess {
   // Unique among open transactions.
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }
   // Together these reproduce the statement's view for a cursor.
-  [[nodiscard]] const Snapshot& get_snapshot() const { return snapshot_; }
+  [[nodiscard]] Lsn get_snapshot_lsn() const;
   [[nodiscard]] WriteId get_write_id_limit() const { return write_id_limit_; }
   [[nodiscard]] SavepointNumber get_savepoint_number() const { return savepoint_number_; }
   // See LockTable::find_blockers().
-  [[nodiscard]] std::vector<SessionId> find_blockers(SessionId session_id) const {
-    return manager_.locks.find_blockers(session_id);
+  [[nodiscard]] std::vector<SessionId> find_blockers(SessionId session_id) {
+    return run_on_write_thread([&] { return manager_.locks.find_blockers(session_id); });
   }
-  [[nodiscard]] const LockState& get_lock_state() const { return manager_.locks.get_state(); }
+  [[nodiscard]] const LockState& get_lock_state() const {
+    HOLDFAST_CHECK(is_on_write_thread());
+    return manager_.locks.get_state();
+  }
 
   // Yields if the time slice is used, and throws on a cancel or a timeout. Reads and writes call
   // it; a loop that does neither calls it in each iteration.
   void check_interrupts() {
-    manager_.scheduler.yield_if_due();
-    interrupts_.throw_if_raised();
+    thread_.scheduler->yield_if_due();
+    thread_.interrupts->throw_if_raised();
   }
-  [[nodiscard]] Scheduler& get_scheduler() const { return manager_.scheduler; }
+  [[nodiscard]] Scheduler& get_scheduler() const { return *thread_.scheduler; }
+  [[nodiscard]] Interrupts& get_interrupts() const { return *thread_.interrupts; }
+  // Suspends while the stream is too far behind.
+  void wait_for_stream_capacity() {
+    run_on_write_thread([&] { manager_.wait_for_stream_capacity(); });
+  }
   [[nodiscard]] MemoryBudget& get_memory_budget() const { return manager_.memory_budget; }
   // For pg_sleep.
   void sleep_for(Duration duration);
@@ -154,6 +180,16 @@ class DataAccess {
   friend class Scanner;
 
   enum class WriteKind : std::uint8_t { kInsert, kPut, kErase };
+
+  enum class Visibility : std::uint8_t { kVisible, kHidden, kBlocked };
+
+  // What differs between the worker's task and that of a call to the write thread.
+  struct ThreadState {
+    TransactionHandle* handle;  // Null on the write thread.
+    Scheduler* scheduler;
+    Interrupts* interrupts;
+    std::optional<Snapshot>* snapshot;
+  };
 
   struct Resolution {
     // kPaused: the version chain is too long for one step. The caller yields and reads again.
@@ -168,6 +204,46 @@ class DataAccess {
     std::string key;
   };
 
+  DataAccess(TransactionManager& manager, TransactionHandle* handle, SessionId session_id,
+             Interrupts& interrupts, const AccessOptions& options);
+
+  // Defined in data_access_worker.cpp.
+  [[nodiscard]] const WriteThreadView& get_view() const;
+  [[nodiscard]] Lsn get_published_lsn() const;
+  [[nodiscard]] WriteId get_next_write_id() const;
+  [[nodiscard]] Snapshot pin_snapshot() const;
+  void call_write_thread(absl::FunctionRef<void()> function);
+  // Runs `take_lock` on the write thread, unless the worker knows that `request` is held.
+  bool request_lock(const LockRequest& request, absl::FunctionRef<bool()> take_lock);
+  [[nodiscard]] bool may_have_written_key(TreeId tree_id, std::string_view key,
+                                          WriteId first_write_id) const;
+  std::optional<Entry> copy_entry(TreeId tree_id, std::string_view key, ReadMode mode);
+  // These two append the visible version, if any. They return false if only the write thread can.
+  bool copy_visible_version(TreeId tree_id, const storage::NodeEntry& stored, ReadMode mode,
+                            const WriteThreadView& view, EntryBuffer& buffer) const;
+  bool copy_recent_version(TreeId tree_id, const storage::NodeEntry& stored, ReadMode mode,
+                           EntryBuffer& buffer) const;
+
+  // Treats the commits after `published_lsn` as pending. Sets the flags of `entry`.
+  [[gnu::always_inline]] Visibility get_visibility(const WriteSet* write_set, ReadMode mode,
+                                                   Lsn published_lsn, Entry& entry) const {
+    if (write_set == nullptr) return Visibility::kVisible;
+    if (write_set->state == WriteState::kRolledBack) return Visibility::kHidden;
+    if (write_set->state == WriteState::kPublished && write_set->commit_lsn <= published_lsn) {
+      const bool is_newer = write_set->commit_lsn > snapshot_lsn_;
+      if (is_newer && mode == ReadMode::kSnapshot) return Visibility::kHidden;
+      entry.is_newer_than_snapshot = is_newer;
+    } else if (write_set->session_id == session_id_) {
+      const bool is_current = write_set->id >= write_id_limit_;
+      if (write_set->is_undone() || (is_current && mode != ReadMode::kCurrent))
+        return Visibility::kHidden;
+      entry.is_from_current_command = is_current;
+    } else {
+      return mode == ReadMode::kSnapshot || mode == ReadMode::kLatest ? Visibility::kHidden
+                                                                      : Visibility::kBlocked;
+    }
+    return Visibility::kVisible;
+  }
   // Sets the value and the flags of `entry`, whose key is set, from the tree entry `stored_entry`.
   // Resumes at `position`, if it is set and still valid, and sets it with kPaused. Only kSnapshot
   // and kLatest pause.
@@ -197,10 +273,10 @@ class DataAccess {
   void account_for_record(std::size_t size);
 
   TransactionManager& manager_;
+  ThreadState thread_;
   SessionId session_id_;
-  Interrupts& interrupts_;
   Lsn snapshot_lsn_;  // The maximum while `snapshot_` is released.
-  Snapshot snapshot_;
+  std::optional<Snapshot> snapshot_;
   bool owns_snapshot_;
   bool keeps_snapshot_ = false;
   WriteId write_id_limit_;
@@ -208,7 +284,9 @@ class DataAccess {
   SavepointNumber savepoint_number_;
   std::optional<WriteId> current_write_id_;
   std::size_t unchecked_record_size_ = 0;
-  std::optional<TreeCursor> point_cursor_;  // Owns the bytes of the last read_entry() result.
+  // One of these owns the bytes of the last read_entry() result.
+  EntryBuffer point_buffer_;
+  std::optional<TreeCursor> point_cursor_;
 };
 
 // Iterates over the visible entries of a range.
@@ -241,6 +319,15 @@ class Scanner {
   bool move_cursor();
   bool resolve_entry();
 
+  // For a scanner that was created on a worker. Defined in data_access_worker.cpp.
+  void fill_buffer();
+  // These two return false if they stopped at an entry that only the write thread can read.
+  bool copy_from_leaf();
+  template <int kStep>
+  bool copy_entries(const storage::TreeNode& leaf, std::uint32_t first_index);
+  void copy_on_write_thread();
+  void skip_through(std::string_view key);
+
   DataAccess& access_;
   const TransactionTable& transactions_;
   TreeId tree_id_;
@@ -248,11 +335,17 @@ class Scanner {
   ScanDirection direction_;
   ReadMode mode_;
   std::string_view key_suffix_hint_;
-  TreeCursor cursor_;
   bool is_positioned_ = false;
   bool is_finished_ = false;
   Entry entry_;
   std::unique_ptr<DataAccess::ChainPosition> chain_position_;
+  bool stops_at_writer_ = false;  // Ends the scan instead of waiting.
+  bool has_stopped_at_writer_ = false;
+  bool is_buffered_ = !access_.is_on_write_thread();
+  std::uint32_t copied_leaf_count_ = 0;
+  std::size_t batch_entry_count_ = 16;  // Grows, because many scans end after a few entries.
+  EntryBuffer buffer_;
+  TreeCursor cursor_;
 };
 
 template <typename Filter>
@@ -267,6 +360,16 @@ inline const Entry* Scanner::read_next(const Filter& filter) {
                                  entry_.value = {version.payload.data(), version.payload.size()};
                                  return is_accepted = true;
                                };
+  while (is_buffered_) {
+    access_.check_interrupts();
+    if (buffer_.take_entry(entry_)) {
+      if (filter(entry_.key, entry_.value)) return &entry_;
+    } else if (is_finished_) {
+      return nullptr;
+    } else {
+      fill_buffer();
+    }
+  }
   while (!is_finished_) {
     access_.check_interrupts();
     access_.check_snapshot(tree_id_, mode_);
@@ -291,6 +394,7 @@ inline const Entry* Scanner::read_next(const Filter& filter) {
 
 template <typename Visitor>
 std::size_t Scanner::preview_entries(std::size_t count, const Visitor& visit) const {
+  if (is_buffered_) return buffer_.preview_entries(count, visit);
   const std::int32_t step = direction_ == ScanDirection::kForward ? 1 : -1;
   for (std::size_t index = 0; index < count; ++index) {
     const auto entry = cursor_.peek_entry(step * static_cast<std::int32_t>(index + 1));

@@ -10,6 +10,14 @@
 
 namespace holdfast {
 
+// What the session workers may still read.
+struct SnapshotHorizon {
+  static constexpr Lsn kUnbounded{~std::uint64_t{0}};
+
+  Lsn oldest_lsn = kUnbounded;     // Of their snapshots, which can expire.
+  Lsn published_lsn = kUnbounded;  // Their next snapshot, which cannot.
+};
+
 // Counts the snapshots in use, by LSN.
 class SnapshotRegistry {
  public:

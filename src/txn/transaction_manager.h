@@ -12,7 +12,7 @@
 
 namespace holdfast {
 
-// The transactional state of one node.
+// The transactional state of one node. It belongs to the write thread; see worker_link.h.
 struct TransactionManager {
   // `checkpoint` is a result of VersionStore::capture_checkpoint(), or empty. Called from a task.
   TransactionManager(Scheduler& task_scheduler, PageStore& pages, std::string_view checkpoint)
@@ -49,10 +49,15 @@ struct TransactionManager {
     locks.wake_waiters(session_id, kTransactionLockSpace);
   }
 
+  // Brings the budget up to date with the undo and the locks.
+  void charge_memory() const {
+    memory_charge.set_size(versions.get_table().get_memory_size() +
+                           locks.get_state().get_total_memory_size());
+  }
+
   Scheduler& scheduler;
-  MemoryBudget memory_budget{[this] {
-    return versions.get_table().get_memory_size() + locks.get_state().get_total_memory_size();
-  }};
+  MemoryBudget memory_budget;
+  mutable MemoryCharge memory_charge{memory_budget};
   VersionStore versions;
   LockTable locks;
   // Bytes of undo and locks that one transaction may hold; beyond it, 53200.
@@ -75,6 +80,7 @@ class Interrupts {
     if (error_) throw SqlException(std::move(*std::exchange(error_, nullptr)));
   }
   void clear_error() { error_.reset(); }
+  [[nodiscard]] const SqlError* find_error() const { return error_.get(); }
 
   // Every wait of the statement is on this signal.
   [[nodiscard]] Signal& get_signal() { return signal_; }

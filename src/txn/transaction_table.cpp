@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <mutex>
 
 #include "common/check.h"
 #include "txn/system_trees.h"
@@ -49,7 +50,11 @@ void TransactionTable::open_write_set(WriteId write_id, SessionId session_id,
 void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_set) {
   write_set->capture_number_ = capture_number_;
   write_sets_.try_emplace(write_sets_.end(), write_set->id, write_set);
-  recent_write_sets_[get_recent_index(write_set->id)] = {write_set->id, write_set.get()};
+  {
+    Shard& shard = get_shard(write_set->id);
+    const std::lock_guard lock(shard.latch);
+    shard.write_sets.emplace(write_set->id, write_set.get());
+  }
   memory_size_ += write_set->get_memory_size();
   oldest_write_id_ = std::min(oldest_write_id_, write_set->id);
   if (write_set->has_written_system_tree(kCatalogTree)) ++catalog_writer_count_;
@@ -88,8 +93,7 @@ void TransactionTable::reserve_write_sets(SessionId session_id, WriteId first_wr
     Transaction& transaction = get_transaction(session_id);
     HOLDFAST_CHECK(!transaction.is_committing());
     WriteSetList& write_sets = transaction.write_sets;
-    capture_write_set(*write_sets.back());
-    write_sets.back()->state = WriteState::kReserved;
+    set_state(*write_sets.back(), WriteState::kReserved);
     add_to_reservation(std::move(write_sets.back()));
     write_sets.pop_back();
     if (write_sets.empty()) {
@@ -111,10 +115,7 @@ WriteSetList TransactionTable::roll_back_write_sets(SessionId session_id, WriteI
   reserve_write_sets(session_id, first_write_id);
   WriteSetList write_sets = std::move(reservations_.at(session_id).write_sets);
   reservations_.erase(session_id);
-  for (const auto& write_set : write_sets) {
-    capture_write_set(*write_set);
-    write_set->state = WriteState::kRolledBack;
-  }
+  for (const auto& write_set : write_sets) set_state(*write_set, WriteState::kRolledBack);
   return write_sets;
 }
 
@@ -132,11 +133,16 @@ std::set<SessionId> TransactionTable::list_writing_sessions() const {
 
 void TransactionTable::set_state(Transaction& transaction, WriteState state, Lsn commit_lsn) {
   for (const auto& write_set : transaction.write_sets) {
-    capture_write_set(*write_set);
     if (state == WriteState::kPublished) retained_size_ += write_set->get_memory_size();
-    write_set->state = state;
-    write_set->commit_lsn = commit_lsn;
+    set_state(*write_set, state, commit_lsn);
   }
+}
+
+void TransactionTable::set_state(WriteSet& write_set, WriteState state, Lsn commit_lsn) {
+  capture_write_set(write_set);
+  const std::lock_guard lock(get_shard(write_set.id).latch);
+  write_set.state = state;
+  write_set.commit_lsn = commit_lsn;
 }
 
 void TransactionTable::start_commit(SessionId session_id, Lsn commit_lsn) {
@@ -231,14 +237,18 @@ void TransactionTable::forget_write_set(WriteId write_id) {
     ++catalog_version_;
   }
   memory_size_ -= entry->second->get_memory_size();
+  {
+    Shard& shard = get_shard(write_id);
+    const std::lock_guard lock(shard.latch);
+    shard.write_sets.erase(write_id);
+  }
   write_sets_.erase(entry);
-  RecentWriteSet& recent = recent_write_sets_[get_recent_index(write_id)];
-  if (recent.id == write_id) recent.write_set = nullptr;
   oldest_write_id_ = write_sets_.empty() ? kNoWriteId : write_sets_.begin()->first;
 }
 
 void TransactionTable::remember_write(WriteSet& write_set, const UndoRecord& record) {
   const std::size_t previous_size = write_set.get_memory_size();
+  const std::lock_guard lock(get_shard(write_set.id).latch);
   write_set.remember_write(record);
   const std::size_t added_size = write_set.get_memory_size() - previous_size;
   memory_size_ += added_size;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
@@ -8,8 +9,10 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <shared_mutex>
 #include <vector>
 
+#include "common/latch.h"
 #include "txn/session_map.h"
 #include "txn/write_set.h"
 
@@ -50,11 +53,18 @@ class TransactionTable {
  public:
   [[nodiscard]] WriteSet* find_write_set(WriteId write_id) const {
     if (write_id < oldest_write_id_) return nullptr;
-    const RecentWriteSet& recent = recent_write_sets_[get_recent_index(write_id)];
-    if (recent.id == write_id) return recent.write_set;
-    const auto entry = write_sets_.find(write_id);
-    return entry == write_sets_.end() ? nullptr : entry->second.get();
+    return get_shard(write_id).find_write_set(write_id);
   }
+  // The only function for other threads. Calls `visit` with the write set, or with null, while that
+  // cannot change.
+  template <typename Visitor>
+  auto visit_latched_write_set(WriteId write_id, const Visitor& visit) const {
+    Shard& shard = get_shard(write_id);
+    const std::shared_lock lock(shard.latch);
+    return visit(static_cast<const WriteSet*>(shard.find_write_set(write_id)));
+  }
+  // Returns the maximum id if there is no write set.
+  [[nodiscard]] WriteId get_oldest_write_id() const { return oldest_write_id_; }
   [[nodiscard]] const Transaction* find_transaction(SessionId session_id) const {
     return transactions_.find_value(session_id);
   }
@@ -128,16 +138,24 @@ class TransactionTable {
 
  private:
   static constexpr WriteId kNoWriteId{~std::uint64_t{0}};
-  static constexpr std::size_t kRecentWriteSetCount = 1024;
+  static constexpr std::size_t kShardCount = 64;
 
-  struct RecentWriteSet {
-    WriteId id{};
-    WriteSet* write_set = nullptr;  // Null once it is forgotten.
+  // Finds a part of `write_sets_` by hash. Its latch guards the map, and the state and the undo of
+  // these write sets.
+  struct alignas(64) Shard {
+    [[nodiscard]] WriteSet* find_write_set(WriteId write_id) const {
+      const auto entry = write_sets.find(write_id);
+      return entry == write_sets.end() ? nullptr : entry->second;
+    }
+
+    Latch latch;
+    absl::flat_hash_map<WriteId, WriteSet*> write_sets;
   };
 
-  static std::size_t get_recent_index(WriteId write_id) {
-    return to_integer(write_id) % kRecentWriteSetCount;
+  [[nodiscard]] Shard& get_shard(WriteId write_id) const {
+    return shards_[to_integer(write_id) % kShardCount];
   }
+  void set_state(WriteSet& write_set, WriteState state, Lsn commit_lsn = {});
   struct Reservation {
     WriteSetList write_sets;
     std::size_t memory_size = 0;
@@ -151,8 +169,7 @@ class TransactionTable {
   void set_state(Transaction& transaction, WriteState state, Lsn commit_lsn);
 
   absl::btree_map<WriteId, std::shared_ptr<WriteSet>> write_sets_;
-  // A direct-mapped cache of `write_sets_`. Most lookups are for one of the latest ids.
-  std::array<RecentWriteSet, kRecentWriteSetCount> recent_write_sets_;
+  mutable std::array<Shard, kShardCount> shards_;
   WriteId oldest_write_id_ = kNoWriteId;
   SessionMap<Transaction> transactions_;
   // For each bit of Transaction::key_change_mask, the number of transactions that have it.

@@ -19,6 +19,7 @@ VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages,
         pages_.drop_tree(id);
       }) {
   if (!checkpoint.empty()) restore_checkpoint(checkpoint);
+  shared_state_.purged_lsn = state_.purged_lsn;
 }
 
 void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
@@ -101,6 +102,7 @@ void VersionStore::apply_publication(Lsn lsn) {
 
 void VersionStore::apply_purge(Lsn lsn) {
   state_.purged_lsn = lsn;
+  store_relaxed(shared_state_.purged_lsn, lsn);
   cleaner_.start_purge(lsn);
 }
 
@@ -123,6 +125,7 @@ WriteSet& VersionStore::edit_write_set(WriteId write_id) {
 }
 
 void VersionStore::emit_record(const DataRecord& record) {
+  scheduler_.assert_own_thread();
   writer_->append_record(RecordClass::kData, record);
   apply_record(record, writer_->get_lsn());
 }
@@ -188,11 +191,11 @@ void VersionStore::start_epoch(const EpochStartRecord& record) {
   writer_->require_sync();
 }
 
-void VersionStore::finish_frame() {
+void VersionStore::finish_frame(SnapshotHorizon workers) {
   for (const TreeId id : changed_counters_) emit_record(CounterRecord{id, get_counter(id)});
   changed_counters_.clear();
 
-  const Lsn horizon = choose_purge_horizon();
+  const Lsn horizon = choose_purge_horizon(workers);
   // Followers may have write sets that this node's checkpoint omitted.
   const std::optional<Lsn> oldest_commit =
       state_.purged_lsn < restored_lsn_ ? state_.purged_lsn : table_.get_oldest_published_commit();
@@ -201,9 +204,10 @@ void VersionStore::finish_frame() {
   }
 }
 
-Lsn VersionStore::choose_purge_horizon() {
+Lsn VersionStore::choose_purge_horizon(SnapshotHorizon workers) {
   const auto find_horizon = [&](Lsn min_lsn) {
-    return snapshots_.find_oldest_lsn(min_lsn).value_or(state_.published_lsn);
+    return std::min({snapshots_.find_oldest_lsn(min_lsn).value_or(state_.published_lsn),
+                     std::max(workers.oldest_lsn, min_lsn), workers.published_lsn});
   };
   const Lsn horizon = find_horizon(state_.purged_lsn);
   const std::size_t excess_size = expiry_.compute_excess_size(table_.get_retained_size());
@@ -213,6 +217,7 @@ Lsn VersionStore::choose_purge_horizon() {
     return horizon;
   }
   const Lsn forced_horizon = find_horizon(table_.find_purge_lsn(excess_size));
+  if (forced_horizon <= horizon) return horizon;
   spdlog::warn(
       "snapshots before LSN {} are too old and fail with SQLSTATE 72000: the oldest retains {} "
       "bytes of undo, and over three quarters of total_memory_limit are in use",

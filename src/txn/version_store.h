@@ -51,7 +51,8 @@ class VersionStore {
   void publish_commits(Lsn lsn);
   void start_epoch(const EpochStartRecord& record);
   // Appends changed counters and the purge horizon, which may expire snapshots.
-  void finish_frame();
+  void finish_frame(SnapshotHorizon workers = {});
+  void request_frame() { writer_->mark_pending(); }
   // Appends the undo that snapshots retain, for a follower that started from a checkpoint. Calls
   // `pause_round` after each record, and yields.
   void append_undo_images(const std::function<void()>& pause_round);
@@ -66,8 +67,11 @@ class VersionStore {
   [[nodiscard]] Snapshot restore_snapshot(Lsn lsn) {
     return {snapshots_, lsn == Lsn{} ? state_.purged_lsn : lsn};
   }
-  // An expired snapshot has lost versions, on every node, and retains none.
-  [[nodiscard]] bool is_snapshot_expired(Lsn lsn) const { return lsn < state_.purged_lsn; }
+  // An expired snapshot has lost versions, on every node, and retains none. Thread-safe.
+  [[nodiscard]] bool is_snapshot_expired(Lsn lsn) const {
+    return lsn < load_relaxed(shared_state_.purged_lsn);
+  }
+  [[nodiscard]] Lsn get_purged_lsn() const { return load_relaxed(shared_state_.purged_lsn); }
   [[nodiscard]] Lsn get_published_lsn() const { return state_.published_lsn; }
   // Every later write set has this id or a higher one.
   [[nodiscard]] WriteId get_next_write_id() const { return state_.next_write_id; }
@@ -92,9 +96,14 @@ class VersionStore {
     std::map<TreeId, std::int64_t> counters;
   };
 
+  // A copy for other threads.
+  struct alignas(kFalseSharingSize) SharedState {
+    Lsn purged_lsn{};
+  };
+
   void restore_checkpoint(std::string_view checkpoint);
   void emit_record(const DataRecord& record);
-  [[nodiscard]] Lsn choose_purge_horizon();
+  [[nodiscard]] Lsn choose_purge_horizon(SnapshotHorizon workers);
   void apply_write(TreeSlot& slot, const WriteRecord& record);
   void apply_counter(const CounterRecord& record);
   void apply_rollback(const RollbackRecord& record);
@@ -108,6 +117,7 @@ class VersionStore {
   RecordWriter* writer_ = nullptr;
   std::function<void(SessionId)> on_published_;
   ScalarState state_;
+  SharedState shared_state_;
   absl::btree_set<TreeId> changed_counters_;
   Lsn restored_lsn_{};  // The checkpoint lacked the undo of the commits up to this LSN.
   SnapshotRegistry snapshots_;

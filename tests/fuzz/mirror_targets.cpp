@@ -73,7 +73,7 @@ void run_session_records(std::string_view input) {
   TransactionManager& transactions = *kFollower->transactions;
   StatementPool statement_pool;
   SessionTable sessions;
-  SessionMirror mirror(transactions, sessions, statement_pool);
+  SessionMirror mirror(transactions, sessions, {&statement_pool, 1});
   std::set<SessionToken> tokens;
   const bool is_accepted = run_allowing<DecodeError>([&] {
     for (const std::string_view body : split_parts(input)) {

@@ -28,7 +28,7 @@ RESOURCES = "failover/replica_resources.cpp"
 TRANSITIONS = "failover/transitions.cpp"
 RECOVERY = "failover/recovery.cpp"
 RECOVERY_STEPS = "failover/role_controller_recovery.cpp"
-SERVER = "engine/session_server.cpp"
+WORKER = "engine/session_worker.cpp"
 COMMITS = "request/commit_coordinator.cpp"
 
 # For each rule: (file, text, replacement). Whitespace in the text matches any whitespace.
@@ -177,14 +177,14 @@ MUTATIONS = {
         ("client/primary_router.cpp", "stamped->epoch >= highest_epoch_", "true")
     ],
     "a repeated request does not run again": [
-        (SERVER, "if (is_next) {", "if (is_next || !is_busy) {")
+        (WORKER, "if (is_next) {", "if (is_next || !is_busy) {")
     ],
-    "an unknown number is rejected": [(SERVER, "== get_successor(last_number)", "!= last_number")],
+    "an unknown number is rejected": [(WORKER, "== get_successor(last_number)", "!= last_number")],
     "an unfinished statement is undone": [
         (
             "request/request_runner.cpp",
-            "reserve_writes(session_.id, session_.progress->first_write_id)",
-            "reserve_writes(session_.id, WriteId{~0ULL})",
+            "session_.progress->first_write_id)",
+            "WriteId{~0ULL})",
         )
     ],
     "a repeated statement keeps its time": [
@@ -222,9 +222,7 @@ MUTATIONS = {
             "published_lsn = Lsn{};",
         )
     ],
-    "a primary that hands over drops its unfinished steps": [
-        ("engine/session_mirror.cpp", "if (!session->is_request_in_progress())", "")
-    ],
+    "a primary that hands over drops its unfinished steps": [(WORKER, "if (image.empty())", "")],
     "a stalled data file replaces its member": [
         ("replication/monitored_disk.cpp", "if (pending_operations_.empty())", "if (true)")
     ],
@@ -246,19 +244,15 @@ MUTATIONS = {
     "cursor positions are mirrored": [
         ("session/session_state.h", "visit(state.portal_positions),", "")
     ],
-    "omitted rows are regenerated": [(SERVER, "if (!session.reply.lacks_rows())", "if (true)")],
+    "omitted rows are regenerated": [(WORKER, "if (!session.reply.lacks_rows())", "if (true)")],
     "a joining follower gets every row description": [
-        (
-            "engine/session_mirror.cpp",
-            "descriptions_.forget_sent_entries(); image_task_ =",
-            "image_task_ =",
-        )
+        ("engine/session_encoder.h", "descriptions_.forget_sent_entries();", "")
     ],
     "timeouts continue across a takeover": [
-        ("engine/session_mirror.cpp", "time - content.elapsed_time", "time + std::chrono::hours(1)")
+        ("engine/session_mirror.cpp", "- content.elapsed_time", "+ std::chrono::hours(1)")
     ],
     "a commit's outcome outlives its session": [
-        (SERVER, "reply.payload = std::move(outcome->reply);", "")
+        ("engine/ended_sessions.cpp", "reply.payload = std::move(outcome->reply);", "")
     ],
 }
 

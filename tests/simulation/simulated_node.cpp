@@ -5,16 +5,19 @@
 #include "engine/engine.h"
 #include "storage/page_file.h"
 
+#include "support/simulated_worker_threads.h"
+
 namespace holdfast::testing {
 namespace {
 
-EngineOptions make_engine_options() {
+EngineOptions make_engine_options(std::vector<WorkerThread*> worker_threads) {
   static const scram::Verifier verifier = scram::make_verifier(kPassword, "simulated salt", 1);
   // Sessions outlive every simulated cut, so only a recovery may end one.
   return {.database_name = kPairName,
           .initial_role_name = kUserName,
           .initial_role_verifier = verifier,
-          .session_grace_period = std::chrono::hours(1)};
+          .session_grace_period = std::chrono::hours(1),
+          .worker_threads = std::move(worker_threads)};
 }
 
 ReplicaOptions generate_pair_options(SimulatedWorld& world) {
@@ -39,16 +42,19 @@ struct SimulatedNode::Process : SimulatedProcess {
             [this](const std::exception_ptr& failure) { replica.handle_task_failure(failure); }),
         disk(scheduler, node.disk_content, node.world_.generate_seed()),
         store(node.world_.etcd.attach_process(node.get_name(), scheduler)),
-        replica({scheduler, *network, disk, random, *store,
-                 make_engine_factory(scheduler, random, make_engine_options()),
-                 std::move(on_fatal_error)},
-                node.options_) {
+        workers(scheduler.get_loop(), node.world_.generate_seed(), random.generate_below(4)),
+        replica(
+            {scheduler, *network, disk, random, *store,
+             make_engine_factory(scheduler, random, make_engine_options(workers.list_threads())),
+             std::move(on_fatal_error)},
+            node.options_) {
     disk.faults.max_latency =
         node.world_.generate_duration(Duration(100), node.world_.max_disk_latency);
   }
 
   SimulatedDisk disk;
   std::unique_ptr<ConfigurationStore> store;
+  SimulatedWorkerThreads workers;
   Replica replica;
 };
 

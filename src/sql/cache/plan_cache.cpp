@@ -15,8 +15,8 @@ namespace holdfast::sql {
 namespace {
 
 constexpr std::size_t kMaxPlansPerShape = 8;
-// More executors are needed only while statements are suspended, and are then built on demand.
-constexpr std::size_t kMaxIdleExecutorCount = 2;
+// A statement keeps its executor while it waits for the write thread. More are built on demand.
+constexpr std::size_t kMaxIdleExecutorCount = 64;
 
 std::string_view get_shape_key(const StatementData& statement) {
   return {reinterpret_cast<const char*>(&statement.shape->id), sizeof(statement.shape->id)};

@@ -127,13 +127,11 @@ class LockDescriber {
 };
 
 // A statement that sets a password has that keyword before it, however the password is quoted.
-std::string redact_statement(std::string_view text) {
-  constexpr std::size_t kMaxSize = 1024;
+std::string redact_statement(const std::string& text) {
   constexpr std::string_view kKeyword = "password";
-  const std::string prefix(truncate_utf8(text, kMaxSize));
-  const std::size_t offset = absl::AsciiStrToLower(prefix).find(kKeyword);
-  return offset == std::string::npos ? prefix
-                                     : prefix.substr(0, offset + kKeyword.size()) + " <hidden>";
+  const std::size_t offset = absl::AsciiStrToLower(text).find(kKeyword);
+  return offset == std::string::npos ? text
+                                     : text.substr(0, offset + kKeyword.size()) + " <hidden>";
 }
 
 struct WaitEvent {

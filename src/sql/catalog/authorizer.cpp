@@ -73,7 +73,8 @@ RoleDefinition Authorizer::get_schema_owner(CatalogReader& catalog) const {
 
 std::shared_ptr<const Authorization> Authorizer::get_authorization(
     const ExecutionContext& context) {
-  std::shared_ptr<const CachedAuthorization> cached = cache_by_role_[context.role_id];
+  auto& cache_by_role = caches_[context.access.is_on_write_thread() ? 1 : 0];
+  std::shared_ptr<const CachedAuthorization> cached = cache_by_role[context.role_id];
   if (!cached || !cached->read_set.is_current(context.access, ReadMode::kLatest)) {
     CatalogReader catalog(context.access, ReadMode::kLatest);
     Authorization authorization;
@@ -84,7 +85,7 @@ std::shared_ptr<const Authorization> Authorizer::get_authorization(
     }
     cached = std::make_shared<const CachedAuthorization>(std::move(authorization),
                                                          catalog.get_read_set());
-    cache_by_role_[context.role_id] = cached;
+    cache_by_role[context.role_id] = cached;
   }
   return {cached, &cached->authorization};
 }

@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <memory>
 #include <string>
 
@@ -47,7 +48,8 @@ class Authorizer {
   };
 
   RoleDefinition initial_role_;
-  absl::flat_hash_map<RoleId, std::shared_ptr<const CachedAuthorization>> cache_by_role_;
+  // One for the worker, and one for its calls on the write thread.
+  std::array<absl::flat_hash_map<RoleId, std::shared_ptr<const CachedAuthorization>>, 2> caches_;
 };
 
 // These concern the statement's role, and may suspend. The checks throw 42501.

@@ -38,18 +38,20 @@ std::shared_ptr<const Definition> decode_definition(const std::optional<std::str
 
 bool CatalogReadSet::is_current(DataAccess& access, ReadMode mode) const {
   const std::optional<std::uint64_t> version = access.get_stable_catalog_version();
-  if (version && version == validated_version_) return true;
+  if (version && version == load_relaxed(validated_version_)) return true;
   for (const auto& [key, value] : values_by_key_) {
     const std::optional<Entry> entry = access.read_entry(kCatalogTree, key, mode);
     if (entry.has_value() != value.has_value() || (entry && entry->value != *value)) return false;
   }
-  if (version && version == access.get_stable_catalog_version()) validated_version_ = version;
+  if (version && version == access.get_stable_catalog_version()) {
+    store_relaxed(validated_version_, *version);
+  }
   return true;
 }
 
 void CatalogReadSet::merge_entries(const CatalogReadSet& other) {
   values_by_key_.insert(other.values_by_key_.begin(), other.values_by_key_.end());
-  validated_version_.reset();
+  validated_version_ = CatalogReadSet::kNoVersion;
 }
 
 const std::optional<std::string>& CatalogReader::read_value(std::string key) {
@@ -57,7 +59,7 @@ const std::optional<std::string>& CatalogReader::read_value(std::string key) {
   if (const auto known = values.find(key); known != values.end()) return known->second;
   std::optional<std::string> value;
   if (const auto entry = access_.read_entry(kCatalogTree, key, mode_)) value = entry->value;
-  read_set_.validated_version_.reset();
+  read_set_.validated_version_ = CatalogReadSet::kNoVersion;
   return values.emplace(std::move(key), std::move(value)).first->second;
 }
 

@@ -41,10 +41,13 @@ class CatalogReadSet {
   friend class CatalogReader;
 
   std::map<std::string, std::optional<std::string>, std::less<>> values_by_key_;
+
   // Each is absent if no lookup depended on it.
   std::optional<std::string> search_path_;
   std::optional<RoleId> role_id_;
-  mutable std::optional<std::uint64_t> validated_version_;
+  static constexpr std::uint64_t kNoVersion = ~std::uint64_t{0};
+  // Shared by a worker and the write thread.
+  mutable std::uint64_t validated_version_ = kNoVersion;
 };
 
 // Looks up definitions for one statement. Each entry is read once, so repeated lookups agree. The

@@ -45,13 +45,15 @@ SequenceDefinition read_sequence(ObjectId id, DataAccess& access) {
                   fmt::format("relation with OID {} does not exist", to_integer(id)));
 }
 
-SequencePosition get_sequence_position(const SequenceDefinition& sequence,
-                                       const DataAccess& access) {
+SequencePosition get_sequence_position(const SequenceDefinition& sequence, DataAccess& access) {
   if (const auto value = access.get_counter(sequence.counter_id)) return {*value, true};
   return {access.get_counter(sequence.pending_counter_id).value_or(sequence.first_value), false};
 }
 
 std::int64_t advance_sequence(const SequenceDefinition& sequence, ExecutionContext& context) {
+  if (!context.access.is_on_write_thread()) {
+    return context.access.run_on_write_thread([&] { return advance_sequence(sequence, context); });
+  }
   check_writable(context, "nextval");
   // A role that may insert into a table needs no grant for the table's serial columns.
   if (!has_any_privilege(context, sequence.owner_table_id, kInsertPrivilege)) {
@@ -67,6 +69,10 @@ std::int64_t advance_sequence(const SequenceDefinition& sequence, ExecutionConte
 
 void set_sequence_position(const SequenceDefinition& sequence, std::int64_t value, bool is_called,
                            ExecutionContext& context) {
+  if (!context.access.is_on_write_thread()) {
+    return context.access.run_on_write_thread(
+        [&] { set_sequence_position(sequence, value, is_called, context); });
+  }
   check_writable(context, "setval");
   check_any_privilege(context, sequence.id, kUpdatePrivilege);
   if (value < sequence.minimum || value > sequence.maximum) {

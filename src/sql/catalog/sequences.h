@@ -13,8 +13,7 @@ struct SequencePosition {
   std::int64_t value;
   bool is_called;  // Whether nextval has already returned `value`.
 };
-SequencePosition get_sequence_position(const SequenceDefinition& sequence,
-                                       const DataAccess& access);
+SequencePosition get_sequence_position(const SequenceDefinition& sequence, DataAccess& access);
 
 // nextval. Throws 2200H at the end of the range, and 25006 in a read-only transaction.
 std::int64_t advance_sequence(const SequenceDefinition& sequence, ExecutionContext& context);

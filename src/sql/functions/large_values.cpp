@@ -50,9 +50,7 @@ Value call_with_large_argument(const Function& function, Arguments arguments,
     access.check_interrupts();
     return function.evaluate(arguments, context);
   }
-  std::vector<Value> copies;
-  copies.reserve(arguments.size());
-  for (const Value& argument : arguments) copies.push_back(argument.copy_for_other_thread());
+  std::vector<Value> copies(arguments.begin(), arguments.end());
   return compute_in_background(
       access.get_scheduler(),
       [evaluate = function.evaluate, copies = std::move(copies), result_type = context.result_type,

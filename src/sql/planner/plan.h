@@ -402,6 +402,14 @@ struct TableSize {
 
 enum class CommandKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
 
+// What a plan does besides reading.
+struct PlanEffects {
+  bool uses_shared_state = false;  // It has a volatile function or a system view.
+  bool locks_rows = false;
+  // False if two-phase locking makes at most one request for a key or a range.
+  bool may_read_many_ranges = false;
+};
+
 struct StatementPlan {
   CommandKind command = CommandKind::kSelect;
   RowSource root;  // The row count of the command tag is the number of its rows.
@@ -428,6 +436,7 @@ struct StatementPlan {
   // The plan is resumable, and its output depends only on its parameters and the rows that it sees.
   // It locks the same keys in each run, however many rows the run takes.
   bool is_repeatable = false;
+  PlanEffects effects;
 
   std::vector<std::string> slot_names;  // For EXPLAIN. Empty unless PlanOptions::is_for_explain.
 };

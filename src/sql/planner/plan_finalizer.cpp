@@ -151,6 +151,7 @@ class Finalizer {
   void finalize_expression(ExpressionPtr& expression) {
     if (expression == nullptr) return;
     state_.access.check_interrupts();
+    plan_.effects.uses_shared_state |= expression->is_volatile();
     for (const Slot slot : get_slots(*expression)) record_read(slot);
     expression = lower_expression(expression, is_caching_);
   }
@@ -199,9 +200,25 @@ class Finalizer {
     finalize_target(node.target);
     node.is_index_only = is_index_only(node);
     node.skips_own_writes = !is_in_write_;
+    record_scan_effects(node);
   }
 
-  void finalize_node(VirtualScanNode& node) { finalize_target(node.target); }
+  void record_scan_effects(const ScanNode& node) {
+    const bool has_key_list =
+        std::ranges::count(node.equalities, KeyEquality::Kind::kAnyOf, &KeyEquality::kind) > 0;
+    const bool skips_locked =
+        node.lock && node.lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked;
+    plan_.effects.locks_rows |= node.lock.has_value();
+    plan_.effects.may_read_many_ranges |= std::exchange(has_scan_or_loop_, true) ||
+                                          !plan_.subqueries.empty() || !plan_.ctes.empty() ||
+                                          is_secondary_scan(node) || node.is_limited ||
+                                          has_key_list || skips_locked;
+  }
+
+  void finalize_node(VirtualScanNode& node) {
+    plan_.effects.uses_shared_state = true;
+    finalize_target(node.target);
+  }
 
   void finalize_node(ValuesNode& node) {
     for (ExpressionList& row : node.rows) {
@@ -244,6 +261,7 @@ class Finalizer {
   }
 
   void finalize_node(NestedLoopNode& node) {
+    has_scan_or_loop_ = true;
     const Position consumer = get_position();
     finalize_expression(node.condition);
     const Position start = get_position();
@@ -355,6 +373,7 @@ class Finalizer {
   }
 
   void finalize_node(LockRowsNode& node) {
+    plan_.effects.locks_rows = plan_.effects.may_read_many_ranges = true;
     node.skips_own_writes = !is_in_write_;
     finalize_uncached(node.recheck);
     for (LockRowsNode::Target& target : node.targets) {
@@ -390,6 +409,7 @@ class Finalizer {
 
   PlannerState& state_;
   StatementPlan& plan_;
+  bool has_scan_or_loop_ = false;
   std::map<Slot, std::size_t> need_order_;  // Numbers the slots in the order of their first read.
   std::vector<Slot> reads_;
   std::vector<Slot> writes_;

@@ -74,30 +74,13 @@ const Value& Value::get_field_names() const {
 
 bool Value::is_shared() const { return std::atomic_ref(get_header()->reference_count) > 1; }
 
-Value Value::copy_for_other_thread() const {
-  if (get_kind() == Kind::kList) {
-    std::vector<Value> elements;
-    elements.reserve(get_elements().size());
-    for (const Value& element : get_elements()) elements.push_back(element.copy_for_other_thread());
-    return from_record(std::move(elements), {get_field_types().begin(), get_field_types().end()},
-                       get_field_names().copy_for_other_thread());
-  }
-  return is_on_heap() && get_heap_size() < kLargeSize ? from_string(get_string()) : *this;
-}
-
 void Value::acquire_heap_payload(HeapHeader* header) noexcept {
-  if (header->size < kLargeSize) {
-    ++header->reference_count;
-  } else {
-    ++std::atomic_ref(header->reference_count);
-  }
+  ++std::atomic_ref(header->reference_count);
 }
 
 void Value::release_heap_payload(HeapHeader* header, Kind kind) noexcept {
-  const std::size_t reference_count = header->size < kLargeSize
-                                          ? --header->reference_count
-                                          : --std::atomic_ref(header->reference_count);
-  if (reference_count > 0) return;
+  const std::atomic_ref reference_count(header->reference_count);
+  if (reference_count > 1 && --reference_count > 0) return;
   if (kind == Kind::kList) {
     delete static_cast<HeapList*>(header);
   } else {

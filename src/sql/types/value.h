@@ -39,8 +39,7 @@ struct SmallNumeric {
 };
 
 // One SQL value or NULL, in 24 bytes. It owns its data and does not record its SQL type, which the
-// plan knows. Large payloads are immutable and shared by a non-atomic reference count, so a value
-// and its copies belong to one thread, except for those of copy_for_other_thread().
+// plan knows. Large payloads are immutable and shared by an atomic reference count.
 //
 // Representation by type:
 //   integer   bool (0 or 1), int2, int4, int8, oid and the reg* types; date (days since
@@ -142,7 +141,6 @@ class Value {
 
   // Returns whether another Value has the same payload. Precondition: get_heap_size() > 0.
   [[nodiscard]] bool is_shared() const;
-  [[nodiscard]] Value copy_for_other_thread() const;
 
   // Equivalent to assigning Value(), without a temporary.
   void assign_null() {

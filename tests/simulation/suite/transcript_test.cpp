@@ -62,6 +62,9 @@ class TakeoverRunner final : public TranscriptRunner {
     wait_until([&] { return !session.is_busy; }, "the session is open");
     session.send_input(input);
     wait_until([this] { return is_quiescent(); }, "every session is idle or waits for a lock");
+    // Digests compare only at one position, and the purge of a commit waits for every worker.
+    world_.clock.run_for(std::chrono::milliseconds(20));
+    wait_until([this] { return is_quiescent(); }, "the purge is mirrored");
     compare_digests(input);
     SimulatedNode& primary = *pair_.find_node(Role::kPrimary);
     if (role_change_ == RoleChange::kKill) {

@@ -4,22 +4,30 @@
 
 namespace holdfast::testing {
 
-EnginePair::Node::Node(Scheduler& scheduler, const ReplicatedStateFactory& create_state)
-    : disk(scheduler, content),
-      pages(scheduler, disk, {.buffer_pool_size = std::size_t{2} << 20}),
-      state(create_state(pages, {})) {}
+EnginePair::Node::Node(EnginePair& pair)
+    : disk(pair.scheduler, content),
+      pages(pair.scheduler, disk, {.buffer_pool_size = std::size_t{2} << 20}),
+      workers(pair.loop, pair.node_number_, (pair.node_number_ + 1) % 4) {
+  ++pair.node_number_;
+  EngineOptions options = pair.options_;
+  options.worker_threads = workers.list_threads();
+  create_state = make_engine_factory(pair.scheduler, pair.random_, std::move(options));
+  state = create_state(pages, {});
+}
 
 EnginePair::EnginePair(std::uint64_t seed, EngineOptions options)
     : TaskRunner(seed),
       random_(seed),
+      options_(std::move(options)),
+      node_number_(seed),
       writer_([this] { seal_timer_.start_soon(); }),
       seal_timer_(loop, [this] { seal_frame(); }),
       frame_sealed_(scheduler) {
-  options.database_name = "test";
-  options.initial_role_name = "agent";
-  options.initial_role_verifier = scram::make_verifier("secret", kSalt, 1);
-  create_state_ = make_engine_factory(scheduler, random_, std::move(options));
-  run_task([&] { standby_ = std::make_unique<Node>(scheduler, create_state_); });
+  options_.database_name = "test";
+  options_.initial_role_name = "agent";
+  options_.initial_role_verifier = scram::make_verifier("secret", kSalt, 1);
+
+  run_task([&] { standby_ = std::make_unique<Node>(*this); });
   take_over(EpochKind::kRecovery);
 }
 
@@ -124,14 +132,14 @@ void EnginePair::take_over(EpochKind kind) {
   ++takeover_count;
   apply_task_ = {};
   primary_ = std::move(standby_);
-  run_task([&] { standby_ = std::make_unique<Node>(scheduler, create_state_); });
+  run_task([&] { standby_ = std::make_unique<Node>(*this); });
   unapplied_frames_.assign(wal_.begin(), wal_.end());
   apply_task_ = scheduler.start_task([this] { apply_frames(); });
   wait_for_standby();
   run_task([&] {
     const std::string checkpoint = standby_->state->capture_checkpoint()();
     standby_->state.reset();
-    standby_->state = create_state_(standby_->pages, checkpoint);
+    standby_->state = standby_->create_state(standby_->pages, checkpoint);
   });
 
   start_epoch(kind);
@@ -142,7 +150,7 @@ void EnginePair::switch_over() {
   const double probability = std::exchange(takeover_probability, 0);
   loop.run_until([this] { return standby_->state->has_volatile_state(); });
   const bool was_publication_enabled = std::exchange(is_publication_enabled, false);
-  get_primary().mirror_all_changes();
+  get_primary().stop_serving();
   held_messages_.clear();
   seal_timer_.cancel();
   seal_frame();

@@ -9,6 +9,7 @@
 
 #include "engine/engine.h"
 #include "support/simulated_disk.h"
+#include "support/simulated_worker_threads.h"
 #include "support/virtual_event_loop.h"
 
 namespace holdfast::testing {
@@ -53,11 +54,13 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
 
  private:
   struct Node {
-    Node(Scheduler& scheduler, const ReplicatedStateFactory& create_state);
+    explicit Node(EnginePair& pair);
 
     DiskContent content;
     SimulatedDisk disk;
     PageStore pages;
+    SimulatedWorkerThreads workers;
+    ReplicatedStateFactory create_state;
     std::unique_ptr<ReplicatedState> state;
   };
   struct SealedFrame {
@@ -68,6 +71,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   RecordWriter& get_record_writer() override { return writer_; }
   void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) override;
   void wait_for_stream_capacity() override {}
+  [[nodiscard]] bool has_stream_capacity() const override { return true; }
   [[nodiscard]] bool has_crashed_peer(const TaskLabel&) const override {
     return is_every_request_blamed;
   }
@@ -79,7 +83,8 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   void start_epoch(EpochKind kind);
 
   SeededRandom random_;
-  ReplicatedStateFactory create_state_;
+  EngineOptions options_;
+  std::size_t node_number_;  // Of the next node, from the seed on. It decides the worker count.
   RecordWriter writer_;
   Timer seal_timer_;
   std::vector<SealedFrame> wal_;

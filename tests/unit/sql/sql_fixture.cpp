@@ -55,7 +55,7 @@ TestDatabase::TestDatabase(std::size_t buffer_pool_size, std::uint64_t seed) : T
   run_task([&] {
     pages.emplace(scheduler, disk, PageStoreOptions{.buffer_pool_size = buffer_pool_size});
     transactions.emplace(scheduler, *pages, "");
-    processor.emplace(*transactions);
+    processor.emplace(transactions->scheduler, transactions->memory_budget);
     transactions->set_record_writer(record_writer);
     transactions->wait_for_stream_capacity = [this] { seal_frame(); };
   });
@@ -182,7 +182,7 @@ void TestSession::execute_session_command(const Statement& statement) {
       database_.processor->describe_statement(statement.get_inner_statement(), {}, context);
       block_.value().cursors.emplace(
           command.name, Cursor{std::string(statement.get_text()),
-                               versions.restore_snapshot(context.access.get_snapshot().get_lsn()),
+                               versions.restore_snapshot(context.access.get_snapshot_lsn()),
                                context.access.get_write_id_limit(), ""});
     });
     return "DECLARE CURSOR";

@@ -97,7 +97,8 @@ TEST_F(SqlProcessorTest, PlansAgainAfterATableHasGrown) {
 
 TEST_F(SqlProcessorTest, BoundsItsCachesInBytes) {
   constexpr std::size_t kCapacity = std::size_t{256} << 10;
-  database.processor.emplace(*database.transactions, ProcessorOptions{kCapacity});
+  database.processor.emplace(database.transactions->scheduler, database.transactions->memory_budget,
+                             ProcessorOptions{kCapacity});
   for (int index = 1; index <= 300; ++index) {
     ASSERT_EQ(run_sql(fmt::format("SELECT id AS c{0} FROM t WHERE id = {0}", index)),
               std::to_string(index));
@@ -110,7 +111,8 @@ TEST_F(SqlProcessorTest, ResumesOnANewProcessorWithTheOriginalIndex) {
   run_sql("DECLARE c CURSOR FOR SELECT id FROM t WHERE n > -6 LIMIT 4 FOR SHARE");
   EXPECT_EQ(run_sql("FETCH 2 FROM c"), "1\n2");
   EXPECT_EQ(other.run_sql("CREATE INDEX ON t (n); UPDATE t SET n = -100 WHERE id = 3"), "UPDATE 1");
-  database.processor.emplace(*database.transactions);
+  database.processor.emplace(database.transactions->scheduler,
+                             database.transactions->memory_budget);
   EXPECT_EQ(run_sql("FETCH ALL FROM c"), "4\n5");
 }
 

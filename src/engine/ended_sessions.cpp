@@ -1,0 +1,93 @@
+#include "engine/ended_sessions.h"
+
+#include "engine/login.h"
+#include "engine/session_records.h"
+
+namespace holdfast {
+namespace {
+
+SqlError make_unknown_session_error() {
+  return {.sqlstate = sqlstate::kConnectionFailure,
+          .message = "session does not exist",
+          .detail =
+              "It was closed, or both nodes of the pair lost their memory. Its open "
+              "transaction was rolled back.",
+          .hint = "Connect again."};
+}
+
+SqlError make_unknown_outcome_error() {
+  return {.sqlstate = sqlstate::kTransactionResolutionUnknown,
+          .message = "session does not exist, and the outcome of this request is no longer known",
+          .hint = "Reconnect, and check whether the transaction committed before repeating it."};
+}
+
+}  // namespace
+
+SqlError make_termination_error() {
+  return {sqlstate::kAdminShutdown, "terminating connection due to administrator command"};
+}
+
+EndedSessions::EndedSessions(PrimaryHost& host, const EngineOptions& options,
+                             TransactionManager& transactions, SessionTable& sessions)
+    : host_(host),
+      transactions_(transactions),
+      sessions_(sessions),
+      retention_(options.commit_outcome_retention),
+      request_queued_(transactions.scheduler),
+      request_task_(transactions.scheduler.start_task([this] { answer_requests(); })),
+      expiry_task_(transactions.scheduler.start_task(
+          [this, period = options.commit_outcome_retention] { expire_outcomes(period); })) {}
+
+std::unique_ptr<Session> EndedSessions::end_session(SessionId session_id) {
+  transactions_.roll_back_transaction(session_id);
+  transactions_.locks.release_all_locks(session_id);
+  host_.get_record_writer().append_record(RecordClass::kSession,
+                                          SessionRecord(SessionEndRecord{session_id}));
+  std::unique_ptr<Session> session = sessions_.erase_session(session_id);
+  register_session(*session);
+  return session;
+}
+
+void EndedSessions::answer_request(const OrphanRequest& request) {
+  requests_.push_back(request);
+  request_queued_.notify_all();
+}
+
+void EndedSessions::answer_requests() {
+  while (true) {
+    request_queued_.wait_until([this] { return !requests_.empty(); });
+    const OrphanRequest request = requests_.front();
+    requests_.pop_front();
+    Reply reply{request.token, request.sequence_number, ReplyStatus::kSessionEnded};
+    const SessionToken token_hash = hash_session_token(request.token);
+    std::optional<CommitOutcome> outcome = find_commit_outcome(transactions_, token_hash);
+    if (outcome && outcome->sequence_number == request.sequence_number) {
+      reply.payload = std::move(outcome->reply);
+    }
+    // A session's later commit replaces the outcome of an earlier one.
+    const bool is_outcome_known = outcome ? outcome->sequence_number <= request.sequence_number
+                                          : retention_.covers_request(token_hash, request.age);
+    reply.payload += make_fatal_payload(request.is_terminated ? make_termination_error()
+                                        : is_outcome_known    ? make_unknown_session_error()
+                                                              : make_unknown_outcome_error());
+    host_.send_message(request.client_id, std::move(reply), host_.get_record_writer().get_lsn());
+    transactions_.scheduler.yield_if_due();
+  }
+}
+
+void EndedSessions::expire_outcomes(Duration period) {
+  while (true) {
+    // A whole retention period passes first, because the clients of a recovered pair retry now,
+    // however long it was down.
+    transactions_.scheduler.sleep_for(period);
+    retention_.start_period();
+    for (SessionId session_id{}; const Session* session = sessions_.find_next(session_id);) {
+      session_id = session->id;
+      retention_.retain_session(session->identity->token_hash);
+      transactions_.scheduler.yield_if_due();
+    }
+    retention_.expire_outcomes(transactions_);
+  }
+}
+
+}  // namespace holdfast

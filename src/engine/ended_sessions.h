@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+
+#include "engine/engine.h"
+#include "engine/session_table.h"
+#include "request/commit_outcomes.h"
+
+namespace holdfast {
+
+// A request whose session does not exist.
+struct OrphanRequest {
+  ClientId client_id;
+  SessionToken token;
+  SequenceNumber sequence_number;
+  Duration age;
+  bool is_terminated = false;  // By pg_terminate_backend().
+};
+
+SqlError make_termination_error();
+
+// Ends sessions on the write thread, and tells their clients the outcome of an unanswered request.
+class EndedSessions {
+ public:
+  EndedSessions(PrimaryHost& host, const EngineOptions& options, TransactionManager& transactions,
+                SessionTable& sessions);
+
+  void register_session(const Session& session) {
+    retention_.retain_session(session.identity->token_hash);
+  }
+  // Precondition: the session has no pending commit record.
+  [[nodiscard]] std::unique_ptr<Session> end_session(SessionId session_id);
+  void answer_request(const OrphanRequest& request);
+
+ private:
+  void answer_requests();
+  void expire_outcomes(Duration period);
+
+  PrimaryHost& host_;
+  TransactionManager& transactions_;
+  SessionTable& sessions_;
+  OutcomeRetention retention_;
+  std::deque<OrphanRequest> requests_;
+  Signal request_queued_;
+  Task request_task_;
+  Task expiry_task_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,78 @@
+#include "engine/login_server.h"
+
+#include <fmt/core.h>
+
+#include "engine/login.h"
+
+namespace holdfast {
+
+LoginServer::LoginServer(PrimaryHost& host, const EngineOptions& options,
+                         TransactionManager& transactions, Random& random, SessionTable& sessions,
+                         EndedSessions& ended_sessions, WorkerPool& workers)
+    : host_(host),
+      options_(options),
+      transactions_(transactions),
+      random_(random),
+      sessions_(sessions),
+      ended_sessions_(ended_sessions),
+      workers_(workers),
+      call_queued_(transactions.scheduler),
+      task_(transactions.scheduler.start_task([this] { answer_calls(); })) {}
+
+void LoginServer::queue_call(ClientId client_id, std::variant<SaltRequest, OpenRequest> request) {
+  calls_.emplace_back(client_id, std::move(request));
+  call_queued_.notify_all();
+}
+
+void LoginServer::answer_calls() {
+  while (true) {
+    call_queued_.wait_until([this] { return !calls_.empty(); });
+    std::visit([&](const auto& request) { answer_call(calls_.front().first, request); },
+               calls_.front().second);
+    calls_.pop_front();
+    transactions_.scheduler.yield_if_due();
+  }
+}
+
+void LoginServer::answer_call(ClientId client_id, const SaltRequest& request) {
+  const scram::Verifier verifier = read_login_role(options_, transactions_, request.user).verifier;
+  host_.send_message(client_id, SaltReply{request.call_id, verifier.salt, verifier.iteration_count},
+                     host_.get_record_writer().get_lsn());
+}
+
+void LoginServer::answer_call(ClientId client_id, const OpenRequest& request) {
+  const LoginRole role = read_login_role(options_, transactions_, request.user);
+  OpenReply reply{.call_id = request.call_id};
+  Session* session = sessions_.find_by_open_call({client_id, request.call_id});
+  const bool is_new = session == nullptr;
+  try {
+    const std::optional<std::string> signature =
+        scram::verify_proof(role.verifier, request.auth_message, request.client_proof);
+    if (!signature || (!is_new && session->identity->role_id != role.definition.id)) {
+      throw_sql_error(sqlstate::kInvalidPassword,
+                      fmt::format("password authentication failed for user \"{}\"", request.user));
+    }
+    reply.server_signature = *signature;
+    if (is_new) session = &open_session(client_id, request, role.definition);
+  } catch (const SqlException& exception) {
+    reply.payload = make_fatal_payload(exception.get_error());
+    return host_.send_message(client_id, std::move(reply), host_.get_record_writer().get_lsn());
+  }
+  workers_.post_to_owner(session->id, [=](SessionWorker& worker) {
+    worker.answer_login(*session, is_new, client_id, reply);
+  });
+}
+
+Session& LoginServer::open_session(ClientId client_id, const OpenRequest& request,
+                                   const sql::RoleDefinition& role) {
+  check_login_allowed(options_.limits, role, sessions_.get_session_count());
+  auto session = std::make_unique<Session>(transactions_.memory_budget, sessions_.allocate_id());
+  initialize_session(*session, client_id, request, role, random_);
+  EventLoop& loop = transactions_.scheduler.get_loop();
+  session->identity.edit().start_time = loop.get_wall_time();
+  session->request_start_time = loop.get_time();
+  ended_sessions_.register_session(*session);
+  return sessions_.insert_session(std::move(session));
+}
+
+}  // namespace holdfast

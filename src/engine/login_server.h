@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+#include <variant>
+
+#include "engine/worker_pool.h"
+#include "sql/catalog/definitions.h"
+
+namespace holdfast {
+
+// Authenticates users and opens their sessions, on the write thread.
+class LoginServer {
+ public:
+  LoginServer(PrimaryHost& host, const EngineOptions& options, TransactionManager& transactions,
+              Random& random, SessionTable& sessions, EndedSessions& ended_sessions,
+              WorkerPool& workers);
+
+  void queue_call(ClientId client_id, std::variant<SaltRequest, OpenRequest> request);
+
+ private:
+  void answer_calls();
+  void answer_call(ClientId client_id, const SaltRequest& request);
+  void answer_call(ClientId client_id, const OpenRequest& request);
+  Session& open_session(ClientId client_id, const OpenRequest& request,
+                        const sql::RoleDefinition& role);
+
+  PrimaryHost& host_;
+  const EngineOptions& options_;
+  TransactionManager& transactions_;
+  Random& random_;
+  SessionTable& sessions_;
+  EndedSessions& ended_sessions_;
+  WorkerPool& workers_;
+  // A task answers them, because reading a role may suspend.
+  std::deque<std::pair<ClientId, std::variant<SaltRequest, OpenRequest>>> calls_;
+  Signal call_queued_;
+  Task task_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,54 @@
+#include "engine/session_encoder.h"
+
+namespace holdfast {
+
+void SessionEncoder::mark_changed(Session& session) {
+  if (std::exchange(session.is_marked_changed, true)) return;
+  marked_sessions_.push_back(&session);
+  writer_.mark_pending();
+}
+
+void SessionEncoder::append_marked_changes(Session& session) {
+  if (marked_sessions_.empty() || marked_sessions_.back() != &session) return;
+  marked_sessions_.pop_back();
+  session.is_marked_changed = false;
+  append_changes(session, loop_.get_time());
+}
+
+void SessionEncoder::append_marked_changes() {
+  const TimePoint time = loop_.get_time();
+  for (Session* session : marked_sessions_) {
+    session->is_marked_changed = false;
+    append_changes(*session, time);
+  }
+  marked_sessions_.clear();
+}
+
+void SessionEncoder::append_changes(Session& session, TimePoint time) {
+  if (!session.is_changed()) return;
+  buffer_.clear();
+  session.append_changes(buffer_, descriptions_);
+  if (const auto entry = descriptions_.take_new_entry()) {
+    writer_.append_record(RecordClass::kSession, SessionRecord(*entry));
+  }
+  session.memory_charge.set_size(session.get_memory_size());
+  writer_.append_record(RecordClass::kSession,
+                        SessionRecord(SessionChangeRecord{make_content(session, time)}));
+}
+
+void SessionEncoder::append_image(Session& session) {
+  // Later changes are relative to the image, so earlier ones must precede it.
+  append_changes(session, loop_.get_time());
+  buffer_.clear();
+  session.append_image(buffer_);
+  writer_.append_record(RecordClass::kSession,
+                        SessionRecord(SessionImageRecord{make_content(session, loop_.get_time())}));
+}
+
+SessionContent SessionEncoder::make_content(const Session& session, TimePoint time) const {
+  return {session.id,
+          std::chrono::floor<std::chrono::milliseconds>(time - session.request_start_time),
+          buffer_};
+}
+
+}  // namespace holdfast

@@ -1,0 +1,37 @@
+#pragma once
+
+// The records of RecordClass::kSession.
+
+#include <chrono>
+#include <string_view>
+#include <variant>
+
+#include "common/ids.h"
+#include "session/row_description_table.h"
+
+namespace holdfast {
+
+struct SessionContent {
+  SessionId session_id;
+  // The time since Session::request_start_time, so that timeouts continue on another clock.
+  std::chrono::milliseconds elapsed_time;
+  std::string_view state;
+};
+
+struct SessionChangeRecord {
+  SessionContent content;
+};
+// Creates the session on a node that lacks it.
+struct SessionImageRecord {
+  SessionContent content;
+};
+struct SessionEndRecord {
+  SessionId session_id;
+};
+struct RoundStartRecord {};
+struct RoundEndRecord {};
+
+using SessionRecord = std::variant<SessionChangeRecord, SessionImageRecord, SessionEndRecord,
+                                   RoundStartRecord, RoundEndRecord, RowDescriptionTable::Entry>;
+
+}  // namespace holdfast

@@ -1,0 +1,334 @@
+#include "engine/session_worker.h"
+
+#include <fmt/core.h>
+
+#include <boost/endian/conversion.hpp>
+
+#include "engine/cancellation.h"
+#include "engine/login.h"
+#include "request/request_runner.h"
+#include "request/row_regeneration.h"
+
+namespace holdfast {
+
+TaskLabel make_request_label(const SessionRoute& route, SequenceNumber sequence_number) {
+  TaskLabel label{};
+  static_assert(sizeof(label) == 2 * sizeof(std::uint64_t));
+  auto* bytes = reinterpret_cast<unsigned char*>(label.data());
+  boost::endian::store_big_u64(bytes, route.token_hash_prefix);
+  boost::endian::store_big_u64(bytes + sizeof(std::uint64_t), to_integer(sequence_number));
+  return label;
+}
+
+SessionWorker::SessionWorker(const Resources& resources)
+    : resources_(resources),
+      link_(resources.transactions, resources.thread, [this] { finish_batch(); }),
+      scheduler_(link_.get_scheduler()),
+      loop_(scheduler_.get_loop()),
+      batch_records_([this] { link_.request_batch(); }),
+      encoder_(loop_, link_.has_thread() ? batch_records_ : resources.host.get_record_writer(),
+               resources.index),
+      environment_{.scheduler = scheduler_,
+                   .memory_budget = resources.transactions.memory_budget,
+                   .sql = resources.sql,
+                   .statement_pool = resources.statement_pool,
+                   .random = resources.random,
+                   .database_name = resources.options.database_name,
+                   .statement_memory_limit = resources.options.limits.statement_memory_limit,
+                   .mark_changed =
+                       [this](Session& session) {
+                         scheduler_.assert_own_thread();
+                         encoder_.mark_changed(session);
+                       },
+                   .directory = resources.directory} {}
+
+// An unfinished step changes its session while it unwinds. So such a session is rebuilt from its
+// image, as a follower would build it.
+void SessionWorker::stop_serving(const std::vector<Session*>& sessions) {
+  link_.stop_worker([&] {
+    for (Session* session : sessions) {
+      if (session->is_changed()) encoder_.mark_changed(*session);
+    }
+    encoder_.append_marked_changes();
+    for (Session* session : sessions) {
+      std::string image;
+      if (session->is_request_in_progress()) session->append_image(image);
+      session->drop_primary_state();
+      if (image.empty()) continue;
+      SessionState mirrored_state;
+      mirrored_state.apply_changes(image, resources_.statement_pool, RowDescriptionTable());
+      static_cast<SessionState&>(*session) = std::move(mirrored_state);
+    }
+    finished_task_ = {};
+  });
+}
+
+void SessionWorker::answer_login(Session& session, bool is_new, ClientId client_id,
+                                 OpenReply reply) {
+  if (is_new) encoder_.append_image(session);
+  reply.token = session.identity->token;
+  reply.payload = make_login_payload(session);
+  send_message(client_id, std::move(reply));
+}
+
+void SessionWorker::adopt_session(Session& session) {
+  if (session.handle || session.has_ended) return;
+  session.restore_primary_state(link_);
+  if (session.attachment->is_closing) {
+    end_session(session);
+  } else {
+    start_idle_timer(session);
+  }
+}
+
+void SessionWorker::resume_request(Session& session) {
+  if (!session.has_ended && session.is_request_in_progress() && !session.task.is_active())
+    start_session_task(session);
+}
+
+void SessionWorker::handle_request(Session& session, ClientId client_id, Request request,
+                                   Admission admission) {
+  adopt_session(session);
+  if (session.has_ended) {
+    link_.post_to_write_thread(
+        [this,
+         orphan = OrphanRequest{client_id, request.token, request.sequence_number, request.age}] {
+          resources_.ended_sessions.answer_request(orphan);
+        });
+    return;
+  }
+  const SequenceNumber last_number = session.queued_request
+                                         ? session.queued_request->sequence_number
+                                         : session.reply.get_sequence_number();
+  const bool is_busy = session.queued_request || session.is_request_in_progress();
+  const bool is_repeated = request.sequence_number == last_number && last_number > SequenceNumber{};
+  // After a takeover, the client may already have the reply to a commit that is still resuming.
+  const bool is_next = request.sequence_number == get_successor(last_number) &&
+                       !session.queued_request &&
+                       (!is_busy || request.acknowledged_number == last_number);
+  if (!is_repeated && !is_next) return reject_request(client_id, session, request.sequence_number);
+
+  if (session.attachment->client_id != client_id) {
+    session.attachment.edit().client_id = client_id;
+    encoder_.mark_changed(session);
+  }
+  if (is_next) {
+    session.queued_request = std::move(request);
+    session.is_queued_request_throttled = admission.is_throttled;
+    session.is_queued_request_refused = admission.has_crashed_peer;
+    if (session.early_cancel) resolve_early_cancel(session, loop_.get_time());
+    if (session.idle_timer) session.idle_timer->cancel();
+    if (!session.task.is_active()) start_session_task(session);
+  } else if (is_busy) {
+    if (!admission.is_inherited_waiter) resume_request(session);
+  } else if (!session.reply.lacks_rows()) {
+    send_reply(session);
+  } else if (!std::exchange(session.is_regenerating_reply, true)) {
+    start_session_task(session);
+  }
+}
+
+void SessionWorker::handle_call(Session& session, ClientId client_id,
+                                const CancelTargetRequest& request) {
+  send_message(client_id,
+               CancelTargetReply{
+                   request.call_id,
+                   look_up_cancel_target(session, {client_id, request.call_id}, loop_.get_time())});
+}
+
+void SessionWorker::handle_call(Session& session, ClientId client_id,
+                                const CancelRequest& request) {
+  adopt_session(session);
+  if (!session.has_ended) {
+    handle_cancel_call(session, {client_id, request.call_id}, request.sequence_number,
+                       loop_.get_time());
+    encoder_.mark_changed(session);
+  }
+  send_message(client_id, CallCompletion{request.call_id});
+}
+
+void SessionWorker::handle_call(Session& session, ClientId client_id, const CloseRequest& request) {
+  close_session(session);
+  send_message(client_id, CallCompletion{request.call_id});
+}
+
+void SessionWorker::deliver_signal(Session& session, const SignalMessage& message) {
+  adopt_session(session);
+  if (session.attachment->is_closing) return;
+  if (message.signal == sql::SessionSignal::kCancel) {
+    cancel_request(session, message.sequence_number);
+    encoder_.mark_changed(session);
+    return;
+  }
+  session.is_terminated = true;
+  // A request in progress gets the error in its reply, which may first report a commit.
+  if (!session.queued_request && !session.is_request_in_progress())
+    send_end_notice(session, make_termination_error());
+  close_session(session);
+}
+
+void SessionWorker::start_session_task(Session& session) {
+  prefetcher_.enqueue_session(session);
+  const bool is_open = session.transaction->block_state != BlockState::kIdle;
+  session.task =
+      scheduler_.start_task([this, &session] { run_requests(session); },
+                            is_open ? TaskClass::kOpenTransaction : TaskClass::kNewTransaction);
+}
+
+void SessionWorker::run_requests(Session& session) {
+  prefetcher_.start_session(session);
+  if (session.is_regenerating_reply) regenerate_reply(session);
+  while (!session.attachment->is_closing &&
+         (session.is_request_in_progress() || session.queued_request)) {
+    run_request(session);
+  }
+  finished_task_ = std::move(session.task);
+  if (session.attachment->is_closing) return end_session(session);
+  start_idle_timer(session);
+  encoder_.append_marked_changes(session);
+}
+
+void SessionWorker::run_request(Session& session) {
+  RequestRunner runner(environment_, resources_.commits, session);
+  const bool is_inherited = session.is_request_in_progress();
+  const TaskLabel label = make_request_label(
+      make_route(session),
+      is_inherited ? session.reply.get_sequence_number() : session.queued_request->sequence_number);
+  bool is_refused = session.is_queued_request_refused;
+  if (is_inherited) {
+    session.handle->call_write_thread(
+        [&](Interrupts&) { is_refused = resources_.host.has_crashed_peer(label); });
+    runner.undo_step();
+  } else {
+    if (session.is_queued_request_throttled) {
+      session.handle->call_write_thread(
+          [&](Interrupts&) { resources_.host.wait_for_stream_capacity(); });
+    }
+    Request request = *std::exchange(session.queued_request, std::nullopt);
+    if (session.reply.get_status() == ReplyStatus::kPartial && !request.payload.empty()) {
+      return reject_request(session.attachment->client_id, session, request.sequence_number);
+    }
+    prepare_cancellation(session, request.sequence_number);
+    runner.start_request(std::move(request));
+  }
+  if (is_refused) runner.refuse_remaining_work();
+  scheduler_.set_task_label(label);
+  runner.run_request();
+  scheduler_.set_task_label(std::nullopt);
+  if (!session.attachment->is_closing) send_reply(session, runner.is_reply_implied_by_commit());
+}
+
+void SessionWorker::regenerate_reply(Session& session) {
+  if (regenerate_rows(environment_, session)) {
+    send_reply(session);
+  } else if (!session.queued_request) {  // The next request shows that the client has the reply.
+    ++environment_.statistics.error_count;
+    return close_session(session);
+  }
+  session.is_regenerating_reply = false;
+}
+
+void SessionWorker::send_reply(const Session& session, bool is_implied_by_commit) {
+  send_message(session.attachment->client_id,
+               Reply{session.identity->token, session.reply.get_sequence_number(),
+                     *session.reply.get_status(), std::string(session.reply.get_accepted_bytes())},
+               is_implied_by_commit);
+}
+
+void SessionWorker::reject_request(ClientId client_id, const Session& session,
+                                   SequenceNumber sequence_number) {
+  Reply reply{session.identity->token, sequence_number, ReplyStatus::kRejected};
+  postgres::append_error(
+      reply.payload,
+      {.sqlstate = sqlstate::kProtocolViolation,
+       .message = fmt::format("request {} is out of sequence", to_integer(sequence_number)),
+       .detail = fmt::format("The session's latest request is {}. The next one must follow its "
+                             "reply, and must be empty if that reply is partial.",
+                             to_integer(session.reply.get_sequence_number()))});
+  send_message(client_id, std::move(reply));
+}
+
+void SessionWorker::send_message(ClientId client_id, EngineMessage message,
+                                 bool is_implied_by_commit) {
+  outgoing_messages_.push_back({client_id, std::move(message), is_implied_by_commit});
+  link_.request_batch();
+}
+
+void SessionWorker::send_end_notice(const Session& session, const SqlError& error) {
+  send_message(session.attachment->client_id,
+               SessionEndNotice{session.identity->token, make_fatal_payload(error)});
+}
+
+void SessionWorker::start_idle_timer(Session& session) {
+  const BlockState state = session.transaction->block_state;
+  if (state < BlockState::kExplicit || session.reply.get_status() != ReplyStatus::kComplete ||
+      *session.copy_in)
+    return;
+  const Duration timeout = session.get_settings().idle_in_transaction_timeout;
+  if (timeout == Duration::zero()) return;
+  if (!session.idle_timer) {
+    session.idle_timer = std::make_unique<Timer>(loop_, [this, &session] {
+      send_end_notice(session, {sqlstate::kIdleInTransactionSessionTimeout,
+                                "terminating connection due to idle-in-transaction timeout"});
+      close_session(session);
+    });
+  }
+  session.idle_timer->start_at(session.request_start_time + timeout);
+}
+
+void SessionWorker::close_session(Session& session) {
+  adopt_session(session);
+  if (session.attachment->is_closing) return;
+  session.attachment.edit().is_closing = true;
+  encoder_.mark_changed(session);
+  if (session.task.is_active()) {
+    session.handle->raise_error({sqlstate::kAdminShutdown, "session is closing"});
+  } else {
+    end_session(session);
+  }
+}
+
+void SessionWorker::end_session(Session& session) {
+  // An unanswered request gets the same reply as its retry would.
+  std::optional<OrphanRequest> orphan;
+  if (session.queued_request || session.is_request_in_progress() || session.is_regenerating_reply) {
+    orphan = {session.attachment->client_id, session.identity->token,
+              session.queued_request ? session.queued_request->sequence_number
+                                     : session.reply.get_sequence_number(),
+              Duration::zero(), session.is_terminated};
+  }
+  finish_batch();  // The session's records precede that of its end.
+  session.drop_primary_state();
+  session.has_ended = true;
+  link_.post_to_write_thread([this, session_id = session.id, orphan] {
+    // Earlier messages to the worker may still refer to the session.
+    link_.post_to_worker([owner = resources_.ended_sessions.end_session(session_id)] {});
+    if (orphan) resources_.ended_sessions.answer_request(*orphan);
+  });
+}
+
+void SessionWorker::finish_batch() {
+  encoder_.append_marked_changes();
+  if (!batch_records_.is_pending() && outgoing_messages_.empty()) return;
+  auto output = std::make_unique<Output>(std::string(batch_records_.get_records()),
+                                         std::vector(std::move_iterator(outgoing_messages_.begin()),
+                                                     std::move_iterator(outgoing_messages_.end())),
+                                         environment_.statistics);
+  batch_records_.start_frame({});
+  outgoing_messages_.clear();
+  link_.post_to_write_thread(
+      [this, output = std::move(output)]() mutable { receive_output(std::move(output)); });
+}
+
+void SessionWorker::receive_output(std::unique_ptr<Output> output) {
+  RecordWriter& writer = resources_.host.get_record_writer();
+  if (!output->records.empty()) writer.append_records(std::exchange(output->records, {}));
+  const Lsn published_lsn = resources_.transactions.versions.get_published_lsn();
+  for (OutgoingMessage& outgoing : output->messages) {
+    resources_.host.send_message(outgoing.client_id, std::move(outgoing.message),
+                                 outgoing.is_implied_by_commit ? published_lsn : writer.get_lsn());
+  }
+  received_output_ = std::move(output);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "engine/ended_sessions.h"
+#include "engine/session_encoder.h"
+#include "engine/session_prefetcher.h"
+#include "engine/session_table.h"
+#include "request/commit_coordinator.h"
+
+namespace holdfast {
+
+// Identifies a request on every node. Unlike a session id, a token is never reused.
+TaskLabel make_request_label(const SessionRoute& route, SequenceNumber sequence_number);
+
+// Serves a share of the primary's sessions: it runs each request at most once, and sends the write
+// thread their records and replies. The write thread constructs, stops and destroys it.
+class SessionWorker {
+ public:
+  struct Resources {
+    std::size_t index;
+    WorkerThread* thread;  // Null: the worker shares the write thread.
+    sql::SqlProcessor& sql;
+    StatementPool& statement_pool;
+    // These belong to the write thread.
+    PrimaryHost& host;
+    TransactionManager& transactions;
+    CommitCoordinator& commits;
+    SessionDirectory& directory;
+    EndedSessions& ended_sessions;
+    // These are thread-safe.
+    const EngineOptions& options;
+    Random& random;
+  };
+
+  // What the write thread knew when a request arrived.
+  struct Admission {
+    bool is_throttled;
+    bool has_crashed_peer;
+    bool is_inherited_waiter;
+  };
+
+  explicit SessionWorker(const Resources& resources);
+
+  // Write thread.
+
+  [[nodiscard]] WorkerLink& get_link() { return link_; }
+  // Cancels all execution, and leaves `sessions` as a follower has them after the last batch.
+  void stop_serving(const std::vector<Session*>& sessions);
+  // As of the last batch.
+  [[nodiscard]] const RequestStatistics& get_statistics() const {
+    return received_output_->statistics;
+  }
+
+  // Worker, in messages of the link.
+
+  // Completes `reply`. A session that `is_new` is mirrored first.
+  void answer_login(Session& session, bool is_new, ClientId client_id, OpenReply reply);
+  void handle_request(Session& session, ClientId client_id, Request request, Admission admission);
+  void handle_call(Session& session, ClientId client_id, const CancelTargetRequest& request);
+  void handle_call(Session& session, ClientId client_id, const CancelRequest& request);
+  void handle_call(Session& session, ClientId client_id, const CloseRequest& request);
+  void deliver_signal(Session& session, const SignalMessage& message);
+  // The session ends once its task has returned, which a pending commit record delays.
+  void close_session(Session& session);
+  // Derives what the session needs on a primary, unless that was done before.
+  void adopt_session(Session& session);
+  // Starts the task of a request that an earlier primary left, unless it has one.
+  void resume_request(Session& session);
+  [[nodiscard]] SessionEncoder& get_encoder() { return encoder_; }
+
+ private:
+  struct OutgoingMessage {
+    ClientId client_id;
+    EngineMessage message;
+    bool is_implied_by_commit;
+  };
+  // The last message of a batch.
+  struct Output {
+    std::string records;
+    std::vector<OutgoingMessage> messages;
+    RequestStatistics statistics;
+  };
+
+  void start_session_task(Session& session);
+  void run_requests(Session& session);
+  void run_request(Session& session);
+  void regenerate_reply(Session& session);
+  void send_reply(const Session& session, bool is_implied_by_commit = false);
+  void reject_request(ClientId client_id, const Session& session, SequenceNumber sequence_number);
+  // Sends `message` once followers have everything that has happened so far.
+  void send_message(ClientId client_id, EngineMessage message, bool is_implied_by_commit = false);
+  void send_end_notice(const Session& session, const SqlError& error);
+  void start_idle_timer(Session& session);
+  void end_session(Session& session);
+  void finish_batch();
+  void receive_output(std::unique_ptr<Output> output);
+
+  const Resources resources_;
+  std::unique_ptr<Output> received_output_ = std::make_unique<Output>();
+  WorkerLink link_;
+  Scheduler& scheduler_;
+  EventLoop& loop_;
+  RecordWriter batch_records_;  // Unused without a thread.
+  SessionEncoder encoder_;
+  SessionEnvironment environment_;
+  std::vector<OutgoingMessage> outgoing_messages_;
+  SessionPrefetcher prefetcher_;
+  // The latest session task that returned. The next one frees it while it is in the CPU cache.
+  Task finished_task_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,38 @@
+#include "io/system_worker_thread.h"
+
+#include <future>
+
+#include "io/crash_handler.h"
+
+namespace holdfast {
+
+SystemWorkerThread::SystemWorkerThread(SystemEventLoop& write_loop, std::string name,
+                                       Duration watchdog_interval, Duration max_step_cpu_time)
+    : write_loop_(write_loop),
+      name_(std::move(name)),
+      loop_(write_loop.get_polling_mode()),
+      // Storage failures occur only on the write thread.
+      scheduler_(loop_, [](const std::exception_ptr& failure) { std::rethrow_exception(failure); }),
+      thread_([=, this] {
+        pthread_setname_np(pthread_self(), name_.c_str());
+        install_signal_stack();
+        const StepWatchdog watchdog(loop_, watchdog_interval, max_step_cpu_time);
+        loop_.run_until_stopped();
+      }) {}
+
+SystemWorkerThread::~SystemWorkerThread() { loop_.request_stop(); }
+
+void SystemWorkerThread::wait_if_stuck() {
+  if (!has_iterated_) run_blocking([] {});
+  has_iterated_ = false;
+  post_to_worker([this] { has_iterated_ = true; });
+}
+
+void SystemWorkerThread::run_blocking(absl::FunctionRef<void()> function) {
+  const auto task = std::make_shared<std::packaged_task<void()>>(function);
+  std::future<void> completion = task->get_future();
+  post_to_worker([task] { (*task)(); });
+  completion.get();
+}
+
+}  // namespace holdfast

@@ -1,0 +1,41 @@
+#include "storage/tree_reader.h"
+
+#include <shared_mutex>
+
+#include "storage/store_components.h"
+
+namespace holdfast {
+
+TreeReader::TreeReader(PageStore& store)
+    : store_(*store.components_), latch_(store_.pool.get_structure_latch().add_reader()) {}
+
+TreeReader::~TreeReader() { store_.pool.get_structure_latch().remove_reader(latch_); }
+
+TreeReader::Result TreeReader::visit_leaf(TreeId tree_id, const storage::SeekRequest& request,
+                                          LeafVisitor visit) {
+  const std::shared_lock lock(latch_);
+  Result result = Result::kAbsent;
+  const bool is_resident =
+      store_.trees.visit_latched_leaf(tree_id, request, [&](const storage::LeafPosition& position) {
+        ++accesses_.hit_count;
+        if (!request.is_sequential && !store_.pool.is_hot(position.frame)) {
+          accesses_.cold_frames.push_back(position.frame);
+        }
+        if (!position.has_entry) return;
+        result = Result::kFound;
+        visit(store_.trees.get_node(position.frame), position.index);
+      });
+  return is_resident ? result : Result::kNotResident;
+}
+
+void TreeReader::prefetch_entries(std::span<const TreeKey> keys) {
+  const std::shared_lock lock(latch_);
+  for (const TreeKey& key : keys) store_.trees.prefetch_leaf(key);
+}
+
+std::uint64_t TreeReader::estimate_entry_count(TreeId tree_id) const {
+  const std::shared_lock lock(latch_);
+  return store_.trees.estimate_entry_count(tree_id);
+}
+
+}  // namespace holdfast

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <utility>
+
+#include "storage/page_store.h"
+#include "storage/structure_latch.h"
+#include "storage/tree_node.h"
+#include "storage/tree_position.h"
+
+namespace holdfast {
+
+// Reads resident pages from one other thread than the store's. The store's thread constructs and
+// destroys it. No function suspends.
+class TreeReader {
+ public:
+  enum class Result : std::uint8_t { kFound, kAbsent, kNotResident };
+  using LeafVisitor = absl::FunctionRef<void(const storage::TreeNode& leaf, std::uint32_t index)>;
+
+  explicit TreeReader(PageStore& store);
+  TreeReader(const TreeReader&) = delete;
+  TreeReader& operator=(const TreeReader&) = delete;
+  ~TreeReader();
+
+  // If `request` finds an entry, calls `visit` with it, while its leaf cannot change.
+  Result visit_leaf(TreeId tree_id, const storage::SeekRequest& request, LeafVisitor visit);
+  // Like PageStore::prefetch_entries(), but only down to the start of each leaf.
+  void prefetch_entries(std::span<const TreeKey> keys);
+  // Within 2% of PageStore::get_entry_count().
+  [[nodiscard]] std::uint64_t estimate_entry_count(TreeId tree_id) const;
+  // Returns the argument for PageStore::record_accesses().
+  [[nodiscard]] LeafAccesses take_accesses() { return std::exchange(accesses_, {}); }
+
+ private:
+  storage::StoreComponents& store_;
+  storage::StructureLatch::ReaderLatch& latch_;
+  LeafAccesses accesses_;
+};
+
+}  // namespace holdfast

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string>
+
+#include "txn/worker_link.h"
+
+namespace holdfast {
+
+// A worker's access to the transaction of one session. Functions do not suspend unless stated.
+class TransactionHandle {
+ public:
+  // `is_inherited`: an earlier primary may have left the session with writes or locks.
+  TransactionHandle(WorkerLink& link, SessionId session_id, bool is_inherited);
+
+  // Runs `function` as a WorkerLink::Call, and rethrows its SqlException. Suspends.
+  void call_write_thread(absl::FunctionRef<void(Interrupts&)> function);
+  // Interrupts the running statement, on whichever thread it is.
+  void raise_error(const SqlError& error);
+
+  // These are effects: see WorkerLink::post_effect(), and TransactionManager for their meaning.
+  void roll_back_transaction();
+  void roll_back_to_savepoint(WriteId first_write_id, SavepointNumber number);
+  void reserve_writes(WriteId first_write_id);
+  void post_effect(absl::AnyInvocable<void(TransactionManager&, SessionId)> effect);
+  // Follows every step. Also rolls back the reserved writes, unless `keeps_reservations`.
+  void finish_step(bool keeps_reservations);
+  // Suspends until reads on the worker see the session's effects.
+  void wait_for_effects();
+
+  // Some of the transaction's locks are remembered, so that a repeated request needs no call.
+  [[nodiscard]] bool is_lock_remembered(const LockRequest& request) const;
+  void remember_lock(const LockRequest& request);
+
+  [[nodiscard]] TransactionSummary get_summary() const {
+    return link_.has_thread() ? summary_ : summarize_transaction(link_.get_manager(), session_id_);
+  }
+  [[nodiscard]] WriteId get_next_write_id() const {
+    return link_.has_thread() ? summary_.next_write_id
+                              : link_.get_manager().versions.get_next_write_id();
+  }
+  [[nodiscard]] WorkerLink& get_link() const { return link_; }
+  [[nodiscard]] SessionId get_session_id() const { return session_id_; }
+  // Those of the worker's task.
+  [[nodiscard]] Interrupts& get_interrupts() { return interrupts_; }
+
+ private:
+  WorkerLink& link_;
+  SessionId session_id_;
+  Interrupts interrupts_;
+  TransactionSummary summary_;
+  const WorkerLink::Call* call_ = nullptr;
+  std::uint64_t last_effect_number_ = 0;
+  std::string remembered_locks_;  // Encoded LockRequests.
+};
+
+}  // namespace holdfast

@@ -1,0 +1,208 @@
+#include "txn/worker_link.h"
+
+#include "common/check.h"
+#include "txn/unexpected_exception.h"
+
+namespace holdfast {
+namespace {
+
+// An idle worker delays the purge by this much, instead of waking for every commit.
+constexpr Duration kHorizonDelay = std::chrono::milliseconds(1);
+
+}  // namespace
+
+TransactionSummary summarize_transaction(const TransactionManager& manager, SessionId session_id) {
+  const TransactionTable& table = manager.versions.get_table();
+  const SessionLocks* locks = manager.locks.get_state().find_session(session_id);
+  const bool has_reserved_writes = table.has_reserved_writes(session_id);
+  return {.next_write_id = manager.versions.get_next_write_id(),
+          .has_writes = table.find_transaction(session_id) != nullptr,
+          .has_locks = has_reserved_writes || locks != nullptr,
+          .has_step_state =
+              has_reserved_writes || (locks != nullptr && (locks->waiter || locks->turn_request))};
+}
+
+WorkerLink::WorkerLink(TransactionManager& manager, WorkerThread* thread,
+                       std::function<void()> finish_batch)
+    : manager_(manager),
+      thread_(thread),
+      scheduler_(has_thread() ? thread->get_scheduler() : manager.scheduler),
+      to_worker_([this](std::function<void()> callback) {
+        has_thread() ? thread_->post_to_worker(std::move(callback)) : callback();
+      }),
+      write_batch_timer_(manager.scheduler.get_loop(), [this] { send_to_worker(); }),
+      horizon_timer_(manager.scheduler.get_loop(), [this] { request_horizon(); }),
+      barrier_passed_(manager.scheduler),
+      to_write_thread_([this](std::function<void()> callback) {
+        has_thread() ? thread_->post_to_write_thread(std::move(callback)) : callback();
+      }),
+      finish_batch_(std::move(finish_batch)),
+      worker_batch_timer_(scheduler_.get_loop(), [this] { send_to_write_thread(); }),
+      view_(make_view()) {
+  if (!has_thread()) return;
+  horizon_ = {view_.published_lsn, view_.published_lsn};
+  reader_.emplace(manager.versions.get_pages());
+}
+
+WriteThreadView WorkerLink::make_view() const {
+  const VersionStore& versions = manager_.versions;
+  return {.published_lsn = versions.get_published_lsn(),
+          .settled_write_id =
+              std::min(versions.get_table().get_oldest_write_id(), versions.get_next_write_id()),
+          .next_write_id = versions.get_next_write_id(),
+          .stable_catalog_version = versions.get_table().get_stable_catalog_version(),
+          .applied_effect_count = applied_effect_count_,
+          .has_exclusive_table_request = manager_.locks.get_state().has_exclusive_table_request()};
+}
+
+void WorkerLink::post_to_worker(Message message) {
+  manager_.scheduler.assert_own_thread();
+  to_worker_.append_message(std::move(message));
+  if (!is_stopped_) write_batch_timer_.start_soon();
+}
+
+// Messages only start or wake tasks, so the view precedes every read that the batch causes.
+void WorkerLink::send_to_worker() {
+  manager_.charge_memory();
+  if (has_thread()) to_worker_.append_message([this, view = make_view()] { view_ = view; });
+  to_worker_.send_batch();
+}
+
+std::uint64_t WorkerLink::post_barrier() {
+  post_to_worker([this] {
+    post_to_write_thread([this] {
+      ++passed_barrier_count_;
+      barrier_passed_.notify_all();
+    });
+  });
+  return ++posted_barrier_count_;
+}
+
+void WorkerLink::wait_for_barrier(std::uint64_t number) {
+  barrier_passed_.wait_until([&] { return passed_barrier_count_ >= number; });
+}
+
+SnapshotHorizon WorkerLink::finish_frame() {
+  // A stopped worker has dropped the pins of snapshots that the next primary needs.
+  if (is_stopped_) return {Lsn{}, Lsn{}};
+  if (!has_thread()) {
+    send_to_write_thread();
+  } else if (!horizon_timer_.is_pending() &&
+             (horizon_.published_lsn < manager_.versions.get_published_lsn() ||
+              manager_.versions.is_snapshot_expired(horizon_.oldest_lsn))) {
+    horizon_timer_.start_after(kHorizonDelay);
+  }
+  return horizon_;
+}
+
+void WorkerLink::request_horizon() {
+  post_to_worker([this] { post_to_write_thread([this] { manager_.versions.request_frame(); }); });
+}
+
+void WorkerLink::stop_worker(absl::FunctionRef<void()> cancel_tasks) {
+  is_stopped_ = true;
+  write_batch_timer_.cancel();
+  horizon_timer_.cancel();
+  send_to_worker();
+  // A message may use the stack of a call, and a call that of a worker's task.
+  run_blocking([this] {
+    to_worker_.run_sent_batches();
+    to_worker_.close();
+  });
+  call_slots_.clear();
+  run_blocking([&] {
+    cancel_tasks();
+    if (has_thread()) send_to_write_thread();
+    worker_batch_timer_.cancel();
+  });
+}
+
+void WorkerLink::run_remaining_messages() {
+  has_thread() ? to_write_thread_.run_sent_batches() : send_to_write_thread();
+}
+
+void WorkerLink::run_blocking(absl::FunctionRef<void()> function) {
+  has_thread() ? thread_->run_blocking(function) : function();
+}
+
+void WorkerLink::post_to_write_thread(Message message) {
+  to_write_thread_.append_message(std::move(message));
+  request_batch();
+}
+
+std::uint64_t WorkerLink::post_effect(Message effect) {
+  scheduler_.assert_own_thread();
+  has_open_effects_ = true;
+  if (!has_thread()) {
+    effect();
+    return 0;
+  }
+  post_to_write_thread(std::move(effect));
+  return ++posted_effect_count_;
+}
+
+void WorkerLink::request_batch() {
+  has_thread() ? worker_batch_timer_.start_soon() : manager_.versions.request_frame();
+}
+
+void WorkerLink::send_to_write_thread() {
+  HOLDFAST_CHECK(!has_open_effects_);
+  finish_batch_();
+  if (has_thread()) {
+    // A snapshot ends for the write thread together with the session record that ends its use.
+    const Lsn oldest_lsn = snapshots_.find_oldest_lsn(manager_.versions.get_purged_lsn())
+                               .value_or(view_.published_lsn);
+    to_write_thread_.append_message(
+        [this, horizon = SnapshotHorizon{oldest_lsn, view_.published_lsn},
+         effect_count = posted_effect_count_, accesses = reader_->take_accesses()] {
+          horizon_ = horizon;
+          applied_effect_count_ = effect_count;
+          manager_.versions.get_pages().record_accesses(accesses);
+        });
+    worker_batch_timer_.cancel();
+  }
+  to_write_thread_.send_batch();
+}
+
+void WorkerLink::start_call(Call& call) {
+  scheduler_.assert_own_thread();
+  if (free_slot_indexes_.empty()) free_slot_indexes_.push_back(slot_count_++);
+  call.slot_index = free_slot_indexes_.back();
+  free_slot_indexes_.pop_back();
+  if (const TaskLabel* label = get_running_task_label()) call.label = *label;
+  post_to_write_thread([this, &call] {
+    if (is_stopped_) return;
+    if (call.slot_index == call_slots_.size()) call_slots_.emplace_back(manager_.scheduler);
+    CallSlot& slot = call_slots_[call.slot_index];
+    slot.interrupts.clear_error();
+    slot.task = manager_.scheduler.start_task(
+        [this, &call] { run_call(call, call_slots_[call.slot_index].interrupts); },
+        TaskClass::kOpenTransaction);
+  });
+}
+
+// If the call has finished meanwhile, the next call in its slot clears the error.
+void WorkerLink::interrupt_call(const Call& call, SqlError error) {
+  post_to_write_thread([this, index = call.slot_index, error = std::move(error)] {
+    if (!is_stopped_) call_slots_[index].interrupts.raise_error(error);
+  });
+}
+
+// A DiskError or a CorruptionError goes to the scheduler, and the caller stays suspended.
+void WorkerLink::run_call(Call& call, Interrupts& interrupts) {
+  manager_.scheduler.set_task_label(call.label);
+  try {
+    call.function(interrupts);
+  } catch (const SqlException&) {
+    call.failure = std::current_exception();
+  } catch (const std::exception& exception) {
+    handle_unexpected_exception(exception);
+  }
+  call.summary = summarize_transaction(manager_, call.session_id);
+  post_to_worker([this, &call] {
+    free_slot_indexes_.push_back(call.slot_index);
+    std::exchange(call.completion, nullptr)->notify_all(TaskPriority::kHigh);
+  });
+}
+
+}  // namespace holdfast

@@ -1,0 +1,144 @@
+#pragma once
+
+#include <deque>
+#include <exception>
+#include <optional>
+#include <vector>
+
+#include "common/message_queue.h"
+#include "common/worker_thread.h"
+#include "storage/tree_reader.h"
+#include "txn/transaction_manager.h"
+
+namespace holdfast {
+
+// The state of the write thread when it sent its latest batch. A worker reads as of this state, so
+// it sees every commit that was published before a request arrived or a lock was granted.
+struct WriteThreadView {
+  Lsn published_lsn{};
+  WriteId settled_write_id{};  // Versions with lower ids are visible to everyone.
+  WriteId next_write_id{};
+  std::optional<std::uint64_t> stable_catalog_version;
+  std::uint64_t applied_effect_count = 0;
+  bool has_exclusive_table_request = false;
+};
+
+// What a worker knows of one session's transaction.
+struct TransactionSummary {
+  // Above the ids of the session's write sets, and at most those of its later ones.
+  WriteId next_write_id{};
+  // False only if the session has none.
+  bool has_writes = false;
+  bool has_locks = false;       // Including reserved writes.
+  bool has_step_state = false;  // A queue entry, a turn or reserved writes.
+};
+
+TransactionSummary summarize_transaction(const TransactionManager& manager, SessionId session_id);
+
+// Connects one session worker with the write thread, through one queue in each direction.
+//
+// A worker without a thread shares the write thread. Its calls then run at once, and the write
+// thread collects its batch when it seals a frame.
+class WorkerLink {
+ public:
+  using Message = MessageQueue::Message;
+
+  // A function that runs in a task of the write thread, while the worker's task is suspended. It
+  // may use that task's stack, and nothing else that belongs to the worker.
+  struct Call {
+    absl::FunctionRef<void(Interrupts&)> function;
+    SessionId session_id;
+    std::uint32_t slot_index = 0;
+    std::optional<TaskLabel> label;
+    std::exception_ptr failure;
+    TransactionSummary summary;
+    Signal* completion = nullptr;  // Null once the call has finished.
+  };
+
+  // Write thread.
+
+  // `thread` may be null. `finish_batch` runs on the worker, and posts the last messages of a
+  // batch.
+  WorkerLink(TransactionManager& manager, WorkerThread* thread, std::function<void()> finish_batch);
+  ~WorkerLink() { to_write_thread_.close(); }
+
+  void post_to_worker(Message message);
+  [[nodiscard]] std::uint64_t post_barrier();
+  // Suspends until the worker has run the messages before that barrier, and their output has
+  // arrived.
+  void wait_for_barrier(std::uint64_t number);
+  // Called before a frame is sealed.
+  [[nodiscard]] SnapshotHorizon finish_frame();
+  // Cancels the calls, and then runs `cancel_tasks` on the worker. Must precede the destruction.
+  void stop_worker(absl::FunctionRef<void()> cancel_tasks);
+  // Runs the messages that the stopped worker has left, except its calls.
+  void run_remaining_messages();
+
+  // Worker.
+
+  void post_to_write_thread(Message message);
+  // Posts a change that a restart cannot undo, and returns its number. The caller must not suspend
+  // before end_effects(), so that the batch also holds the session record that accounts for it.
+  std::uint64_t post_effect(Message effect);
+  void end_effects() { has_open_effects_ = false; }
+  void request_batch();
+  void start_call(Call& call);
+  void interrupt_call(const Call& call, SqlError error);
+  [[nodiscard]] Snapshot pin_snapshot(Lsn lsn) {
+    return has_thread() ? Snapshot(snapshots_, lsn) : manager_.versions.restore_snapshot(lsn);
+  }
+  // Without a thread, the view is that of the construction, and there is no reader.
+  [[nodiscard]] const WriteThreadView& get_view() const { return view_; }
+  [[nodiscard]] TreeReader& get_reader() { return *reader_; }
+
+  // Either thread.
+
+  [[nodiscard]] bool has_thread() const { return thread_ != nullptr; }
+  [[nodiscard]] TransactionManager& get_manager() const { return manager_; }
+  [[nodiscard]] Scheduler& get_scheduler() const { return scheduler_; }
+
+ private:
+  struct CallSlot {
+    explicit CallSlot(Scheduler& scheduler) : interrupts(scheduler) {}
+
+    Interrupts interrupts;
+    Task task;
+  };
+
+  [[nodiscard]] WriteThreadView make_view() const;
+  void send_to_worker();
+  void request_horizon();
+  void run_call(Call& call, Interrupts& interrupts);
+  void send_to_write_thread();
+  void run_blocking(absl::FunctionRef<void()> function);
+
+  TransactionManager& manager_;
+  WorkerThread* const thread_;
+  Scheduler& scheduler_;
+
+  // The write thread's.
+  alignas(kFalseSharingSize) MessageQueue to_worker_;
+  Timer write_batch_timer_;
+  Timer horizon_timer_;
+  SnapshotHorizon horizon_;
+  std::uint64_t applied_effect_count_ = 0;
+  std::uint64_t posted_barrier_count_ = 0;
+  std::uint64_t passed_barrier_count_ = 0;
+  Signal barrier_passed_;
+  bool is_stopped_ = false;
+  std::deque<CallSlot> call_slots_;
+
+  // The worker's.
+  alignas(kFalseSharingSize) MessageQueue to_write_thread_;
+  std::function<void()> finish_batch_;
+  Timer worker_batch_timer_;
+  WriteThreadView view_;
+  SnapshotRegistry snapshots_;
+  std::optional<TreeReader> reader_;
+  std::vector<std::uint32_t> free_slot_indexes_;
+  std::uint32_t slot_count_ = 0;
+  std::uint64_t posted_effect_count_ = 0;
+  bool has_open_effects_ = false;
+};
+
+}  // namespace holdfast
