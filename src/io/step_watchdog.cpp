@@ -17,7 +17,6 @@ StepWatchdog::StepWatchdog(const SystemEventLoop& loop, Duration interval, Durat
 
 void StepWatchdog::watch_loop(const std::stop_token& stop_token) const {
   pthread_setname_np(pthread_self(), "watchdog");
-  pthread_setname_np(pthread_self(), "watchdog");
   const std::string notice = encode_notice(BusyNotice{});
   std::uint64_t iteration_count = loop_.get_iteration_count();
   Duration cpu_time = get_cpu_time();

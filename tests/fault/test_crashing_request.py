@@ -1,8 +1,11 @@
 """A request that crashes or stalls each primary does not cause takeovers forever."""
 
+import ctypes
 import os
 import signal
 import time
+from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 import psycopg
@@ -14,15 +17,25 @@ ENDLESS_QUERY = "SELECT count(*) FROM generate_series(1, 1000000000000)"
 LIST_SALES = "SELECT sale_id FROM sales ORDER BY sale_id"
 
 
-def get_cpu_tick_count(node):
-    """Return the user time of the engine thread."""
-    fields = Path(f"/proc/{node.pid}/task/{node.pid}/stat").read_text().rpartition(")")[2].split()
-    return int(fields[11])
+def get_cpu_tick_counts(node):
+    """Return the user time of each thread, by thread id."""
+    tick_counts = Counter()
+    for path in Path(f"/proc/{node.pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            fields = (path / "stat").read_text().rpartition(")")[2].split()
+            tick_counts[int(path.name)] = int(fields[11])
+    return tick_counts
 
 
 def wait_until_busy(node):
-    start_tick_count = get_cpu_tick_count(node)
-    wait_until(lambda: get_cpu_tick_count(node) > start_tick_count + 20)
+    """Return the id of the thread that runs the statement: a worker, or the write thread."""
+    start_tick_counts = get_cpu_tick_counts(node)
+
+    def find_busy_thread():
+        tick_counts = get_cpu_tick_counts(node) - start_tick_counts
+        return next((thread_id for thread_id, count in tick_counts.items() if count > 20), None)
+
+    return wait_until(find_busy_thread)
 
 
 def crash_primary_during(cluster, connection, statement, signal_number):
@@ -36,8 +49,8 @@ def crash_primary_during(cluster, connection, statement, signal_number):
         cluster.start_processes()
         primary = cluster.find_node("primary")
         log_path = cluster.directory / "logs" / f"{primary.name}.log"
-        wait_until_busy(primary)
-        primary.send_signal(signal_number)
+        # The kernel sends the signal of a fault to the thread that caused it.
+        assert ctypes.CDLL(None).tgkill(primary.pid, wait_until_busy(primary), signal_number) == 0
         wait_until(lambda: cluster.find_node("primary").name != primary.name)
         if "fatal signal while running a request" in log_path.read_text():
             return execution
@@ -59,9 +72,10 @@ def cluster(create_cluster, request):
 
 @pytest.fixture
 def connection(cluster):
-    with cluster.open_connection() as connection:
-        connection.execute("CREATE TABLE sales (sale_id int PRIMARY KEY)")
-        yield connection
+    """Not a context manager, whose exit would wait for the endless query of a failed test."""
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE sales (sale_id int PRIMARY KEY)")
+    return connection
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGSEGV, signal.SIGABRT])
@@ -89,6 +103,14 @@ def test_commit_before_the_crashing_statement_is_kept(cluster, connection):
     with pytest.raises(psycopg.errors.InternalError_):
         execution.result(timeout=30)
     assert query_column(connection, LIST_SALES) == [1]
+
+
+def test_statement_that_crashes_the_write_thread_fails(cluster, connection):
+    statement = f"INSERT INTO sales {ENDLESS_QUERY}"
+    execution = crash_primary_during(cluster, connection, statement, signal.SIGSEGV)
+    with pytest.raises(psycopg.errors.InternalError_, match="crashed while running this request"):
+        execution.result(timeout=30)
+    assert query_column(connection, LIST_SALES) == []
 
 
 def test_suspended_request_is_not_blamed_for_a_crash(cluster, connection):
