@@ -21,9 +21,12 @@ struct VersionSupport {
   std::uint32_t max_readable;
 };
 
-// The messages between clients, nodes and administrative commands.
+// The handshake, and the messages between clients and nodes.
 inline constexpr VersionSupport kProtocolVersions{1, 1, 1};
 // The data that nodes store and also send to each other: frames, their records, and checkpoints.
 inline constexpr VersionSupport kFormatVersions{1, 1, 1};
+// Everything on a node's peer port: peer messages, the mirror stream and administrative requests.
+// That includes frames and checkpoints, so a new format version needs a new version here too.
+inline constexpr VersionSupport kReplicationVersions{2, 2, 2};
 
 }  // namespace holdfast

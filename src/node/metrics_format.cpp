@@ -96,6 +96,7 @@ class MetricsWriter {
     start_family("build_info", "The release, and the versions that the process writes.");
     add_sample(1, {format_label("release", status.at("release")),
                    format_label("protocol_version", status.at("protocol_version").dump()),
+                   format_label("replication_version", status.at("replication_version").dump()),
                    format_label("format_version", status.at("format_version").dump())});
   }
 

@@ -104,6 +104,7 @@ class StatusServer::Implementation : public std::enable_shared_from_this<Impleme
     status.update({{"pid", getpid()},
                    {"release", HOLDFAST_VERSION},
                    {"protocol_version", kProtocolVersions.written},
+                   {"replication_version", kReplicationVersions.written},
                    {"format_version", kFormatVersions.written}});
     if (path == kStatusPath) {
       response.set(http::field::content_type, "application/json");

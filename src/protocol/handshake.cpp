@@ -20,7 +20,8 @@ constexpr std::string_view kMagic = "HOLDFAST";
 using Nonce = std::array<std::uint8_t, 32>;
 
 // Follows the magic and the version, whose encoding no later version may change. For kReplication
-// the format version follows. Further bytes are ignored, so that a later release can add fields.
+// the replication version follows. Further bytes are ignored, so that a later release can add
+// fields.
 struct Greeting {
   ConnectionPurpose purpose;
   std::string pair_name;
@@ -67,7 +68,7 @@ std::optional<HandshakeFailure> check_greeting(std::string_view message,
                                         absl::CEscape(greeting.pair_name), options.pair_name)};
   }
   if (options.purpose != ConnectionPurpose::kReplication) return std::nullopt;
-  return check_version(decoder, "data format", options.format_versions);
+  return check_version(decoder, "replication", options.replication_versions);
 } catch (const DecodeError& error) {
   return HandshakeFailure{HandshakeError::kMalformedMessage,
                           fmt::format("peer sent no Holdfast greeting: {}", error.what())};
@@ -84,7 +85,7 @@ class AuthenticatedConnection final : public Connection {
     append_encoded(handshake_->greeting, options.protocol_versions.written);
     append_encoded(handshake_->greeting, Greeting{options.purpose, options.pair_name, nonce});
     if (options.purpose == ConnectionPurpose::kReplication) {
-      append_encoded(handshake_->greeting, options.format_versions.written);
+      append_encoded(handshake_->greeting, options.replication_versions.written);
     }
     transport_->set_handlers({
         .on_message = [this](std::string_view message) { handle_message(message); },

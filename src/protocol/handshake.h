@@ -30,7 +30,7 @@ struct HandshakeOptions {
   // Counted from the call to authenticate_connection(), so it includes connecting.
   Duration timeout = std::chrono::seconds(2);
   VersionSupport protocol_versions = kProtocolVersions;
-  VersionSupport format_versions = kFormatVersions;  // Checked only for kReplication.
+  VersionSupport replication_versions = kReplicationVersions;  // Checked only for kReplication.
 };
 
 enum class HandshakeError : std::uint8_t {

@@ -110,7 +110,7 @@ TEST_F(HandshakeTest, OnlyAdjacentStepsOfARollingUpgradeConnect) {
   const VersionSupport steps[] = {{1, 1, 1}, {1, 1, 2}, {2, 1, 2}, {2, 2, 2}};
   acceptor_options.purpose = ConnectionPurpose::kReplication;
   for (const auto kind :
-       {&HandshakeOptions::protocol_versions, &HandshakeOptions::format_versions}) {
+       {&HandshakeOptions::protocol_versions, &HandshakeOptions::replication_versions}) {
     HandshakeOptions initiator_options = acceptor_options;
     for (int first = 0; first < 4; ++first) {
       for (int second = 0; second < 4; ++second) {
@@ -127,15 +127,28 @@ TEST_F(HandshakeTest, OnlyAdjacentStepsOfARollingUpgradeConnect) {
 
 TEST_F(HandshakeTest, VersionMismatchSaysWhichProcessToUpgrade) {
   acceptor_options.purpose = ConnectionPurpose::kReplication;
+  acceptor_options.replication_versions = {1, 1, 1};
   HandshakeOptions initiator_options = acceptor_options;
-  initiator_options.format_versions = {3, 2, 3};
+  initiator_options.replication_versions = {3, 2, 3};
   connect_with(initiator_options);
   EXPECT_EQ(acceptor.error_message,
-            "peer writes data format version 3, but this process reads only versions 1 to 1; "
+            "peer writes replication version 3, but this process reads only versions 1 to 1; "
             "upgrade this process");
   EXPECT_EQ(initiator.error_message,
-            "peer writes data format version 1, but this process reads only versions 2 to 3; "
+            "peer writes replication version 1, but this process reads only versions 2 to 3; "
             "upgrade the peer");
+}
+
+TEST_F(HandshakeTest, AcceptsClientsButNotNodesOfTheFirstRelease) {
+  HandshakeOptions release_options = acceptor_options;
+  release_options.protocol_versions = release_options.replication_versions = {1, 1, 1};
+  connect_with(release_options);
+  EXPECT_TRUE(initiator.is_authenticated && acceptor.is_authenticated);
+
+  release_options.purpose = acceptor_options.purpose = ConnectionPurpose::kReplication;
+  connect_with(release_options);
+  EXPECT_EQ(initiator.error, HandshakeError::kVersionMismatch);
+  EXPECT_EQ(acceptor.error, HandshakeError::kVersionMismatch);
 }
 
 TEST_F(HandshakeTest, PassesOnARefusal) {
