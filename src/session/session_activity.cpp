@@ -30,14 +30,54 @@ ActivityWait get_wait(const Session& session) {
   return session.progress->phase == Phase::kCommit ? ActivityWait::kCommit : ActivityWait::kNone;
 }
 
+std::optional<std::string_view> find_portal_text(const Session& session, std::string_view name) {
+  const Portal* portal = session.portals.find(std::string(name));
+  if (portal == nullptr) return std::nullopt;
+  return portal->source->text;
+}
+
+std::string_view validate_text_prefix(std::string_view text) {
+  text = sql::truncate_utf8(text, kMaxStatementTextSize);
+  sql::validate_utf8(text);
+  return text;
+}
+
+// Uses only mirrored state, because a new primary may not have restarted the step yet.
+std::optional<std::string_view> find_step_text(const Session& session) try {
+  const RequestProgress& progress = *session.progress;
+  if (progress.query) return session.get_query_text();
+  if (const auto& copy_in = *session.copy_in) return copy_in->source->text;
+  if (progress.phase == Phase::kContinuePortal)
+    return find_portal_text(session, progress.execution.portal_name);
+  if (progress.phase == Phase::kCommit || progress.message_offset >= session.request->size())
+    return std::nullopt;
+
+  std::string_view input = std::string_view(*session.request).substr(progress.message_offset);
+  const auto [type, body] = postgres::take_frontend_message(input);
+  switch (type) {
+    case postgres::FrontendType::kQuery:
+      return validate_text_prefix(postgres::decode_query(body));
+    case postgres::FrontendType::kParse:
+      return validate_text_prefix(postgres::decode_parse(body).text);
+    case postgres::FrontendType::kBind: {
+      postgres::Bind bind;
+      postgres::decode_bind(body, bind);
+      const StatementPointer* statement = session.statements.find(bind.statement_name);
+      if (statement == nullptr) return std::nullopt;
+      return (*statement)->text;
+    }
+    case postgres::FrontendType::kExecute:
+      return find_portal_text(session, postgres::decode_execute(body).portal_name);
+    default:
+      return std::nullopt;
+  }
+} catch (const SqlException&) {
+  return std::nullopt;  // A malformed message fails its own session's request only.
+}
+
 std::string_view get_statement_text(const Session& session) {
-  if (session.progress->query) return session.get_query_text();
-  if (session.latest_statement) return session.latest_statement->text;
-  // A new primary may not have restarted the command yet.
-  const auto name = postgres::peek_bound_statement_name(
-      std::string_view(*session.request).substr(session.progress->message_offset));
-  const StatementPointer* statement = name ? session.statements.find(*name) : nullptr;
-  return statement != nullptr ? std::string_view((*statement)->text) : "";
+  if (const auto text = find_step_text(session)) return *text;
+  return session.latest_statement ? std::string_view(session.latest_statement->text) : "";
 }
 
 }  // namespace
