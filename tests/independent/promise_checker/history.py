@@ -36,7 +36,7 @@ class Action(StrEnum):
     FETCH_NUMBERS = auto()  # row_count
     READ_TICKETS = auto()  # first_service, last_service
     SELL = auto()  # ticket, service, seat
-    PING = auto()
+    COUNT_WAITERS = auto()
 
 
 class Workload(StrEnum):

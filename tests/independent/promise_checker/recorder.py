@@ -50,7 +50,8 @@ TEMPLATES = {
     Action.FETCH_NUMBERS: "FETCH %s FROM number_cursor",
     Action.READ_TICKETS: "SELECT * FROM tickets WHERE service BETWEEN %s AND %s",
     Action.SELL: "INSERT INTO tickets VALUES (%s, %s, %s)",
-    Action.PING: "SELECT 1",
+    Action.COUNT_WAITERS: "SELECT count(*) FROM pg_lock_waits"
+    " WHERE key = '(id) = (' || %s::bigint::text || ')'",
 }
 
 
@@ -67,7 +68,6 @@ class Recorder:
         self.session = session
         self.transactions: list[Transaction] = []
         self.transport = transport
-        self.request_count = 0
         self._id_count = 0
 
     def create_unique_id(self) -> int:
@@ -98,7 +98,6 @@ class Recorder:
         template = TEMPLATES[action]
         request = Request(action, list(arguments), template % arguments, get_time())
         self.transactions[-1].requests.append(request)
-        self.request_count += 1
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT):
                 await self.session.execute_request(request, template)

@@ -7,15 +7,13 @@ race with inserts.
 
 import asyncio
 
-from promise_checker.history import Action, Transport, Workload, get_time
+from promise_checker.history import Action, Workload, get_time
 from promise_checker.recorder import Recorder
 
 KEYS_PER_SECOND = 24
 ZIPF_WEIGHTS = [1 / rank for rank in range(1, KEYS_PER_SECOND + 1)]
 # Above all contended keys, and so in no range that another session reads.
 FIRST_PRIVATE_KEY = 10**12
-# The time for a request to pass from its socket to the gateway's connection to the primary.
-FORWARDING_DELAY = 0.05
 POLL_INTERVAL = 0.001
 
 
@@ -140,22 +138,21 @@ async def wait_for_lock(client: Recorder, key: int) -> None:
         await client.run_action(Action.COMMIT)
 
 
-async def enqueue_waiter(observer: Recorder, waiter: Recorder, key: int) -> asyncio.Task[None]:
+async def enqueue_waiter(
+    observer: Recorder, waiter: Recorder, key: int, tasks: list[asyncio.Task[None]]
+) -> None:
     """Starts an append to `key` by `waiter`, and returns when that is in the lock queue.
 
-    Both sessions share one connection to the primary. So the reply to a later request of
-    `observer` shows that the primary has received and mirrored the request of `waiter`.
+    `tasks` holds one task per waiter. Sessions run in parallel, so the order in which requests
+    reach the primary does not show the order of the queue. The length of the queue does.
     """
-    append_number = waiter.request_count + 2
-    task = asyncio.create_task(wait_for_lock(waiter, key))
-    while waiter.request_count < append_number and not task.done():
+    tasks.append(asyncio.create_task(wait_for_lock(waiter, key)))
+    while not any(task.done() for task in tasks):
         await asyncio.sleep(POLL_INTERVAL)
-    if waiter.transport == Transport.GATEWAY:
-        await asyncio.sleep(FORWARDING_DELAY)
-    async with observer.record_transaction(Workload.PRIVATE):
-        await observer.run_action(Action.PING)
-        waiter.transactions[-1].enqueue_time = get_time()
-    return task
+        async with observer.record_transaction(Workload.PRIVATE):
+            if await observer.run_action(Action.COUNT_WAITERS, key) == [[str(len(tasks))]]:
+                waiter.transactions[-1].enqueue_time = get_time()
+                return
 
 
 async def run_lock_queue(
@@ -163,14 +160,14 @@ async def run_lock_queue(
 ) -> None:
     """Holds a lock while `waiters` queue for it and `observer` tries `probe_count` times."""
     key = create_private_key(holder)
-    tasks = []
+    tasks: list[asyncio.Task[None]] = []
     async with holder.record_transaction(Workload.PRIVATE):
         await holder.append_element(key)
     async with holder.record_transaction(Workload.LOCK_QUEUE):
         await holder.run_action(Action.BEGIN)
         await holder.append_element(key)
         for waiter in holder.random.sample(waiters, len(waiters)):
-            tasks.append(await enqueue_waiter(observer, waiter, key))
+            await enqueue_waiter(observer, waiter, key, tasks)
         for _ in range(probe_count):
             await asyncio.sleep(0.1)
             async with observer.record_transaction(Workload.LOCK_QUEUE):
