@@ -7,6 +7,7 @@
 #include "request/statement_scope.h"
 #include "request/transaction_block.h"
 #include "session/setting_definitions.h"
+#include "sql/catalog/enums.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/storage_encoding.h"
@@ -80,6 +81,12 @@ sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldVal
   if (!bytes) return {};
   const bool is_text = format == Format::kText;
   if (is_text) sql::validate_utf8(*bytes);
+  if (sql::is_user_type(type)) {
+    StatementScope scope(environment_, session_, Purpose::kDescription);
+    return sql::parse_enum_input(type, *bytes,
+                                 is_text ? sql::InputFormat::kText : sql::InputFormat::kBinary,
+                                 scope.get_context());
+  }
   if (!is_text || !sql::is_oid_alias_type(type)) {
     const WallTime time = session_.transaction->block_state == BlockState::kIdle
                               ? session_.progress->arrival_time

@@ -48,6 +48,7 @@ SavepointNumber choose_savepoint_number(const Session& session) {
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session, Purpose purpose)
     : StatementScope(environment, session, choose_mode(session, purpose),
+                     session.get_settings().search_path,
                      {.snapshot_lsn = session.transaction->snapshot_lsn,
                       .lock_timeout = session.get_settings().lock_timeout,
                       .savepoint_number = choose_savepoint_number(session)}) {
@@ -56,7 +57,7 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session,
                                const ReadView& view)
-    : StatementScope(environment, session, view.mode,
+    : StatementScope(environment, session, view.mode, view.search_path,
                      {.snapshot_lsn = view.mode == ConcurrencyMode::kTwoPhaseLocking
                                           ? std::nullopt
                                           : std::optional(view.snapshot_lsn),
@@ -65,12 +66,14 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
                       .savepoint_number = view.savepoint_number}) {}
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session,
-                               ConcurrencyMode mode, const AccessOptions& options)
+                               ConcurrencyMode mode, std::string search_path,
+                               const AccessOptions& options)
     : environment_(environment),
       session_(session),
       access_(*session.handle, options),
       format_settings_(
           session.get_settings().format.copy_with_time(session.transaction->start_time)),
+      search_path_(std::move(search_path)),
       context_{.access = access_,
                .session = *this,
                .authorizer = environment.sql.get_authorizer(),
@@ -87,6 +90,7 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
                .role_id = session.identity->role_id,
                .user_name = session.identity->user_name,
                .database_name = environment.database_name,
+               .search_path = search_path_,
                .memory_limit = environment.statement_memory_limit} {}
 
 StatementScope::~StatementScope() {
@@ -103,7 +107,7 @@ StatementScope::~StatementScope() {
 
 ReadView StatementScope::get_view() const {
   return {context_.concurrency_mode, access_.get_snapshot_lsn(), access_.get_write_id_limit(),
-          access_.get_savepoint_number()};
+          access_.get_savepoint_number(), search_path_};
 }
 
 void StatementScope::finish_step() {

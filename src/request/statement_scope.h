@@ -38,7 +38,7 @@ class StatementScope final : private sql::SessionServices {
   using AdvisoryLock = std::pair<std::string, LockMode>;
 
   StatementScope(SessionEnvironment& environment, Session& session, sql::ConcurrencyMode mode,
-                 const AccessOptions& options);
+                 std::string search_path, const AccessOptions& options);
 
   std::optional<std::string> get_setting(std::string_view name) const override;
   std::vector<std::string_view> list_setting_names() const override;
@@ -58,6 +58,7 @@ class StatementScope final : private sql::SessionServices {
   Session& session_;
   DataAccess access_;
   sql::FormatSettings format_settings_;
+  std::string search_path_;
   sql::ExecutionContext context_;
   std::unique_ptr<Settings> changed_settings_;
   std::optional<SequenceValues> changed_sequences_;

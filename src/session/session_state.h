@@ -57,6 +57,7 @@ struct ReadView {
   WriteId write_id_limit;
   // A cursor's locks last as long as the cursor, whichever savepoint is current when it takes them.
   SavepointNumber savepoint_number;
+  std::string search_path;
 };
 
 // A protocol portal or a SQL cursor. These fields never change after Bind or DECLARE.

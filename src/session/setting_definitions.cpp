@@ -104,13 +104,7 @@ OptionalText normalize_interval_style(std::string_view value) {
 }
 
 OptionalText normalize_search_path(std::string_view value) {
-  auto names = sql::parse_identifier_list(value, ',');
-  if (!names) return std::nullopt;
-  for (const char* name : {"", "$user", "pg_catalog", "pg_temp"}) std::erase(*names, name);
-  if (!names->empty() && std::ranges::count(*names, "public") == 0) {
-    throw_unsupported(fmt::format("search_path {}, without public,", value));
-  }
-  return std::string(value);
+  return sql::parse_identifier_list(value, ',') ? OptionalText(value) : std::nullopt;
 }
 
 OptionalText require_zero_duration(std::string_view value) {

@@ -160,7 +160,8 @@ const ParsedSettings& Settings::get_parsed_values() const {
         .default_isolation_level =
             *parse_isolation_level(get_value("default_transaction_isolation")),
         .is_read_only_by_default =
-            *parse_boolean_setting(get_value("default_transaction_read_only"))};
+            *parse_boolean_setting(get_value("default_transaction_read_only")),
+        .search_path = get_value("search_path")};
   }
   return *parsed_values.value;
 }

@@ -42,6 +42,7 @@ struct ParsedSettings {
   Duration idle_in_transaction_timeout;
   sql::IsolationLevel default_isolation_level;
   bool is_read_only_by_default;
+  std::string search_path;
 };
 
 // The run-time parameters of one session. Names are case-insensitive.

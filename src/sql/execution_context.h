@@ -93,6 +93,7 @@ struct ExecutionContext {
   RoleId role_id;
   std::string_view user_name;
   std::string_view database_name;
+  std::string_view search_path = "public";  // The setting, as of the start of the statement.
   // Bytes that sorts, hash tables and other buffers of the statement may use; beyond it, 53200.
   std::size_t memory_limit;
 };

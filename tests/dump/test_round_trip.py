@@ -34,7 +34,7 @@ def check_round_trip(tools, source_uri, holdfast_uri, tmp_path):
     return compare_databases
 
 
-@pytest.mark.parametrize("options", ["--format=plain", "--column-inserts"])
+@pytest.mark.parametrize("options", ["--format=plain", "--column-inserts --quote-all-identifiers"])
 def test_plain_dump(tools, source_uri, holdfast_uri, tmp_path, check_round_trip, options):
     tools.copy_database(source_uri, holdfast_uri, tmp_path / "dump.sql", *options.split())
     check_round_trip()

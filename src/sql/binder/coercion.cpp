@@ -9,6 +9,7 @@
 
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/record_fields.h"
+#include "sql/catalog/enums.h"
 #include "sql/catalog/name_functions.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/comparison.h"
@@ -89,6 +90,12 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
                                      TypeId target) {
   if (target == TypeId::kRegclass) return bind_regclass_constant(state, *literal);
   const std::string_view text = literal->constant.get_string();
+  if (is_user_type(target)) {
+    // The plan depends on the definition, because a rollback can remove the label.
+    state.context.catalog.find_enum(get_enum_id(target));
+    return make_constant(
+        parse_enum_input(target, text, InputFormat::kText, state.context.execution), target);
+  }
   const bool is_catalog_name =
       is_oid_alias_type(target) || is_oid_alias_type(get_element_type(target));
   if (!is_catalog_name) {
@@ -110,6 +117,9 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
   if (record != nullptr && !is_catalog_name && literal->location != ast::kNoLocation) {
     record->resolved_literals[literal->location] = format_text_value(target, value, {});
   }
+  if (record != nullptr && target == TypeId::kRegtype) {
+    record->has_user_regtype |= is_user_type(static_cast<TypeId>(value.get_integer()));
+  }
   return make_expression(std::move(call));
 }
 
@@ -118,7 +128,7 @@ ExpressionPtr coerce_literal_parameter(BinderState& state, const ExpressionPtr& 
   LiteralParameter& literal = state.literals[parameter->index - state.parameter_types.size()];
   std::optional<Value> value;
   const bool has_other_type = literal.type_id != TypeId::kUnspecified && literal.type_id != target;
-  if (!has_other_type && !is_oid_alias_type(target) &&
+  if (!has_other_type && !is_user_type(target) && !is_oid_alias_type(target) &&
       !is_oid_alias_type(get_element_type(target))) {
     value = try_compute([&] {
       return parse_text_value(target, parameter->constant.get_string(),

@@ -173,7 +173,7 @@ ExpressionPtr extract_in_list_array(BinderState& state, const Expression& operan
   types.insert(types.begin(), operand.type_id);
   const std::optional<TypeId> common_type = state.context.functions.find_common_type(types);
   if (!common_type || *common_type == TypeId::kRecord) return nullptr;
-  const TypeId array_type = get_type_info(*common_type).array_type;
+  const TypeId array_type = find_array_type(*common_type);
   if (array_type == TypeId::kUnspecified) return nullptr;
 
   std::erase_if(elements, std::not_fn(has_slot));

@@ -127,7 +127,11 @@ class NodeBinder {
   }
 
   ExpressionPtr operator()(const ast::Cast& node) {
-    const ResolvedType target = resolve_type_name(node.type);
+    const ResolvedType target = resolve_type_name(node.type, state_.context.catalog);
+    if (state_.context.record != nullptr && is_user_type(target.type_id)) {
+      state_.context.record->user_types[node.type.location] =
+          node.type.is_array ? get_element_type(target.type_id) : target.type_id;
+    }
     const auto* array = std::get_if<ast::ArrayConstructor>(&node.operand->node);
     if (array == nullptr || !is_array_type(target.type_id)) {
       return coerce_explicitly(state_, bind_expression(scope_, *node.operand), target, location_);

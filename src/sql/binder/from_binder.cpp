@@ -24,8 +24,11 @@ ScopeRelations bind_from_item(Scope& scope, const ast::FromItem& item);
 
 void append_relations(ScopeRelations& relations, const ScopeRelations& additions) {
   for (const ScopeRelation& addition : additions) {
-    if (!addition.name.empty() &&
-        std::ranges::find(relations, addition.name, &ScopeRelation::name) != relations.end()) {
+    const auto has_same_name = [&](const ScopeRelation& other) {
+      return other.name == addition.name &&
+             (other.schema.empty() || addition.schema.empty() || other.schema == addition.schema);
+    };
+    if (!addition.name.empty() && std::ranges::any_of(relations, has_same_name)) {
       throw_sql_error(sqlstate::kDuplicateAlias,
                       fmt::format("table name \"{}\" specified more than once", addition.name));
     }

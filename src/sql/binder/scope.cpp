@@ -126,8 +126,11 @@ std::optional<std::string> format_column_reference(const Scope& owner,
     }
   }
   if (std::ranges::count(source->columns, column.name, &ScopeColumn::name) > 1) return std::nullopt;
-  return source->name.empty() ? format_identifier(column.name)
-                              : format_qualified_name(source->name, column.name);
+  if (source->name.empty()) return format_identifier(column.name);
+  const bool needs_schema =
+      std::ranges::count(owner.relations, source->name, &ScopeRelation::name) > 1;
+  return (needs_schema ? format_identifier(source->schema) + "." : "") +
+         format_qualified_name(source->name, column.name);
 }
 
 // `only_relation` is null for an unqualified star.

@@ -7,6 +7,7 @@
 #include "sql/binder/coercion.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/stored_expressions.h"
+#include "sql/catalog/enums.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -37,6 +38,10 @@ TablePtr get_related_table(CatalogReader& catalog, const TablePtr& table, Object
 
 }  // namespace
 
+void BindingRecord::check_storable() const {
+  if (has_user_regtype) throw_unsupported("a regtype literal of an enum type in a definition");
+}
+
 StandaloneExpression bind_standalone_expression(const ast::Expression& expression,
                                                 const ExpressionOptions& options,
                                                 const BindingContext& context) {
@@ -52,6 +57,7 @@ StandaloneExpression bind_standalone_expression(const ast::Expression& expressio
   StandaloneExpression result;
   result.expression = coerce_to_target(state, bind_expression(scope, expression), options,
                                        get_start_location(expression));
+  if (options.construct != "EXECUTE parameters") record.check_storable();
   result.slot_count = static_cast<Slot>(state.statement.slots.size());
   result.resolved_literals = std::move(record.resolved_literals);
   result.volatility = result.expression->volatility;
@@ -61,9 +67,9 @@ StandaloneExpression bind_standalone_expression(const ast::Expression& expressio
   return result;
 }
 
-ResolvedType resolve_type_name(const ast::TypeName& name) {
+ResolvedType resolve_type_name(const ast::TypeName& name, CatalogReader& catalog) {
   return call_with_location(name.location, [&] {
-    const TypeId type_id = get_type_by_name(name.name);
+    const TypeId type_id = get_type(name.schema, name.name, catalog);
     return ResolvedType{
         name.is_array ? get_array_type(type_id) : type_id,
         name.modifiers.empty() ? kNoTypeModifier : pack_type_modifier(type_id, name.modifiers)};

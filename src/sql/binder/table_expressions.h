@@ -34,7 +34,12 @@ struct BindingRecord {
   // These hold what catalog/view_text.h edits.
   std::map<ast::Location, FromItem> from_items;
   std::map<ast::Location, ObjectId> regclass_literals;
+  std::map<ast::Location, TypeId> user_types;  // What a name stands for, without any [] after it.
   std::map<ast::Location, std::string> star_expansions;  // Only in a view.
+  bool has_user_regtype = false;
+
+  // Throws 0A000 if the bound text cannot be stored.
+  void check_storable() const;
 };
 
 // Binding may suspend. It records the catalog entries that it depends on in `catalog`.
@@ -76,7 +81,7 @@ struct ResolvedType {
   TypeModifier type_modifier = kNoTypeModifier;
 };
 
-ResolvedType resolve_type_name(const ast::TypeName& name);
+ResolvedType resolve_type_name(const ast::TypeName& name, CatalogReader& catalog);
 
 struct BoundIndex {
   const IndexDefinition* definition = nullptr;

@@ -8,6 +8,7 @@
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/planner/planner.h"
+#include "sql/types/enum_type.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
 
@@ -70,18 +71,20 @@ PreparedPlan::PreparedPlan(const StatementData& statement, const Options& option
     : requested_types_(options.parameter_types.begin(), options.parameter_types.end()) {
   const ast::Statement syntax = get_own_syntax(statement);
   const auto* session_statement = std::get_if<ast::SessionStatement>(&syntax.node);
+  CatalogReader catalog(context);
   std::vector<TypeId> parameter_types = requested_types_;
   if (session_statement != nullptr) {
     const std::vector<ast::TypeName>& names = session_statement->parameter_types;
     parameter_types.resize(std::max(parameter_types.size(), names.size()));
-    std::ranges::transform(names, parameter_types.begin(), [](const ast::TypeName& name) {
-      return resolve_type_name(name).type_id;
-    });
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      // The name of an enum type may have changed its meaning since PREPARE.
+      if (is_user_type(parameter_types[index])) continue;
+      parameter_types[index] = resolve_type_name(names[index], catalog).type_id;
+    }
   }
   const std::vector<ast::Location> locations =
       options.is_shared ? list_literal_locations(statement) : std::vector<ast::Location>();
 
-  CatalogReader catalog(context);
   BindingRecord record;
   plan_ = plan_statement(
       get_query(syntax),
@@ -181,7 +184,7 @@ void PreparedPlan::release_executor(std::unique_ptr<PlanExecutor> executor) {
 PreparedPlanPtr PlanCache::get_plan(const StatementData& statement,
                                     std::span<const TypeId> parameter_types,
                                     ExecutionContext& context) {
-  PreparedPlanPtr cached_plan = find_plan(statement, parameter_types);
+  PreparedPlanPtr cached_plan = find_plan(statement, parameter_types, context);
   if (cached_plan &&
       cached_plan->get_read_set().is_current(context.access,
                                              get_catalog_read_mode(context.concurrency_mode)) &&
@@ -197,11 +200,15 @@ PreparedPlanPtr PlanCache::get_plan(const StatementData& statement,
 }
 
 PreparedPlanPtr PlanCache::find_plan(const StatementData& statement,
-                                     std::span<const TypeId> parameter_types) {
+                                     std::span<const TypeId> parameter_types,
+                                     const ExecutionContext& context) {
   const std::vector<PreparedPlanPtr>* plans = plans_.find_value(get_shape_key(statement));
   if (plans == nullptr) return nullptr;
   for (const PreparedPlanPtr& plan : *plans) {
-    if (plan->matches_statement(statement, parameter_types)) return plan;
+    if (plan->matches_statement(statement, parameter_types) &&
+        plan->get_read_set().matches_session(context)) {
+      return plan;
+    }
   }
   return nullptr;
 }

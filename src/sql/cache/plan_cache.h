@@ -91,8 +91,8 @@ class PlanCache {
   [[nodiscard]] std::size_t get_size_bytes() const { return plans_.get_size_bytes(); }
 
  private:
-  PreparedPlanPtr find_plan(const StatementData& statement,
-                            std::span<const TypeId> parameter_types);
+  PreparedPlanPtr find_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
+                            const ExecutionContext& context);
   void add_plan(const StatementData& statement, PreparedPlanPtr plan,
                 const PreparedPlanPtr& replaced_plan);
 

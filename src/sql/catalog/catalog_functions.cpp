@@ -75,11 +75,6 @@ Value get_serial_sequence(Arguments arguments, const CallContext& context) {
 
 // Descriptions of objects. As in PostgreSQL, an unknown OID gives NULL.
 
-Value is_type_visible(Arguments arguments, const CallContext& /*context*/) {
-  const TypeInfo* type = find_type_info(static_cast<TypeId>(arguments[0].get_integer()));
-  return type != nullptr ? Value::from_bool(true) : Value();
-}
-
 // A pg_node_tree value already holds SQL text.
 Value get_expression_text(Arguments arguments, const CallContext& /*context*/) {
   const std::string_view text = arguments[0].get_string();
@@ -220,7 +215,6 @@ FunctionTable make_catalog_functions() {
               {"setval", {kRegclass, kInt8, kBool}, kInt8, evaluate_setval, kVolatile},
               {"pg_get_serial_sequence", {kText, kText}, kText, get_serial_sequence, kStable},
 
-              {"pg_type_is_visible", {kOid}, kBool, is_type_visible, kStable},
               {"pg_get_expr", {kPgNodeTree, kOid}, kText, get_expression_text, kStable},
               {"pg_get_expr", {kPgNodeTree, kOid, kBool}, kText, get_expression_text, kStable},
               {"pg_get_indexdef", {kOid}, kText, get_index_definition, kStable},

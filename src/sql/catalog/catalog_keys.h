@@ -9,6 +9,8 @@
 //   'v' id     The function version with which an index was built (index_versions.h).
 //   's' name   SchemaDefinition. That of public exists only if its comment was changed.
 //   'S'        Present once a schema has been created.
+//   't' name   The id of an enum type. The name is encoded as for 'n'.
+//   'e' id     EnumDefinition
 //   'r' name   RoleDefinition
 //   'o'        The RoleId of the schema's owner. Absent: the initial role.
 //   'x' name   The ObjectId of an extension (extensions.h).
@@ -32,6 +34,10 @@ inline std::string encode_qualified_name(std::string_view schema, std::string_vi
 inline std::string make_name_key(std::string_view schema, std::string_view name) {
   return 'n' + encode_qualified_name(schema, name);
 }
+inline std::string make_type_name_key(std::string_view schema, std::string_view name) {
+  return 't' + encode_qualified_name(schema, name);
+}
+inline std::string make_enum_key(ObjectId id) { return 'e' + encode_value(id); }
 inline std::string make_schema_key(std::string_view name) { return 's' + std::string(name); }
 inline std::string make_id_key(ObjectId id) { return 'i' + encode_value(id); }
 inline std::string make_definition_key(ObjectId id) { return 'd' + encode_value(id); }

@@ -87,6 +87,10 @@ bool CatalogReader::has_schema_usage(const SchemaDefinition& schema) {
          (read_authorization(*this, *role).get_privileges(schema.id) & kUsagePrivilege) != 0;
 }
 
+void CatalogReader::check_schema_exists(std::string_view name) {
+  if (!name.empty() && !find_schema(name)) throw_undefined_schema(name);
+}
+
 void CatalogReader::check_schema_usage(std::string_view name) {
   if (name.empty() || find_builtin_schema(name) != nullptr) return;
   const std::optional<SchemaDefinition> schema = find_schema(name);
@@ -98,9 +102,9 @@ void CatalogReader::check_schema_usage(std::string_view name) {
 const std::vector<std::string>& CatalogReader::get_search_path() {
   if (search_path_) return *search_path_;
   if (context_ == nullptr) return search_path_.emplace({std::string(kPublicSchema)});
-  read_set_.search_path_ = context_->session.get_setting("search_path").value_or("public");
+  read_set_.search_path_ = context_->search_path;
   std::vector<std::string> path;
-  for (std::string& name : parse_identifier_list(*read_set_.search_path_, ',').value_or(path)) {
+  for (std::string& name : parse_identifier_list(context_->search_path, ',').value_or(path)) {
     if (name == "$user") {
       // Without the marker, all roles share their plans.
       if (!read_value(std::string(kSchemaMarkerKey))) continue;
@@ -193,6 +197,26 @@ std::vector<SequencePtr> CatalogReader::list_sequences() {
 
 std::vector<RelationEntry> CatalogReader::list_relations() {
   return list_values<RelationEntry>(access_, make_name_key(kPublicSchema, ""), mode_);
+}
+
+std::optional<EnumDefinition> CatalogReader::find_enum(std::string_view schema,
+                                                       std::string_view name) {
+  if (!schema.empty()) {
+    const auto id = decode_entry<ObjectId>(read_value(make_type_name_key(schema, name)));
+    return id ? find_enum(*id) : std::nullopt;
+  }
+  for (const std::string& searched_schema : get_search_path()) {
+    if (auto definition = find_enum(searched_schema, name)) return definition;
+  }
+  return std::nullopt;
+}
+
+std::optional<EnumDefinition> CatalogReader::find_enum(ObjectId id) {
+  return decode_entry<EnumDefinition>(read_value(make_enum_key(id)));
+}
+
+std::vector<EnumDefinition> CatalogReader::list_enums() {
+  return list_values<EnumDefinition>(access_, make_enum_key(kNoObject).substr(0, 1), mode_);
 }
 
 std::optional<RoleDefinition> CatalogReader::find_role(std::string_view name) {

@@ -34,6 +34,11 @@ class CatalogReadSet {
   // of the last successful call, it reads nothing. Otherwise it may suspend.
   [[nodiscard]] bool is_current(DataAccess& access, ReadMode mode) const;
 
+  // Returns whether the lookups would search the same schemas for the statement of `context`.
+  [[nodiscard]] bool matches_session(const ExecutionContext& context) const {
+    return (!search_path_ || *search_path_ == context.search_path) &&
+           (!role_id_ || *role_id_ == context.role_id);
+  }
   // Adds the entries of `other` whose keys this set lacks.
   void merge_entries(const CatalogReadSet& other);
 
@@ -66,6 +71,8 @@ class CatalogReader {
   std::optional<SchemaDefinition> find_schema(std::string_view name);
   std::vector<SchemaDefinition> list_schemas();
   bool has_schema_usage(const SchemaDefinition& schema);
+  // Throws 3F000. An empty `name` passes.
+  void check_schema_exists(std::string_view name);
   // Throws 42501 if the schema exists and the role lacks USAGE. An empty `name` passes.
   void check_schema_usage(std::string_view name);
   // Returns the schemas of search_path that exist and that the role may use.
@@ -92,6 +99,11 @@ class CatalogReader {
   std::vector<SequencePtr> list_sequences();
   // Returns the stored relations in name order. The read set does not cover this.
   std::vector<RelationEntry> list_relations();
+
+  std::optional<EnumDefinition> find_enum(std::string_view schema, std::string_view name);
+  std::optional<EnumDefinition> find_enum(ObjectId id);
+  // The read set does not cover this.
+  std::vector<EnumDefinition> list_enums();
 
   // These two know only stored roles; see Authorizer. The read set does not cover the list.
   std::optional<RoleDefinition> find_role(std::string_view name);

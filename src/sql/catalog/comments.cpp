@@ -1,4 +1,5 @@
 #include "sql/catalog/comments.h"
+#include "sql/types/enum_type.h"
 
 namespace holdfast::sql {
 
@@ -21,6 +22,9 @@ std::vector<ObjectComment> list_comments(CatalogReader& catalog) {
   }
   for (const SchemaDefinition& schema : catalog.list_schemas()) {
     comments.push_back({"pg_namespace", schema.id, schema.comment});
+  }
+  for (const EnumDefinition& type : catalog.list_enums()) {
+    comments.push_back({"pg_type", ObjectId{to_integer(make_enum_type(type.id))}, type.comment});
   }
   std::erase_if(comments, [](const ObjectComment& comment) { return comment.text.empty(); });
   return comments;

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "sql/catalog/constant_text.h"
+#include "sql/catalog/enums.h"
 #include "sql/parser/name_text.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
@@ -120,6 +121,16 @@ std::string make_stored_expression(const ast::Expression& expression,
       if (column->is_star) throw_unsupported("a whole-row reference in a stored expression");
       return format_identifier(column->names.back());
     }
+    if (const auto* cast = std::get_if<ast::Cast>(&node.node)) {
+      const TypeId type = get_type(cast->type.schema, cast->type.name, catalog);
+      if (is_user_type(type)) {
+        const ast::TypeName name = make_enum_reference(type, catalog);
+        return fmt::format("{}::{}{}",
+                           make_stored_expression(*cast->operand, resolved_literals, catalog),
+                           format_qualified_name(name.schema, name.name),
+                           name.is_array || cast->type.is_array ? "[]" : "");
+      }
+    }
     if (const ast::Literal* literal = find_regclass_literal(node, kString)) {
       return format_relation_reference(resolve_relation_literal(*literal, catalog));
     }
@@ -159,12 +170,15 @@ std::set<ObjectId> get_relation_references(const std::string& stored_text) {
 
 std::string format_stored_expression(const std::string& stored_text, CatalogReader& catalog,
                                      const FormatSettings& settings) {
-  return reformat_expression(stored_text, [&](const ast::Expression& node) -> OptionalText {
-    const std::optional<ObjectId> id = find_relation_reference(node);
-    const std::optional<RelationEntry> relation = id ? catalog.find_relation(*id) : std::nullopt;
-    if (!relation) return format_constant(node, settings);
-    return format_string_literal(format_relation_name(*relation, catalog)) + "::regclass";
-  });
+  std::string text =
+      reformat_expression(stored_text, [&](const ast::Expression& node) -> OptionalText {
+        const std::optional<ObjectId> id = find_relation_reference(node);
+        const std::optional<RelationEntry> relation =
+            id ? catalog.find_relation(*id) : std::nullopt;
+        if (!relation) return format_constant(node, settings);
+        return format_string_literal(format_relation_name(*relation, catalog)) + "::regclass";
+      });
+  return replace_enum_references(std::move(text), catalog);
 }
 
 ast::RelationName parse_relation_name(std::string_view text, std::string_view database_name) {

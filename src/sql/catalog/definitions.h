@@ -50,7 +50,8 @@ struct ColumnDefinition {
   // Empty: NULL. For a serial or identity column it is a call of nextval.
   std::string default_expression;
   IdentityKind identity = IdentityKind::kNone;
-  // The value of rows that were stored before the column was added, in binary wire format.
+  // The value of rows that were stored before the column was added, in the binary wire format of
+  // get_representation_type().
   std::optional<std::string> missing_value;
   ObjectId default_id = kNoObject;  // The OID of the default in pg_attrdef.
   std::string comment;
@@ -219,6 +220,19 @@ struct SequenceDefinition {
   Trailing<SequenceExtension> extension;
 
   [[nodiscard]] std::string_view get_schema_name() const { return extension->schema; }
+};
+
+struct EnumLabel {
+  ObjectId id{};
+  std::string value;  // See types/enum_type.h.
+};
+
+struct EnumDefinition {
+  ObjectId id{};
+  std::string schema;
+  std::string name;
+  std::vector<EnumLabel> labels;  // In ascending order.
+  std::string comment;
 };
 
 // The name of the RoleDefinition that holds the privileges of PUBLIC.

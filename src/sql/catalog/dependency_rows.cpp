@@ -3,6 +3,7 @@
 #include <array>
 #include "sql/catalog/comments.h"
 #include "sql/catalog/definition_text.h"
+#include "sql/catalog/enums.h"
 #include "sql/catalog/view_text.h"
 #include "sql/catalog/virtual_scan.h"
 
@@ -86,9 +87,19 @@ void emit_view_dependencies(VirtualScan& scan, const TableDefinition& view) {
   for (const ObjectId id : record.regclass_ids) emit_dependency(scan, rule, {"pg_class", id}, "n");
 }
 
+ObjectAddress make_enum_address(ObjectId id) {
+  return {"pg_type", ObjectId{to_integer(make_enum_type(id))}};
+}
+
 void generate_pg_depend(VirtualScan& scan) {
+  for (const EnumDefinition& type : scan.catalog.list_enums()) {
+    emit_schema_dependency(scan, make_enum_address(type.id), type.schema);
+  }
   for (const TablePtr& table : scan.catalog.list_tables()) {
     emit_schema_dependency(scan, {"pg_class", table->id}, table->get_schema_name());
+    for (const ObjectId id : find_enum_references(*table)) {
+      emit_dependency(scan, {"pg_class", table->id}, make_enum_address(id), "n");
+    }
     if (table->kind == RelationKind::kView) {
       emit_view_dependencies(scan, *table);
     } else {

@@ -16,7 +16,7 @@ VirtualTableSources get_empty_sources() {
       {2964, "pg_db_role_setting", nullptr, "setdatabase:oid setrole:oid setconfig:_text?"},
       {826, "pg_default_acl", nullptr,
        "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_aclitem"},
-      {3501, "pg_enum", nullptr, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
+
       {3466, "pg_event_trigger", nullptr,
        "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char "
        "evttags:_text?"},

@@ -113,7 +113,11 @@ Value is_collation_visible(Arguments arguments, const CallContext& /*context*/) 
 }
 
 Value list_current_schemas(Arguments arguments, const CallContext& context) {
-  CatalogReader catalog(*context.execution);
+  // The statement may have called set_config.
+  ExecutionContext execution = *context.execution;
+  const std::optional<std::string> setting = execution.session.get_setting("search_path");
+  if (setting) execution.search_path = *setting;
+  CatalogReader catalog(execution);
   const bool includes_implicit = !arguments.empty() && arguments[0].get_bool();
   std::vector<Value> names;
   std::ranges::transform(
@@ -139,8 +143,7 @@ ObjectId parse_regclass(std::string_view text, CatalogReader& catalog, NameOrigi
     catalog.check_schema_usage(name.schema);
   }
   if (const auto relation = catalog.find_relation(name.schema, name.name)) return relation->id;
-  if (!name.schema.empty() && !catalog.find_schema(name.schema))
-    throw_undefined_schema(name.schema);
+  catalog.check_schema_exists(name.schema);
   throw_undefined_relation(name);
 }
 

@@ -20,27 +20,61 @@ void generate_pg_collation(VirtualScan& scan) {
   }
 }
 
+void emit_type(VirtualScan& scan, const TypeInfo& type, ObjectId schema_id, RoleId owner_id) {
+  const std::string_view concrete_code = is_enum_type(type.id) ? "e" : "b";
+  const bool is_pseudo =
+      type.category == TypeCategory::kPseudo || type.category == TypeCategory::kUnknown;
+  scan.emit_row(
+      {{"oid", type.id},
+       {"typname", type.name},
+       {"typnamespace", schema_id},
+       {"typowner", owner_id},
+       {"typlen", type.length},
+       {"typtype", is_pseudo ? "p" : concrete_code},
+       {"typcategory", std::string(1, to_integer(type.category))},
+       {"typispreferred", type.is_preferred},
+       {"typisdefined", true},
+       {"typdelim", ","},
+       {"typelem", type.element_type},
+       {"typarray", type.array_type},
+       {"typinput",
+        is_array_type(type.id) && type.name.starts_with('_') ? kArrayInputFunctionOid : 0},
+       {"typstorage", get_storage_code(type)},
+       {"typalign", get_alignment_code(type)},
+       {"typtypmod", kNoTypeModifier},
+       {"typcollation", is_pseudo ? 0 : get_collation_oid(type.id)}});
+}
+
+void emit_enum_types(VirtualScan& scan, const EnumDefinition& definition) {
+  const TypeId enum_type = make_enum_type(definition.id);
+  for (const TypeId id : {enum_type, get_array_type(enum_type)}) {
+    const std::string name = (id == enum_type ? "" : "_") + definition.name;
+    TypeInfo type = get_type_info(id);
+    type.id = id;
+    type.name = name;
+    type.array_type = find_array_type(id);
+    type.element_type = get_element_type(id);
+    emit_type(scan, type, scan.get_schema_id(definition.schema),
+              scan.catalog.get_schema_owner_id());
+  }
+}
+
 void generate_pg_type(VirtualScan& scan) {
   for (const TypeInfo& type : get_all_types()) {
-    const bool is_pseudo =
-        type.category == TypeCategory::kPseudo || type.category == TypeCategory::kUnknown;
-    scan.emit_row({{"oid", type.id},
-                   {"typname", type.name},
-                   {"typnamespace", kCatalogSchemaOid},
-                   {"typowner", kInitialRoleId},
-                   {"typlen", type.length},
-                   {"typtype", is_pseudo ? "p" : "b"},
-                   {"typcategory", std::string(1, to_integer(type.category))},
-                   {"typispreferred", type.is_preferred},
-                   {"typisdefined", true},
-                   {"typdelim", ","},
-                   {"typelem", type.element_type},
-                   {"typarray", type.array_type},
-                   {"typinput", type.name.starts_with('_') ? kArrayInputFunctionOid : 0},
-                   {"typstorage", get_storage_code(type)},
-                   {"typalign", get_alignment_code(type)},
-                   {"typtypmod", kNoTypeModifier},
-                   {"typcollation", is_pseudo ? 0 : get_collation_oid(type.id)}});
+    emit_type(scan, type, ObjectId{kCatalogSchemaOid}, kInitialRoleId);
+  }
+  for (const EnumDefinition& type : scan.catalog.list_enums()) emit_enum_types(scan, type);
+}
+
+void generate_pg_enum(VirtualScan& scan) {
+  for (const EnumDefinition& type : scan.catalog.list_enums()) {
+    double sort_order = 0;
+    for (const EnumLabel& label : type.labels) {
+      scan.emit_row({{"oid", label.id},
+                     {"enumtypid", make_enum_type(type.id)},
+                     {"enumsortorder", Value::from_float(++sort_order)},
+                     {"enumlabel", get_enum_label(label.value)}});
+    }
   }
 }
 
@@ -51,6 +85,8 @@ VirtualTableSources get_type_sources() {
       {3456, "pg_collation", generate_pg_collation,
        "oid:oid collname:name collnamespace:oid collowner:oid collprovider:char "
        "collisdeterministic:bool collencoding:int4"},
+      {3501, "pg_enum", generate_pg_enum,
+       "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name"},
       {1247, "pg_type", generate_pg_type,
        "oid:oid typname:name typnamespace:oid typowner:oid typlen:int2 typtype:char "
        "typcategory:char typispreferred:bool typisdefined:bool typdelim:char typrelid:oid "

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include "sql/binder/query_binder.h"
 #include "sql/catalog/definition_text.h"
+#include "sql/catalog/enums.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/parser/name_text.h"
 #include "sql/parser/parser.h"
@@ -185,9 +186,15 @@ std::vector<ResultColumn> bind_view_query(const TableDefinition& view,
 
 std::string make_stored_view_query(const ast::CreateView& statement, const BindingRecord& record,
                                    CatalogReader& catalog) {
+  record.check_storable();
   TokenEditor editor(statement.query_text, statement.query_location);
   editor.visit_entries(record.resolved_literals, [&](std::size_t index, const std::string& text) {
     editor.replace_item(index, format_string_literal(text));
+  });
+  editor.visit_entries(record.user_types, [&](std::size_t index, TypeId type) {
+    const ast::TypeName name = make_enum_reference(type, catalog);
+    editor.replace_item(
+        index, format_qualified_name(name.schema, name.name) + (name.is_array ? "[]" : ""));
   });
   replace_relation_names(editor, record, catalog, [](const RelationEntry& relation) {
     const std::string_view schema = relation.get_schema_name();
@@ -215,13 +222,14 @@ std::string format_view_query(const TableDefinition& view, CatalogReader& catalo
     return format_relation_name(relation, catalog);
   });
   hide_newer_columns(editor, view, record, catalog);
+  std::string text = replace_enum_references(editor.make_text(), catalog);
   if (std::ranges::equal(columns, view.columns, {}, &ResultColumn::name, &ColumnDefinition::name)) {
-    return editor.make_text();
+    return text;
   }
   std::vector<ColumnNumber> numbers;
   std::ranges::transform(view.columns, std::back_inserter(numbers), &ColumnDefinition::number);
-  return fmt::format("SELECT {0} FROM ({1}) {2}({0})", format_column_names(view, numbers),
-                     editor.make_text(), format_identifier(view.name));
+  return fmt::format("SELECT {0} FROM ({1}) {2}({0})", format_column_names(view, numbers), text,
+                     format_identifier(view.name));
 }
 
 }  // namespace holdfast::sql

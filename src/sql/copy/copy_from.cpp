@@ -6,6 +6,7 @@
 
 #include "common/encoding.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/enums.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/copy/copy_reader.h"
@@ -168,6 +169,11 @@ class PieceLoader {
   }
 
   [[nodiscard]] Value parse_field(std::string_view bytes, const ColumnDefinition& column) const {
+    if (is_user_type(column.type_id)) {
+      return parse_enum_input(
+          column.type_id, bytes,
+          is_binary_format(options_) ? InputFormat::kBinary : InputFormat::kText, context_);
+    }
     if (is_binary_format(options_)) return parse_binary_value(column.type_id, bytes);
     // The modifier gives a bare number its unit.
     if (column.type_id == TypeId::kInterval) {

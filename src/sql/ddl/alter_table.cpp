@@ -70,7 +70,7 @@ class ActionRunner {
 
   void operator()(const ast::SetColumnType& action) {
     ColumnDefinition& column = edit_column(table_, action.column_name);
-    const ResolvedType type = resolve_type_name(action.type);
+    const ResolvedType type = resolve_type_name(action.type, editor_.open_reader());
     check_column_type(column.name, type.type_id);
     if (const auto views = find_column_views(editor_, table_, column.number); !views.empty()) {
       throw SqlException({.sqlstate = sqlstate::kFeatureNotSupported,
@@ -206,7 +206,8 @@ class ActionRunner {
       }
       const Value value = evaluate_standalone_expression(bound, editor_.get_context());
       if (!value.is_null()) {
-        append_binary_value(column.missing_value.emplace(), column.type_id, value);
+        append_binary_value(column.missing_value.emplace(), get_representation_type(column.type_id),
+                            value);
         return;
       }
     }
@@ -290,7 +291,7 @@ std::optional<RelationEntry> lock_altered_relation(CatalogEditor& editor, Relati
 [[noreturn]] void throw_rename_under_view(std::string_view view_name) {
   throw SqlException(
       {.sqlstate = sqlstate::kFeatureNotSupported,
-       .message = "renaming a relation or column that a view reads is not supported",
+       .message = "renaming or moving a relation or column that a view reads is not supported",
        .hint = fmt::format("Drop view \"{}\", and create it again after the rename.", view_name)});
 }
 
@@ -321,19 +322,25 @@ void rename_column(CatalogEditor& editor, TableDefinition& table, const std::str
   }
 }
 
-void rename_relation(CatalogEditor& editor, const RelationEntry& entry, const std::string& name) {
+void rename_relation(CatalogEditor& editor, const RelationEntry& entry,
+                     const ast::RelationName& new_name) {
+  const std::string& name = new_name.name;
   for (const TablePtr& view : find_regclass_views(editor, entry.id, entry.name)) {
     throw_rename_under_view(view->name);
   }
-  editor.rename_relation(entry, name);
+  editor.rename_relation(entry, new_name);
   if (entry.kind == RelationKind::kSequence) {
-    editor.edit_sequence(entry.id).name = name;
+    SequenceDefinition& sequence = editor.edit_sequence(entry.id);
+    sequence.name = name;
+    sequence.extension->schema = new_name.schema;
     return;
   }
   TableDefinition& table = editor.edit_table(entry.table_id);
   if (entry.kind == RelationKind::kIndex) {
     IndexDefinition& index = edit_index(table, entry.id);
-    if (index.constraint_id != kNoObject) check_constraint_name_unused(table, name);
+    if (index.constraint_id != kNoObject && name != index.name) {
+      check_constraint_name_unused(table, name);
+    }
     index.name = name;
     return;
   }
@@ -341,6 +348,28 @@ void rename_relation(CatalogEditor& editor, const RelationEntry& entry, const st
     throw_rename_under_view(editor.edit_table(table.dependent_view_ids.front()).name);
   }
   table.name = name;
+  table.extension->schema = new_name.schema;
+}
+
+// A table's indexes and sequences move with it.
+void move_relation(CatalogEditor& editor, const RelationEntry& entry, const std::string& schema) {
+  if (entry.kind == RelationKind::kIndex) throw_wrong_kind(entry.name, RelationKind::kTable);
+  std::vector<RelationEntry> entries = {entry};
+  if (entry.kind != RelationKind::kSequence) {
+    const TableDefinition& table = editor.edit_table(entry.id);
+    for (const IndexDefinition& index : table.indexes) {
+      entries.push_back(make_relation_entry(table, index));
+    }
+    for (const ObjectId id : table.owned_sequence_ids) {
+      entries.push_back(make_relation_entry(editor.edit_sequence(id)));
+    }
+  } else if (editor.edit_sequence(entry.id).owner_table_id != kNoObject) {
+    throw_unsupported("moving an owned sequence into another schema");
+  }
+  if (schema == entry.get_schema_name()) return;
+  for (const RelationEntry& moved : entries) {
+    rename_relation(editor, moved, editor.qualify_new_name({schema, moved.name}));
+  }
 }
 
 void set_storage_parameters(CatalogEditor& editor, const RelationEntry& entry,
@@ -382,7 +411,11 @@ void rename_object(CatalogEditor& editor, const ast::Rename& statement) {
       lock_altered_relation(editor, statement.kind, statement.relation, statement.if_exists);
   if (!entry) return;
   if (statement.target == ast::Rename::Target::kRelation) {
-    rename_relation(editor, *entry, statement.new_name);
+    rename_relation(editor, *entry, {entry->extension->schema, statement.new_name});
+    return;
+  }
+  if (statement.target == ast::Rename::Target::kSchema) {
+    move_relation(editor, *entry, statement.new_name);
     return;
   }
   TableDefinition& table = edit_table_or_view(editor, *entry, LockMode::kAccessExclusive);

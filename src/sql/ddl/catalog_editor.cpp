@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/enums.h"
 
 namespace holdfast::sql {
 
@@ -44,6 +45,7 @@ std::optional<RelationEntry> CatalogEditor::lock_existing_relation(const ast::Re
                                                                    LockMode mode, bool if_exists) {
   std::optional<RelationEntry> entry = lock_relation(name, mode);
   if (entry) return entry;
+  if (!if_exists) open_reader().check_schema_exists(name.schema);
   if (!if_exists) throw_undefined_relation({name.schema, name.name});
   send_notice(fmt::format("relation \"{}\" does not exist, skipping", name.name));
   return std::nullopt;
@@ -140,13 +142,22 @@ void CatalogEditor::add_name(const RelationEntry& entry) {
     throw_sql_error(sqlstate::kDuplicateTable,
                     fmt::format("relation \"{}\" already exists", entry.name));
   }
+  // In PostgreSQL, the relation's row type would need the name.
+  if (entry.kind != RelationKind::kIndex &&
+      get_access().read_entry(kCatalogTree, make_type_name_key(entry.get_schema_name(), entry.name),
+                              ReadMode::kLatest)) {
+    throw_sql_error(sqlstate::kDuplicateObject,
+                    fmt::format("type \"{}\" already exists", entry.name));
+  }
   get_access().put_entry(kCatalogTree, make_id_key(entry.id), value);
 }
 
-void CatalogEditor::rename_relation(RelationEntry entry, const std::string& new_name) {
-  const std::string old_name = std::exchange(entry.name, new_name);
+void CatalogEditor::rename_relation(RelationEntry entry, const ast::RelationName& new_name) {
+  const std::string old_key = make_name_key(entry.get_schema_name(), entry.name);
+  entry.name = new_name.name;
+  entry.extension->schema = new_name.schema;
   add_name(entry);
-  get_access().erase_entry(kCatalogTree, make_name_key(entry.get_schema_name(), old_name));
+  get_access().erase_entry(kCatalogTree, old_key);
 }
 
 void CatalogEditor::remove_name(const RelationEntry& entry) {
@@ -172,11 +183,23 @@ bool CatalogEditor::is_removed(ObjectId id) const {
   return edited != definitions_by_id_.end() && edited->second.is_removed;
 }
 
+void CatalogEditor::lock_used_enums(const TableDefinition& table) const {
+  for (const ObjectId id : find_enum_references(table)) {
+    get_access().lock_key(kCatalogTree, make_enum_key(id), LockMode::kForKeyShare);
+    if (!get_access().read_entry(kCatalogTree, make_enum_key(id), ReadMode::kLatest)) {
+      throw_concurrent_change("an enum type");
+    }
+  }
+}
+
 void CatalogEditor::flush_changes() {
   for (auto& [id, edited] : definitions_by_id_) {
     if (edited.is_removed) continue;
     std::string value = encode_value(edited.definition);
     if (value == edited.stored_value) continue;
+    if (const auto* table = std::get_if<TableDefinition>(&edited.definition)) {
+      lock_used_enums(*table);
+    }
     get_access().put_entry(kCatalogTree, make_definition_key(id), value);
     edited.stored_value = std::move(value);
   }

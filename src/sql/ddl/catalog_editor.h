@@ -57,7 +57,7 @@ class CatalogEditor {
   SequenceDefinition& create_sequence(const ast::RelationName& name);
   void add_name(const RelationEntry& entry);
   // The caller changes the name in the definition.
-  void rename_relation(RelationEntry entry, const std::string& new_name);
+  void rename_relation(RelationEntry entry, const ast::RelationName& new_name);
 
   void remove_name(const RelationEntry& entry);
   // Precondition: the object has been edited.
@@ -76,6 +76,8 @@ class CatalogEditor {
     bool is_removed = false;
   };
 
+  // Blocks DROP TYPE, which could not see the uncommitted use. Throws 40001 if it came first.
+  void lock_used_enums(const TableDefinition& table) const;
   StoredDefinition& edit_definition(ObjectId id, LockMode mode);
   ObjectId register_relation(const ast::RelationName& name, RelationKind kind);
 

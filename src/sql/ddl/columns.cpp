@@ -4,6 +4,7 @@
 
 #include "sql/binder/coercion.h"
 #include "sql/catalog/definition_text.h"
+#include "sql/catalog/enums.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/executor/evaluator.h"
 #include "sql/types/type_info.h"
@@ -15,7 +16,7 @@ namespace {
 constexpr std::size_t kMaxColumnCount = 1600;
 
 std::optional<TypeId> find_serial_type(const ast::TypeName& type) {
-  if (type.is_array || !type.modifiers.empty()) return std::nullopt;
+  if (type.is_array || !type.modifiers.empty() || !type.schema.empty()) return std::nullopt;
   if (type.name == "smallserial" || type.name == "serial2") return TypeId::kInt2;
   if (type.name == "serial" || type.name == "serial4") return TypeId::kInt4;
   if (type.name == "bigserial" || type.name == "serial8") return TypeId::kInt8;
@@ -52,7 +53,8 @@ ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
   }
   ColumnDefinition& column =
       append_column(table, declaration.name,
-                    serial_type ? ResolvedType{*serial_type} : resolve_type_name(declaration.type));
+                    serial_type ? ResolvedType{*serial_type}
+                                : resolve_type_name(declaration.type, editor.open_reader()));
   if (!declaration.collation.empty())
     set_column_collation(editor, table.id, column, declaration.collation);
   column.is_not_null = declaration.is_not_null || serial_type;
@@ -92,6 +94,7 @@ void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
     const TypeId type = is_array ? get_element_type(column.type_id) : column.type_id;
     ast::Cast cast{expression,
                    {.name = std::string(get_type_info(type).name), .is_array = is_array}};
+    if (is_user_type(type)) cast.type = make_enum_reference(column.type_id, editor.open_reader());
     if (column.type_id == TypeId::kInterval) {
       const Value value = evaluate_standalone_expression(bound, editor.get_context());
       cast.operand =

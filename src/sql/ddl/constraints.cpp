@@ -98,8 +98,9 @@ void check_foreign_key_types(const TableDefinition& table, const TableDefinition
         referenced_table.get_column(key.referenced_columns[index]);
     const TypeInfo& type = get_type_info(column.type_id);
     const TypeInfo& referenced_type = get_type_info(referenced_column.type_id);
-    const bool has_same_category = type.category == referenced_type.category;
-    if (type.id == referenced_type.id ||
+    const bool has_same_category =
+        type.category == referenced_type.category && !is_user_type(column.type_id);
+    if (column.type_id == referenced_column.type_id ||
         (has_same_category && type.family == referenced_type.family &&
          (type.category == TypeCategory::kNumeric || type.category == TypeCategory::kString))) {
       continue;
@@ -108,9 +109,10 @@ void check_foreign_key_types(const TableDefinition& table, const TableDefinition
         {.sqlstate =
              has_same_category ? sqlstate::kFeatureNotSupported : sqlstate::kDatatypeMismatch,
          .message = fmt::format("foreign key constraint \"{}\" cannot be implemented", key.name),
-         .detail = fmt::format(
-             "Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.", column.name,
-             referenced_column.name, type.sql_name, referenced_type.sql_name)});
+         .detail =
+             fmt::format("Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.",
+                         column.name, referenced_column.name, format_type_name(column.type_id),
+                         format_type_name(referenced_column.type_id))});
   }
 }
 
@@ -221,7 +223,7 @@ void rename_constraint(CatalogEditor& editor, TableDefinition& table, const std:
   }
   for (IndexDefinition& index : table.indexes) {
     if (index.constraint_id == kNoObject || index.name != old_name) continue;
-    editor.rename_relation(make_relation_entry(table, index), new_name);
+    editor.rename_relation(make_relation_entry(table, index), {table.extension->schema, new_name});
     index.name = new_name;
   }
 }

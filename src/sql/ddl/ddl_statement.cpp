@@ -7,12 +7,15 @@
 
 #include "common/overloaded.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/enums.h"
 #include "sql/ddl/alter_table.h"
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/enum_ddl.h"
 #include "sql/ddl/extension_ddl.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/role_ddl.h"
+#include "sql/ddl/schema_ddl.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/parser/parser.h"
 
@@ -43,6 +46,14 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
           [](const ast::AlterRole&) { return "ALTER ROLE"; },
           [](const ast::DropRole&) { return "DROP ROLE"; },
           [](const ast::Grant& grant) { return grant.is_revoke ? "REVOKE" : "GRANT"; },
+          [](const ast::CreateSchema&) { return "CREATE SCHEMA"; },
+          [](const ast::DropSchema&) { return "DROP SCHEMA"; },
+          [](const ast::CommentOnSchema&) { return "COMMENT"; },
+          [](const ast::CreateEnum&) { return "CREATE TYPE"; },
+          [](const ast::AddEnumLabel&) { return "ALTER TYPE"; },
+          [](const ast::AlterType&) { return "ALTER TYPE"; },
+          [](const ast::DropType&) { return "DROP TYPE"; },
+          [](const ast::CommentOnType&) { return "COMMENT"; },
           [](const ast::SetSchemaOwner&) { return "ALTER SCHEMA"; },
           [](const ast::ChangeExtensions& change) {
             return kExtensionTags[to_integer(change.action)];
@@ -70,11 +81,12 @@ void authorize_statement(CatalogEditor& editor, const ast::DdlStatement& stateme
          .message = fmt::format("permission denied to execute {}", get_command_tag(statement)),
          .detail = std::move(detail)});
   };
+  const auto* set_owner = std::get_if<ast::SetSchemaOwner>(&statement);
   const auto* truncate = std::get_if<ast::Truncate>(&statement);
   if (std::holds_alternative<ast::CreateRole>(statement) ||
       std::holds_alternative<ast::AlterRole>(statement) ||
       std::holds_alternative<ast::DropRole>(statement) ||
-      std::holds_alternative<ast::SetSchemaOwner>(statement)) {
+      (set_owner != nullptr && set_owner->schema == kPublicSchema)) {
     if (!is_administrator(context)) throw_denied("Only a role with SUPERUSER may do that.");
   } else if (const auto* lock = std::get_if<ast::LockTable>(&statement)) {
     editor.require_any_privilege(get_locking_privileges(lock->mode));
@@ -159,33 +171,42 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
   }
   CatalogEditor editor(context);
   authorize_statement(editor, statement);
-  std::visit(Overloaded{[&](const ast::CreateTable& node) { create_table(editor, node); },
-                        [&](const ast::CreateTableAs& node) {
-                          result.row_count = create_table_as(editor, node);
-                          if (result.row_count) result.command_tag = "SELECT";
-                        },
-                        [&](const ast::CreateIndex& node) { create_index(editor, node); },
-                        [&](const ast::CreateView& node) { create_view(editor, node); },
-                        [&](const ast::CreateSequence& node) { create_sequence(editor, node); },
-                        [&](const ast::AlterSequence& node) { alter_sequence(editor, node); },
-                        [&](const ast::Drop& node) { drop_relations(editor, node); },
-                        [&](const ast::Truncate& node) { truncate_tables(editor, node); },
-                        [&](const ast::AlterTable& node) {
-                          alter_table(editor, node);
-                          warn_about_new_owners(editor, node);
-                        },
-                        [&](const ast::Rename& node) { rename_object(editor, node); },
-                        [&](const ast::Comment& node) { set_comment(editor, node); },
-                        [&](const ast::CreateRole& node) { create_role(editor, node); },
-                        [&](const ast::AlterRole& node) { alter_role(editor, node); },
-                        [&](const ast::DropRole& node) { drop_roles(editor, node); },
-                        [&](const ast::Grant& node) { change_privileges(editor, node); },
-                        [&](const ast::SetSchemaOwner& node) { set_schema_owner(editor, node); },
-                        [&](const ast::ChangeExtensions& node) { change_extensions(editor, node); },
-                        [&](const ast::DoBlock& node) { execute_do_block(node, context); },
-                        [&](const ast::LockTable& node) { lock_tables(editor, node); },
-                        [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }},
-             statement);
+  const auto run_node =
+      Overloaded{[&](const ast::CreateTable& node) { create_table(editor, node); },
+                 [&](const ast::CreateTableAs& node) {
+                   result.row_count = create_table_as(editor, node);
+                   if (result.row_count) result.command_tag = "SELECT";
+                 },
+                 [&](const ast::CreateIndex& node) { create_index(editor, node); },
+                 [&](const ast::CreateView& node) { create_view(editor, node); },
+                 [&](const ast::CreateSequence& node) { create_sequence(editor, node); },
+                 [&](const ast::AlterSequence& node) { alter_sequence(editor, node); },
+                 [&](const ast::Drop& node) { drop_relations(editor, node); },
+                 [&](const ast::Truncate& node) { truncate_tables(editor, node); },
+                 [&](const ast::AlterTable& node) {
+                   alter_table(editor, node);
+                   warn_about_new_owners(editor, node.new_owners);
+                 },
+                 [&](const ast::Rename& node) { rename_object(editor, node); },
+                 [&](const ast::Comment& node) { set_comment(editor, node); },
+                 [&](const ast::CreateRole& node) { create_role(editor, node); },
+                 [&](const ast::AlterRole& node) { alter_role(editor, node); },
+                 [&](const ast::DropRole& node) { drop_roles(editor, node); },
+                 [&](const ast::Grant& node) { change_privileges(editor, node); },
+                 [&](const ast::CreateSchema& node) { create_schema(editor, node); },
+                 [&](const ast::DropSchema& node) { drop_schemas(editor, node); },
+                 [&](const ast::CommentOnSchema& node) { set_schema_comment(editor, node); },
+                 [&](const ast::CreateEnum& node) { create_enum(editor, node); },
+                 [&](const ast::AddEnumLabel& node) { add_enum_label(editor, node); },
+                 [&](const ast::AlterType& node) { alter_type(editor, node); },
+                 [&](const ast::DropType& node) { drop_types(editor, node); },
+                 [&](const ast::CommentOnType& node) { set_type_comment(editor, node); },
+                 [&](const ast::SetSchemaOwner& node) { set_schema_owner(editor, node); },
+                 [&](const ast::ChangeExtensions& node) { change_extensions(editor, node); },
+                 [&](const ast::DoBlock& node) { execute_do_block(node, context); },
+                 [&](const ast::LockTable& node) { lock_tables(editor, node); },
+                 [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }};
+  call_with_enum_names(context, [&] { std::visit(run_node, statement); });
   editor.flush_changes();
   return result;
 }

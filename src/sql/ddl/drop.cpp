@@ -7,6 +7,7 @@
 
 #include "common/fiber.h"
 #include "sql/catalog/definition_text.h"
+#include "sql/catalog/enums.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/create_table.h"
 #include "sql/ddl/generated_columns.h"
@@ -154,7 +155,77 @@ class ObjectDropper {
     }
   }
 
+  void drop_enum(const EnumDefinition& definition) {
+    for (const TablePtr& user : editor_.open_reader().list_tables()) {
+      if (!find_enum_references(*user).contains(definition.id)) continue;
+      if (user->kind == RelationKind::kView) {
+        drop_dependent_view(user->id, target_);
+      } else {
+        drop_enum_uses(editor_.edit_table(user->id), definition.id);
+      }
+    }
+    editor_.get_access().erase_entry(kCatalogTree,
+                                     make_type_name_key(definition.schema, definition.name));
+    editor_.get_access().erase_entry(kCatalogTree, make_enum_key(definition.id));
+  }
+
+  // An object may have been renamed, moved or dropped by the time that its lock is granted.
+  void drop_schema_contents(const std::string& schema) {
+    for (const RelationEntry& listed : editor_.open_reader().list_relations()) {
+      if (listed.get_schema_name() != schema || listed.kind == RelationKind::kIndex) continue;
+      lock_table(editor_.get_access(), listed.id, LockMode::kAccessExclusive);
+      const std::optional<RelationEntry> entry = editor_.open_reader().find_relation(listed.id);
+      if (!entry || entry->get_schema_name() != schema) continue;
+      require_cascade(describe_relation(entry->kind, entry->name), target_);
+      if (entry->kind == RelationKind::kSequence) {
+        drop_sequence(entry->id);
+      } else {
+        drop_table(entry->id);
+      }
+    }
+    for (const EnumDefinition& listed : editor_.open_reader().list_enums()) {
+      if (listed.schema != schema) continue;
+      editor_.get_access().lock_key(kCatalogTree, make_enum_key(listed.id), LockMode::kForUpdate);
+      const std::optional<EnumDefinition> definition = editor_.open_reader().find_enum(listed.id);
+      if (!definition || definition->schema != schema) continue;
+      require_cascade("type " + format_identifier(definition->name), target_);
+      drop_enum(*definition);
+    }
+  }
+
  private:
+  void drop_enum_uses(TableDefinition& table, ObjectId enum_id) {
+    const auto names_enum = [&](const std::string& text) {
+      return find_enum_references(text).contains(enum_id);
+    };
+    const auto index_names_enum = [&](const IndexDefinition& index) {
+      return names_enum(index.predicate) ||
+             std::ranges::any_of(index.keys, names_enum, &IndexKey::expression);
+    };
+    for (const ObjectId index_id : select_ids(table.indexes, index_names_enum)) {
+      require_cascade(describe_relation(RelationKind::kIndex, table.find_index(index_id)->name),
+                      target_);
+      drop_index(table, index_id);
+    }
+    for (const CheckDefinition& check : table.checks) {
+      if (names_enum(check.expression))
+        require_cascade(describe_constraint(table, check.name), target_);
+    }
+    std::erase_if(table.checks, [&](const auto& check) { return names_enum(check.expression); });
+    for (ColumnDefinition& column : table.columns) {
+      if (column.is_dropped) continue;
+      const GeneratedColumn* generated = table.find_generated_column(column.number);
+      if ((is_user_type(column.type_id) && get_enum_id(column.type_id) == enum_id) ||
+          (generated != nullptr && names_enum(generated->expression))) {
+        require_cascade(describe_column(table, column.name), target_);
+        drop_column(table, column.number);
+      } else if (names_enum(column.default_expression)) {
+        require_cascade("default value for " + describe_column(table, column.name), target_);
+        column.default_expression.clear();
+      }
+    }
+  }
+
   void require_cascade(const std::string& dependent, const std::string& dependency) const {
     if (is_cascade_) {
       editor_.send_notice("drop cascades to " + dependent);
@@ -244,6 +315,7 @@ void drop_relations(CatalogEditor& editor, const ast::Drop& statement) {
     const std::string message =
         fmt::format("{} \"{}\" does not exist", get_kind_name(statement.kind), name.name);
     if (!statement.if_exists) {
+      editor.open_reader().check_schema_exists(name.schema);
       throw_sql_error(statement.kind == RelationKind::kIndex ? sqlstate::kUndefinedObject
                                                              : sqlstate::kUndefinedTable,
                       message);
@@ -290,6 +362,16 @@ void drop_sequence(CatalogEditor& editor, ObjectId sequence_id) {
   const std::string target =
       describe_relation(RelationKind::kSequence, editor.edit_sequence(sequence_id).name);
   ObjectDropper(editor, /*is_cascade=*/false, target).drop_sequence(sequence_id);
+}
+
+void drop_enum(CatalogEditor& editor, const EnumDefinition& definition, bool is_cascade) {
+  ObjectDropper(editor, is_cascade, "type " + format_identifier(definition.name))
+      .drop_enum(definition);
+}
+
+void drop_schema_contents(CatalogEditor& editor, const std::string& schema, bool is_cascade) {
+  ObjectDropper(editor, is_cascade, "schema " + format_identifier(schema))
+      .drop_schema_contents(schema);
 }
 
 void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {

@@ -69,11 +69,11 @@ void apply_attributes(RoleDefinition& role, const ast::RoleAttributes& attribute
   if (attributes.password) role.verifier = make_stored_verifier(*attributes.password, context);
 }
 
-void check_containers(const ast::Grant& statement, const ExecutionContext& context) {
+void check_containers(const ast::Grant& statement, CatalogEditor& editor) {
   for (const std::string& name : statement.container_names) {
     if (statement.target != Target::kDatabase) {
-      if (name != kPublicSchema) throw_undefined_schema(name);
-    } else if (name != context.database_name) {
+      editor.open_reader().check_schema_exists(name);
+    } else if (name != editor.get_context().database_name) {
       throw_sql_error(sqlstate::kInvalidCatalogName,
                       fmt::format("database \"{}\" does not exist", name));
     }
@@ -91,6 +91,7 @@ std::vector<RelationEntry> list_granted_relations(CatalogReader& catalog,
     relations = catalog.list_relations();
     std::erase_if(relations, [&](const RelationEntry& relation) {
       return relation.kind == RelationKind::kIndex ||
+             std::ranges::count(statement.container_names, relation.get_schema_name()) == 0 ||
              (relation.kind == RelationKind::kSequence) != is_on_sequences;
     });
   }
@@ -172,8 +173,18 @@ void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
 
 void change_privileges(CatalogEditor& editor, const ast::Grant& statement) {
   lock_roles(editor);
-  check_containers(statement, editor.get_context());
+  check_containers(statement, editor);
   PrivilegesByRelation changes;
+  for (const std::string& name : statement.container_names) {
+    if (statement.target != Target::kSchema) break;
+    const std::optional<SchemaDefinition> schema = editor.open_reader().find_schema(name);
+    if (schema && schema->id >= kFirstUserTree) {
+      changes[schema->id] = kUsagePrivilege;
+    } else if (statement.is_revoke) {
+      throw_unsupported("revoking USAGE on a built-in schema");
+    }
+  }
+  const std::vector<SchemaDefinition> schemas = editor.open_reader().list_schemas();
   for (const RelationEntry& relation : list_granted_relations(editor.open_reader(), statement)) {
     changes[relation.id] = get_changed_privileges(statement, relation);
   }
@@ -190,27 +201,33 @@ void change_privileges(CatalogEditor& editor, const ast::Grant& statement) {
     }
     CatalogReader& catalog = editor.open_reader();
     std::erase_if(role.privileges, [&](const auto& entry) {
-      return entry.second == 0 || !catalog.find_relation(entry.first);
+      return entry.second == 0 ||
+             (!catalog.find_relation(entry.first) &&
+              std::ranges::count(schemas, entry.first, &SchemaDefinition::id) == 0);
     });
     store_role(editor, role);
   }
 }
 
 void set_schema_owner(CatalogEditor& editor, const ast::SetSchemaOwner& statement) {
-  if (statement.schema != kPublicSchema) throw_undefined_schema(statement.schema);
+  if (statement.schema != kPublicSchema) {
+    editor.open_reader().check_schema_exists(statement.schema);
+    warn_about_new_owners(editor, {statement.owner});
+    return;
+  }
   lock_roles(editor);
   editor.get_access().put_entry(kCatalogTree, kSchemaOwnerKey,
                                 encode_value(get_role(editor, statement.owner).id));
 }
 
-void warn_about_new_owners(CatalogEditor& editor, const ast::AlterTable& statement) {
+void warn_about_new_owners(CatalogEditor& editor, const std::vector<ast::RoleName>& names) {
   const ExecutionContext& context = editor.get_context();
-  for (const ast::RoleName& name : statement.new_owners) {
+  for (const ast::RoleName& name : names) {
     const RoleDefinition owner = context.authorizer.get_schema_owner(editor.open_reader());
     if (resolve_name(editor, name) == owner.name) continue;
     context.session.send_notice(
         "WARNING", {.sqlstate = sqlstate::kWarning,
-                    .message = fmt::format("OWNER TO has no effect: every relation belongs to "
+                    .message = fmt::format("OWNER TO has no effect: every object belongs to "
                                            "\"{}\", the owner of schema public",
                                            owner.name)});
   }

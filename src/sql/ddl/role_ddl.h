@@ -13,7 +13,7 @@ void drop_roles(CatalogEditor& editor, const ast::DropRole& statement);
 void change_privileges(CatalogEditor& editor, const ast::Grant& statement);
 void set_schema_owner(CatalogEditor& editor, const ast::SetSchemaOwner& statement);
 
-// A relation always belongs to the schema's owner. Dumps name other owners, so that is no error.
-void warn_about_new_owners(CatalogEditor& editor, const ast::AlterTable& statement);
+// Every object belongs to the owner of public. Dumps name other owners, so that is no error.
+void warn_about_new_owners(CatalogEditor& editor, const std::vector<ast::RoleName>& names);
 
 }  // namespace holdfast::sql

@@ -38,9 +38,9 @@ void check_within_bounds(const SequenceDefinition& sequence, std::string_view op
 
 // A bound that is the limit of the old type follows a change of type.
 void apply_type_and_bounds(SequenceDefinition& sequence, const ast::SequenceOptions& options,
-                           bool is_new) {
+                           bool is_new, CatalogReader& catalog) {
   const TypeId old_type = is_new ? TypeId::kInt8 : sequence.type_id;
-  const TypeId type = options.type ? resolve_type_name(*options.type).type_id : old_type;
+  const TypeId type = options.type ? resolve_type_name(*options.type, catalog).type_id : old_type;
   reject_option_if(!is_integer_type(type), "sequence type must be smallint, integer, or bigint");
   sequence.type_id = type;
   if (sequence.maximum == get_type_maximum(old_type)) sequence.maximum = get_type_maximum(type);
@@ -85,6 +85,10 @@ void apply_statement_options(CatalogEditor& editor, SequenceDefinition& sequence
   clear_sequence_owner(editor, sequence);
   if (const auto& owner = *options.owner) {
     TableDefinition& table = editor.edit_table(owner->table, LockMode::kAccessShare);
+    if (table.get_schema_name() != sequence.get_schema_name()) {
+      throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
+                      "sequence must be in same schema as table it is linked to");
+    }
     set_sequence_owner(sequence, table, std::as_const(table).get_column(owner->column_name).number);
   }
 }
@@ -144,7 +148,7 @@ void apply_sequence_options(CatalogEditor& editor, SequenceDefinition& sequence,
   sequence.increment = options.increment.value_or(sequence.increment);
   reject_option_if(sequence.increment == 0, "INCREMENT must not be zero");
   sequence.is_cyclic = options.is_cyclic.value_or(sequence.is_cyclic);
-  apply_type_and_bounds(sequence, options, is_new);
+  apply_type_and_bounds(sequence, options, is_new, editor.open_reader());
   if (is_new) sequence.start = sequence.increment > 0 ? sequence.minimum : sequence.maximum;
   sequence.start = options.start.value_or(sequence.start);
   check_within_bounds(sequence, "START", sequence.start);

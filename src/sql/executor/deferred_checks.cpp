@@ -53,15 +53,20 @@ void find_deferrable_constraints(const ast::RelationName& name, bool is_deferred
     }
     return is_deferrable;
   };
-  for (const RelationEntry& relation : catalog.list_relations()) {
-    const TablePtr table = catalog.find_table(relation.id);
-    if (!table || (!name.schema.empty() && name.schema != kPublicSchema)) continue;
-    for (const ForeignKeyDefinition& key : table->foreign_keys) {
-      if (visit_constraint(key.name, key.is_deferrable)) constraint_ids.insert(key.id);
-    }
-    for (const CheckDefinition& check : table->checks) visit_constraint(check.name, false);
-    for (const IndexDefinition& index : table->indexes) {
-      if (index.constraint_id != kNoObject) visit_constraint(index.name, false);
+  const std::vector<TablePtr> tables = catalog.list_tables();
+  catalog.check_schema_usage(name.schema);
+  for (const std::string& schema :
+       name.schema.empty() ? catalog.get_search_path() : std::vector{name.schema}) {
+    if (is_found) break;
+    for (const TablePtr& table : tables) {
+      if (table->get_schema_name() != schema) continue;
+      for (const ForeignKeyDefinition& key : table->foreign_keys) {
+        if (visit_constraint(key.name, key.is_deferrable)) constraint_ids.insert(key.id);
+      }
+      for (const CheckDefinition& check : table->checks) visit_constraint(check.name, false);
+      for (const IndexDefinition& index : table->indexes) {
+        if (index.constraint_id != kNoObject) visit_constraint(index.name, false);
+      }
     }
   }
   if (!is_found) {

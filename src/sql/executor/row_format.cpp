@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/types/enum_type.h"
 #include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
@@ -55,10 +56,11 @@ RowDecoder::RowDecoder(const TableDefinition& table, std::span<const Target> tar
       ++skip_count;
       continue;
     }
-    value_steps_.push_back({std::exchange(skip_count, 0), output_index,
-                            column.missing_value
-                                ? parse_binary_value(column.type_id, *column.missing_value)
-                                : Value()});
+    value_steps_.push_back(
+        {std::exchange(skip_count, 0), output_index,
+         column.missing_value
+             ? parse_binary_value(get_representation_type(column.type_id), *column.missing_value)
+             : Value()});
   }
 }
 

@@ -2,6 +2,7 @@
 #include <cmath>
 #include <map>
 
+#include "sql/catalog/enums.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
@@ -71,8 +72,12 @@ void add_number_casts(FunctionBuilder& builder) {
 }
 
 // Accepts an OID, a catalog name or an SQL name, and ignores any type modifier.
-std::int64_t parse_regtype(std::string_view text) {
+std::int64_t parse_regtype(std::string_view text, const CallContext& context) {
   if (const auto oid = ascii::parse_number<std::uint32_t>(text)) return *oid;
+  if (context.execution != nullptr) {
+    CatalogReader catalog(*context.execution);
+    if (const auto type = parse_user_type_name(text, catalog)) return to_integer(*type);
+  }
   // A quoted name is a typname, never an SQL name such as `integer`.
   if (const auto names = parse_identifier_list(text, '.');
       names && text.ends_with('"') &&
@@ -94,16 +99,25 @@ std::int64_t parse_regtype(std::string_view text) {
   return static_cast<std::int64_t>(is_array ? get_array_type(type) : type);
 }
 
-Value find_regtype(std::string_view text) {
+Value find_regtype(std::string_view text, const CallContext& context) {
   try {
-    return Value::from_integer(parse_regtype(text));
-  } catch (const SqlException&) {
+    return Value::from_integer(parse_regtype(text, context));
+  } catch (const SqlException& exception) {
+    const SqlState state = exception.get_error().sqlstate;
+    if (state != sqlstate::kUndefinedObject && state != sqlstate::kFeatureNotSupported) throw;
     return {};
   }
 }
 
+std::string format_regtype(std::int64_t oid, const CallContext& context) {
+  const auto type = static_cast<TypeId>(oid);
+  if (is_user_type(type)) return find_user_type_name(type, context).value_or(std::to_string(oid));
+  return oid == 0 || find_type_info(type) != nullptr ? format_type_name(type) : std::to_string(oid);
+}
+
 void add_oid_casts(FunctionBuilder& builder) {
-  builder.add_function("to_regtype", {kText}, kRegtype, call_adapted<find_regtype>);
+  builder.add_function("to_regtype", {kText}, kRegtype, call_adapted<find_regtype>,
+                       Volatility::kStable);
   for (const TypeId type : kOidTypes) {
     for (const TypeId source_type : {kInt2, kInt4}) {
       builder.add_cast(source_type, type, kImplicit,
@@ -118,12 +132,8 @@ void add_oid_casts(FunctionBuilder& builder) {
     builder.add_cast(type, kOid, kImplicit);
     builder.add_cast(kOid, type, kImplicit);
   }
-  builder.add_cast(kText, kRegtype, kExplicit, call_adapted<parse_regtype>);
-  builder.add_cast(kRegtype, kText, kAssignment, [](std::int64_t oid) {
-    const auto type = static_cast<TypeId>(oid);
-    return oid == 0 || find_type_info(type) != nullptr ? format_type_name(type)
-                                                       : std::to_string(oid);
-  });
+  builder.add_cast(kText, kRegtype, kExplicit, call_adapted<parse_regtype>, Volatility::kStable);
+  builder.add_cast(kRegtype, kText, kAssignment, call_adapted<format_regtype>, Volatility::kStable);
 }
 
 Value cast_to_string(Arguments arguments, const CallContext& context) {

@@ -38,7 +38,7 @@ void add_comparison(FunctionBuilder& builder, std::string_view name, ComparisonK
   for (const TypeId type : {kBool, kOid, kDate, kTime, kTimestamp, kTimestampTz}) {
     add_pairs({type}, compare_integers);
   }
-  for (const TypeId type : {kChar, kBytea, kUuid}) add_pairs({type}, compare_strings);
+  for (const TypeId type : {kChar, kBytea, kUuid, kAnyEnum}) add_pairs({type}, compare_strings);
   for (const TypeId type : {kNumeric, kBpchar, kInterval, kJsonb, kRecord, kAnyArray}) {
     add_pairs({type}, compare_others);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/catalog/enums.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/functions/overload_resolution.h"
@@ -26,7 +27,13 @@ Cast make_generic_cast(bool is_stable) {
   return {is_stable ? &kStable : &kImmutable};
 }
 
+Value cast_to_user_type(Arguments arguments, const CallContext& context) {
+  return parse_enum_input(context.result_type, arguments[0].get_string(), InputFormat::kText,
+                          *context.execution);
+}
+
 Cast make_text_input_cast(TypeId target_type) {
+  if (is_user_type(target_type)) return make_generic_cast<cast_to_user_type>(/*is_stable=*/true);
   const TypeId scalar_type =
       is_array_type(target_type) ? get_element_type(target_type) : target_type;
   return make_generic_cast<cast_via_text>(get_type_info(scalar_type).category ==
@@ -188,7 +195,8 @@ std::optional<Cast> FunctionRegistry::find_cast(TypeId source_type, TypeId targe
     if (cast->function == nullptr) return Cast{};
     const bool is_stable = cast->function->volatility != Volatility::kImmutable;
     // cast_array_elements cannot reach the casts of the catalog.
-    if (is_stable && (is_oid_alias_type(source_element) || is_oid_alias_type(target_element))) {
+    if (is_stable && source_element != kRegtype && target_element != kRegtype &&
+        (is_oid_alias_type(source_element) || is_oid_alias_type(target_element))) {
       return std::nullopt;
     }
     return make_generic_cast<cast_array_elements>(is_stable);
@@ -196,7 +204,8 @@ std::optional<Cast> FunctionRegistry::find_cast(TypeId source_type, TypeId targe
   // cast_via_text would print numbers instead of names.
   if (is_oid_alias_type(get_element_type(source_type))) return std::nullopt;
   if (context >= CastContext::kAssignment && is_string_type(target_type)) {
-    return make_generic_cast<cast_via_text>(is_text_format_session_dependent(source_type));
+    return make_generic_cast<cast_via_text>(is_text_format_session_dependent(source_type) ||
+                                            is_user_type(source_type));
   }
   if (context == CastContext::kExplicit && is_string_type(source_type)) {
     return make_text_input_cast(target_type);

@@ -32,7 +32,9 @@ struct TypeBindings {
   [[nodiscard]] TypeId substitute_type(TypeId type) const {
     if (type == kAnyCompatible) return compatible_type;
     if (type == kAnyCompatibleArray) return get_array_type(compatible_type);
-    if (type != kAnyElement && type != kAnyNonArray && type != kAnyArray) return type;
+    if (type != kAnyElement && type != kAnyNonArray && type != kAnyEnum && type != kAnyArray) {
+      return type;
+    }
     if (element_type == kUnknown) {
       throw_sql_error(sqlstate::kDatatypeMismatch,
                       "could not determine polymorphic type because input has type unknown");
@@ -90,6 +92,8 @@ class OverloadSelector {
       if (parameter == kAnyElement || parameter == kAnyNonArray) {
         is_accepted = (parameter == kAnyElement || !is_array_type(type)) &&
                       bind_type(bindings.element_type, type);
+      } else if (parameter == kAnyEnum) {
+        is_accepted = is_enum_type(type) && bind_type(bindings.element_type, type);
       } else if (parameter == kAnyArray) {
         is_accepted = is_array_type(type) && bind_type(bindings.array_type, type) &&
                       bind_type(bindings.element_type, get_element_type(type));

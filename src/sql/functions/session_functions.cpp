@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "sql/catalog/enums.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/types/datetime.h"
@@ -188,12 +189,16 @@ void add_process_functions(FunctionBuilder& builder) {
                        call_adapted<signal_process<SessionSignal::kTerminate>>, kVolatile);
 }
 
-Value format_type(const Value& oid, const Value& modifier) {
+Value format_type(const Value& oid, const Value& modifier, const CallContext& context) {
   if (oid.is_null()) return {};
   const auto type = static_cast<TypeId>(oid.get_integer());
+  if (is_user_type(type)) {
+    return Value::from_string(find_user_type_name(type, context).value_or("???"));
+  }
   if (modifier.is_null()) return Value::from_string(format_type_name(type));
   // "character" without a length would mean character(1).
   if (type == kBpchar && modifier.get_integer() < 0) return Value::from_string("bpchar");
+  if (type == kBpcharArray && modifier.get_integer() < 0) return Value::from_string("bpchar[]");
   return Value::from_string(
       format_type_name(type, static_cast<TypeModifier>(modifier.get_integer())));
 }
@@ -222,8 +227,8 @@ void add_information_functions(FunctionBuilder& builder) {
   builder.add_function("pg_encoding_to_char", {kInt4}, kName, [](std::int64_t encoding) {
     return encoding == kUtf8EncodingId ? "UTF8" : "";
   });
-  builder.add_function("format_type", {kOid, kInt4}, kText, call_adapted<format_type>).is_strict =
-      false;
+  builder.add_function("format_type", {kOid, kInt4}, kText, call_adapted<format_type>, kStable)
+      .is_strict = false;
   for (const TypeId type : {kAny, kUnknown}) {
     const auto get_type = [](const CallContext& context) {
       return static_cast<std::int64_t>(context.argument_types[0]);

@@ -5,6 +5,7 @@
 #include <map>
 #include "sql/parser/ast_query.h"
 #include "sql/parser/ast_roles.h"
+#include "sql/parser/ast_schemas.h"
 
 namespace holdfast::sql {
 
@@ -221,8 +222,9 @@ struct AlterTable {
   StorageParameters storage_parameters;  // An empty value stands for RESET.
 };
 
+// Also SET SCHEMA.
 struct Rename {
-  enum class Target : std::uint8_t { kRelation, kColumn, kConstraint };
+  enum class Target : std::uint8_t { kRelation, kColumn, kConstraint, kSchema };
   Target target;
   RelationKind kind;
   RelationName relation;
@@ -275,7 +277,9 @@ struct DoBlock {
 using DdlStatement =
     std::variant<CreateTable, CreateTableAs, CreateIndex, CreateView, CreateSequence, AlterSequence,
                  Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum, ChangeExtensions,
-                 DoBlock, CreateRole, AlterRole, DropRole, Grant, SetSchemaOwner>;
+                 DoBlock, CreateRole, AlterRole, DropRole, Grant, CreateSchema, DropSchema,
+                 CommentOnSchema, CreateEnum, AddEnumLabel, AlterType, DropType, CommentOnType,
+                 SetSchemaOwner>;
 
 }  // namespace ast
 }  // namespace holdfast::sql

@@ -28,6 +28,7 @@ struct TypeName {
   std::vector<std::int32_t> modifiers;
   bool is_array = false;
   Location location = kNoLocation;
+  std::string schema;  // Empty if unqualified.
 };
 
 struct SortItem {

@@ -34,7 +34,7 @@ struct DropRole {
 
 // GRANT or REVOKE.
 struct Grant {
-  // Every role has CONNECT on the database and USAGE on the schema, so those only check names.
+  // Every role has CONNECT on the database and USAGE on public, so those only check names.
   enum class Target : std::uint8_t { kTables, kSequences, kSchema, kDatabase };
   bool is_revoke = false;
   Target target = Target::kTables;

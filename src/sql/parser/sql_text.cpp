@@ -35,6 +35,9 @@ std::string format_type_name(const ast::TypeName& type) {
   if (type.modifiers.empty() && (type.name == "interval" || type.name == "timestamp")) {
     text = type.name;
   }
+  if (!type.schema.empty() && type.schema != "pg_catalog") {
+    text = format_qualified_name(type.schema, type.name);
+  }
   if (!type.modifiers.empty()) text += "(" + absl::StrJoin(type.modifiers, ",") + ")";
   return type.is_array ? text + "[]" : text;
 }

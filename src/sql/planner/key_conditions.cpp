@@ -78,7 +78,7 @@ std::vector<KeyComparison> find_disjunction_bounds(const Expression& disjunction
   std::vector<KeyComparison> result;
   for (const KeyComparison& candidate : branches.front()) {
     const TypeId type = candidate.operand_type;
-    const TypeId array_type = get_type_info(type).array_type;
+    const TypeId array_type = find_array_type(type);
     ExpressionList values =
         find_branch_values(branches, candidate, [](ComparisonKind kind) { return kind == kEqual; });
     if (!values.empty() && array_type != TypeId::kUnspecified) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "sql/binder/query_binder.h"
+#include "sql/catalog/enums.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/plan_finalizer.h"
 #include "sql/planner/query_planner.h"
@@ -143,7 +144,9 @@ StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& opti
   // Each pass that is repeated has turned at least one more literal into a constant.
   while (true) {
     BinderState binder{context, get_declared_types(options), literals};
-    if (try_bind_statement(binder, query)) {
+    bool is_bound = false;
+    call_with_enum_names(context.execution, [&] { is_bound = try_bind_statement(binder, query); });
+    if (is_bound) {
       StatementPlanPtr plan = plan_bound_statement(binder, options);
       if (!mark_constant_literals(binder.literals)) {
         if (!options.resumed_tree_id || plan->resumable_scan != nullptr) return plan;

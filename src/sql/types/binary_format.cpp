@@ -269,7 +269,7 @@ void append_binary_value(std::string& output, TypeId type, const Value& value) {
       if (type == kChar && value.get_string().empty()) output.push_back('\0');
       break;
   }
-  output.append(value.get_string());
+  output.append(is_enum_type(type) ? get_enum_label(value.get_string()) : value.get_string());
 }
 
 }  // namespace holdfast::sql

@@ -215,7 +215,7 @@ Value parse_text_value(TypeId type, std::string_view text, const FormatSettings&
   if (info.family == TypeFamily::kArray) {
     return ArrayParser(info.element_type, text, settings).parse_array();
   }
-  if (info.category == TypeCategory::kPseudo) {
+  if (info.category == TypeCategory::kPseudo || info.category == TypeCategory::kEnum) {
     throw_unsupported(fmt::format("input of type {}", info.sql_name));
   }
   return Value::from_string(text);
@@ -254,7 +254,7 @@ void append_text_value(std::string& output, TypeId type, const Value& value,
   } else if (value.get_kind() == Value::Kind::kList) {
     append_list(output, type, value, settings);
   } else {
-    output.append(value.get_string());
+    output.append(is_enum_type(type) ? get_enum_label(value.get_string()) : value.get_string());
   }
 }
 

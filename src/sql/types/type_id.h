@@ -69,6 +69,7 @@ enum class TypeId : std::uint32_t {
   kAnyNonArray = 2776,
   kUuid = 2950,
   kUuidArray = 2951,
+  kAnyEnum = 3500,
   kJsonb = 3802,
   kJsonbArray = 3807,
   kRegnamespace = 4089,

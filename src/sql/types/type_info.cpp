@@ -70,7 +70,8 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   make_pseudo_info(kAnyArray, "anyarray", "anyarray"),
   make_pseudo_info(kVoid, "void", "void"),
   make_pseudo_info(kAnyElement, "anyelement", "anyelement"),
-  make_pseudo_info(kAnyNonArray, "anynonarray", "anynonarray"),
+  make_pseudo_info(kAnyEnum, "anyenum", "anyenum"),
+    make_pseudo_info(kAnyNonArray, "anynonarray", "anynonarray"),
   make_pseudo_info(kAnyCompatible, "anycompatible", "anycompatible"),
   make_pseudo_info(kAnyCompatibleArray, "anycompatiblearray", "anycompatiblearray"),
   make_array_info(kInt2Vector, "int2vector", "int2vector", kInt2),
@@ -105,6 +106,9 @@ constexpr auto kTypes = std::to_array<TypeInfo>({
   make_array_info(kRegnamespaceArray, "_regnamespace", "regnamespace[]", kRegnamespace),
 });
 // clang-format on
+
+constexpr TypeInfo kEnumInfo{kAnyEnum, "anyenum", "anyenum", 4, Category::kEnum, Family::kString};
+constexpr TypeInfo kEnumArrayInfo = make_array_info(kAnyArray, "_anyenum", "anyenum[]", kAnyEnum);
 
 // Maps an OID to its index in kTypes plus 1, or to 0.
 constexpr auto kTypeIndexes = [] {
@@ -146,8 +150,9 @@ std::span<const TypeInfo> get_all_types() { return kTypes; }
 
 const TypeInfo* find_type_info(TypeId type) {
   const auto oid = static_cast<std::size_t>(type);
-  if (oid >= kTypeIndexes.size() || kTypeIndexes[oid] == 0) return nullptr;
-  return &kTypes[kTypeIndexes[oid] - 1];
+  if (oid < kTypeIndexes.size() && kTypeIndexes[oid] != 0) return &kTypes[kTypeIndexes[oid] - 1];
+  if (!is_user_type(type)) return nullptr;
+  return is_enum_type(type) ? &kEnumInfo : &kEnumArrayInfo;
 }
 
 const TypeInfo& get_type_info(TypeId type) {
@@ -172,13 +177,19 @@ TypeId get_type_by_name(std::string_view name) {
   throw_formatted_error(sqlstate::kUndefinedObject, "type \"{}\" does not exist", name);
 }
 
+TypeId find_array_type(TypeId element_type) {
+  if (is_enum_type(element_type)) return static_cast<TypeId>(to_integer(element_type) + 1);
+  return get_type_info(element_type).array_type;
+}
+
 TypeId get_array_type(TypeId element_type) {
-  const TypeInfo& info = get_type_info(element_type);
-  if (info.array_type == kUnspecified) throw_unsupported(fmt::format("array of {}", info.sql_name));
-  return info.array_type;
+  const TypeId type = find_array_type(element_type);
+  if (type == kUnspecified) throw_unsupported("array of " + format_type_name(element_type));
+  return type;
 }
 
 TypeId get_element_type(TypeId type) {
+  if (is_user_type(type) && !is_enum_type(type)) return make_enum_type(get_enum_id(type));
   const TypeInfo* info = find_type_info(type);
   return info == nullptr ? kUnspecified : info->element_type;
 }
@@ -199,6 +210,10 @@ bool is_comparable_type(TypeId type) {
 }
 
 std::string format_type_name(TypeId type, TypeModifier modifier) {
+  if (is_user_type(type)) {
+    return fmt::format("{}{}.enum{}", kEnumReferencePrefix, to_integer(get_enum_id(type)),
+                       is_enum_type(type) ? "" : "[]");
+  }
   const TypeInfo* info = find_type_info(type);
   if (info == nullptr) return type == kUnspecified ? "-" : "???";
   std::string name(info->sql_name);

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "sql/types/enum_type.h"
 #include "sql/types/type_id.h"
 
 namespace holdfast::sql {
@@ -15,6 +16,7 @@ enum class TypeCategory : char {
   kArray = 'A',
   kBoolean = 'B',
   kDateTime = 'D',
+  kEnum = 'E',
   kNumeric = 'N',
   kPseudo = 'P',
   kString = 'S',
@@ -49,9 +51,10 @@ struct TypeInfo {
   TypeId element_type = TypeId::kUnspecified;  // kUnspecified unless the family is kArray.
 };
 
-// Returns all types, for pg_type.
+// Returns the built-in types.
 std::span<const TypeInfo> get_all_types();
-// Returns nullptr for an unsupported OID.
+// Returns nullptr for an unsupported OID. All enum types share one TypeInfo, and their array types
+// another, in which kAnyEnum stands for the enum type.
 const TypeInfo* find_type_info(TypeId type);
 // Throws 0A000 for an unsupported OID.
 const TypeInfo& get_type_info(TypeId type);
@@ -60,6 +63,8 @@ std::optional<TypeId> find_type_by_name(std::string_view name);
 // Like find_type_by_name. Throws 0A000 for a PostgreSQL type that is not supported, else 42704.
 TypeId get_type_by_name(std::string_view name);
 
+// Returns kUnspecified if there is none.
+TypeId find_array_type(TypeId element_type);
 // Throws 0A000 if `element_type` has no array type, as when it is an array itself.
 TypeId get_array_type(TypeId element_type);
 // Returns kUnspecified if `type` is not an array.
@@ -74,7 +79,8 @@ bool is_oid_alias_type(TypeId type);
 // Returns whether ORDER BY, GROUP BY, DISTINCT and indexes accept `type`. They do not accept json.
 bool is_comparable_type(TypeId type);
 
-// Returns the SQL name, such as "character varying(20)" or "numeric(10,2)[]".
+// Returns the SQL name, such as "character varying(20)" or "numeric(10,2)[]". For an enum type it
+// is a reference for replace_enum_references().
 std::string format_type_name(TypeId type, TypeModifier modifier = kNoTypeModifier);
 
 // Packs the modifiers that the grammar emits for `type` (or for the elements of an array type).

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field, replace
 
 from psycopg import pq
 
+FIRST_USER_OID = 16384
 DEFAULT_SETTINGS = "SET TimeZone = 'Europe/Berlin'; SET DateStyle = 'ISO, MDY'"
 
 
@@ -14,7 +15,7 @@ DEFAULT_SETTINGS = "SET TimeZone = 'Europe/Berlin'; SET DateStyle = 'ISO, MDY'"
 class Outcome:
     sqlstate: str = ""
     command_tag: bytes | None = None
-    columns: tuple = ()  # Name and type OID.
+    columns: tuple = ()  # Name and type OID, which is FIRST_USER_OID for any user-defined type.
     rows: tuple = ()
     transaction_status: int = 0
     message: str = field(default="", compare=False)
@@ -51,7 +52,9 @@ def read_outcome(connection, result):
     columns = range(result.nfields)
     return Outcome(
         command_tag=result.command_status,
-        columns=tuple((result.fname(column), result.ftype(column)) for column in columns),
+        columns=tuple(
+            (result.fname(column), min(result.ftype(column), FIRST_USER_OID)) for column in columns
+        ),
         rows=tuple(
             tuple(result.get_value(row, column) for column in columns)
             for row in range(result.ntuples)

@@ -8,6 +8,9 @@
 
 namespace holdfast::sql::converter {
 
+// `names` are the parts of a possibly qualified name.
+ast::RelationName make_relation_name(const std::vector<std::string>& names);
+
 // Converts the raw tree of one statement to the syntax tree. Every field of a raw node is either
 // converted, rejected with 0A000, or dropped because it cannot change a result.
 class Converter {
@@ -100,6 +103,9 @@ class Converter {
 
   // extensions.cpp
   static std::optional<ast::DdlStatement> convert_extension_statement(const Node& node);
+  // schemas.cpp
+  [[nodiscard]] std::optional<ast::DdlStatement> convert_schema_statement(const Node& node) const;
+  static std::optional<ast::DdlStatement> convert_type_statement(const Node& node);
 
   // roles.cpp
   [[nodiscard]] std::optional<ast::DdlStatement> convert_role_statement(const Node& node) const;

@@ -12,13 +12,14 @@
 #include "sql/parser/sql_text.h"
 
 namespace holdfast::sql::converter {
-namespace {
 
 ast::RelationName make_relation_name(const std::vector<std::string>& names) {
   if (names.empty()) throw_sql_error(sqlstate::kSyntaxError, "column name must be qualified");
   reject_feature_if(names.size() > 2, "a database name in a relation name");
   return {.schema = names.size() == 2 ? names.front() : "", .name = names.back()};
 }
+
+namespace {
 
 ast::SequenceOptions::Owner make_qualified_column(std::vector<std::string> names) {
   std::string column_name = std::move(names.back());

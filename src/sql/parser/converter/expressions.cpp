@@ -433,9 +433,11 @@ ast::ExpressionPtr Converter::convert_indirection(const A_Indirection& indirecti
 
 ast::TypeName Converter::convert_type_name(const TypeName& type) const {
   reject_feature_if(type.setof || type.pct_type, "SETOF or %TYPE");
-  ast::TypeName converted{.name = get_builtin_name(type.names, "type", sqlstate::kUndefinedObject),
+  const ast::RelationName name = make_relation_name(get_strings(type.names));
+  ast::TypeName converted{.name = name.name,
                           .is_array = type.arrayBounds != nullptr,
-                          .location = convert_location(type.location)};
+                          .location = convert_location(type.location),
+                          .schema = name.schema};
   for (const Node* modifier : get_elements(type.typmods)) {
     if (modifier->type != T_A_Const || cast_node<A_Const>(modifier).val.node.type != T_Integer) {
       throw_error_at(type.location, sqlstate::kSyntaxError,

@@ -61,16 +61,19 @@ std::optional<PrivilegeSet> convert_privileges(const List* list) {
   return privileges;
 }
 
-void check_universal_privilege(const GrantStmt& statement, std::string_view privilege_name) {
+void check_container_privilege(const GrantStmt& statement, std::string_view privilege_name) {
   const auto privileges = get_elements<AccessPriv>(statement.privileges);
-  if (statement.is_grant && privileges.size() == 1 && privileges[0]->cols == nullptr &&
-      privileges[0]->priv_name == privilege_name) {
+  const bool is_revocable = statement.objtype == OBJECT_SCHEMA &&
+                            std::ranges::count(get_strings(statement.objects), "public") == 0;
+  if ((statement.is_grant || is_revocable) && privileges.size() == 1 &&
+      privileges[0]->cols == nullptr && privileges[0]->priv_name == privilege_name) {
     return;
   }
   throw SqlException(
       {.sqlstate = sqlstate::kFeatureNotSupported,
-       .message = "changing the privileges on a schema or a database is not supported",
-       .hint = "Every role has CONNECT and USAGE. To let a role create and alter tables, run ALTER "
+       .message = "changing this privilege on a schema or a database is not supported",
+       .hint = "Every role has CONNECT, and USAGE on public. To let a role create and alter "
+               "tables, run ALTER "
                "SCHEMA public OWNER TO that role."});
 }
 
@@ -132,7 +135,7 @@ ast::Grant Converter::convert_grant(const GrantStmt& statement) const {
                    .grantees = convert_role_names(statement.grantees)};
   if (statement.objtype == OBJECT_SCHEMA || statement.objtype == OBJECT_DATABASE) {
     grant.target = statement.objtype == OBJECT_SCHEMA ? Target::kSchema : Target::kDatabase;
-    check_universal_privilege(statement, grant.target == Target::kSchema ? "usage" : "connect");
+    check_container_privilege(statement, grant.target == Target::kSchema ? "usage" : "connect");
     grant.container_names = get_strings(statement.objects);
     return grant;
   }

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+#include "sql/catalog/catalog_reader.h"
+#include "sql/functions/large_values.h"
+#include "sql/types/enum_type.h"
+
+namespace holdfast::sql {
+
+// The parts of enum types that need the catalog. See also types/enum_type.h.
+
+// Looks up a built-in type, an enum type or its array type, or a stored reference.
+std::optional<TypeId> find_type(std::string_view schema, std::string_view name,
+                                CatalogReader& catalog);
+// Like find_type, but throws 42704, 3F000 or 0A000.
+TypeId get_type(std::string_view schema, std::string_view name, CatalogReader& catalog);
+// Accepts regtype input such as `sales."State"[]`. Returns nothing unless it names a user type.
+std::optional<TypeId> parse_user_type_name(std::string_view text, CatalogReader& catalog);
+
+// The inverse. Returns nothing if the user type does not exist.
+std::optional<std::string> find_user_type_name(TypeId type, const CallContext& context);
+
+// Returns the name that stored SQL text uses. Precondition: is_user_type(type).
+ast::TypeName make_enum_reference(TypeId type, CatalogReader& catalog);
+std::set<ObjectId> find_enum_references(std::string_view stored_text);
+// Returns the enum types of the columns and stored texts of `table`.
+std::set<ObjectId> find_enum_references(const TableDefinition& table);
+// Replaces each reference with the type's name, which is qualified unless the search path finds it.
+std::string replace_enum_references(std::string text, CatalogReader& catalog);
+
+// Calls `function`, and applies replace_enum_references() to its error.
+void call_with_enum_names(const ExecutionContext& context, const std::function<void()>& function);
+
+// Returns definition.labels.end() if there is no such label.
+std::vector<EnumLabel>::const_iterator find_enum_label(const EnumDefinition& definition,
+                                                       std::string_view label);
+// Reads a value of a user type. As in PostgreSQL, the latest labels apply under any snapshot.
+// Throws 22P02 for an unknown label.
+Value parse_enum_input(TypeId type, std::string_view bytes, InputFormat format,
+                       const ExecutionContext& context);
+
+FunctionTable make_enum_functions();
+
+}  // namespace holdfast::sql

@@ -1,0 +1,151 @@
+#include "sql/ddl/enum_ddl.h"
+#include <fmt/format.h>
+#include "sql/catalog/enums.h"
+#include "sql/ddl/drop.h"
+#include "sql/ddl/role_ddl.h"
+#include "sql/types/type_info.h"
+#include "sql/types/value_errors.h"
+
+namespace holdfast::sql {
+namespace {
+
+constexpr std::size_t kMaxLabelCount = 4096;
+
+// Locks the type that `name` refers to once the lock is granted.
+std::optional<EnumDefinition> lock_enum(CatalogEditor& editor, const ast::RelationName& name,
+                                        LockMode mode, bool if_exists) {
+  for (TypeId locked_type{};;) {
+    CatalogReader& catalog = editor.open_reader();
+    if (if_exists && !find_type(name.schema, name.name, catalog)) return std::nullopt;
+    const TypeId type = get_type(name.schema, name.name, catalog);
+    if (!is_enum_type(type)) {
+      throw_sql_error(sqlstate::kWrongObjectType, format_type_name(type) + " is not an enum");
+    }
+    if (type == locked_type) return catalog.find_enum(get_enum_id(type));
+    editor.get_access().lock_key(kCatalogTree, make_enum_key(get_enum_id(type)), mode);
+    locked_type = type;
+  }
+}
+
+EnumDefinition lock_altered_enum(CatalogEditor& editor, const ast::RelationName& name) {
+  return *lock_enum(editor, name, LockMode::kForNoKeyUpdate, /*if_exists=*/false);
+}
+
+void store_enum(CatalogEditor& editor, const EnumDefinition& definition) {
+  editor.get_access().put_entry(kCatalogTree, make_enum_key(definition.id),
+                                encode_value(definition));
+}
+
+void add_type_name(CatalogEditor& editor, const EnumDefinition& definition) {
+  if (find_type_by_name(definition.name)) {
+    throw_unsupported("an enum type with the name of a built-in type");
+  }
+  DataAccess& access = editor.get_access();
+  // The lock orders this check and the converse one in CatalogEditor::add_name().
+  access.lock_key(kCatalogTree, make_name_key(definition.schema, definition.name),
+                  LockMode::kForUpdate);
+  const auto relation = editor.open_reader().find_relation(definition.schema, definition.name);
+  if ((relation && relation->kind != RelationKind::kIndex) ||
+      !access.insert_entry(kCatalogTree, make_type_name_key(definition.schema, definition.name),
+                           encode_value(definition.id))) {
+    throw_sql_error(sqlstate::kDuplicateObject,
+                    fmt::format("type \"{}\" already exists", definition.name));
+  }
+}
+
+void insert_label(CatalogEditor& editor, EnumDefinition& definition,
+                  std::vector<EnumLabel>::const_iterator position, const std::string& label) {
+  std::vector<EnumLabel>& labels = definition.labels;
+  if (label.size() > kMaxNameSize) {
+    throw SqlException({.sqlstate = sqlstate::kInvalidName,
+                        .message = "invalid enum label " + quote_input(label),
+                        .detail = fmt::format("Labels must be {} bytes or less.", kMaxNameSize)});
+  }
+  if (find_enum_label(definition, label) != labels.end()) {
+    throw_sql_error(sqlstate::kDuplicateObject,
+                    fmt::format("enum label \"{}\" already exists", label));
+  }
+  if (labels.size() == kMaxLabelCount) {
+    throw_sql_error(sqlstate::kProgramLimitExceeded,
+                    fmt::format("an enum type can have at most {} labels", kMaxLabelCount));
+  }
+  editor.get_access().check_interrupts();
+  std::string value = make_enum_value(label, position == labels.begin() ? "" : position[-1].value,
+                                      position == labels.end() ? "" : position->value);
+  labels.insert(position, {editor.get_access().allocate_id(), std::move(value)});
+}
+
+}  // namespace
+
+void create_enum(CatalogEditor& editor, const ast::CreateEnum& statement) {
+  const ast::RelationName name = editor.qualify_new_name(statement.name);
+  EnumDefinition definition{editor.get_access().allocate_id(), name.schema, name.name};
+  if (definition.id >= kEnumIdLimit) {
+    throw_sql_error(sqlstate::kProgramLimitExceeded, "no OID is available for an enum type");
+  }
+  add_type_name(editor, definition);
+  for (const std::string& label : statement.labels) {
+    insert_label(editor, definition, definition.labels.end(), label);
+  }
+  store_enum(editor, definition);
+}
+
+void add_enum_label(CatalogEditor& editor, const ast::AddEnumLabel& statement) {
+  EnumDefinition definition = lock_altered_enum(editor, statement.name);
+  const auto end = definition.labels.cend();
+  if (statement.if_not_exists && find_enum_label(definition, statement.label) != end) {
+    editor.send_notice(fmt::format("enum label \"{}\" already exists, skipping", statement.label),
+                       sqlstate::kDuplicateObject);
+    return;
+  }
+  auto position = end;
+  if (statement.neighbor) {
+    position = find_enum_label(definition, *statement.neighbor);
+    if (position == end) {
+      throw_sql_error(sqlstate::kInvalidParameterValue,
+                      quote_input(*statement.neighbor) + " is not an existing enum label");
+    }
+    if (statement.is_after) ++position;
+  }
+  insert_label(editor, definition, position, statement.label);
+  store_enum(editor, definition);
+}
+
+void alter_type(CatalogEditor& editor, const ast::AlterType& statement) {
+  EnumDefinition definition = lock_altered_enum(editor, statement.name);
+  warn_about_new_owners(editor, statement.new_owners);
+  const std::string old_key = make_type_name_key(definition.schema, definition.name);
+  if (!statement.new_name.name.empty()) {
+    definition.name = statement.new_name.name;
+  } else if (!statement.new_name.schema.empty() && statement.new_name.schema != definition.schema) {
+    definition.schema =
+        editor.qualify_new_name({statement.new_name.schema, definition.name}).schema;
+  } else {
+    return;
+  }
+  add_type_name(editor, definition);
+  editor.get_access().erase_entry(kCatalogTree, old_key);
+  store_enum(editor, definition);
+}
+
+void drop_types(CatalogEditor& editor, const ast::DropType& statement) {
+  std::map<ObjectId, EnumDefinition> definitions;
+  for (const ast::RelationName& name : statement.names) {
+    if (const auto definition =
+            lock_enum(editor, name, LockMode::kForUpdate, statement.if_exists)) {
+      definitions[definition->id] = *definition;
+    } else {
+      editor.send_notice(fmt::format("type \"{}\" does not exist, skipping", name.name));
+    }
+  }
+  for (const auto& [id, definition] : definitions)
+    drop_enum(editor, definition, statement.is_cascade);
+}
+
+void set_type_comment(CatalogEditor& editor, const ast::CommentOnType& statement) {
+  EnumDefinition definition = lock_altered_enum(editor, statement.name);
+  definition.comment = statement.text;
+  store_enum(editor, definition);
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,64 @@
+#include "sql/ddl/schema_ddl.h"
+#include <fmt/format.h>
+#include <set>
+#include "sql/ddl/drop.h"
+#include "sql/ddl/role_ddl.h"
+
+namespace holdfast::sql {
+namespace {
+
+std::optional<SchemaDefinition> lock_schema(CatalogEditor& editor, std::string_view name,
+                                            LockMode mode) {
+  editor.get_access().lock_key(kCatalogTree, make_schema_key(name), mode);
+  return editor.open_reader().find_schema(name);
+}
+
+void store_schema(CatalogEditor& editor, const SchemaDefinition& schema) {
+  editor.get_access().put_entry(kCatalogTree, make_schema_key(schema.name), encode_value(schema));
+}
+
+}  // namespace
+
+void create_schema(CatalogEditor& editor, const ast::CreateSchema& statement) {
+  const std::string name = statement.name.value_or(std::string(editor.get_context().user_name));
+  if (name.starts_with("pg_")) {
+    throw SqlException({.sqlstate = sqlstate::kReservedName,
+                        .message = fmt::format("unacceptable schema name \"{}\"", name),
+                        .detail = "The prefix \"pg_\" is reserved for system schemas."});
+  }
+  if (editor.open_reader().find_schema(name) || lock_schema(editor, name, LockMode::kForUpdate)) {
+    const std::string message = fmt::format("schema \"{}\" already exists", name);
+    if (!statement.if_not_exists) throw_sql_error(sqlstate::kDuplicateSchema, message);
+    editor.send_notice(message + ", skipping", sqlstate::kDuplicateSchema);
+    return;
+  }
+  DataAccess& access = editor.get_access();
+  store_schema(editor, {.id = access.allocate_id(), .name = name});
+  if (!access.read_entry(kCatalogTree, kSchemaMarkerKey, ReadMode::kLatest)) {
+    access.put_entry(kCatalogTree, kSchemaMarkerKey, encode_value(true));
+  }
+  warn_about_new_owners(editor, statement.new_owners);
+}
+
+void drop_schemas(CatalogEditor& editor, const ast::DropSchema& statement) {
+  for (const std::string& name : std::set(statement.names.begin(), statement.names.end())) {
+    const std::optional<SchemaDefinition> schema = lock_schema(editor, name, LockMode::kForUpdate);
+    if (!schema) {
+      if (!statement.if_exists) throw_undefined_schema(name);
+      editor.send_notice(fmt::format("schema \"{}\" does not exist, skipping", name));
+      continue;
+    }
+    if (schema->id < kFirstUserTree) throw_unsupported("dropping schema " + name);
+    drop_schema_contents(editor, name, statement.is_cascade);
+    editor.get_access().erase_entry(kCatalogTree, make_schema_key(name));
+  }
+}
+
+void set_schema_comment(CatalogEditor& editor, const ast::CommentOnSchema& statement) {
+  auto schema = lock_schema(editor, statement.name, LockMode::kForNoKeyUpdate);
+  if (!schema) throw_undefined_schema(statement.name);
+  schema->comment = statement.text;
+  store_schema(editor, *schema);
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sql/ddl/catalog_editor.h"
+
+namespace holdfast::sql {
+
+void create_schema(CatalogEditor& editor, const ast::CreateSchema& statement);
+void drop_schemas(CatalogEditor& editor, const ast::DropSchema& statement);
+void set_schema_comment(CatalogEditor& editor, const ast::CommentOnSchema& statement);
+
+}  // namespace holdfast::sql

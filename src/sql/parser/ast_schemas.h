@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+#include "sql/parser/ast_roles.h"
+
+namespace holdfast::sql::ast {
+
+// The statements about schemas and enum types. See ast.h for the conventions.
+
+struct CreateSchema {
+  RoleName name;  // Defaults to the role of AUTHORIZATION.
+  bool if_not_exists = false;
+  std::vector<RoleName> new_owners;  // AUTHORIZATION, which has no effect.
+};
+
+struct DropSchema {
+  std::vector<std::string> names;
+  bool if_exists = false;
+  bool is_cascade = false;
+};
+
+struct CommentOnSchema {
+  std::string name;
+  std::string text;
+};
+
+struct CreateEnum {
+  RelationName name;
+  std::vector<std::string> labels;
+};
+
+struct AddEnumLabel {
+  RelationName name;
+  std::string label;
+  bool if_not_exists = false;
+  bool is_after = true;
+  std::optional<std::string> neighbor;  // Absent: the last label.
+};
+
+// RENAME TO, SET SCHEMA or OWNER TO.
+struct AlterType {
+  RelationName name;
+  RelationName new_name;  // An empty part is unchanged.
+  std::vector<RoleName> new_owners;
+};
+
+struct DropType {
+  std::vector<RelationName> names;
+  bool if_exists = false;
+  bool is_cascade = false;
+};
+
+struct CommentOnType {
+  RelationName name;
+  std::string text;
+};
+
+}  // namespace holdfast::sql::ast
