@@ -105,7 +105,7 @@ Value get_index_definition(Arguments arguments, const CallContext& context) {
 
 Value get_constraint_definition(Arguments arguments, const CallContext& context) {
   CatalogReader catalog(*context.execution);
-  for (const TablePtr& table : catalog.list_tables()) {
+  if (const TablePtr table = catalog.find_constraint_table(get_object_id(arguments[0]))) {
     if (const auto text = format_constraint_definition(*table, get_object_id(arguments[0]),
                                                        get_optional_flag(arguments, 1), catalog)) {
       return Value::from_string(*text);

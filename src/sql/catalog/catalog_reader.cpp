@@ -167,6 +167,18 @@ SequencePtr CatalogReader::find_sequence(ObjectId id) {
   return decode_definition<SequenceDefinition>(read_value(make_definition_key(id)));
 }
 
+TablePtr CatalogReader::find_constraint_table(ObjectId id) {
+  if (const auto table_id = decode_entry<ObjectId>(read_value(make_constraint_key(id)))) {
+    return find_table(*table_id);
+  }
+  for (const TablePtr& table : list_tables()) {
+    for (const auto& [name, constraint_id] : table->list_constraints()) {
+      if (constraint_id == id) return table;
+    }
+  }
+  return nullptr;
+}
+
 std::vector<ColumnNumber> CatalogReader::list_ascii_columns(ObjectId table_id) {
   using Numbers = std::vector<ColumnNumber>;
   if (table_id < kFirstUserTree) return {};

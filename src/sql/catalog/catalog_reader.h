@@ -89,6 +89,7 @@ class CatalogReader {
   // These return null if `id` is not an object of that kind.
   TablePtr find_table(ObjectId id);
   SequencePtr find_sequence(ObjectId id);
+  TablePtr find_constraint_table(ObjectId id);
 
   // Returns the columns that were declared with COLLATE "C".
   std::vector<ColumnNumber> list_ascii_columns(ObjectId table_id);

@@ -7,6 +7,36 @@
 
 namespace holdfast::sql {
 
+namespace {
+
+// `stored_value` is an encoded StoredDefinition, or is empty.
+std::set<ObjectId> decode_constraint_ids(std::string_view stored_value) {
+  std::set<ObjectId> ids;
+  if (stored_value.empty()) return ids;
+  const auto definition = decode_value<StoredDefinition>(stored_value);
+  if (const auto* table = std::get_if<TableDefinition>(&definition)) {
+    for (const auto& [name, id] : table->list_constraints()) ids.insert(id);
+  }
+  return ids;
+}
+
+void update_constraint_entries(DataAccess& access, ObjectId table_id, std::string_view old_value,
+                               std::string_view new_value) {
+  std::set<ObjectId> old_ids = decode_constraint_ids(old_value);
+  for (const ObjectId id : decode_constraint_ids(new_value)) {
+    if (old_ids.erase(id) > 0) continue;
+    access.put_entry(kCatalogTree, make_constraint_key(id), encode_value(table_id));
+  }
+  for (const ObjectId id : old_ids) {
+    const std::string key = make_constraint_key(id);
+    if (access.read_entry(kCatalogTree, key, ReadMode::kLatest)) {
+      access.erase_entry(kCatalogTree, key);
+    }
+  }
+}
+
+}  // namespace
+
 CatalogReader& CatalogEditor::open_reader() {
   flush_changes();
   return reader_.emplace(context_, ReadMode::kLatest);
@@ -173,6 +203,7 @@ void CatalogEditor::remove_name(const RelationEntry& entry) {
 void CatalogEditor::remove_definition(ObjectId id) {
   EditedDefinition& edited = definitions_by_id_.at(id);
   edited.is_removed = true;
+  update_constraint_entries(get_access(), id, edited.stored_value, "");
   std::visit([&](const auto& definition) { remove_name(make_relation_entry(definition)); },
              edited.definition);
   get_access().erase_entry(kCatalogTree, make_definition_key(id));
@@ -201,6 +232,7 @@ void CatalogEditor::flush_changes() {
       lock_used_enums(*table);
     }
     get_access().put_entry(kCatalogTree, make_definition_key(id), value);
+    update_constraint_entries(get_access(), id, edited.stored_value, value);
     edited.stored_value = std::move(value);
   }
   get_access().advance_command();
