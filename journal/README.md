@@ -50,6 +50,8 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [A statement or cursor that meets its own writes](own-writes-in-a-statement.md)
 - [Indexes on functions that change](index-versions.md)
 - [Dumps](dumps.md)
+- [Enum values](enum-values.md)
+- [The search path and cached plans](search-path.md)
 - [Regular expressions](regular-expressions.md)
 - [COPY input that does not fit its table](copy-input.md)
 
