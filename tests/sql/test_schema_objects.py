@@ -2,6 +2,7 @@
 
 import psycopg
 import pytest
+from holdfast_tools.cluster import wait_until
 from postgres_tools import query_column, query_value, start_call
 from psycopg import errors
 
@@ -103,6 +104,22 @@ def test_concurrent_ddl_leaves_no_dangling_reference(cluster, isolation_level):
         cluster.wait_for_lock_waiters(1)
         first.execute("COMMIT")
         assert call.exception().sqlstate == expected_sqlstate, second_statement
+
+
+def test_copy_keeps_its_target_when_a_new_table_hides_it(cluster):
+    loader, admin = cluster.open_connection(), cluster.open_connection()
+    loader.execute("CREATE SCHEMA north; CREATE TABLE notes (id serial, note text)")
+    loader.execute("SET search_path = north, public")
+    piece = ("x" * 1000 + "\n") * 2000
+    with loader.cursor().copy("COPY notes (note) FROM STDIN") as copy:
+        copy.write(piece)
+        wait_until(
+            lambda: loader.pgconn.flush() == 0
+            and query_value(admin, "SELECT is_called FROM notes_id_seq")
+        )
+        admin.execute("CREATE TABLE north.notes (note text)")
+        copy.write(piece)
+    assert query_value(admin, "SELECT count(*) FROM public.notes") == 4000
 
 
 def test_errors_name_the_enum_type(server_uris):

@@ -134,7 +134,8 @@ std::optional<RelationEntry> CatalogReader::find_relation(std::string_view schem
     return decode_entry(read_value(make_name_key(schema, name)));
   }
   for (const std::string& searched_schema : list_searched_schemas()) {
-    if (auto relation = find_relation(searched_schema, name)) return relation;
+    std::optional<RelationEntry> relation = find_relation(searched_schema, name);
+    if (relation && relation->id != excluded_id_) return relation;
   }
   return std::nullopt;
 }

@@ -79,6 +79,8 @@ class CatalogReader {
   const std::vector<std::string>& get_search_path();
   // Like get_search_path, with pg_catalog in front unless the path names it.
   std::vector<std::string> list_searched_schemas();
+  // From now on, only a qualified name finds the relation `id`.
+  void exclude_from_search(ObjectId id) { excluded_id_ = id; }
 
   std::optional<RelationEntry> find_relation(std::string_view schema, std::string_view name);
   std::optional<RelationEntry> find_relation(ObjectId id);
@@ -120,6 +122,7 @@ class CatalogReader {
   ReadMode mode_;
   const ExecutionContext* context_ = nullptr;
   std::optional<std::vector<std::string>> search_path_;
+  ObjectId excluded_id_ = kNoObject;
   CatalogReadSet read_set_;
   std::map<ObjectId, TablePtr> tables_by_id_;
 };

@@ -29,6 +29,7 @@ struct CopyState {
   std::uint64_t row_count = 0;
   bool has_header_line = false;
   bool has_reported_empty_row = false;
+  std::string schema;  // Set by the first piece, because a new table may later hide the target.
 };
 
 // The column that one field of the input is loaded into.
@@ -290,10 +291,12 @@ CopyFormat describe_copy_from(const ast::CopyFrom& statement, ExecutionContext& 
           static_cast<std::uint16_t>(resolve_targets(statement, *table).size())};
 }
 
-std::uint64_t load_copy_piece(const ast::CopyFrom& statement, std::string& state,
-                              std::string_view data, bool is_last, ExecutionContext& context) {
+std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::string_view data,
+                              bool is_last, ExecutionContext& context) {
   CopyState copy_state = state.empty() ? CopyState{} : decode_value<CopyState>(state);
-  if (state.empty()) {
+  if (!state.empty()) {
+    statement.table.schema = copy_state.schema;
+  } else {
     CatalogReader catalog(context);
     const ObjectId table_id = resolve_table(statement, catalog, context)->id;
     rebuild_outdated_indexes(find_outdated_tables({table_id}, catalog), context);
@@ -302,6 +305,7 @@ std::uint64_t load_copy_piece(const ast::CopyFrom& statement, std::string& state
   ForeignKeyEnforcer foreign_keys(runtime);
   foreign_keys.defer_self_references();
   TableWriter writer(open_table(statement, context), runtime, &foreign_keys);
+  copy_state.schema = writer.get_table().get_schema_name();
   CopyReader reader(statement.options, copy_state.reader, data, is_last);
   PieceLoader(statement, copy_state, reader, writer, context).load_rows();
   foreign_keys.finish_statement();

@@ -264,6 +264,8 @@ std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& ta
                             .source = std::make_shared<const ast::Query>(std::move(source))};
   StatementPlanPtr plan;
   editor.bind_under_locks([&](const BindingContext& context) {
+    // The new table must not hide one of the same name in a later schema of the search path.
+    context.catalog.exclude_from_search(table.id);
     plan = plan_statement(insert, {}, context);
     for (const TableLock& lock : plan->table_locks) {
       lock_table(editor.get_access(), lock.table_id, lock.mode);

@@ -39,7 +39,7 @@ EXECUTE read_names
 CREATE TABLE wagons ()
 SET search_path = east, public
 EXECUTE read_names
-BEGIN; CREATE SCHEMA east; CREATE TABLE trains AS SELECT 'east' AS name
+BEGIN; CREATE SCHEMA east; CREATE TABLE trains AS SELECT 'east of ' || name AS name FROM trains
 EXECUTE read_names
 ROLLBACK
 EXECUTE read_names
