@@ -36,7 +36,7 @@ def compare_program(postgres_uri, cluster, tmp_path_factory):
     return compare_output
 
 
-@pytest.mark.parametrize("tool_name", ["knex", "sequelize", "typeorm"])
+@pytest.mark.parametrize("tool_name", ["drizzle", "knex", "sequelize", "typeorm"])
 def test_node_tool_migrates_and_reflects(compare_program, node_directory, tool_name):
     compare_program("node", node_directory / f"{tool_name}.js")
 

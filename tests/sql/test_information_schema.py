@@ -21,6 +21,9 @@ CREATE TABLE seats (
     FOREIGN KEY (line, name) REFERENCES trains (line, "Name") MATCH FULL ON UPDATE SET DEFAULT
 );
 ALTER TABLE seats ADD CHECK (number < 100) NOT VALID;
+CREATE SCHEMA sales;
+CREATE TYPE sales.state AS ENUM ('held', 'sold');
+CREATE TABLE sales.orders (train_id int REFERENCES trains, state sales.state UNIQUE);
 CREATE VIEW train_names AS SELECT id, "Name" FROM trains;
 CREATE SEQUENCE tickets AS smallint INCREMENT -1 CYCLE;
 SELECT nextval('tickets');
@@ -29,6 +32,7 @@ COLUMN_DECLARATIONS = [
     "smallint DEFAULT -1",
     "int DEFAULT '007'",
     "int DEFAULT 1 - -2",
+    "int GENERATED ALWAYS AS (column_1 * 2) STORED",
     "bigint DEFAULT 5000000000",
     "real DEFAULT '1.50'",
     "double precision DEFAULT -1.5",
@@ -47,6 +51,8 @@ COLUMN_DECLARATIONS = [
     "interval(3)",
     "interval day to second(1)",
     "interval year",
+    "sales.state DEFAULT 'held'",
+    "sales.state[]",
     "uuid DEFAULT gen_random_uuid()",
     """json DEFAULT '{"b":1,"a":2}'""",
     """jsonb DEFAULT '{"b":1,"a":2}'""",
@@ -54,7 +60,7 @@ COLUMN_DECLARATIONS = [
     "int[] DEFAULT ARRAY[1, -1]",
 ]
 # The name of a NOT NULL constraint starts with two OIDs.
-NAMED_CONSTRAINTS = "constraint_schema = 'public' AND constraint_name !~ '_not_null$'"
+NAMED_CONSTRAINTS = "constraint_schema ~ 'public|sales' AND constraint_name !~ '_not_null$'"
 QUERIES = [
     "* FROM information_schema.tables WHERE table_schema = 'public' AND table_type <> 'VIEW'",
     "table_schema, table_name, table_type FROM information_schema.tables"

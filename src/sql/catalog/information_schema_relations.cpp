@@ -80,7 +80,17 @@ TypeDescriptor describe_type(TypeId type, TypeModifier modifier) {
 }
 
 std::string format_data_type(TypeId type) {
+  if (is_enum_type(type)) return "USER-DEFINED";
   return is_array_type(type) ? "ARRAY" : format_type_name(type);
+}
+
+// Returns the schema and the name that `type` has in pg_type.
+ast::RelationName get_catalog_type_name(TypeId type, CatalogReader& catalog) {
+  if (!is_user_type(type))
+    return {std::string(kCatalogSchema), std::string(get_type_info(type).name)};
+  const std::optional<EnumDefinition> definition = catalog.find_enum(get_enum_id(type));
+  if (!definition) throw_concurrent_change("an enum type");
+  return {definition->schema, (is_array_type(type) ? "_" : "") + definition->name};
 }
 
 // Like list_accessible_tables, with the virtual tables, which every role may read.
@@ -106,11 +116,13 @@ void emit_column(VirtualScan& scan, const TableDefinition& table, const ColumnDe
                  bool is_ascii) {
   const std::string_view database_name = scan.context.database_name;
   const TypeDescriptor type = describe_type(column.type_id, column.type_modifier);
+  const ast::RelationName type_name = get_catalog_type_name(column.type_id, scan.catalog);
   const SequencePtr sequence = find_identity_sequence(scan.catalog, table, column);
   const auto format_sequence_option = [&](std::int64_t SequenceDefinition::* option) {
     return sequence ? Value::from_string(std::to_string((*sequence).*option)) : Value();
   };
   constexpr std::array kIdentityNames = {"", "BY DEFAULT", "ALWAYS"};
+  const GeneratedColumn* generated = table.find_generated_column(column.number);
   const bool needs_default = has_visible_default(column) && scan.is_column_used("column_default");
   scan.emit_row(
       {{"table_catalog", database_name},
@@ -136,8 +148,8 @@ void emit_column(VirtualScan& scan, const TableDefinition& table, const ColumnDe
        {"collation_schema", make_nullable_text(is_ascii ? kCatalogSchema : "")},
        {"collation_name", make_nullable_text(is_ascii ? "C" : "")},
        {"udt_catalog", database_name},
-       {"udt_schema", kCatalogSchema},
-       {"udt_name", get_type_info(column.type_id).name},
+       {"udt_schema", type_name.schema},
+       {"udt_name", type_name.name},
        {"dtd_identifier", std::to_string(column.number)},
        {"is_self_referencing", "NO"},
        {"is_identity", format_yes_or_no(sequence != nullptr)},
@@ -147,7 +159,10 @@ void emit_column(VirtualScan& scan, const TableDefinition& table, const ColumnDe
        {"identity_maximum", format_sequence_option(&SequenceDefinition::maximum)},
        {"identity_minimum", format_sequence_option(&SequenceDefinition::minimum)},
        {"identity_cycle", format_yes_or_no(sequence && sequence->is_cyclic)},
-       {"is_generated", "NEVER"},
+       {"is_generated", generated ? "ALWAYS" : "NEVER"},
+       {"generation_expression",
+        make_nullable_text(generated ? format_stored_expression(generated->expression, scan.catalog)
+                                     : "")},
        {"is_updatable", format_yes_or_no(table.kind == RelationKind::kTable)}});
 }
 

@@ -115,6 +115,12 @@ std::string format_regtype(std::int64_t oid, const CallContext& context) {
   return oid == 0 || find_type_info(type) != nullptr ? format_type_name(type) : std::to_string(oid);
 }
 
+Value parse_regtype_array(Arguments arguments, const CallContext& context) {
+  const TypeId names_type = kTextArray;
+  const Value names = parse_text_value(names_type, arguments[0].get_string(), {});
+  return cast_array_elements({&names, 1}, {{&names_type, 1}, kRegtypeArray, context.execution});
+}
+
 void add_oid_casts(FunctionBuilder& builder) {
   builder.add_function("to_regtype", {kText}, kRegtype, call_adapted<find_regtype>,
                        Volatility::kStable);
@@ -133,6 +139,9 @@ void add_oid_casts(FunctionBuilder& builder) {
     builder.add_cast(kOid, type, kImplicit);
   }
   builder.add_cast(kText, kRegtype, kExplicit, call_adapted<parse_regtype>, Volatility::kStable);
+  for (const TypeId type : {kUnknown, kText, kVarchar}) {
+    builder.add_cast(type, kRegtypeArray, kExplicit, parse_regtype_array, Volatility::kStable);
+  }
   builder.add_cast(kRegtype, kText, kAssignment, call_adapted<format_regtype>, Volatility::kStable);
 }
 

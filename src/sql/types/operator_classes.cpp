@@ -18,6 +18,7 @@ constexpr auto kClasses = std::to_array<OperatorClass>({
     {"bytea_ops", kBytea},
     {"char_ops", kChar},
     {"date_ops", kDate},
+    {"enum_ops", kAnyEnum},
     {"float4_ops", kFloat4},
     {"float8_ops", kFloat8},
     {"int2_ops", kInt2},
@@ -50,6 +51,7 @@ const OperatorClass* find_operator_class(std::string_view name) {
 
 const OperatorClass* find_default_operator_class(TypeId type) {
   if (type == kVarchar) type = kText;
+  if (is_enum_type(type)) type = kAnyEnum;
   if (is_array_type(type)) type = kAnyArray;
   if (is_oid_alias_type(type)) type = kOid;
   const auto* entry = std::ranges::find(kClasses, type, &OperatorClass::input_type);

@@ -40,10 +40,12 @@ bookings = sa.Table(
     sa.Column("number", sa.Integer, sa.Identity(always=True, start=5), primary_key=True),
     sa.Column("reference", sa.Uuid, server_default=sa.func.gen_random_uuid()),
     sa.Column("seat", sa.SmallInteger, server_default="1"),
+    sa.Column("next_seat", sa.Integer, sa.Computed("seat + 1", persisted=True)),
     sa.Column("is_paid", sa.Boolean, server_default=sa.false()),
     sa.Column("code", sa.String(8, collation="C")),
     sa.Column("tags", sa.ARRAY(sa.Text)),
     sa.Column("duration", sa.Interval),
+    sa.Column("state", sa.Enum("held", "sold", name="booking_state"), server_default="held"),
     sa.UniqueConstraint("reference", "seat", name="distinct_seats"),
     sa.CheckConstraint("seat < 100", name="seat_range"),
     sa.Index(

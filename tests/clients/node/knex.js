@@ -41,6 +41,7 @@ const migrations = {
       await knex.schema.alterTable("bookings", (table) => {
         table.decimal("price", 10, 2).notNullable().defaultTo(0).alter();
         table.foreign("customer_id").references("customers.id").onDelete("CASCADE");
+        table.enu("state", ["held", "sold"], { useNative: true, enumName: "booking_state" });
       });
     },
     async down(knex) {

@@ -22,6 +22,7 @@ const Booking = sequelize.define(
     isPaid: { type: DataTypes.BOOLEAN, defaultValue: false },
     note: { type: DataTypes.TEXT, defaultValue: "none" },
     tags: { type: DataTypes.ARRAY(DataTypes.TEXT), defaultValue: [] },
+    state: { type: DataTypes.ENUM("held", "sold"), defaultValue: "held" },
   },
   { updatedAt: false, indexes: [{ fields: ["seat"], where: { seat: { [Op.gt]: 0 } } }] },
 );

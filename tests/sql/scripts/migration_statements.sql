@@ -7,6 +7,8 @@ SELECT interval '90 min'::text;
 SET IntervalStyle = other;
 SELECT 'array_in(cstring, oid, integer)'::regprocedure, typinput = 'array_in(cstring,oid,integer)'::regprocedure FROM pg_type WHERE typname IN ('int4', '_int4') ORDER BY oid;
 SELECT (current_database() || '.pg_catalog."pg_class"')::regclass, '"pg_catalog"."_int4"'::regtype, '"char"'::regtype;
+SELECT '{int, int8, NULL, "double precision"}'::regtype[]::oid[], 23 = ANY ('{int}'::text::regtype[]);
+SELECT '{missing}'::regtype[];
 SELECT 'other.pg_catalog.pg_class'::regclass;
 SELECT pg_collation_is_visible(950), pg_collation_is_visible(1);
 CREATE EXTENSION IF NOT EXISTS "uuid-ossp" WITH SCHEMA public;
