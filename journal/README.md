@@ -52,6 +52,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Dumps](dumps.md)
 - [Enum values](enum-values.md)
 - [The search path and cached plans](search-path.md)
+- [Migration tools](migration-tools.md)
 - [Regular expressions](regular-expressions.md)
 - [COPY input that does not fit its table](copy-input.md)
 

@@ -68,6 +68,7 @@ await sequelize.transaction(async (transaction) => {
 await sequelize.sync({ alter: true });
 const booking = await Booking.findOne({ include: Customer });
 assert.deepEqual([booking.customer.email, booking.price, booking.seat], ["ada@test", "12.00", -1]);
+assert.equal((await Customer.findCreateFind({ where: { email: "grace@test" } }))[0].id, 2);
 
 // Sequelize has no diff: sync() creates what is missing, and `alter` rewrites every column.
 const reflectedSchema = await reflectSchema();
