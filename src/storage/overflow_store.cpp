@@ -32,10 +32,8 @@ std::unique_ptr<char[]> OverflowStore::Reader::read_value() {
   pool.retry_until_resident([&] { return store_.try_list_pages(reference_, page_ids); });
 
   auto value = std::make_unique_for_overwrite<char[]>(reference_.value_size);
-  const std::size_t value_offset = page_ids.size() * sizeof(PageId);
-  for (std::size_t copied_size = 0; copied_size < reference_.value_size;) {
-    const std::size_t page_index = (value_offset + copied_size) / kPageSize;
-    const std::size_t offset = (value_offset + copied_size) % kPageSize;
+  for (std::size_t page_index = page_ids.size() / kIdsPerPage; page_index < page_ids.size();
+       ++page_index) {
     FrameIndex frame = kNoFrame;
     pool.retry_until_resident([&]() -> MissingPage {
       frame = pool.find_frame(page_ids[page_index]);
@@ -46,12 +44,31 @@ std::unique_ptr<char[]> OverflowStore::Reader::read_value() {
       }
       return {page_ids[page_index], PageKind::kOverflow};
     });
-    pool.record_access(frame);
-    const std::size_t size = std::min(kPageSize - offset, reference_.value_size - copied_size);
-    std::memcpy(&value[copied_size], pool.get_page(frame) + offset, size);
-    copied_size += size;
+    store_.copy_page(reference_, page_index, frame, value.get());
   }
   return value;
+}
+
+bool OverflowStore::copy_resident_value(OverflowReference reference, char* target) const {
+  std::vector<PageId> page_ids;
+  if (try_list_pages(reference, page_ids).page_id != kNoPage) return false;
+  for (std::size_t index = page_ids.size() / kIdsPerPage; index < page_ids.size(); ++index) {
+    const FrameIndex frame = pool_.find_frame(page_ids[index]);
+    if (frame == kNoFrame) return false;
+    copy_page(reference, index, frame, target);
+  }
+  return true;
+}
+
+void OverflowStore::copy_page(OverflowReference reference, std::size_t page_index, FrameIndex frame,
+                              char* target) const {
+  pool_.record_access(frame);
+  const std::size_t value_offset = get_page_count(reference.value_size) * sizeof(PageId);
+  const std::size_t page_offset = page_index * kPageSize;
+  const std::size_t start = std::max(page_offset, value_offset);
+  const std::size_t end = std::min(page_offset + kPageSize, value_offset + reference.value_size);
+  std::memcpy(target + (start - value_offset), pool_.get_page(frame) + (start - page_offset),
+              end - start);
 }
 
 OverflowReference OverflowStore::write_value(std::string_view value) {

@@ -40,6 +40,8 @@ class OverflowStore {
   OverflowReference write_value(std::string_view value);
   // Fills `page_ids` with the pages of the value. An attempt for retry_until_resident.
   MissingPage try_list_pages(OverflowReference reference, std::vector<PageId>& page_ids) const;
+  // Returns false unless every page is resident. Does not suspend, so a TreeReader may call it.
+  bool copy_resident_value(OverflowReference reference, char* target) const;
 
   [[nodiscard]] bool has_reader(PageId first_page_id) const {
     return open_values_.contains(first_page_id);
@@ -48,6 +50,10 @@ class OverflowStore {
   void wait_for_closed_reader() { reader_closed_.wait_for_notification(); }
 
  private:
+  // Copies the part of the value that is in its page `page_index`. `target` is the value's start.
+  void copy_page(OverflowReference reference, std::size_t page_index, FrameIndex frame,
+                 char* target) const;
+
   BufferPool& pool_;
   std::multiset<PageId> open_values_;
   Signal reader_closed_;

@@ -28,6 +28,16 @@ TreeReader::Result TreeReader::visit_leaf(TreeId tree_id, const storage::SeekReq
   return is_resident ? result : Result::kNotResident;
 }
 
+std::optional<std::string_view> TreeReader::read_overflow_value(const storage::NodeEntry& entry) {
+  constexpr std::size_t kMaxLatchedCopySize = std::size_t{128} << 10;
+  const auto reference = storage::load_unaligned<storage::OverflowReference>(entry.value.data());
+  if (reference.value_size > kMaxLatchedCopySize) return std::nullopt;
+  overflow_value_.resize(reference.value_size);
+  if (!store_.overflow_store.copy_resident_value(reference, overflow_value_.data()))
+    return std::nullopt;
+  return overflow_value_;
+}
+
 void TreeReader::prefetch_entries(std::span<const TreeKey> keys) {
   const std::shared_lock lock(latch_);
   for (const TreeKey& key : keys) store_.trees.prefetch_leaf(key);

@@ -2,6 +2,8 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <optional>
+#include <string>
 #include <utility>
 
 #include "storage/page_store.h"
@@ -25,6 +27,9 @@ class TreeReader {
 
   // If `request` finds an entry, calls `visit` with it, while its leaf cannot change.
   Result visit_leaf(TreeId tree_id, const storage::SeekRequest& request, LeafVisitor visit);
+  // For a LeafVisitor. Returns a copy of the entry's overflow value, which is valid until the next
+  // call, or nothing if the value is not resident or too large to copy under the latch.
+  std::optional<std::string_view> read_overflow_value(const storage::NodeEntry& entry);
   // Like PageStore::prefetch_entries(), but only down to the start of each leaf.
   void prefetch_entries(std::span<const TreeKey> keys);
   // Within 2% of PageStore::get_entry_count().
@@ -36,6 +41,7 @@ class TreeReader {
   storage::StoreComponents& store_;
   storage::StructureLatch::ReaderLatch& latch_;
   LeafAccesses accesses_;
+  std::string overflow_value_;
 };
 
 }  // namespace holdfast

@@ -2,8 +2,8 @@
 //
 // A worker resolves each version while it holds the latch of its leaf, and copies the result. The
 // write set of a rolled-back version is forgotten only after its entries were restored, which needs
-// that latch. So a missing write set means "visible" here too. Whatever needs a wait, an overflow
-// page or a long version chain is read by the write thread instead.
+// that latch. So a missing write set means "visible" here too. Whatever needs a wait, a very large
+// value or a long version chain is read by the write thread instead.
 
 #include <absl/cleanup/cleanup.h>
 
@@ -119,8 +119,10 @@ bool DataAccess::may_have_written_key(TreeId tree_id, std::string_view key,
 [[gnu::always_inline]] inline bool DataAccess::copy_visible_version(
     TreeId tree_id, const storage::NodeEntry& stored, ReadMode mode, const WriteThreadView& view,
     EntryBuffer& buffer) const {
-  if (stored.is_overflow) [[unlikely]]
-    return false;
+  if (stored.is_overflow) [[unlikely]] {
+    const auto value = thread_.handle->get_link().get_reader().read_overflow_value(stored);
+    return value && copy_recent_version(tree_id, {stored.key, *value}, mode, buffer);
+  }
   const Version version = decode_version(stored.value);
   if (version.write_id >= view.settled_write_id)
     return copy_recent_version(tree_id, stored, mode, buffer);
@@ -240,10 +242,11 @@ bool Scanner::copy_entries(const storage::TreeNode& leaf, std::uint32_t first_in
     const std::string_view key = leaf.get_key(index);
     if (!suffix.empty() && (key.empty() || key.back() != suffix.back() || !key.ends_with(suffix)))
       continue;
-    is_complete =
-        access_.copy_visible_version(tree_id_, leaf.get_entry(index), mode_, view, buffer_);
+    const storage::NodeEntry stored = leaf.get_entry(index);
+    is_complete = access_.copy_visible_version(tree_id_, stored, mode_, view, buffer_);
     if (!is_complete) break;
-    ++count;
+    // An overflow value ends the batch, which bounds its size and the time under the latch.
+    count += stored.is_overflow ? batch_entry_count_ : 1;
   }
   is_finished_ = index == end_index && end_index != leaf_end_index;
   if (!is_finished_ && index != first_index) skip_through(leaf.get_key(index - kStep));
