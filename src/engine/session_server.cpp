@@ -47,6 +47,8 @@ SessionServer::SessionServer(const Resources& resources)
 
 void SessionServer::stop_serving() {
   workers_.stop_workers();
+  // The remaining messages may release locks, and the signals of the waiters are destroyed.
+  transactions_.locks.get_state().drop_primary_state();
   for (SessionWorker& worker : workers_.get_workers()) worker.get_link().run_remaining_messages();
 }
 

@@ -16,6 +16,7 @@ constexpr std::size_t kSliceSessionCount = 64;
 
 void WorkerPool::stop_workers() {
   if (std::exchange(is_stopped_, true)) return;
+  for (SessionWorker& worker : workers_) worker.get_link().close_worker_queue();
   std::vector<std::vector<Session*>> sessions_by_worker(workers_.size());
   for (Session* session : sessions_.list_sessions()) {
     sessions_by_worker[get_worker_index(session->id, workers_.size())].push_back(session);

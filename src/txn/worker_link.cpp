@@ -99,16 +99,19 @@ void WorkerLink::request_horizon() {
   post_to_worker([this] { post_to_write_thread([this] { manager_.versions.request_frame(); }); });
 }
 
-void WorkerLink::stop_worker(absl::FunctionRef<void()> cancel_tasks) {
+void WorkerLink::close_worker_queue() {
   is_stopped_ = true;
   write_batch_timer_.cancel();
   horizon_timer_.cancel();
   send_to_worker();
-  // A message may use the stack of a call, and a call that of a worker's task.
   run_blocking([this] {
     to_worker_.run_sent_batches();
     to_worker_.close();
   });
+}
+
+void WorkerLink::stop_worker(absl::FunctionRef<void()> cancel_tasks) {
+  // A call uses the stack of a worker's task.
   call_slots_.clear();
   run_blocking([&] {
     cancel_tasks();

@@ -69,6 +69,9 @@ class WorkerLink {
   void wait_for_barrier(std::uint64_t number);
   // Called before a frame is sealed.
   [[nodiscard]] SnapshotHorizon finish_frame();
+  // Runs the messages posted to the worker, and no later ones. They may use the stack of any call,
+  // so every link must have done this before the first stop_worker().
+  void close_worker_queue();
   // Cancels the calls, and then runs `cancel_tasks` on the worker. Must precede the destruction.
   void stop_worker(absl::FunctionRef<void()> cancel_tasks);
   // Runs the messages that the stopped worker has left, except its calls.

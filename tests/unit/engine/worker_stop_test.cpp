@@ -1,0 +1,56 @@
+// Role changes while messages between the workers and the write thread are in transit. A sanitizer
+// reports the faults that these tests target more reliably than their expectations do.
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "unit/engine/test_session.h"
+
+namespace holdfast::testing {
+namespace {
+
+// The seed of an EnginePair selects the worker count of its first primary.
+constexpr std::uint64_t kOneWorkerSeed = 0;
+constexpr std::uint64_t kThreeWorkerSeed = 2;
+constexpr Duration kMaxDelay{100};
+
+TEST(WorkerStopTest, CallMayHaveMessagesToOtherWorkers) {
+  for (Duration delay{}; delay < kMaxDelay; ++delay) {
+    SCOPED_TRACE(delay.count());
+    EnginePair pair(kThreeWorkerSeed);
+    std::deque<TestSession> sessions;
+    while (sessions.size() < 3) sessions.emplace_back(pair);
+    ASSERT_TRUE(pair.are_digests_equal());
+    for (TestSession& session : sessions)
+      session.send_query("SELECT count(*) FROM pg_stat_activity");
+    pair.loop.run_for(delay);
+    delay.count() % 2 == 0 ? pair.switch_over() : pair.take_over();
+    for (TestSession& session : sessions)
+      EXPECT_EQ(session.wait_for_result(), "T:count|D:3|C:SELECT 1|Z:I");
+  }
+}
+
+TEST(WorkerStopTest, LastBatchMayReleaseTheLockOfACancelledCall) {
+  for (Duration delay{}; delay < kMaxDelay; ++delay) {
+    SCOPED_TRACE(delay.count());
+    EnginePair pair(kOneWorkerSeed);
+    TestSession holder(pair);
+    std::deque<TestSession> waiters;
+    holder.run_query("BEGIN; SELECT pg_advisory_xact_lock(1)");
+    while (waiters.size() < 30) {
+      ASSERT_EQ(waiters.emplace_back(pair).run_query("SELECT pg_advisory_lock_shared(1) AS locked"),
+                "(waiting)");
+    }
+    holder.send_query("ROLLBACK");
+    pair.loop.run_for(delay);
+    pair.switch_over();
+    EXPECT_EQ(holder.wait_for_result(), "C:ROLLBACK|Z:I");
+    for (TestSession& waiter : waiters)
+      EXPECT_EQ(waiter.wait_for_result(), "T:locked|D:|C:SELECT 1|Z:I");
+    EXPECT_TRUE(pair.are_digests_equal());
+  }
+}
+
+}  // namespace
+}  // namespace holdfast::testing
