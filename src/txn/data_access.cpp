@@ -464,8 +464,8 @@ bool DataAccess::has_written_tree(TreeId tree_id) const {
 }
 
 void DataAccess::sleep_for(Duration duration) {
-  manager_.scheduler.check_stack_for_long_wait();
-  const TimePoint deadline = manager_.scheduler.get_loop().get_time() + duration;
+  get_scheduler().check_stack_for_long_wait();
+  const TimePoint deadline = get_scheduler().get_loop().get_time() + duration;
   do {
     thread_.interrupts->throw_if_raised();
   } while (thread_.interrupts->get_signal().wait_until_deadline(deadline));
