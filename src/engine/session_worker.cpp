@@ -4,12 +4,18 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "common/prefetch.h"
 #include "engine/cancellation.h"
 #include "engine/login.h"
 #include "request/request_runner.h"
 #include "request/row_regeneration.h"
 
 namespace holdfast {
+namespace {
+
+constexpr std::size_t kMaxPrefetchedReplySize = 4096;
+
+}  // namespace
 
 TaskLabel make_request_label(const SessionRoute& route, SequenceNumber sequence_number) {
   TaskLabel label{};
@@ -325,6 +331,11 @@ void SessionWorker::receive_output(std::unique_ptr<Output> output) {
   if (!output->records.empty()) writer.append_records(std::exchange(output->records, {}));
   const Lsn published_lsn = resources_.transactions.versions.get_published_lsn();
   for (OutgoingMessage& outgoing : output->messages) {
+    // The payload is in the worker's CPU cache, and is copied after the standby's round trip.
+    if (const auto* reply = std::get_if<Reply>(&outgoing.message)) {
+      prefetch_memory(reply->payload.data(),
+                      std::min(reply->payload.size(), kMaxPrefetchedReplySize));
+    }
     resources_.host.send_message(outgoing.client_id, std::move(outgoing.message),
                                  outgoing.is_implied_by_commit ? published_lsn : writer.get_lsn());
   }

@@ -84,7 +84,9 @@ void CheckpointScheduler::run_checkpoint(const CheckpointMetadata& metadata,
   {
     const std::string state = std::exchange(serialize_state, nullptr)();
     // The state holds all undo, so a copy of it would be one long step.
-    store_.write_checkpoint(encode_checkpoint_metadata(metadata), state);
+    store_.write_checkpoint(encode_checkpoint_metadata(metadata), state, [this] {
+      return !is_checkpoint_due() && store_.get_disk_space().get_level() < SpaceLevel::kLow;
+    });
   }
   became_stable_.wait_until([&] { return stable_lsn_ >= captured_lsn_; });
   store_.commit_checkpoint();

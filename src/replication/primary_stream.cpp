@@ -180,7 +180,10 @@ ReplyPermit PrimaryStream::make_stream_permit() const {
 
 void PrimaryStream::send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) {
   if (is_stopped_) return;
-  if (get_reply_permit().allows_reply(required_lsn, context_.loop.get_time())) {
+  const ReplyPermit permit = get_reply_permit();
+  // Most replies must wait, and need no reading of the clock.
+  if (required_lsn <= permit.max_lsn &&
+      permit.allows_reply(required_lsn, context_.loop.get_time())) {
     clients_.send_message(client_id, message);
     return;
   }

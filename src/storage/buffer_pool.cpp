@@ -251,19 +251,25 @@ void BufferPool::prefault_frames() {
   }
 }
 
-void BufferPool::stage_checkpoint_pages() {
+void BufferPool::stage_checkpoint_pages(absl::FunctionRef<void()> after_page) {
   const std::size_t staged_count = stage_selected_pages(
-      std::numeric_limits<std::size_t>::max(), [this](PageId, const FrameState& frame) {
+      std::numeric_limits<std::size_t>::max(),
+      [this](PageId, const FrameState& frame) {
         return frame.dirty_generation != 0 && frame.dirty_generation < map_.get_generation();
-      });
-  stage_selected_pages(staged_count, [this](PageId page_id, const FrameState& frame) {
-    return map_.should_relocate(page_id) && frame.dirty_generation == 0 && !frame.is_loading;
-  });
+      },
+      after_page);
+  stage_selected_pages(
+      staged_count,
+      [this](PageId page_id, const FrameState& frame) {
+        return map_.should_relocate(page_id) && frame.dirty_generation == 0 && !frame.is_loading;
+      },
+      after_page);
 }
 
 // Staging in page id order keeps the leaves of a bulk load adjacent in the file.
 std::size_t BufferPool::stage_selected_pages(
-    std::size_t max_count, absl::FunctionRef<bool(PageId, const FrameState&)> is_selected) {
+    std::size_t max_count, absl::FunctionRef<bool(PageId, const FrameState&)> is_selected,
+    absl::FunctionRef<void()> after_page) {
   const std::size_t page_id_limit = map_.get_map_page_count() * kPagesPerMapPage;
   std::size_t count = 0;
   for (std::size_t id = 1; id < page_id_limit && count < max_count; ++id) {
@@ -272,6 +278,7 @@ std::size_t BufferPool::stage_selected_pages(
     if (index != kNoFrame && is_selected(page_id, frames_[index])) {
       stage_frame(index);
       ++count;
+      after_page();
       file_.wait_for_background_capacity();
       scheduler_.yield_if_due();
     } else if (id % 256 == 0) {

@@ -160,7 +160,7 @@ class BufferPool {
   // Stages the pages that are dirty from before the current generation. Then stages at most as many
   // clean pages of sparse extents, so that the next checkpoint finds empty ones. Suspends and
   // yields.
-  void stage_checkpoint_pages();
+  void stage_checkpoint_pages(absl::FunctionRef<void()> after_page);
 
   // Frame indexes run from 1 to this value.
   [[nodiscard]] FrameIndex get_frame_count() const { return frame_count_; }
@@ -183,7 +183,8 @@ class BufferPool {
   void begin_modification(FrameIndex index);
   void stage_frame(FrameIndex index);
   std::size_t stage_selected_pages(std::size_t max_count,
-                                   absl::FunctionRef<bool(PageId, const FrameState&)> is_selected);
+                                   absl::FunctionRef<bool(PageId, const FrameState&)> is_selected,
+                                   absl::FunctionRef<void()> after_page);
   FrameIndex assign_frame(PageId page_id, PageKind kind);
   FrameIndex acquire_frame();
   FrameIndex choose_victim();

@@ -10,6 +10,12 @@
 #include "storage/storage_error.h"
 
 namespace holdfast::storage {
+namespace {
+
+constexpr std::size_t kPacedPageCount = 8;
+constexpr Duration kPacingInterval = std::chrono::milliseconds(1);
+
+}  // namespace
 
 std::string Checkpointer::open_checkpoint() try {
   committed_superblock_ = recover_superblock(file_.get_file());
@@ -41,11 +47,15 @@ void Checkpointer::begin_checkpoint() {
   map_.begin_generation();
 }
 
-void Checkpointer::write_checkpoint(std::string_view metadata, std::string_view metadata_tail) {
+void Checkpointer::write_checkpoint(std::string_view metadata, std::string_view metadata_tail,
+                                    const std::function<bool()>& should_pace) {
   HOLDFAST_CHECK(begun_manifest_);
   Manifest& manifest = *begun_manifest_;
   std::ranges::sort(manifest.trees, {}, &TreeDescriptor::tree_id);
-  pool_.stage_checkpoint_pages();
+  std::size_t page_count = 0;
+  pool_.stage_checkpoint_pages([&] {
+    if (++page_count % kPacedPageCount == 0 && should_pace()) scheduler_.sleep_for(kPacingInterval);
+  });
   manifest.map_page_locations.resize(map_.get_map_page_count());
   for (std::size_t index = 0; index < manifest.map_page_locations.size(); ++index) {
     manifest.map_page_locations[index] = map_.capture_map_page(index);

@@ -24,7 +24,8 @@ class Checkpointer {
   // Loads the last committed checkpoint into the empty components and returns its metadata.
   std::string open_checkpoint();
   void begin_checkpoint();
-  void write_checkpoint(std::string_view metadata, std::string_view metadata_tail);
+  void write_checkpoint(std::string_view metadata, std::string_view metadata_tail,
+                        const std::function<bool()>& should_pace);
   void commit_checkpoint();
 
   [[nodiscard]] const Superblock& get_committed_superblock() const { return committed_superblock_; }

@@ -62,8 +62,9 @@ std::string PageStore::take_opened_metadata() {
 
 void PageStore::begin_checkpoint() { components_->checkpointer.begin_checkpoint(); }
 
-void PageStore::write_checkpoint(std::string_view metadata, std::string_view metadata_tail) {
-  components_->checkpointer.write_checkpoint(metadata, metadata_tail);
+void PageStore::write_checkpoint(std::string_view metadata, std::string_view metadata_tail,
+                                 const std::function<bool()>& should_pace) {
+  components_->checkpointer.write_checkpoint(metadata, metadata_tail, should_pace);
 }
 
 void PageStore::commit_checkpoint() { components_->checkpointer.commit_checkpoint(); }

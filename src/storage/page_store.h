@@ -109,8 +109,12 @@ class PageStore {
   // functions is in progress.
   void begin_checkpoint();
   // Writes and syncs the changed pages and `metadata`, beside traffic. Suspends and yields.
-  // The stored metadata is `metadata` followed by `metadata_tail`.
-  void write_checkpoint(std::string_view metadata, std::string_view metadata_tail = {});
+  // The stored metadata is `metadata` followed by `metadata_tail`. While `should_pace` returns
+  // true,
+  // pages are written at about 64 MB/s, which leaves the disk to the WAL.
+  void write_checkpoint(
+      std::string_view metadata, std::string_view metadata_tail = {},
+      const std::function<bool()>& should_pace = [] { return false; });
   // Atomically makes the written checkpoint the one that a restart opens. Suspends.
   void commit_checkpoint();
 
