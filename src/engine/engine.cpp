@@ -70,13 +70,10 @@ class Engine final : public ReplicatedState {
   }
 
   std::optional<WallTime> find_oldest_transaction_time() const override {
-    std::optional<WallTime> oldest_time;
-    for (const Session* session : sessions_.list_sessions()) {
-      if (session->transaction->block_state == BlockState::kIdle) continue;
-      oldest_time =
-          std::min(oldest_time.value_or(WallTime::max()), session->transaction->start_time);
-    }
-    return oldest_time;
+    WallTime oldest_time = WallTime::max();
+    for (const Session* session : sessions_.list_sessions())
+      oldest_time = std::min(oldest_time, load_relaxed(session->transaction_start_time));
+    return oldest_time == WallTime::max() ? std::nullopt : std::optional(oldest_time);
   }
 
   void apply_frame(const Frame& frame) override {

@@ -31,7 +31,7 @@ void SessionEncoder::append_changes(Session& session, TimePoint time) {
   if (const auto entry = descriptions_.take_new_entry()) {
     writer_.append_record(RecordClass::kSession, SessionRecord(*entry));
   }
-  session.memory_charge.set_size(session.get_memory_size());
+  session.update_measurements();
   writer_.append_record(RecordClass::kSession,
                         SessionRecord(SessionChangeRecord{make_content(session, time)}));
 }

@@ -10,7 +10,7 @@ void SessionMirror::apply_content(Session& session, const SessionContent& conten
   session.apply_changes(content.state,
                         statement_pools_[get_worker_index(session.id, statement_pools_.size())],
                         descriptions_);
-  session.memory_charge.set_size(session.get_memory_size());
+  session.update_measurements();
   session.request_start_time = transactions_.scheduler.get_loop().get_time() - content.elapsed_time;
 }
 

@@ -107,6 +107,12 @@ void Session::settle_advisory_locks() {
   });
 }
 
+void Session::update_measurements() {
+  memory_charge.set_size(get_memory_size());
+  const bool is_idle = transaction->block_state == BlockState::kIdle;
+  store_relaxed(transaction_start_time, is_idle ? WallTime::max() : transaction->start_time);
+}
+
 void Session::drop_primary_state() {
   task = {};
   idle_timer.reset();

@@ -81,6 +81,8 @@ struct Session : SessionState {
   // Throws 54000 if `count` of `description`, such as "savepoints", leaves no room for another, and
   // 53200 if the node's memory budget does not.
   void check_new_object(std::size_t count, std::string_view description) const;
+  // Sets `memory_charge` and `transaction_start_time`, whenever the state is mirrored.
+  void update_measurements();
   // Cancels the task and resets everything below that a follower's session does not have.
   void drop_primary_state();
   void discard_unfinished_chunks() { row_chunks.erase_from(counters->row_chunk_count); }
@@ -103,6 +105,8 @@ struct Session : SessionState {
   StatementPointer latest_statement;  // For pg_stat_activity.
 
   MemoryCharge memory_charge;  // For the state as it was last mirrored.
+  // Likewise. The maximum outside a transaction. The write thread reads it with load_relaxed().
+  WallTime transaction_start_time = WallTime::max();
 
   // On this node's clock: the start of the request in progress, or else the end of the last one.
   TimePoint request_start_time;
