@@ -301,7 +301,7 @@ FrameIndex TreeSet::find_next_sibling(const Path& path) const {
   const Path::Step step = path.steps[path.length - 2];
   TreeNode& parent = get_node(step.frame);
   if (step.index == parent.get_entry_count()) return kNoFrame;
-  return pool_.resolve_reference(parent.get_child(step.index + 1));
+  return pool_.follow_reference(parent.get_child(step.index + 1));
 }
 
 // `path` ends at the parent of a missing page.
