@@ -41,6 +41,8 @@ constexpr std::size_t kMaxIdleStackCount = 1024;
 constexpr std::size_t kHeapHeadroomSize = std::size_t{256} << 20;
 
 std::atomic<std::size_t> process_stack_count = 0;
+// Counts the failures to map a stack. Each makes the other threads unmap their surplus.
+std::atomic<std::uint64_t> shortage_count = 0;
 
 void* map_memory(std::size_t size) {
   return mmap(nullptr, size, PROT_READ | PROT_WRITE,
@@ -55,10 +57,7 @@ bool has_heap_headroom() {
 // Reuses stacks in LIFO order, so that a short request runs on memory that is in the CPU cache.
 class StackPool {
  public:
-  ~StackPool() {
-    for (std::byte* stack : idle_stacks_) munmap(stack, kStackSize);
-    process_stack_count -= idle_stacks_.size();
-  }
+  ~StackPool() { trim_idle_stacks(0); }
 
   std::byte* allocate_stack(std::size_t size) {
     if (size == kStackSize && !idle_stacks_.empty()) {
@@ -72,11 +71,14 @@ class StackPool {
   }
 
   std::size_t prepare_idle_stacks(std::size_t min_count) {
+    const std::uint64_t count = shortage_count.load(std::memory_order_relaxed);
+    if (std::exchange(observed_shortage_count_, count) != count) trim_idle_stacks(min_count);
     while (idle_stacks_.size() < min_count && (stack_count_ < min_count || has_heap_headroom())) {
       std::byte* const stack = map_stack(kStackSize);
       if (stack == nullptr) break;
       idle_stacks_.push_back(stack);
     }
+    if (idle_stacks_.size() < min_count) ++shortage_count;
     return idle_stacks_.size();
   }
 
@@ -85,9 +87,7 @@ class StackPool {
     if (size == kStackSize && idle_stacks_.size() < kMaxIdleStackCount) {
       idle_stacks_.push_back(stack);
     } else {
-      munmap(stack, size);
-      --stack_count_;
-      --process_stack_count;
+      unmap_stack(stack, size);
     }
   }
 
@@ -101,8 +101,20 @@ class StackPool {
     return static_cast<std::byte*>(stack);
   }
 
+  void unmap_stack(std::byte* stack, std::size_t size) {
+    munmap(stack, size);
+    --stack_count_;
+    --process_stack_count;
+  }
+
+  void trim_idle_stacks(std::size_t max_count) {
+    for (; idle_stacks_.size() > max_count; idle_stacks_.pop_back())
+      unmap_stack(idle_stacks_.back(), kStackSize);
+  }
+
   std::vector<std::byte*> idle_stacks_;
   std::size_t stack_count_ = 0;
+  std::uint64_t observed_shortage_count_ = 0;
 };
 
 // Fiber owns the stack, so Boost.Context must not free it.

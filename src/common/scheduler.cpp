@@ -236,6 +236,8 @@ void Scheduler::run_ready_tasks() {
   is_slice_next_ = true;
 }
 
+void Scheduler::prepare_reserve_stacks() { prepare_idle_stacks(kReserveStackCount + 1); }
+
 bool Scheduler::prepare_stack(TaskState& task) {
   const bool is_request = task.task_class != TaskClass::kMaintenance;
   const std::size_t idle_count = prepare_idle_stacks(kReserveStackCount + 1);

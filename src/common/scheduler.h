@@ -117,6 +117,11 @@ class Scheduler {
   // Throws SQLSTATE 53200 if the task has one of the last stacks, which the requests that could end
   // its wait may need. A request calls it before a wait whose length a client controls.
   void check_stack_for_long_wait() const;
+  [[nodiscard]] bool has_reserve_stack() const { return current_task_->has_reserve_stack; }
+  // For a task that works for a suspended task of another thread, which has a reserve stack.
+  void inherit_reserve_stack() { current_task_->has_reserve_stack = true; }
+  // Maps the calling thread's reserve, before other threads can exhaust the address space.
+  static void prepare_reserve_stacks();
   void sleep_for(Duration duration);
   // Sets what get_running_task_label() returns while this task or one of its jobs runs.
   void set_task_label(const std::optional<TaskLabel>& label);

@@ -16,6 +16,7 @@ SystemWorkerThread::SystemWorkerThread(SystemEventLoop& write_loop, std::string 
       thread_([=, this] {
         pthread_setname_np(pthread_self(), name_.c_str());
         install_signal_stack();
+        Scheduler::prepare_reserve_stacks();
         const StepWatchdog watchdog(loop_, watchdog_interval, max_step_cpu_time);
         loop_.run_until_stopped();
       }) {}

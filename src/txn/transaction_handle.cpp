@@ -16,7 +16,15 @@ TransactionHandle::TransactionHandle(WorkerLink& link, SessionId session_id, boo
 void TransactionHandle::call_write_thread(absl::FunctionRef<void(Interrupts&)> function) {
   if (!link_.has_thread()) return function(interrupts_);
   Signal completion(link_.get_scheduler());
-  WorkerLink::Call call{.function = function, .session_id = session_id_, .completion = &completion};
+  // A long wait of the call also occupies this task's stack.
+  const bool has_reserve_stack = link_.get_scheduler().has_reserve_stack();
+  const auto run_without_long_waits = [&](Interrupts& interrupts) {
+    link_.get_manager().scheduler.inherit_reserve_stack();
+    function(interrupts);
+  };
+  WorkerLink::Call call{.function = has_reserve_stack ? run_without_long_waits : function,
+                        .session_id = session_id_,
+                        .completion = &completion};
   link_.start_call(call);
   if (const SqlError* error = interrupts_.find_error()) link_.interrupt_call(call, *error);
   call_ = &call;
