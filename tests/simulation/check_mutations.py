@@ -1,9 +1,10 @@
 """Breaks each safety rule in a copy of the sources, and prints which check catches it.
 
-Exits with 1 if a broken rule passes the simulation and the unit tests.
+Exits with 1 if a broken rule passes the simulation, the unit tests and those of real threads.
 """
 
 import argparse
+import os
 import re
 import subprocess
 import sys
@@ -17,6 +18,7 @@ UNIT_TESTS = (
     "unit/failover/failover_test",
     "unit/replication/replication_test",
     "unit/client/client_test",
+    "unit/storage/storage_test",
     "simulation/suite/simulation_test",
 )
 
@@ -29,6 +31,10 @@ TRANSITIONS = "failover/transitions.cpp"
 RECOVERY = "failover/recovery.cpp"
 RECOVERY_STEPS = "failover/role_controller_recovery.cpp"
 WORKER = "engine/session_worker.cpp"
+SERVER = "engine/session_server.cpp"
+POOL = "engine/worker_pool.cpp"
+LINK = "txn/worker_link.cpp"
+HANDLE = "txn/transaction_handle.cpp"
 COMMITS = "request/commit_coordinator.cpp"
 
 # For each rule: (file, text, replacement). Whitespace in the text matches any whitespace.
@@ -254,6 +260,107 @@ MUTATIONS = {
     "a commit's outcome outlives its session": [
         ("engine/ended_sessions.cpp", "reply.payload = std::move(outcome->reply);", "")
     ],
+    "threads 1: batches arrive in order": [
+        (
+            "common/message_queue.cpp",
+            "std::back_inserter(inbox_->messages)",
+            "std::inserter(inbox_->messages, inbox_->messages.begin())",
+        )
+    ],
+    "threads 2: a call travels with its session's state": [
+        (
+            WORKER,
+            "encoder_.append_marked_changes(); if (!batch_records_",
+            "if (!link_.has_thread() || !outgoing_messages_.empty()) "
+            "encoder_.append_marked_changes(); if (!batch_records_",
+        ),
+        (WORKER, "finish_batch(); //", "encoder_.append_marked_changes(); finish_batch(); //"),
+    ],
+    "threads 3: an effect shares a batch with its session record": [
+        (
+            LINK,
+            "post_to_write_thread(std::move(effect));",
+            "const auto shared = std::make_shared<Message>(std::move(effect));"
+            "const auto run = [shared] { if (*shared) std::exchange(*shared, nullptr)(); };"
+            "auto timer = std::make_unique<Timer>(manager_.scheduler.get_loop(), run);"
+            "timer->start_soon();"
+            "post_to_write_thread([run, timer = std::move(timer)] { run(); });",
+        )
+    ],
+    "threads 4: write-id boundaries come from the last call": [
+        (
+            HANDLE,
+            "summary_ = call.summary;",
+            "call.summary.next_write_id = summary_.next_write_id; summary_ = call.summary;",
+        )
+    ],
+    "threads 5: a worker's snapshots stop the purge": [
+        (LINK, "SnapshotHorizon{oldest_lsn,", "SnapshotHorizon{view_.published_lsn,")
+    ],
+    "threads 5: the purge waits for the pins of inherited sessions": [
+        (SERVER, "purge_blocker_(transactions_.versions.restore_snapshot(Lsn{})),", "")
+    ],
+    "threads 6: a reply waits for the frame of its session record": [
+        (WORKER, "outgoing.is_implied_by_commit ?", "link_.has_thread() ?")
+    ],
+    "threads 7: only the write thread releases a reply": [
+        (
+            WORKER,
+            "outgoing_messages_.push_back({client_id, std::move(message), is_implied_by_commit});",
+            "resources_.host.send_message(client_id, std::move(message), "
+            "resources_.host.get_record_writer().get_lsn());",
+        )
+    ],
+    "threads 8: a session has one owner": [
+        (
+            SERVER,
+            "route->session_id, [session",
+            "SessionId{static_cast<std::uint32_t>(client_id)}, [session",
+        )
+    ],
+    "threads 9: the write thread decides whether a cancel ends a commit": [
+        (HANDLE, "if (call.failure)", "interrupts_.throw_if_raised(); if (call.failure)")
+    ],
+    "threads 10: a lock image follows its session's image": [
+        (POOL, "wait_for_workers(); for", "if (get_running_task_label()) wait_for_workers(); for"),
+        (POOL, "finish(session_id);", "finish(session_id); wait_for_workers();"),
+    ],
+    "threads 10: row description indexes are per worker": [
+        ("session/row_description_table.cpp", "worker_index_ * kMaxEntryCount +", "")
+    ],
+    "threads 11: a switchover drains the queues": [
+        (SERVER, "worker.get_link().run_remaining_messages();", ";")
+    ],
+    "threads 11: a stuck worker silences its node": [
+        ("node/node.cpp", "worker.wait_if_stuck();", ";")
+    ],
+    "threads 12: every batch carries the latest publication": [
+        (
+            LINK,
+            "if (has_thread()) to_worker_.append_message",
+            "if (has_thread() && !horizon_timer_.is_pending()) to_worker_.append_message",
+        )
+    ],
+    "threads 13: only forgotten write sets are settled": [
+        (LINK, "versions.get_table().get_oldest_write_id()", "versions.get_next_write_id()")
+    ],
+    "threads 13: a reader latches its leaf": [
+        (
+            "storage/tree_search.cpp",
+            "const std::shared_lock lock(pool_.get_frame(frame).leaf_latch);",
+            "",
+        )
+    ],
+    "threads 13: a reader keeps its frames from being freed": [
+        ("storage/tree_reader.cpp", "const std::shared_lock lock(latch_); Result", "Result")
+    ],
+    "threads 14: a catalog with writers has no version": [
+        (
+            LINK,
+            "versions.get_table().get_stable_catalog_version()",
+            "versions.get_table().get_stable_catalog_version().value_or(0)",
+        )
+    ],
 }
 
 
@@ -315,6 +422,17 @@ def find_unit_test_failure(build_directory, job_count):
     return None
 
 
+def find_thread_test_failure(build_directory, job_count):
+    build_target(build_directory, "holdfast", job_count)
+    os.environ["HOLDFAST_PROGRAM"] = str(build_directory / "holdfast")
+    test_path = REPOSITORY / "tests/fault/test_workers.py"
+    result = run_program(sys.executable, "-m", "pytest", "--exitfirst", test_path)
+    if result.returncode == 0:
+        return None
+    name = re.search(r"^(?:FAILED|ERROR) (\S+)", result.stdout, re.M)
+    return name.group(1) if name else test_path.name
+
+
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("work_directory", type=Path, help="receives the copy and its build")
@@ -341,7 +459,7 @@ def main():
     source_directory = arguments.work_directory.resolve() / "source"
     build_directory = source_directory / "build"
     source_directory.mkdir(parents=True, exist_ok=True)
-    entries = ["CMakeLists.txt", "bench", "cmake", "src", "tests"]
+    entries = ["CMakeLists.txt", "bench", "cmake", "packaging", "src", "tests"]
     subprocess.run(["cp", "--recursive", *entries, source_directory], cwd=REPOSITORY, check=True)
     subprocess.run(
         ["cmake", "-S", source_directory, "-B", build_directory, "-G", "Ninja", "--log-level=ERROR"]
@@ -353,7 +471,8 @@ def main():
         if not arguments.unit_tests_only:
             if failure := find_simulation_failure(build_directory, arguments.jobs):
                 return failure
-        return find_unit_test_failure(build_directory, arguments.jobs)
+        failure = find_unit_test_failure(build_directory, arguments.jobs)
+        return failure or find_thread_test_failure(build_directory, arguments.jobs)
 
     if failure := find_failure():
         sys.exit(f"the unchanged sources fail: {failure}")
