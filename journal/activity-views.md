@@ -35,3 +35,29 @@ A catalog scan generates all its rows before it returns one, which is why `LIMIT
 With 40,000 sessions and 3 million locks,
 on a heavily loaded 32-core machine, reading `pg_locks` took 1.4 to 4.4 s, and joining the other two 0.1 s. The longest statement of
 another session meanwhile took 52 ms.
+
+## The last statement of an idle blocker
+
+A blocker is usually idle, and it showed no query. The primary keeps a pointer to the latest statement, or the first 1,024 bytes of a
+script or a large text, whose syntax trees it should not retain. The options for a takeover, none of them timed:
+
+| option | objection |
+|---|---|
+| Mirror every text | Up to 1 KiB of stream for each statement |
+| Let the follower keep the last request that it saw | A request that starts and ends within one frame is never sent, so the text could be that of an earlier statement. |
+| A timer for each session | A timer operation for each statement of a transaction |
+| Chosen: one list and one timer for each worker | A takeover in the first 600 ms of idleness loses the text. |
+
+The text is mirrored with its request's number, so the next request outdates it without sending anything. A worker checks 256 sessions
+each 100 ms, which bounds the cost at 2.6 MB/s; with more open transactions than that, the delay grows.
+The timer made seven engine tests and the simulator report unequal digests: it changed the primary while idle nodes were being compared.
+So the digest omits this one part, on which no statement's execution depends.
+
+## Logs
+
+The lock table knows only tree ids. The first idea was to look up the names in the request's error handler. That would break the step
+rule: the lookup may suspend, and unwinding has changed the session by then. So the lock table calls a `RelationFinder` before it throws.
+
+Literals are removed with PostgreSQL's lexer, which knows every way of quoting. Text that did not parse is never logged, because
+`PASSWORD secret` has no literal. The slow-statement log is off by default: it reads the clock after each statement, and a takeover would
+log every statement that it delays. Deadlock lines are rate-limited, because a full log queue drops its oldest lines.

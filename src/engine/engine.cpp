@@ -5,6 +5,7 @@
 #include "engine/session_mirror.h"
 #include "engine/session_server.h"
 #include "request/commit_coordinator.h"
+#include "sql/catalog/locked_relations.h"
 
 namespace holdfast {
 namespace {
@@ -33,6 +34,7 @@ class Engine final : public ReplicatedState {
       processors_.emplace_back(thread != nullptr ? thread->get_scheduler() : scheduler,
                                transactions_.memory_budget, processor_options);
     }
+    transactions_.locks.set_relation_finder(sql::LockedRelationFinder(transactions_));
     transactions_.transaction_memory_limit = options_.limits.transaction_memory_limit;
     transactions_.memory_budget.set_limit(options_.limits.total_memory_limit);
   }
@@ -49,7 +51,7 @@ class Engine final : public ReplicatedState {
     for (SessionId session_id{}; const Session* session = sessions_.find_next(session_id);) {
       session_id = session->id;
       std::string image;
-      session->append_image(image);
+      session->append_digest_input(image);
       digest.add_values(session_id, image);
       transactions_.locks.add_to_digest(session_id, digest);
     }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <spdlog/fwd.h>
+
 #include <chrono>
+#include <memory>
 #include <string>
 
 #include "common/random.h"
@@ -32,6 +35,8 @@ struct EngineOptions {
 
   // These may differ between the nodes. Without any, the sessions run on the write thread.
   std::vector<WorkerThread*> worker_threads;
+  // For slow statements and deadlocks. Thread-safe, or null.
+  std::shared_ptr<spdlog::logger> logger;
 };
 
 // Returns a factory of SQL engines. `scheduler`, `random` and the worker threads must outlive the

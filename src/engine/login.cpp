@@ -1,8 +1,11 @@
 #include "engine/login.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
+#include "protocol/client_address.h"
 #include "request/commit_outcomes.h"
+#include "session/setting_definitions.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/types/utf8.h"
 
@@ -18,23 +21,40 @@ std::size_t get_reserved_session_count(const EngineLimits& limits) {
   return std::min(kMaxReservedSessionCount, (limits.max_session_count + 2) / 4);
 }
 
+// Returns false if `name` is not a part of the application's address.
+bool set_address_part(SessionIdentity& identity, const std::string& name,
+                      const std::string& value) {
+  constexpr std::size_t kMaxHostSize = 63;  // An IPv6 address with a zone.
+  if (name == kClientHostParameter) {
+    if (value.size() > kMaxHostSize) throw_invalid_setting(name, value);
+    identity.client_host = value;
+    return true;
+  }
+  if (name != kClientPortParameter) return false;
+  if (!absl::SimpleAtoi(value, &identity.client_port.emplace())) throw_invalid_setting(name, value);
+  return true;
+}
+
 }  // namespace
 
 LoginRole read_login_role(const EngineOptions& options, TransactionManager& transactions,
                           const std::string& user) {
   const sql::Authorizer authorizer(options.initial_role_name);
+  Interrupts interrupts(transactions.scheduler);
+  DataAccess access(transactions, SessionId{}, interrupts);
   if (user == options.initial_role_name) {
-    return {authorizer.get_initial_role(), options.initial_role_verifier};
+    return {authorizer.get_initial_role(), options.initial_role_verifier,
+            sql::read_login_settings(access, sql::kInitialRoleId)};
   }
   sql::RoleDefinition role;
   if (user.size() <= kMaxRoleNameSize) {
-    Interrupts interrupts(transactions.scheduler);
-    DataAccess access(transactions, SessionId{}, interrupts);
     sql::CatalogReader catalog(access, ReadMode::kLatest);
     role = authorizer.find_role(catalog, user).value_or(role);
   }
-  return {role, scram::parse_verifier(role.verifier)
-                    .value_or(scram::make_mock_verifier(options.mock_salt_key, user))};
+  return {role,
+          scram::parse_verifier(role.verifier)
+              .value_or(scram::make_mock_verifier(options.mock_salt_key, user)),
+          sql::read_login_settings(access, role.id)};
 }
 
 void check_login_allowed(const EngineLimits& limits, const sql::RoleDefinition& role,
@@ -53,29 +73,31 @@ void check_login_allowed(const EngineLimits& limits, const sql::RoleDefinition& 
 }
 
 void initialize_session(Session& session, ClientId client_id, const OpenRequest& request,
-                        const sql::RoleDefinition& role, Random& random) {
+                        const LoginRole& role, Random& random) {
   for (const auto& [name, value] : request.parameters) {
     sql::validate_utf8(name);
     sql::validate_utf8(value);
   }
+  const auto token = random.generate_value<SessionToken>();
+  session.identity.edit() = {.token = token,
+                             .token_hash = hash_session_token(token),
+                             .secret_key = random.generate_value<std::uint32_t>(),
+                             .role_id = role.definition.id,
+                             .user_name = request.user,
+                             .open_call = {client_id, request.call_id}};
+  session.attachment.edit().client_id = client_id;
+
   Settings& settings = session.settings.edit();
+  settings.apply_role(role.definition.is_administrator, role.default_settings);
   // A parameter of its own overrides the same one in "options".
   if (const auto options = request.parameters.find("options");
       options != request.parameters.end()) {
     settings.set_startup_value(options->first, options->second);
   }
   for (const auto& [name, value] : request.parameters) {
-    if (name != "options") settings.set_startup_value(name, value);
+    if (name == "options" || set_address_part(session.identity.edit(), name, value)) continue;
+    settings.set_startup_value(name, value);
   }
-  if (role.is_administrator) settings.startup_values["is_superuser"] = "on";
-  const auto token = random.generate_value<SessionToken>();
-  session.identity.edit() = {.token = token,
-                             .token_hash = hash_session_token(token),
-                             .secret_key = random.generate_value<std::uint32_t>(),
-                             .role_id = role.id,
-                             .user_name = request.user,
-                             .open_call = {client_id, request.call_id}};
-  session.attachment.edit().client_id = client_id;
 }
 
 std::string make_login_payload(const Session& session) {

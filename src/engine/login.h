@@ -4,13 +4,14 @@
 
 #include "engine/engine.h"
 #include "session/session.h"
-#include "sql/catalog/definitions.h"
+#include "sql/catalog/role_defaults.h"
 
 namespace holdfast {
 
 struct LoginRole {
   sql::RoleDefinition definition;
   scram::Verifier verifier;
+  sql::SettingValues default_settings;
 };
 
 // Reads the committed role named `user`, and may suspend. For an unknown user or one without a
@@ -24,7 +25,7 @@ void check_login_allowed(const EngineLimits& limits, const sql::RoleDefinition& 
 
 // Gives `session` its identity and its startup settings. Throws SqlException for an invalid one.
 void initialize_session(Session& session, ClientId client_id, const OpenRequest& request,
-                        const sql::RoleDefinition& role, Random& random);
+                        const LoginRole& role, Random& random);
 
 // Returns the messages that complete a successful login.
 std::string make_login_payload(const Session& session);

@@ -53,7 +53,7 @@ void LoginServer::answer_call(ClientId client_id, const OpenRequest& request) {
                       fmt::format("password authentication failed for user \"{}\"", request.user));
     }
     reply.server_signature = *signature;
-    if (is_new) session = &open_session(client_id, request, role.definition);
+    if (is_new) session = &open_session(client_id, request, role);
   } catch (const SqlException& exception) {
     reply.payload = make_fatal_payload(exception.get_error());
     return host_.send_message(client_id, std::move(reply), host_.get_record_writer().get_lsn());
@@ -64,8 +64,8 @@ void LoginServer::answer_call(ClientId client_id, const OpenRequest& request) {
 }
 
 Session& LoginServer::open_session(ClientId client_id, const OpenRequest& request,
-                                   const sql::RoleDefinition& role) {
-  check_login_allowed(options_.limits, role, sessions_.get_session_count());
+                                   const LoginRole& role) {
+  check_login_allowed(options_.limits, role.definition, sessions_.get_session_count());
   auto session = std::make_unique<Session>(transactions_.memory_budget, sessions_.allocate_id());
   initialize_session(*session, client_id, request, role, random_);
   EventLoop& loop = transactions_.scheduler.get_loop();

@@ -3,6 +3,7 @@
 #include <deque>
 #include <variant>
 
+#include "engine/login.h"
 #include "engine/worker_pool.h"
 #include "sql/catalog/definitions.h"
 
@@ -21,8 +22,7 @@ class LoginServer {
   void answer_calls();
   void answer_call(ClientId client_id, const SaltRequest& request);
   void answer_call(ClientId client_id, const OpenRequest& request);
-  Session& open_session(ClientId client_id, const OpenRequest& request,
-                        const sql::RoleDefinition& role);
+  Session& open_session(ClientId client_id, const OpenRequest& request, const LoginRole& role);
 
   PrimaryHost& host_;
   const EngineOptions& options_;

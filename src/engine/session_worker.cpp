@@ -46,7 +46,8 @@ SessionWorker::SessionWorker(const Resources& resources)
                          scheduler_.assert_own_thread();
                          encoder_.mark_changed(session);
                        },
-                   .directory = resources.directory} {}
+                   .directory = resources.directory,
+                   .logger = resources.options.logger.get()} {}
 
 // An unfinished step changes its session while it unwinds. So such a session is rebuilt from its
 // image, as a follower would build it.
@@ -65,6 +66,7 @@ void SessionWorker::stop_serving(const std::vector<Session*>& sessions) {
       mirrored_state.apply_changes(image, resources_.statement_pool, RowDescriptionTable());
       static_cast<SessionState&>(*session) = std::move(mirrored_state);
     }
+    idle_statements_.stop_timer();
     finished_task_ = {};
   });
 }
@@ -191,6 +193,7 @@ void SessionWorker::run_requests(Session& session) {
   finished_task_ = std::move(session.task);
   if (session.attachment->is_closing) return end_session(session);
   start_idle_timer(session);
+  idle_statements_.watch_session(session);
   encoder_.append_marked_changes(session);
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "engine/ended_sessions.h"
+#include "engine/idle_statement_mirror.h"
 #include "engine/session_encoder.h"
 #include "engine/session_prefetcher.h"
 #include "engine/session_table.h"
@@ -104,6 +105,7 @@ class SessionWorker {
   EventLoop& loop_;
   RecordWriter batch_records_;  // Unused without a thread.
   SessionEncoder encoder_;
+  IdleStatementMirror idle_statements_{loop_, encoder_};
   SessionEnvironment environment_;
   std::vector<OutgoingMessage> outgoing_messages_;
   SessionPrefetcher prefetcher_;

@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "common/overloaded.h"
 #include "gateway/session_connection.h"
+#include "protocol/client_address.h"
 
 namespace holdfast {
 namespace {
@@ -151,6 +152,10 @@ void StartupConnection::start_login(postgres::StartupMessage message) {
   send_bytes(negotiation);
 
   parameters_ = std::move(message.parameters);
+  // These replace whatever the application claims.
+  RemoteEndpoint endpoint = get_socket().find_peer_endpoint().value_or(RemoteEndpoint{"", "-1"});
+  parameters_[kClientHostParameter] = std::move(endpoint.host);
+  parameters_[kClientPortParameter] = std::move(endpoint.port);
   user_ = take_parameter(parameters_, "user");
   if (user_.empty()) {
     throw_sql_error(sqlstate::kInvalidAuthorizationSpecification,

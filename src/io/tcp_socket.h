@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "common/network.h"
+#include "io/remote_endpoint.h"
 #include "io/send_thread.h"
 #include "io/socket_address.h"
 #include "io/system_event_loop.h"
@@ -55,6 +56,9 @@ class TcpSocket final : private PolledDescriptor {
   // through on_closed as kFailed.
   void start_tls(const TlsContext& context, std::string_view input = {});
   [[nodiscard]] bool is_unix_socket() const;
+  [[nodiscard]] std::optional<RemoteEndpoint> find_peer_endpoint() const {
+    return find_remote_endpoint(get_descriptor());
+  }
   // Returns null on a plaintext socket.
   [[nodiscard]] const TlsStream* get_tls_stream() const { return tls_.get(); }
 

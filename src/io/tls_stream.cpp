@@ -1,16 +1,15 @@
 #include "io/tls_stream.h"
 
-#include <netdb.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <chrono>
 #include <vector>
 
 #include "common/check.h"
+#include "io/remote_endpoint.h"
 
 namespace holdfast {
 namespace {
@@ -19,17 +18,9 @@ namespace {
 constexpr std::chrono::seconds kMinWarningInterval{10};
 
 std::string describe_peer(int descriptor) {
-  sockaddr_storage storage{};
-  auto* address = reinterpret_cast<sockaddr*>(&storage);
-  socklen_t size = sizeof(storage);
-  std::array<char, NI_MAXHOST> host{};
-  std::array<char, NI_MAXSERV> port{};
-  if (getpeername(descriptor, address, &size) != 0 ||
-      getnameinfo(address, size, host.data(), host.size(), port.data(), port.size(),
-                  NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
-    return "a disconnected peer";
-  }
-  return fmt::format("{} port {}", host.data(), port.data());
+  const std::optional<RemoteEndpoint> endpoint = find_remote_endpoint(descriptor);
+  return endpoint ? fmt::format("{} port {}", endpoint->host, endpoint->port)
+                  : "a local or disconnected peer";
 }
 
 }  // namespace

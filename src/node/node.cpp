@@ -46,6 +46,7 @@ EngineOptions make_engine_options(const NodeOptions& options) {
       scram::make_mock_verifier(options.replica.cluster_secret, options.user);
   EngineOptions engine_options;
   engine_options.limits = options.limits;
+  engine_options.logger = spdlog::default_logger();
   engine_options.database_name = options.replica.pair_name;
   engine_options.initial_role_name = options.user;
   engine_options.initial_role_verifier =

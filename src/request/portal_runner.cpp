@@ -46,6 +46,16 @@ class LimitedConsumer final : public RowConsumer {
                   fmt::format("portal \"{}\" cannot be run", name));
 }
 
+// A held cursor of an earlier transaction reads no table.
+std::vector<TreeId> list_cursor_objects(const Session& session) {
+  std::vector<TreeId> ids;
+  for (const auto& [name, snapshot] : session.transaction_portals) {
+    const std::vector<TreeId>& portal_ids = session.portals.find(name)->read_object_ids;
+    ids.insert(ids.end(), portal_ids.begin(), portal_ids.end());
+  }
+  return ids;
+}
+
 }  // namespace
 
 bool PortalRunner::can_run(const sql::Statement& statement) {
@@ -105,6 +115,12 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
     scope.emplace(environment_, session_, purpose);
   }
 
+  std::vector<TreeId> cursor_object_ids;
+  if (!session_.transaction_portals.empty() && statement.is_ddl()) {
+    cursor_object_ids = list_cursor_objects(session_);
+    scope->get_context().cursor_object_ids = cursor_object_ids;
+  }
+
   // A consumer that is full from the start asks for every row to be stored.
   StoringSink sink(environment_, session_, consumer, scope->get_context(),
                    consumer.is_full() ? Pausing::kNever : Pausing::kWhenFull);
@@ -130,6 +146,7 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
                  .command_tag = std::string(execution.command_tag),
                  .has_row_count = execution.row_count.has_value(),
                  .returns_rows = sink.returns_rows()}};
+  description_ = sink.take_description();
   if (execution.resume_position) {
     result.position.view = scope->get_view();
     result.position.resume_position = std::move(*execution.resume_position);
@@ -203,6 +220,13 @@ PortalRunner::Result PortalRunner::run_fetch(const sql::FetchCommand& command,
           command.is_move ? std::optional(row_count) : std::nullopt};
 }
 
+void PortalRunner::store_started_portal(const std::string& name, Portal portal,
+                                        const PortalPosition& position) {
+  if (description_) portal.read_object_ids = description_->read_object_ids;
+  session_.store_portal(name, std::move(portal));
+  session_.set_portal_position(name, position);
+}
+
 void PortalRunner::open_portal(const std::string& name, Portal portal) {
   const StatementSource& source = *portal.source;
   const std::optional<sql::Statement>& statement = binder_.get_statement(source);
@@ -221,6 +245,7 @@ void PortalRunner::open_portal(const std::string& name, Portal portal) {
           fmt::format("there is no parameter ${}", description->parameter_types.size()));
     }
     scope->finish_step();
+    portal.read_object_ids = description->read_object_ids;
   }
   session_.store_portal(name, std::move(portal));
   if (description) session_.set_portal_position(name, {.view = scope->get_view()});

@@ -39,6 +39,8 @@ class PortalRunner {
     return std::move(repeatable_read_);
   }
 
+  // Stores the `portal` that run_portal() has started.
+  void store_started_portal(const std::string& name, Portal portal, const PortalPosition& position);
   // Stores `portal` for a later Execute. A SELECT takes its snapshot and its table locks now.
   void open_portal(const std::string& name, Portal portal);
   void declare_cursor(const sql::DeclareCursorCommand& command, const Portal& declaration);
@@ -56,7 +58,9 @@ class PortalRunner {
   SessionEnvironment& environment_;
   Session& session_;
   StatementBinder binder_;
-  std::optional<TreeId> repeatable_tree_id_;  // From the latest run_statement().
+  // These two are from the latest run_statement().
+  DescriptionPointer description_;
+  std::optional<TreeId> repeatable_tree_id_;
   std::optional<RepeatableRead> repeatable_read_;
 };
 

@@ -4,7 +4,9 @@
 
 #include <fmt/core.h>
 
+#include "request/statement_log.h"
 #include "session/sent_signals.h"
+#include "session/session_activity.h"
 #include "session/stall_limit.h"
 #include "sql/types/utf8.h"
 #include "txn/unexpected_exception.h"
@@ -100,6 +102,8 @@ void RequestRunner::run_request() {
     }
     if (error) handle_error(std::move(*error));
     finish_step();
+    if (timed_statement_) [[unlikely]]
+      finish_timing();
     if (session_.attachment->is_closing) return;
 
     const bool needs_input =
@@ -163,7 +167,7 @@ void RequestRunner::finish_reply(ReplyStatus status) {
   }
   const StatementPointer& statement = session_.latest_statement;
   if (statement && statement->text.size() > sql::kMaxCachedTextSize)
-    session_.latest_statement.reset();
+    set_latest_text(session_, statement->text);
   const TimePoint now = loop_.get_time();
   environment_.statistics.request_latency.record_duration(now - session_.request_start_time);
   session_.request_start_time = now;
@@ -176,6 +180,7 @@ void RequestRunner::finish_reply(ReplyStatus status) {
 
 void RequestRunner::handle_error(SqlError error) {
   ++environment_.statistics.error_count;
+  record_failure(error);
   convert_error_position(error);
   regenerable_rows_.reset();
   session_.reply.discard_rows();
@@ -205,6 +210,33 @@ void RequestRunner::handle_error(SqlError error) {
   progress.execution = {};
   progress.commit = {};
   if (needs_ready) send_ready_for_query();
+}
+
+void RequestRunner::record_failure(const SqlError& error) {
+  if (!command_text_.empty()) {
+    // Such text is never logged: a misplaced quote would turn a literal into other tokens.
+    return set_latest_text(session_, get_statement_text(session_));
+  }
+  if (error.sqlstate == sqlstate::kDeadlockDetected) {
+    const StatementPointer& statement = session_.latest_statement;
+    log_deadlock(environment_, session_, statement ? statement->text : get_statement_text(session_),
+                 error);
+  }
+  // A refused statement has not replaced the latest one.
+  if (error.sqlstate != sqlstate::kInFailedSqlTransaction) note_statement_end();
+}
+
+void RequestRunner::finish_timing() {
+  const bool is_commit_next = session_.transaction->block_state == BlockState::kImplicit &&
+                              !session_.progress->query && is_before_sync();
+  if (is_commit_next || session_.progress->phase == Phase::kCommit) return;
+  const StatementPointer statement = std::exchange(timed_statement_, nullptr);
+  const TimePoint start_time = std::max(session_.request_start_time, session_.statement_end_time);
+  session_.statement_end_time = loop_.get_time();
+  const Duration duration = session_.statement_end_time - start_time;
+  if (duration >= session_.get_settings().min_logged_duration.value_or(Duration::max())) {
+    log_slow_statement(environment_, session_, statement->text, duration);
+  }
 }
 
 // Errors have a byte offset in one statement; clients expect a character index in their own text.

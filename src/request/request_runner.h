@@ -49,6 +49,14 @@ class RequestRunner {
   void handle_error(SqlError error);
   void convert_error_position(SqlError& error) const;
   void restart_timeout();
+  void record_failure(const SqlError& error);
+  void note_statement_end() {
+    if (session_.get_settings().min_logged_duration) [[unlikely]] {
+      timed_statement_ = session_.latest_statement;
+    }
+  }
+  // Logs `timed_statement_` if it was slow, but not before its commit has ended.
+  void finish_timing();
   // Throws if the step must not run, and otherwise starts its timer.
   void admit_work();
   [[nodiscard]] std::optional<SqlError> find_refusal() const;
@@ -105,6 +113,7 @@ class RequestRunner {
   std::optional<std::string> running_portal_name_;  // An error closes this portal.
   std::string materialized_cursor_name_;            // The latest one of this commit.
   std::optional<RegenerableRows> regenerable_rows_;
+  StatementPointer timed_statement_;
   bool is_reply_implied_by_commit_ = false;
   bool is_work_refused_ = false;
 };

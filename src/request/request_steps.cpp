@@ -7,6 +7,7 @@
 #include "request/reply_writer.h"
 #include "request/request_runner.h"
 #include "request/session_commands.h"
+#include "session/session_activity.h"
 #include "sql/types/utf8.h"
 
 namespace holdfast {
@@ -80,6 +81,7 @@ void RequestRunner::run_bind(const Command& command) {
   Portal portal = binder_.bind_prepared_statement(bind);
   std::string name(bind.portal_name);
   if (!command.max_row_count) {
+    session_.latest_statement = portal.source;
     return PortalRunner(environment_, session_).open_portal(name, std::move(portal));
   }
   session_.reply.keep_output_on_error();
@@ -121,8 +123,7 @@ void RequestRunner::execute_new_portal(Portal portal, Execution execution) {
                            postgres::peek_bound_statement_name(get_unread_input());
   if (!execution.portal_name.empty() || !result.position.is_finished() ||
       writer.is_at_row_limit() || !is_replaced) {
-    session_.store_portal(execution.portal_name, std::move(portal));
-    session_.set_portal_position(execution.portal_name, result.position);
+    runner.store_started_portal(execution.portal_name, std::move(portal), result.position);
   }
   finish_rows(result.position, result.row_count, writer, std::move(execution));
 }
@@ -215,6 +216,7 @@ void RequestRunner::finish_rows(const PortalPosition& position,
   std::string& output = session_.reply.get_output();
   if (writer.is_at_row_limit()) {
     postgres::append_message(output, BackendType::kPortalSuspended);
+    note_statement_end();
     advance_to_next_command();
   } else if (!position.is_finished()) {
     execution.delivered_row_count = writer.get_row_count();
@@ -286,6 +288,7 @@ void RequestRunner::load_copy_data() {
 void RequestRunner::complete_statement(std::string_view tag,
                                        std::optional<std::uint64_t> row_count) {
   ++environment_.statistics.statement_count;
+  note_statement_end();
   // Like PostgreSQL, report the last statement of a Query only once its transaction has committed.
   if (session_.progress->phase != Phase::kCommit && session_.progress->query && is_before_sync() &&
       session_.transaction->block_state == BlockState::kImplicit) {
@@ -398,12 +401,12 @@ void RequestRunner::send_ready_for_query() {
               : state == BlockState::kFailed ? postgres::TransactionStatus::kFailed
                                              : postgres::TransactionStatus::kInTransaction);
 
+  // One statement would keep the syntax trees of the whole script.
+  if (session_.is_in_script()) set_latest_text(session_, session_.get_query_text());
   RequestProgress& progress = session_.progress.edit();
   if (std::exchange(progress.query, std::nullopt)) {
     session_.close_portal("");
     session_.query_text.reset();
-    // One statement would keep the syntax trees of the whole script.
-    if (script_.size() > 1) session_.latest_statement.reset();
   }
   script_.clear();
   restart_timeout();

@@ -35,6 +35,8 @@ class StoringSink final : public sql::DeferringRowSink {
   // Makes the stored rows part of the session. Returns nothing if the consumer took every row,
   // unless `must_keep_columns`, as for a held cursor, which can outlive its table.
   [[nodiscard]] std::optional<StoredRows> finish_storing(bool must_keep_columns);
+  // Must be the last call.
+  [[nodiscard]] DescriptionPointer take_description() { return std::move(description_); }
 
  private:
   void store_row(std::span<const sql::Value> row);

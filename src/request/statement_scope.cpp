@@ -1,5 +1,8 @@
 #include "request/statement_scope.h"
 
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
 #include "request/reply_writer.h"
 #include "request/transaction_block.h"
 #include "session/sent_signals.h"
@@ -116,6 +119,9 @@ void StatementScope::finish_step() {
     TransactionBlock(environment_, session_).edit_settings() = std::move(*changed_settings_);
   }
   fix_transaction_view();
+  if (context_.is_read_only && !session_.transaction->is_read_only) {
+    session_.transaction.edit().is_read_only = true;
+  }
 }
 
 void StatementScope::fix_transaction_view() {
@@ -129,6 +135,9 @@ void StatementScope::fix_transaction_view() {
 }
 
 std::optional<std::string> StatementScope::get_setting(std::string_view name) const {
+  if (absl::AsciiStrToLower(std::string(name)) == kReadOnlySetting) {
+    return std::string(format_boolean_setting(context_.is_read_only));
+  }
   std::optional<std::string> value;
   if (changed_settings_) value = changed_settings_->find_value(name);
   return value ? value : TransactionBlock(environment_, session_).find_setting(name);
@@ -144,10 +153,26 @@ std::vector<std::string_view> StatementScope::list_setting_names() const {
 
 void StatementScope::set_setting(std::string_view name, std::optional<std::string> value,
                                  bool is_local) {
+  const TransactionBlock block(environment_, session_);
+  if (const auto modes = block.parse_mode_setting(name, value)) {
+    block.check_late_modes(*modes, context_.is_read_only);
+    context_.is_read_only = modes->is_read_only.value_or(context_.is_read_only);
+    return;
+  }
   if (!changed_settings_) changed_settings_ = std::make_unique<Settings>(*session_.settings);
   changed_settings_->set_value(name, value, is_local);
   format_settings_ =
       changed_settings_->get_parsed_values().format.copy_with_time(context_.transaction_time);
+}
+
+sql::CheckedSetting StatementScope::check_setting(std::string_view name,
+                                                  const std::optional<std::string>& value) const {
+  if (name == kIsolationSetting || name == kReadOnlySetting) {
+    throw SqlException({.sqlstate = sqlstate::kFeatureNotSupported,
+                        .message = fmt::format("a default for \"{}\" is not supported", name),
+                        .hint = fmt::format("Set default_{} instead.", name)});
+  }
+  return check_default_setting(name, value);
 }
 
 std::optional<std::int64_t> StatementScope::get_sequence_value(

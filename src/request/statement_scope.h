@@ -43,6 +43,8 @@ class StatementScope final : private sql::SessionServices {
   std::optional<std::string> get_setting(std::string_view name) const override;
   std::vector<std::string_view> list_setting_names() const override;
   void set_setting(std::string_view name, std::optional<std::string> value, bool is_local) override;
+  sql::CheckedSetting check_setting(std::string_view name,
+                                    const std::optional<std::string>& value) const override;
   std::optional<std::int64_t> get_sequence_value(std::optional<TreeId> sequence_id) const override;
   void set_sequence_value(TreeId sequence_id, std::int64_t value) override;
   bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) override;

@@ -8,12 +8,6 @@
 #include "session/setting_definitions.h"
 
 namespace holdfast {
-namespace {
-
-constexpr std::string_view kIsolationSetting = "transaction_isolation";
-constexpr std::string_view kReadOnlySetting = "transaction_read_only";
-
-}  // namespace
 
 void TransactionBlock::start_if_idle() {
   if (session_.transaction->block_state != BlockState::kIdle) return;
@@ -33,21 +27,24 @@ void TransactionBlock::begin_block(const sql::TransactionModes& modes) {
 }
 
 void TransactionBlock::set_modes(const sql::TransactionModes& modes) {
-  const TransactionState& current = *session_.transaction;
-  const bool is_too_late = current.concurrency_mode || !session_.savepoints.get_slots().empty();
-  const sql::IsolationLevel level = modes.isolation_level.value_or(current.isolation_level);
-  const bool is_read_only = modes.is_read_only.value_or(current.is_read_only);
-  if (is_too_late && level != current.isolation_level) {
+  if (session_.transaction->concurrency_mode || !session_.savepoints.get_slots().empty()) {
+    check_late_modes(modes, session_.transaction->is_read_only);
+  }
+  TransactionState& transaction = session_.transaction.edit();
+  transaction.isolation_level = modes.isolation_level.value_or(transaction.isolation_level);
+  transaction.is_read_only = modes.is_read_only.value_or(transaction.is_read_only);
+}
+
+void TransactionBlock::check_late_modes(const sql::TransactionModes& modes,
+                                        bool is_read_only) const {
+  if (modes.isolation_level && modes.isolation_level != session_.transaction->isolation_level) {
     throw_sql_error(sqlstate::kActiveSqlTransaction,
                     "SET TRANSACTION ISOLATION LEVEL must be called before any query");
   }
-  if (is_too_late && current.is_read_only && !is_read_only) {
+  if (is_read_only && !modes.is_read_only.value_or(true)) {
     throw_sql_error(sqlstate::kActiveSqlTransaction,
                     "transaction read-write mode must be set before any query");
   }
-  TransactionState& transaction = session_.transaction.edit();
-  transaction.isolation_level = level;
-  transaction.is_read_only = is_read_only;
 }
 
 void TransactionBlock::create_savepoint(const std::string& name) {
@@ -171,8 +168,8 @@ std::optional<std::string> TransactionBlock::find_setting(std::string_view name)
   return session_.settings->find_value(key);
 }
 
-void TransactionBlock::set_setting(std::string_view name, const std::optional<std::string>& value,
-                                   bool is_local) {
+std::optional<sql::TransactionModes> TransactionBlock::parse_mode_setting(
+    std::string_view name, const std::optional<std::string>& value) const {
   const std::string key = absl::AsciiStrToLower(std::string(name));
   const ParsedSettings& defaults = session_.get_settings();
   sql::TransactionModes modes;
@@ -182,11 +179,16 @@ void TransactionBlock::set_setting(std::string_view name, const std::optional<st
   } else if (key == kReadOnlySetting) {
     modes.is_read_only = value ? parse_boolean_setting(*value) : defaults.is_read_only_by_default;
   } else {
-    edit_settings().set_value(name, value, is_local);
-    return;
+    return std::nullopt;
   }
   if (!modes.isolation_level && !modes.is_read_only) throw_invalid_setting(key, *value);
-  set_modes(modes);
+  return modes;
+}
+
+void TransactionBlock::set_setting(std::string_view name, const std::optional<std::string>& value,
+                                   bool is_local) {
+  if (const auto modes = parse_mode_setting(name, value)) return set_modes(*modes);
+  edit_settings().set_value(name, value, is_local);
 }
 
 Settings& TransactionBlock::edit_settings() {

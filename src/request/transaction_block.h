@@ -8,6 +8,9 @@
 
 namespace holdfast {
 
+inline constexpr std::string_view kIsolationSetting = "transaction_isolation";
+inline constexpr std::string_view kReadOnlySetting = "transaction_read_only";
+
 // The transitions of a session's transaction state. None suspends, and one that throws has changed
 // nothing.
 class TransactionBlock {
@@ -19,6 +22,8 @@ class TransactionBlock {
   void start_if_idle();
   void begin_block(const sql::TransactionModes& modes);
   void set_modes(const sql::TransactionModes& modes);
+  // Throws 25001 unless `modes` may be set after the transaction's first query has started.
+  void check_late_modes(const sql::TransactionModes& modes, bool is_read_only) const;
 
   void create_savepoint(const std::string& name);
   void release_savepoint(const std::string& name);
@@ -36,6 +41,9 @@ class TransactionBlock {
   // Throws 25P02 in a failed block.
   void reject_if_failed() const;
 
+  // Returns nothing unless `name` is transaction_isolation or transaction_read_only.
+  [[nodiscard]] std::optional<sql::TransactionModes> parse_mode_setting(
+      std::string_view name, const std::optional<std::string>& value) const;
   // These also cover transaction_isolation and transaction_read_only.
   [[nodiscard]] std::optional<std::string> find_setting(std::string_view name) const;
   void set_setting(std::string_view name, const std::optional<std::string>& value, bool is_local);

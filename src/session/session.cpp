@@ -120,9 +120,11 @@ void Session::drop_primary_state() {
   handle.reset();
   released_advisory_locks.clear();
   start_hook.unlink();
+  idle_hook.unlink();
   transaction_portals.clear();
 
   latest_statement.reset();
+  latest_text.clear();
   has_unsettled_advisory_locks = false;
   queued_request.reset();
   early_cancel.reset();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <spdlog/fwd.h>
+
 #include <boost/intrusive/list_hook.hpp>
 #include <functional>
 #include <map>
@@ -30,6 +32,11 @@ class SessionDirectory {
   virtual void visit_activities(const std::function<void(const sql::SessionActivity&)>& visit) = 0;
 };
 
+struct LogRateLimit {
+  TimePoint next_time;  // Of the next line, if all earlier ones had been evenly spaced.
+  std::uint64_t omitted_count = 0;
+};
+
 // What all sessions of a worker share.
 struct SessionEnvironment {
   Scheduler& scheduler;
@@ -42,6 +49,8 @@ struct SessionEnvironment {
   // Schedules the session's changes for the batch that is being built.
   std::function<void(Session&)> mark_changed;
   SessionDirectory& directory;
+  spdlog::logger* logger = nullptr;  // For slow statements and deadlocks. May be null.
+  LogRateLimit deadlock_log_limit;
   RequestStatistics statistics;
   // For the output of steps. Unlike a buffer of the session, these are in the CPU cache.
   std::vector<std::string> spare_buffers;
@@ -103,6 +112,8 @@ struct Session : SessionState {
   std::map<std::string, std::optional<Snapshot>, std::less<>> transaction_portals;
 
   StatementPointer latest_statement;  // For pg_stat_activity.
+  // Replaces `latest_statement` if that would retain much memory, or the text did not parse.
+  std::string latest_text;
 
   MemoryCharge memory_charge;  // For the state as it was last mirrored.
   // Likewise. The maximum outside a transaction. The write thread reads it with load_relaxed().
@@ -110,6 +121,7 @@ struct Session : SessionState {
 
   // On this node's clock: the start of the request in progress, or else the end of the last one.
   TimePoint request_start_time;
+  TimePoint statement_end_time;  // Of the latest one under log_min_duration_statement.
   bool is_marked_changed = false;
   bool has_unsettled_advisory_locks = false;  // Beyond those in `released_advisory_locks`.
   std::vector<std::pair<std::string, LockMode>> released_advisory_locks;
@@ -127,6 +139,9 @@ struct Session : SessionState {
   // Linked while `task` has not started.
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
       start_hook;
+  // Linked while the IdleStatementMirror watches the session.
+  boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
+      idle_hook;
   Task task;
 };
 

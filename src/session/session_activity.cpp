@@ -75,12 +75,29 @@ std::optional<std::string_view> find_step_text(const Session& session) try {
   return std::nullopt;  // A malformed message fails its own session's request only.
 }
 
-std::string_view get_statement_text(const Session& session) {
+std::string_view find_full_text(const Session& session) {
   if (const auto text = find_step_text(session)) return *text;
-  return session.latest_statement ? std::string_view(session.latest_statement->text) : "";
+  if (session.latest_statement) return session.latest_statement->text;
+  const IdleStatement& idle_statement = *session.idle_statement;
+  return idle_statement.sequence_number == session.reply.get_sequence_number()
+             ? idle_statement.text
+             : session.latest_text;
 }
 
 }  // namespace
+
+std::string_view truncate_statement(std::string_view text) {
+  return sql::truncate_utf8(text, kMaxStatementTextSize);
+}
+
+std::string_view get_statement_text(const Session& session) {
+  return truncate_statement(find_full_text(session));
+}
+
+void set_latest_text(Session& session, std::string_view text) {
+  session.latest_text = truncate_statement(text);
+  session.latest_statement.reset();
+}
 
 sql::SessionActivity describe_activity(const Session& session, EventLoop& loop) {
   sql::SessionActivity activity{
@@ -88,6 +105,8 @@ sql::SessionActivity describe_activity(const Session& session, EventLoop& loop) 
       .role_id = session.identity->role_id,
       .user_name = session.identity->user_name,
       .application_name = session.settings->find_value("application_name").value_or(""),
+      .client_host = session.identity->client_host,
+      .client_port = session.identity->client_port,
       .state = get_state(session),
       .wait = get_wait(session),
       .start_time = session.identity->start_time,
@@ -95,8 +114,7 @@ sql::SessionActivity describe_activity(const Session& session, EventLoop& loop) 
           session.is_request_in_progress()
               ? session.progress->arrival_time
               : loop.get_wall_time() - (loop.get_time() - session.request_start_time),
-      .statement_text =
-          std::string(sql::truncate_utf8(get_statement_text(session), kMaxStatementTextSize))};
+      .statement_text = std::string(get_statement_text(session))};
   if (session.transaction->block_state != BlockState::kIdle) {
     activity.transaction_start_time = session.transaction->start_time;
   }

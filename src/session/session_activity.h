@@ -5,7 +5,16 @@
 
 namespace holdfast {
 
-// Reads only mirrored state, so the result is the same after a takeover. Never suspends.
+// Returns the part of a statement that pg_stat_activity and the log show.
+[[nodiscard]] std::string_view truncate_statement(std::string_view text);
+
+// Returns that part of the running statement, or else of the latest one that this node knows.
+[[nodiscard]] std::string_view get_statement_text(const Session& session);
+
+// Makes a copy of that part of `text` the session's latest statement.
+void set_latest_text(Session& session, std::string_view text);
+
+// Never suspends.
 [[nodiscard]] sql::SessionActivity describe_activity(const Session& session, EventLoop& loop);
 
 }  // namespace holdfast

@@ -45,6 +45,11 @@ void SessionState::append_image(std::string& output) const {
   visit_parts(*this, [&](const auto& part) { part.append_image(output); });
 }
 
+void SessionState::append_digest_input(std::string& output) const {
+  visit_parts(*this, Overloaded{[](const decltype(idle_statement)&) {},
+                                [&](const auto& part) { part.append_image(output); }});
+}
+
 void SessionState::apply_changes(std::string_view changes, StatementPool& statement_pool,
                                  const RowDescriptionTable& descriptions) {
   Decoder decoder(changes);

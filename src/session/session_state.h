@@ -31,6 +31,15 @@ struct SessionIdentity {
   // Identifies the OpenRequest, which may be repeated.
   std::pair<ClientId, CallId> open_call;
   WallTime start_time;
+  // As in protocol/client_address.h. Empty and absent if the client sent none.
+  std::string client_host;
+  std::optional<std::int32_t> client_port;
+};
+
+// The latest statement of a session that has stayed idle; see engine/idle_statement_mirror.h.
+struct IdleStatement {
+  SequenceNumber sequence_number{};  // The text is outdated once a later request starts.
+  std::string text;
 };
 
 // What pg_cancel_backend() or pg_terminate_backend() sends to a session.
@@ -68,6 +77,7 @@ struct Portal {
   bool is_held = false;
   // The value of SessionCounters::savepoint_count when the portal was created.
   std::uint64_t savepoint_serial = 0;
+  std::vector<TreeId> read_object_ids;  // Of its StatementDescription.
 };
 
 // Rows that a portal has produced and not yet delivered, as chunks in SessionState::row_chunks.
@@ -206,7 +216,7 @@ struct SessionState {
     visit(state.statements), visit(state.query_text), visit(state.counters);
     visit(state.row_chunks), visit(state.savepoints), visit(state.settings), visit(state.copy_in);
     visit(state.advisory_lock_counts), visit(state.attachment), visit(state.identity);
-    visit(state.sent_signals);
+    visit(state.sent_signals), visit(state.idle_statement);
   }
 
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
@@ -214,6 +224,8 @@ struct SessionState {
   [[nodiscard]] bool is_changed() const;
   void append_changes(std::string& output, RowDescriptionTable& descriptions);
   void append_image(std::string& output) const;
+  // Omits `idle_statement`, which a timer sets while the nodes of an idle pair are compared.
+  void append_digest_input(std::string& output) const;
   void apply_changes(std::string_view changes, StatementPool& statement_pool,
                      const RowDescriptionTable& descriptions);
 
@@ -232,6 +244,7 @@ struct SessionState {
   Mirrored<SequenceValues> sequences;
   MirroredMap<std::pair<std::string, LockMode>, std::uint64_t> advisory_lock_counts;
   MirroredMap<std::uint64_t, SignalMessage> sent_signals;  // In order, from 0; see sent_signals.h.
+  Mirrored<IdleStatement> idle_statement;
 
   Mirrored<std::string> request;     // The payload of the request in progress.
   Mirrored<std::string> query_text;  // Of a simple Query whose COPY spans requests.

@@ -47,6 +47,11 @@ OptionalText normalize_duration(std::string_view value) {
   return fmt::format("{}{}", *duration / unit->second, unit->first);
 }
 
+// -1 disables the feature.
+OptionalText normalize_optional_duration(std::string_view value) {
+  return value == "-1" || value == "-1ms" ? "-1" : normalize_duration(value);
+}
+
 OptionalText normalize_isolation_level(std::string_view value) {
   const std::optional<sql::IsolationLevel> level = parse_isolation_level(value);
   return level ? OptionalText(format_isolation_level(*level)) : std::nullopt;
@@ -153,6 +158,9 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"lc_collate", "C", nullptr},
     {"lc_ctype", "C.UTF-8", nullptr},
     {"lock_timeout", "0", normalize_duration},
+    // Off, as in PostgreSQL: no threshold suits every application, and a takeover would log every
+    // running statement. Set it to find slow statements; see journal/activity-views.md.
+    {"log_min_duration_statement", "-1", normalize_optional_duration, false, true},
     {"max_identifier_length", "63", nullptr},
     {"max_index_keys", "32", nullptr},
     {"search_path", "\"$user\", public", normalize_search_path},

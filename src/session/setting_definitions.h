@@ -18,6 +18,7 @@ struct SettingDefinition {
   std::string_view default_value;
   Normalizer normalize_value;  // Null if the setting is read-only.
   bool is_reported = false;    // Sent as ParameterStatus.
+  bool needs_administrator = false;
 };
 
 std::span<const SettingDefinition> get_setting_definitions();

@@ -57,6 +57,15 @@ std::optional<std::string> find_initial_value(const SettingMap& startup_values,
   return std::string(definition->default_value);
 }
 
+void check_privilege(const SettingMap& startup_values, std::string_view name) {
+  const SettingDefinition* definition = get_writable_definition(name);
+  if (definition != nullptr && definition->needs_administrator &&
+      !startup_values.contains("is_superuser")) {
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    fmt::format("permission denied to set parameter \"{}\"", definition->name));
+  }
+}
+
 // Splits at whitespace. A backslash makes the next character literal.
 std::vector<std::string> split_options(std::string_view options) {
   std::vector<std::string> words(1);
@@ -91,8 +100,24 @@ sql::FormatSettings SessionFormat::copy_with_time(WallTime time) const {
           .transaction_time = time};
 }
 
+sql::CheckedSetting check_default_setting(std::string_view name,
+                                          const std::optional<std::string>& value) {
+  const SettingDefinition* definition = get_writable_definition(name);
+  // As in PostgreSQL, only an administrator gives a custom setting a default.
+  return {.name = definition != nullptr ? std::string(definition->name) : make_key(name),
+          .value = value ? std::optional(normalize_value(name, *value)) : std::nullopt,
+          .needs_administrator = definition == nullptr || definition->needs_administrator};
+}
+
+void Settings::apply_role(bool is_administrator,
+                          const std::map<std::string, std::string>& defaults) {
+  if (is_administrator) startup_values["is_superuser"] = "on";
+  for (const auto& [name, value] : defaults) startup_values[make_key(name)] = value;
+}
+
 void Settings::set_startup_value(std::string_view name, std::string_view value) {
   if (name != "options") {
+    check_privilege(startup_values, name);
     startup_values[make_key(name)] = normalize_value(name, value);
     return;
   }
@@ -105,6 +130,7 @@ void Settings::set_startup_value(std::string_view name, std::string_view value) 
     }
     std::string option_name = word.substr(name_offset, separator - name_offset);
     std::ranges::replace(option_name, '-', '_');
+    check_privilege(startup_values, option_name);
     startup_values[make_key(option_name)] =
         normalize_value(option_name, word.substr(separator + 1));
   }
@@ -112,7 +138,7 @@ void Settings::set_startup_value(std::string_view name, std::string_view value) 
 
 void Settings::set_value(std::string_view name, const std::optional<std::string>& value,
                          bool is_local) {
-  get_writable_definition(name);
+  check_privilege(startup_values, name);
   const std::string key = make_key(name);
   // A DateStyle that names no field order keeps the current one.
   const std::string prefix = key == "datestyle" ? *find_value(key) + ", " : "";
@@ -154,6 +180,7 @@ const ParsedSettings& Settings::get_parsed_values() const {
                    .is_day_first = get_value("datestyle").ends_with("DMY"),
                    .has_iso_intervals = get_value("intervalstyle") == "iso_8601"},
         .statement_timeout = *parse_duration_setting(get_value("statement_timeout")),
+        .min_logged_duration = parse_duration_setting(get_value("log_min_duration_statement")),
         .lock_timeout = *parse_duration_setting(get_value("lock_timeout")),
         .idle_in_transaction_timeout =
             *parse_duration_setting(get_value("idle_in_transaction_session_timeout")),

@@ -8,6 +8,7 @@
 
 #include "common/encoding.h"
 #include "common/event_loop.h"
+#include "sql/execution_context.h"
 #include "sql/session_command.h"
 #include "sql/types/format_settings.h"
 
@@ -38,6 +39,7 @@ struct SessionFormat {
 struct ParsedSettings {
   SessionFormat format;
   Duration statement_timeout;
+  std::optional<Duration> min_logged_duration;
   Duration lock_timeout;
   Duration idle_in_transaction_timeout;
   sql::IsolationLevel default_isolation_level;
@@ -45,8 +47,14 @@ struct ParsedSettings {
   std::string search_path;
 };
 
+// See SessionServices::check_setting().
+sql::CheckedSetting check_default_setting(std::string_view name,
+                                          const std::optional<std::string>& value);
+
 // The run-time parameters of one session. Names are case-insensitive.
 struct Settings {
+  // Must precede set_startup_value(). The defaults come from check_default_setting().
+  void apply_role(bool is_administrator, const std::map<std::string, std::string>& defaults);
   // Applies a startup parameter, which is also the value that RESET restores. Handles "options".
   void set_startup_value(std::string_view name, std::string_view value);
   // An absent `value` means the default. Throws SqlException for an unknown name or invalid value.

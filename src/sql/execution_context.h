@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,13 @@ enum class SessionSignal : std::uint8_t { kCancel, kTerminate };
 
 struct SessionActivity;
 
+// A setting in canonical form, as a default for new sessions.
+struct CheckedSetting {
+  std::string name;
+  std::optional<std::string> value;
+  bool needs_administrator = false;
+};
+
 // Session state that SQL functions read and change. Changes take effect in the session, and are
 // mirrored, only if the statement completes.
 class SessionServices {
@@ -50,6 +58,11 @@ class SessionServices {
   [[nodiscard]] virtual std::vector<std::string_view> list_setting_names() const { return {}; }
   virtual void set_setting(std::string_view name, std::optional<std::string> value,
                            bool is_local) = 0;
+  // Throws SqlException unless the setting `name` can have a default, and `value` is valid.
+  [[nodiscard]] virtual CheckedSetting check_setting(
+      std::string_view name, const std::optional<std::string>& value) const {
+    return {std::string(name), value};
+  }
 
   // For currval, and for lastval when `sequence_id` is absent.
   [[nodiscard]] virtual std::optional<std::int64_t> get_sequence_value(
@@ -96,6 +109,8 @@ struct ExecutionContext {
   std::string_view search_path = "public";  // The setting, as of the start of the statement.
   // Bytes that sorts, hash tables and other buffers of the statement may use; beyond it, 53200.
   std::size_t memory_limit;
+  // For DDL: StatementDescription::read_object_ids of the session's open cursors.
+  std::span<const TreeId> cursor_object_ids;
 };
 
 }  // namespace holdfast::sql

@@ -22,13 +22,15 @@ struct SessionActivity {
   RoleId role_id;
   std::string user_name;
   std::string application_name;
+  std::string client_host;
+  std::optional<std::int32_t> client_port;
   ActivityState state;
   ActivityWait wait;
   WallTime start_time;
   std::optional<WallTime> transaction_start_time;
   // The arrival of the request in progress, or else the end of the last one.
   WallTime state_change_time;
-  // The running statement, or else the latest one on this primary. It may contain a password.
+  // The running statement, or else the latest one. It may contain a password.
   std::string statement_text;
 };
 

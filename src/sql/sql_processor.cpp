@@ -145,10 +145,14 @@ StatementKind Statement::get_kind() const {
     return StatementKind::kSessionCommand;
   }
   if (std::holds_alternative<ast::CopyFrom>(syntax.node)) return StatementKind::kCopyIn;
-  return syntax.has_write_or_lock || std::holds_alternative<ast::DdlStatement>(syntax.node) ||
+  return syntax.has_write_or_lock || is_ddl() ||
                  std::holds_alternative<ast::SetConstraints>(syntax.node)
              ? StatementKind::kOther
              : StatementKind::kReadOnlyQuery;
+}
+
+bool Statement::is_ddl() const {
+  return std::holds_alternative<ast::DdlStatement>(data_->shape->syntax.node);
 }
 
 bool Statement::is_table_lock() const {

@@ -37,6 +37,7 @@ class Statement {
 
   [[nodiscard]] StatementKind get_kind() const;
   [[nodiscard]] bool is_table_lock() const;
+  [[nodiscard]] bool is_ddl() const;
   // Precondition: the kind is kSessionCommand.
   [[nodiscard]] const SessionCommand& get_session_command() const;
   // Precondition: the statement is DECLARE or PREPARE.
@@ -75,6 +76,8 @@ struct StatementDescription {
   std::optional<std::vector<ResultColumn>> columns;
   // Present for COPY. COPY TO produces the rows that copy/copy_to.h describes.
   std::optional<CopyFormat> copy_format;
+  // For a SELECT without nested DML: its relations, and the tree in which it would resume.
+  std::vector<TreeId> read_object_ids;
 };
 
 class RowSink {

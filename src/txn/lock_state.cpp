@@ -407,4 +407,10 @@ void LockState::produce_image(SessionId session_id,
   }
 }
 
+const std::string& get_awaited_request(const SessionLocks& locks) {
+  return locks.waiter->request.space == kTransactionLockSpace && locks.turn_request
+             ? *locks.turn_request
+             : locks.waiter->request_bytes;
+}
+
 }  // namespace holdfast

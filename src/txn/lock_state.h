@@ -55,6 +55,10 @@ struct SessionLocks {
   }
 };
 
+// Returns the encoded LockRequest to report for `locks.waiter`, which must exist. The holder of a
+// turn waits for the transaction that has written the turn's key, and that key is reported.
+const std::string& get_awaited_request(const SessionLocks& locks);
+
 // A position among the locks that a session holds, which stays valid while they change.
 struct HeldLockCursor {
   std::string session_request;  // The last one that was read.

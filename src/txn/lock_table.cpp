@@ -1,7 +1,5 @@
 #include "txn/lock_table.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
 #include "common/check.h"
@@ -14,20 +12,6 @@ namespace {
 
 constexpr std::size_t kMaxImmediateDependentCount = 32;
 constexpr std::size_t kMaxImmediateCycleCount = 8;
-constexpr std::size_t kMaxReportedEdgeCount = 100;
-
-SqlError make_deadlock_error(const WaitPath& cycle) {
-  std::string detail;
-  for (std::size_t index = 0; index < std::min(cycle.size(), kMaxReportedEdgeCount); ++index) {
-    detail += fmt::format("{}Process {} waits for a lock held by process {}.",
-                          index > 0 ? "\n" : "", to_integer(cycle[index].waiter_id),
-                          to_integer(cycle[(index + 1) % cycle.size()].waiter_id));
-  }
-  return {.sqlstate = sqlstate::kDeadlockDetected,
-          .message = "deadlock detected",
-          .detail = std::move(detail),
-          .hint = "Retry the transaction."};
-}
 
 bool is_same_key(const LockRequest& left, const LockRequest& right) {
   return left.space == right.space && left.target == right.target;
@@ -113,8 +97,9 @@ void LockTable::activate_waiter(SessionId session_id, WaitPolicy policy, Signal&
   }
   if (!is_waiting()) return;
   if (!waiter->deadlock.empty()) {
-    SqlError error = make_deadlock_error(waiter->deadlock);
+    const std::vector<DeadlockEdge> edges = copy_deadlock_edges(state_, waiter->deadlock);
     cancel_wait(session_id);
+    SqlError error = make_deadlock_error(edges, find_relation_);
     throw SqlException(std::move(error));
   }
   if (policy == WaitPolicy::kWait) {

@@ -5,6 +5,7 @@
 #include "common/digest.h"
 #include "stream/record_writer.h"
 #include "txn/deadlock_detector.h"
+#include "txn/deadlock_error.h"
 #include "txn/lock_state.h"
 
 namespace holdfast {
@@ -29,6 +30,9 @@ class LockTable {
   explicit LockTable(Scheduler& scheduler);
 
   void set_record_writer(RecordWriter& writer) { writer_ = &writer; }
+  // `finder` supplies the names in deadlock errors, so a request may suspend before it throws
+  // 40P01.
+  void set_relation_finder(RelationFinder finder) { find_relation_ = std::move(finder); }
 
   // After kQueued, `grant_signal` is notified when the session is no longer a waiter. A session
   // that repeats its queued request after a takeover keeps its position. Throws 40P01 instead of
@@ -100,6 +104,7 @@ class LockTable {
 
   LockState state_;
   RecordWriter* writer_ = nullptr;
+  RelationFinder find_relation_;
   WaiterList deferred_waiters_;
   WaiterList cleanup_waiters_;  // They are deferred once the released locks have left the index.
   Signal waiter_deferred_;

@@ -1,5 +1,6 @@
 """pg_stat_activity, pg_locks and pg_lock_waits, as docs/monitoring.md states them."""
 
+import time
 from contextlib import ExitStack
 
 import psycopg
@@ -92,6 +93,41 @@ def test_shows_each_state(admin, connect):
         None,
         "SELECT state, wait_event, query FROM pg_stat_activity WHERE pid = $1",
     )
+
+
+def test_shows_the_last_statement_and_the_address_across_a_takeover(cluster, admin, connect):
+    long_query = f"SELECT length('{'x' * 20000}')"
+    scripts = [
+        ["BEGIN", "SELECT 1"],
+        [f"BEGIN; {BOOK_SEAT}"],
+        ["BEGIN", long_query],
+        ["SELECT pg_advisory_lock(1)"],
+    ]
+    sessions = [connect(options="-c holdfast.client_addr=forged") for _ in scripts]
+    for session, script in zip(sessions, scripts):
+        for statement in script:
+            session.execute(statement)
+    expected_rows = [(script[-1][:1024], "127.0.0.1", True) for script in scripts]
+    columns = "query, client_addr, client_port > 0"
+    assert [query_activity(admin, session, columns) for session in sessions] == expected_rows
+    app = connect(user="app", password="app password")
+    assert query_activity(app, sessions[0], "client_addr, client_port") == (None, None)
+
+    time.sleep(2)
+    sessions[0].execute("SELECT 2")
+    cluster.kill_node("primary")
+    rows = [query_activity(admin, session, columns) for session in sessions]
+    assert rows[0][0] in ("", "SELECT 2")
+    assert rows[1:] == expected_rows[1:]
+
+
+def test_shows_a_statement_that_did_not_parse(admin, connect):
+    session = connect()
+    with pytest.raises(psycopg.errors.SyntaxError):
+        session.execute("SELECT FROM FROM")
+    assert query_activity(admin, session, "query") == ("SELECT FROM FROM",)
+    session.pgconn.prepare(b"", b"SELECT '\xff'")
+    assert query_activity(admin, session, "query") == ("SELECT FROM FROM",)
 
 
 def test_shows_who_blocks_whom_across_a_takeover(cluster, admin, connect):

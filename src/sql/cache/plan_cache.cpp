@@ -64,6 +64,18 @@ std::size_t estimate_plan_size(const StatementData& statement, const StatementPl
          512 * std::size_t{plan.slot_count};
 }
 
+std::vector<TreeId> list_read_objects(const StatementPlan& plan) {
+  std::vector<TreeId> ids;
+  // A statement that writes has run to its end before its first row is fetched.
+  if (plan.command != CommandKind::kSelect ||
+      std::ranges::any_of(plan.ctes, &CtePlan::is_data_modifying)) {
+    return ids;
+  }
+  for (const TableLock& lock : plan.table_locks) ids.push_back(lock.table_id);
+  if (plan.resumable_scan != nullptr) ids.push_back(get_scanned_tree(*plan.resumable_scan));
+  return ids;
+}
+
 }  // namespace
 
 PreparedPlan::PreparedPlan(const StatementData& statement, const Options& options,
@@ -100,7 +112,9 @@ PreparedPlan::PreparedPlan(const StatementData& statement, const Options& option
   resolved_literals_ = std::move(record.resolved_literals);
   outdated_table_ids_ = find_outdated_tables(list_written_tables(*plan_), catalog);
   description_ = std::make_shared<const StatementDescription>(
-      StatementDescription{.parameter_types = plan_->parameter_types, .columns = plan_->columns});
+      StatementDescription{.parameter_types = plan_->parameter_types,
+                           .columns = plan_->columns,
+                           .read_object_ids = list_read_objects(*plan_)});
   if (options.is_shared) bind_literals(statement);
 }
 

@@ -39,6 +39,14 @@ constexpr auto kPrivilegeLetters =
                                                   {kUsagePrivilege, 'U'},
                                                   {kMaintainPrivilege, 'm'}});
 
+std::string format_privileges(PrivilegeSet privileges) {
+  std::string letters;
+  for (const auto& [privilege, letter] : kPrivilegeLetters) {
+    if ((privileges & privilege) != 0) letters += letter;
+  }
+  return letters;
+}
+
 std::string quote_role_name(std::string_view name) {
   const bool is_plain = std::ranges::all_of(
       name, [](unsigned char byte) { return absl::ascii_isalnum(byte) || byte == '_'; });
@@ -79,14 +87,23 @@ Value make_acl(std::string_view kind_code, std::string_view owner_name, ObjectId
   for (const RoleDefinition& grantee : grantees) {
     const auto entry = grantee.privileges.find(object_id);
     if (entry == grantee.privileges.end() || grantee.name == owner_name) continue;
-    std::string letters;
-    for (const auto& [privilege, letter] : kPrivilegeLetters) {
-      if ((entry->second & privilege) != 0) letters += letter;
-    }
     if (items.empty()) items = list_default_items(kind_code, owner_name);
-    items.push_back(make_acl_item(grantee.name, letters, owner_name));
+    items.push_back(make_acl_item(grantee.name, format_privileges(entry->second), owner_name));
   }
   return items.empty() ? Value() : Value::from_array(std::move(items));
+}
+
+Value make_acl(const DefaultPrivileges& defaults, std::string_view creator_name) {
+  std::vector<Value> items;
+  // An entry for all schemas replaces the built-in ACL, and one for a schema adds to that.
+  if (defaults.schema_id == kNoObject) {
+    const char kind_code = absl::ascii_tolower(static_cast<unsigned char>(defaults.kind));
+    items = list_default_items({&kind_code, 1}, creator_name);
+  }
+  for (const auto& [grantee_name, privileges] : defaults.privileges_by_grantee) {
+    items.push_back(make_acl_item(grantee_name, format_privileges(privileges), creator_name));
+  }
+  return Value::from_array(std::move(items));
 }
 
 }  // namespace holdfast::sql

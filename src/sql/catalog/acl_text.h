@@ -2,6 +2,7 @@
 
 #include <span>
 #include "sql/catalog/definitions.h"
+#include "sql/catalog/role_defaults.h"
 
 namespace holdfast::sql {
 
@@ -14,5 +15,8 @@ Value make_default_acl(std::string_view kind_code, std::string_view owner_name);
 // have none.
 Value make_acl(std::string_view kind_code, std::string_view owner_name, ObjectId object_id,
                std::span<const RoleDefinition> grantees);
+
+// Returns pg_default_acl.defaclacl.
+Value make_acl(const DefaultPrivileges& defaults, std::string_view creator_name);
 
 }  // namespace holdfast::sql

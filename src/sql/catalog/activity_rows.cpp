@@ -167,10 +167,7 @@ void generate_pg_lock_waits(VirtualScan& scan) {
     const SessionLocks* locks = access.get_lock_state().find_session(activity.session_id);
     if (locks == nullptr || !locks->waiter) return;
     const Waiter& waiter = *locks->waiter;
-    // The holder of a turn waits for the transaction that has written the turn's key.
-    const LockRequest request = waiter.request.space == kTransactionLockSpace && locks->turn_request
-                                    ? decode_value<LockRequest>(*locks->turn_request)
-                                    : waiter.request;
+    const auto request = decode_value<LockRequest>(get_awaited_request(*locks));
     const LockColumns columns = describer.describe_lock(request);
     std::vector<Value> blocker_ids;
     if (shows_blockers) {
@@ -238,6 +235,10 @@ void generate_pg_stat_activity(VirtualScan& scan) {
          {"usesysid", activity.role_id},
          {"usename", activity.user_name},
          {"application_name", activity.application_name},
+         {"client_addr", show_if_visible(make_nullable_text(activity.client_host))},
+         {"client_port", activity.client_port
+                             ? show_if_visible(Value::from_integer(*activity.client_port))
+                             : Value()},
          {"backend_start", show_if_visible(make_timestamp(activity.start_time))},
          {"xact_start", activity.transaction_start_time
                             ? show_if_visible(make_timestamp(*activity.transaction_start_time))

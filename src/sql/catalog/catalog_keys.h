@@ -13,6 +13,8 @@
 //   't' name   The id of an enum type. The name is encoded as for 'n'.
 //   'e' id     EnumDefinition
 //   'r' name   RoleDefinition
+//   'g' ...    SessionDefaults (role_defaults.h)
+//   'p' ...    DefaultPrivileges (role_defaults.h)
 //   'o'        The RoleId of the schema's owner. Absent: the initial role.
 //   'x' name   The ObjectId of an extension (extensions.h).
 

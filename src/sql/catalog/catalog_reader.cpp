@@ -4,6 +4,7 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/catalog_scan.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/parser/name_text.h"
 
@@ -14,16 +15,6 @@ template <typename Value = RelationEntry>
 std::optional<Value> decode_entry(const std::optional<std::string>& value) {
   if (!value) return std::nullopt;
   return decode_value<Value>(*value);
-}
-
-template <typename Value>
-std::vector<Value> list_values(DataAccess& access, const std::string& key_prefix, ReadMode mode) {
-  std::vector<Value> values;
-  Scanner scanner(access, kCatalogTree, make_prefix_range(key_prefix), ScanDirection::kForward,
-                  mode);
-  while (const Entry* entry = scanner.read_next())
-    values.push_back(decode_value<Value>(entry->value));
-  return values;
 }
 
 template <typename Definition>

@@ -1,9 +1,13 @@
 // The virtual tables about the database, its schemas, its roles and its settings.
 
+#include <fmt/core.h>
+
 #include <array>
+#include "sql/catalog/acl_text.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/extensions.h"
+#include "sql/catalog/role_defaults.h"
 #include "sql/catalog/virtual_scan.h"
 
 namespace holdfast::sql {
@@ -21,6 +25,52 @@ void generate_pg_database(VirtualScan& scan) {
                  {"datconnlimit", -1},
                  {"datcollate", "C"},
                  {"datctype", "C.UTF-8"}});
+}
+
+Value make_setting_array(const SettingValues& values) {
+  std::vector<Value> items;
+  for (const auto& [name, value] : values) {
+    items.push_back(Value::from_string(fmt::format("{}={}", name, value)));
+  }
+  return Value::from_array(std::move(items));
+}
+
+std::vector<SessionDefaults> list_visible_defaults(const VirtualScan& scan) {
+  return list_session_defaults(scan.context.access,
+                               get_catalog_read_mode(scan.context.concurrency_mode));
+}
+
+// Omits the defaults that were set with IN DATABASE.
+std::map<RoleId, Value> read_role_settings(const VirtualScan& scan) {
+  std::map<RoleId, Value> settings_by_role;
+  for (const SessionDefaults& defaults : list_visible_defaults(scan)) {
+    if (defaults.is_in_database) continue;
+    settings_by_role[defaults.role_id] = make_setting_array(defaults.values);
+  }
+  return settings_by_role;
+}
+
+void generate_pg_db_role_setting(VirtualScan& scan) {
+  for (const SessionDefaults& defaults : list_visible_defaults(scan)) {
+    scan.emit_row({{"setdatabase", defaults.is_in_database ? kDatabaseOid : 0},
+                   {"setrole", defaults.role_id},
+                   {"setconfig", make_setting_array(defaults.values)}});
+  }
+}
+
+void generate_pg_default_acl(VirtualScan& scan) {
+  const ExecutionContext& context = scan.context;
+  const std::vector<RoleDefinition> roles = context.authorizer.list_roles(scan.catalog);
+  for (const DefaultPrivileges& defaults :
+       list_default_privileges(context.access, get_catalog_read_mode(context.concurrency_mode))) {
+    const auto creator = std::ranges::find(roles, defaults.creator_id, &RoleDefinition::id);
+    if (creator == roles.end()) continue;
+    scan.emit_row({{"oid", defaults.id},
+                   {"defaclrole", defaults.creator_id},
+                   {"defaclnamespace", defaults.schema_id},
+                   {"defaclobjtype", std::string(1, static_cast<char>(defaults.kind))},
+                   {"defaclacl", make_acl(defaults, creator->name)}});
+  }
 }
 
 void generate_pg_extension(VirtualScan& scan) {
@@ -48,23 +98,27 @@ void generate_pg_namespace(VirtualScan& scan) {
 }
 
 void generate_pg_roles(VirtualScan& scan) {
+  std::map<RoleId, Value> settings_by_role = read_role_settings(scan);
   for (const RoleDefinition& role : scan.context.authorizer.list_roles(scan.catalog)) {
     scan.emit_row({{"oid", role.id},
                    {"rolname", role.name},
                    {"rolsuper", role.is_administrator},
                    {"rolinherit", true},
                    {"rolcanlogin", role.can_log_in},
-                   {"rolconnlimit", -1}});
+                   {"rolconnlimit", -1},
+                   {"rolconfig", settings_by_role[role.id]}});
   }
 }
 
 void generate_pg_user(VirtualScan& scan) {
+  std::map<RoleId, Value> settings_by_role = read_role_settings(scan);
   for (const RoleDefinition& role : scan.context.authorizer.list_roles(scan.catalog)) {
     if (!role.can_log_in) continue;
     scan.emit_row({{"usename", role.name},
                    {"usesysid", role.id},
                    {"usesuper", role.is_administrator},
-                   {"passwd", "********"}});
+                   {"passwd", "********"},
+                   {"useconfig", settings_by_role[role.id]}});
   }
 }
 
@@ -83,6 +137,10 @@ VirtualTableSources get_database_sources() {
        "oid:oid datname:name datdba:oid encoding:int4 datlocprovider:char datistemplate:bool "
        "datallowconn:bool datconnlimit:int4 dattablespace:oid datcollate:text datctype:text "
        "daticulocale:text? datcollversion:text? datacl:_aclitem? datfrozenxid:oid datminmxid:oid"},
+      {2964, "pg_db_role_setting", generate_pg_db_role_setting,
+       "setdatabase:oid setrole:oid setconfig:_text?"},
+      {826, "pg_default_acl", generate_pg_default_acl,
+       "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_aclitem"},
       {3079, "pg_extension", generate_pg_extension,
        "oid:oid extname:name extowner:oid extnamespace:oid extrelocatable:bool extversion:text "
        "extconfig:_oid? extcondition:_text?"},
@@ -91,11 +149,11 @@ VirtualTableSources get_database_sources() {
       {12000, "pg_roles", generate_pg_roles,
        "rolname:name rolsuper:bool rolinherit:bool rolcreaterole:bool rolcreatedb:bool "
        "rolcanlogin:bool rolreplication:bool rolconnlimit:int4 rolvaliduntil:timestamptz? "
-       "rolbypassrls:bool oid:oid"},
+       "rolbypassrls:bool rolconfig:_text? oid:oid"},
       {12004, "pg_settings", generate_pg_settings, "name:text setting:text"},
       {12102, "pg_user", generate_pg_user,
        "usename:name usesysid:oid usecreatedb:bool usesuper:bool userepl:bool usebypassrls:bool "
-       "passwd:text valuntil:timestamptz?"},
+       "passwd:text valuntil:timestamptz? useconfig:_text?"},
   });
   return kSources;
 }

@@ -13,10 +13,6 @@ VirtualTableSources get_empty_sources() {
       {2605, "pg_cast", nullptr,
        "oid:oid castsource:oid casttarget:oid castfunc:oid castcontext:char castmethod:char"},
       {2607, "pg_conversion", nullptr, "oid:oid conname:name connamespace:oid conowner:oid"},
-      {2964, "pg_db_role_setting", nullptr, "setdatabase:oid setrole:oid setconfig:_text?"},
-      {826, "pg_default_acl", nullptr,
-       "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_aclitem"},
-
       {3466, "pg_event_trigger", nullptr,
        "oid:oid evtname:name evtevent:name evtowner:oid evtfoid:oid evtenabled:char "
        "evttags:_text?"},

@@ -397,6 +397,9 @@ void alter_table(CatalogEditor& editor, const ast::AlterTable& statement) {
   const LockMode mode = get_lock_mode(statement.actions);
   const auto entry =
       lock_altered_relation(editor, statement.kind, statement.name, statement.if_exists, mode);
+  if (entry && entry->kind == RelationKind::kTable) {
+    editor.reject_if_in_use(entry->id, "ALTER TABLE", entry->name);
+  }
   if (entry && !statement.storage_parameters.empty()) {
     set_storage_parameters(editor, *entry, statement.storage_parameters, mode);
   }

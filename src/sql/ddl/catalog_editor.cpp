@@ -81,6 +81,17 @@ std::optional<RelationEntry> CatalogEditor::lock_existing_relation(const ast::Re
   return std::nullopt;
 }
 
+void CatalogEditor::reject_if_in_use(TreeId id, std::string_view command_name,
+                                     std::string_view name) const {
+  if (std::ranges::count(context_.cursor_object_ids, id) == 0) return;
+  throw SqlException(
+      {.sqlstate = sqlstate::kObjectInUse,
+       .message = fmt::format(
+           "cannot {} \"{}\" because it is being used by active queries in this session",
+           command_name, name),
+       .hint = "Close the cursors that read it first."});
+}
+
 StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
   DataAccess& access = get_access();
   const std::string key = make_definition_key(id);
@@ -148,7 +159,8 @@ bool CatalogEditor::is_creation_skipped(const ast::RelationName& name, bool if_n
 
 ObjectId CatalogEditor::register_relation(const ast::RelationName& name, RelationKind kind) {
   const ObjectId id = get_access().allocate_id();
-  add_name({kind, id, id, name.name, {{name.schema}}});
+  created_relations_.push_back({kind, id, id, name.name, {{name.schema}}});
+  add_name(created_relations_.back());
   return id;
 }
 

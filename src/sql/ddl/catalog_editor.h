@@ -41,6 +41,9 @@ class CatalogEditor {
   std::optional<RelationEntry> lock_existing_relation(const ast::RelationName& name, LockMode mode,
                                                       bool if_exists = false);
 
+  // Throws 55006 if an open cursor of the session reads `id`, a table or the tree of an index.
+  void reject_if_in_use(TreeId id, std::string_view command_name, std::string_view name) const;
+
   // These lock the object in `mode`. They throw 40001 if it was dropped during the wait.
   TableDefinition& edit_table(ObjectId id, LockMode mode = LockMode::kAccessExclusive);
   SequenceDefinition& edit_sequence(ObjectId id, LockMode mode = LockMode::kAccessExclusive);
@@ -55,6 +58,10 @@ class CatalogEditor {
   // These allocate the id and register the name. They throw 42P07 if it is taken.
   TableDefinition& create_table(const ast::RelationName& name, RelationKind kind);
   SequenceDefinition& create_sequence(const ast::RelationName& name);
+  // Returns the tables, views and sequences that the statement has created.
+  [[nodiscard]] const std::vector<RelationEntry>& get_created_relations() const {
+    return created_relations_;
+  }
   void add_name(const RelationEntry& entry);
   // The caller changes the name in the definition.
   void rename_relation(RelationEntry entry, const ast::RelationName& new_name);
@@ -85,6 +92,7 @@ class CatalogEditor {
   std::optional<PrivilegeSet> required_privileges_;
   std::optional<CatalogReader> reader_;
   std::map<ObjectId, EditedDefinition> definitions_by_id_;
+  std::vector<RelationEntry> created_relations_;
 };
 
 }  // namespace holdfast::sql

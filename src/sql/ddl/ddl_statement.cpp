@@ -10,6 +10,7 @@
 #include "sql/catalog/enums.h"
 #include "sql/ddl/alter_table.h"
 #include "sql/ddl/create_table.h"
+#include "sql/ddl/defaults_ddl.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/enum_ddl.h"
 #include "sql/ddl/extension_ddl.h"
@@ -46,6 +47,10 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
           [](const ast::AlterRole&) { return "ALTER ROLE"; },
           [](const ast::DropRole&) { return "DROP ROLE"; },
           [](const ast::Grant& grant) { return grant.is_revoke ? "REVOKE" : "GRANT"; },
+          [](const ast::SetSessionDefault& set) {
+            return set.is_alter_database ? "ALTER DATABASE" : "ALTER ROLE";
+          },
+          [](const ast::AlterDefaultPrivileges&) { return "ALTER DEFAULT PRIVILEGES"; },
           [](const ast::CreateSchema&) { return "CREATE SCHEMA"; },
           [](const ast::DropSchema&) { return "DROP SCHEMA"; },
           [](const ast::CommentOnSchema&) { return "COMMENT"; },
@@ -92,7 +97,8 @@ void authorize_statement(CatalogEditor& editor, const ast::DdlStatement& stateme
     editor.require_any_privilege(get_locking_privileges(lock->mode));
   } else if (truncate != nullptr && !truncate->is_cascade && !truncate->is_restart_identity) {
     editor.require_any_privilege(kTruncatePrivilege);
-  } else if (!std::holds_alternative<ast::Vacuum>(statement) && !is_owner(context)) {
+  } else if (!std::holds_alternative<ast::Vacuum>(statement) &&
+             !std::holds_alternative<ast::SetSessionDefault>(statement) && !is_owner(context)) {
     throw_denied("Only the owner of schema public or a role with SUPERUSER may do that.");
   }
 }
@@ -171,42 +177,45 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
   }
   CatalogEditor editor(context);
   authorize_statement(editor, statement);
-  const auto run_node =
-      Overloaded{[&](const ast::CreateTable& node) { create_table(editor, node); },
-                 [&](const ast::CreateTableAs& node) {
-                   result.row_count = create_table_as(editor, node);
-                   if (result.row_count) result.command_tag = "SELECT";
-                 },
-                 [&](const ast::CreateIndex& node) { create_index(editor, node); },
-                 [&](const ast::CreateView& node) { create_view(editor, node); },
-                 [&](const ast::CreateSequence& node) { create_sequence(editor, node); },
-                 [&](const ast::AlterSequence& node) { alter_sequence(editor, node); },
-                 [&](const ast::Drop& node) { drop_relations(editor, node); },
-                 [&](const ast::Truncate& node) { truncate_tables(editor, node); },
-                 [&](const ast::AlterTable& node) {
-                   alter_table(editor, node);
-                   warn_about_new_owners(editor, node.new_owners);
-                 },
-                 [&](const ast::Rename& node) { rename_object(editor, node); },
-                 [&](const ast::Comment& node) { set_comment(editor, node); },
-                 [&](const ast::CreateRole& node) { create_role(editor, node); },
-                 [&](const ast::AlterRole& node) { alter_role(editor, node); },
-                 [&](const ast::DropRole& node) { drop_roles(editor, node); },
-                 [&](const ast::Grant& node) { change_privileges(editor, node); },
-                 [&](const ast::CreateSchema& node) { create_schema(editor, node); },
-                 [&](const ast::DropSchema& node) { drop_schemas(editor, node); },
-                 [&](const ast::CommentOnSchema& node) { set_schema_comment(editor, node); },
-                 [&](const ast::CreateEnum& node) { create_enum(editor, node); },
-                 [&](const ast::AddEnumLabel& node) { add_enum_label(editor, node); },
-                 [&](const ast::AlterType& node) { alter_type(editor, node); },
-                 [&](const ast::DropType& node) { drop_types(editor, node); },
-                 [&](const ast::CommentOnType& node) { set_type_comment(editor, node); },
-                 [&](const ast::SetSchemaOwner& node) { set_schema_owner(editor, node); },
-                 [&](const ast::ChangeExtensions& node) { change_extensions(editor, node); },
-                 [&](const ast::DoBlock& node) { execute_do_block(node, context); },
-                 [&](const ast::LockTable& node) { lock_tables(editor, node); },
-                 [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }};
+  const auto run_node = Overloaded{
+      [&](const ast::CreateTable& node) { create_table(editor, node); },
+      [&](const ast::CreateTableAs& node) {
+        result.row_count = create_table_as(editor, node);
+        if (result.row_count) result.command_tag = "SELECT";
+      },
+      [&](const ast::CreateIndex& node) { create_index(editor, node); },
+      [&](const ast::CreateView& node) { create_view(editor, node); },
+      [&](const ast::CreateSequence& node) { create_sequence(editor, node); },
+      [&](const ast::AlterSequence& node) { alter_sequence(editor, node); },
+      [&](const ast::Drop& node) { drop_relations(editor, node); },
+      [&](const ast::Truncate& node) { truncate_tables(editor, node); },
+      [&](const ast::AlterTable& node) {
+        alter_table(editor, node);
+        warn_about_new_owners(editor, node.new_owners);
+      },
+      [&](const ast::Rename& node) { rename_object(editor, node); },
+      [&](const ast::Comment& node) { set_comment(editor, node); },
+      [&](const ast::CreateRole& node) { create_role(editor, node); },
+      [&](const ast::AlterRole& node) { alter_role(editor, node); },
+      [&](const ast::DropRole& node) { drop_roles(editor, node); },
+      [&](const ast::Grant& node) { change_privileges(editor, node); },
+      [&](const ast::SetSessionDefault& node) { set_session_default(editor, node); },
+      [&](const ast::AlterDefaultPrivileges& node) { alter_default_privileges(editor, node); },
+      [&](const ast::CreateSchema& node) { create_schema(editor, node); },
+      [&](const ast::DropSchema& node) { drop_schemas(editor, node); },
+      [&](const ast::CommentOnSchema& node) { set_schema_comment(editor, node); },
+      [&](const ast::CreateEnum& node) { create_enum(editor, node); },
+      [&](const ast::AddEnumLabel& node) { add_enum_label(editor, node); },
+      [&](const ast::AlterType& node) { alter_type(editor, node); },
+      [&](const ast::DropType& node) { drop_types(editor, node); },
+      [&](const ast::CommentOnType& node) { set_type_comment(editor, node); },
+      [&](const ast::SetSchemaOwner& node) { set_schema_owner(editor, node); },
+      [&](const ast::ChangeExtensions& node) { change_extensions(editor, node); },
+      [&](const ast::DoBlock& node) { execute_do_block(node, context); },
+      [&](const ast::LockTable& node) { lock_tables(editor, node); },
+      [&](const ast::Vacuum& node) { check_vacuum_tables(editor, node); }};
   call_with_enum_names(context, [&] { std::visit(run_node, statement); });
+  grant_on_created_relations(editor);
   editor.flush_changes();
   return result;
 }

@@ -57,6 +57,7 @@ class ObjectDropper {
     check_stack_depth();
     if (editor_.is_removed(id)) return;
     TableDefinition& table = editor_.edit_table(id);
+    if (table.kind == RelationKind::kTable) editor_.reject_if_in_use(id, "DROP TABLE", table.name);
     const std::string description = describe_relation(table.kind, table.name);
     const std::vector<TablePtr> regclass_views = find_regclass_views(editor_, id, table.name);
     editor_.remove_definition(id);
@@ -99,6 +100,7 @@ class ObjectDropper {
 
   void drop_index(TableDefinition& table, ObjectId index_id) {
     const IndexDefinition index = *table.find_index(index_id);
+    editor_.reject_if_in_use(index.tree_id, "DROP INDEX", index.name);
     drop_referencing_keys(table, index_id, describe_relation(RelationKind::kIndex, index.name));
     drop_dependent_views(find_regclass_views(editor_, index_id, index.name), target_);
     if (index.is_primary) drop_dependent_views(find_primary_key_views(editor_, table), target_);
@@ -386,6 +388,7 @@ void truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
   // CASCADE appends to the list during the iteration.
   for (std::size_t index = 0; index < tables.size(); ++index) {
     TableDefinition& table = *tables[index];
+    editor.reject_if_in_use(table.id, "TRUNCATE", table.name);
     for (const ForeignKeyReference& reference : table.referencing_foreign_keys) {
       TableDefinition& owner = editor.edit_table(reference.table_id);
       if (is_listed(owner)) continue;

@@ -135,6 +135,7 @@ void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition in
 
 void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
   TableDefinition& table = editor.edit_table(statement.table, LockMode::kShare);
+  editor.reject_if_in_use(table.id, "CREATE INDEX", table.name);
   if (editor.is_creation_skipped({table.extension->schema, statement.name},
                                  statement.if_not_exists))
     return;

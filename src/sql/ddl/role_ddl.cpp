@@ -5,6 +5,7 @@
 #include "common/background_job.h"
 #include "protocol/scram.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/ddl/defaults_ddl.h"
 
 namespace holdfast::sql {
 namespace {
@@ -14,16 +15,8 @@ using Target = ast::Grant::Target;
 constexpr std::size_t kMaxPasswordSize = 1024;
 constexpr std::size_t kMd5HashSize = 35;
 
-void lock_roles(CatalogEditor& editor) {
-  editor.get_access().lock_key(kCatalogTree, kSchemaOwnerKey, LockMode::kForUpdate);
-}
-
 std::string_view resolve_name(const CatalogEditor& editor, const ast::RoleName& name) {
   return name ? *name : editor.get_context().user_name;
-}
-
-RoleDefinition get_role(CatalogEditor& editor, const ast::RoleName& name) {
-  return editor.get_context().authorizer.get_role(editor.open_reader(), resolve_name(editor, name));
 }
 
 void store_role(CatalogEditor& editor, const RoleDefinition& role) {
@@ -73,9 +66,8 @@ void check_containers(const ast::Grant& statement, CatalogEditor& editor) {
   for (const std::string& name : statement.container_names) {
     if (statement.target != Target::kDatabase) {
       editor.open_reader().check_schema_exists(name);
-    } else if (name != editor.get_context().database_name) {
-      throw_sql_error(sqlstate::kInvalidCatalogName,
-                      fmt::format("database \"{}\" does not exist", name));
+    } else {
+      check_database_name(editor.get_context(), name);
     }
   }
 }
@@ -110,19 +102,57 @@ std::vector<RelationEntry> list_granted_relations(CatalogReader& catalog,
   return relations;
 }
 
-PrivilegeSet get_changed_privileges(const ast::Grant& statement, const RelationEntry& relation) {
+}  // namespace
+
+void lock_roles(CatalogEditor& editor) {
+  editor.get_access().lock_key(kCatalogTree, kSchemaOwnerKey, LockMode::kForUpdate);
+}
+
+RoleDefinition get_role(CatalogEditor& editor, const ast::RoleName& name) {
+  return editor.get_context().authorizer.get_role(editor.open_reader(), resolve_name(editor, name));
+}
+
+RoleDefinition get_grantee(CatalogEditor& editor, const ast::RoleName& name) {
+  if (name != kPublicRoleName) return get_role(editor, name);
+  return editor.open_reader().find_role(*name).value_or(RoleDefinition{.name = *name});
+}
+
+void check_database_name(const ExecutionContext& context, std::string_view name) {
+  if (name == context.database_name) return;
+  throw_sql_error(sqlstate::kInvalidCatalogName,
+                  fmt::format("database \"{}\" does not exist", name));
+}
+
+PrivilegeSet get_changed_privileges(const ast::Grant& statement, RelationKind kind,
+                                    std::string_view relation_name) {
   const PrivilegeSet valid_privileges =
-      relation.kind == RelationKind::kSequence ? kSequencePrivileges : kGrantableTablePrivileges;
+      kind == RelationKind::kSequence ? kSequencePrivileges : kGrantableTablePrivileges;
   const PrivilegeSet privileges = statement.privileges.value_or(valid_privileges);
   if ((privileges & ~valid_privileges) != 0) {
-    throw_sql_error(sqlstate::kInvalidGrantOperation,
-                    fmt::format("invalid privilege type for {} {}", get_kind_name(relation.kind),
-                                relation.name));
+    throw_sql_error(
+        sqlstate::kInvalidGrantOperation,
+        fmt::format("invalid privilege type for {} {}", get_kind_name(kind), relation_name));
   }
   return privileges;
 }
 
-}  // namespace
+void change_role_privileges(CatalogEditor& editor, const ast::RoleName& grantee_name,
+                            const PrivilegesByRelation& changes, bool is_revoke) {
+  RoleDefinition role = get_grantee(editor, grantee_name);
+  if (role.id == kInitialRoleId || changes.empty()) return;
+  for (const auto& [relation_id, changed_privileges] : changes) {
+    PrivilegeSet& privileges = role.privileges[relation_id];
+    privileges = is_revoke ? privileges & ~changed_privileges : privileges | changed_privileges;
+  }
+  CatalogReader& catalog = editor.open_reader();
+  const std::vector<SchemaDefinition> schemas = catalog.list_schemas();
+  std::erase_if(role.privileges, [&](const auto& entry) {
+    return entry.second == 0 ||
+           (!catalog.find_relation(entry.first) &&
+            std::ranges::count(schemas, entry.first, &SchemaDefinition::id) == 0);
+  });
+  store_role(editor, role);
+}
 
 void create_role(CatalogEditor& editor, const ast::CreateRole& statement) {
   if (statement.name.starts_with("pg_")) {
@@ -167,6 +197,7 @@ void drop_roles(CatalogEditor& editor, const ast::DropRole& statement) {
                                   role.name),
            .hint = "Run ALTER SCHEMA public OWNER TO another role first."});
     }
+    drop_role_defaults(editor, role);
     editor.get_access().erase_entry(kCatalogTree, make_role_key(role.name));
   }
 }
@@ -184,28 +215,11 @@ void change_privileges(CatalogEditor& editor, const ast::Grant& statement) {
       throw_unsupported("revoking USAGE on a built-in schema");
     }
   }
-  const std::vector<SchemaDefinition> schemas = editor.open_reader().list_schemas();
   for (const RelationEntry& relation : list_granted_relations(editor.open_reader(), statement)) {
-    changes[relation.id] = get_changed_privileges(statement, relation);
+    changes[relation.id] = get_changed_privileges(statement, relation.kind, relation.name);
   }
   for (const ast::RoleName& name : statement.grantees) {
-    RoleDefinition role =
-        name == kPublicRoleName
-            ? editor.open_reader().find_role(*name).value_or(RoleDefinition{.name = *name})
-            : get_role(editor, name);
-    if (role.id == kInitialRoleId || changes.empty()) continue;
-    for (const auto& [relation_id, changed_privileges] : changes) {
-      PrivilegeSet& privileges = role.privileges[relation_id];
-      privileges =
-          statement.is_revoke ? privileges & ~changed_privileges : privileges | changed_privileges;
-    }
-    CatalogReader& catalog = editor.open_reader();
-    std::erase_if(role.privileges, [&](const auto& entry) {
-      return entry.second == 0 ||
-             (!catalog.find_relation(entry.first) &&
-              std::ranges::count(schemas, entry.first, &SchemaDefinition::id) == 0);
-    });
-    store_role(editor, role);
+    change_role_privileges(editor, name, changes, statement.is_revoke);
   }
 }
 

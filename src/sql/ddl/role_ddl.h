@@ -7,6 +7,19 @@
 
 namespace holdfast::sql {
 
+void lock_roles(CatalogEditor& editor);
+// These two throw 42704. A grantee can also be PUBLIC.
+RoleDefinition get_role(CatalogEditor& editor, const ast::RoleName& name);
+RoleDefinition get_grantee(CatalogEditor& editor, const ast::RoleName& name);
+// Throws 3D000 unless `name` is that of the pair.
+void check_database_name(const ExecutionContext& context, std::string_view name);
+// Throws 0LP01 if `statement` names a privilege that a relation of `kind` cannot have.
+PrivilegeSet get_changed_privileges(const ast::Grant& statement, RelationKind kind,
+                                    std::string_view relation_name);
+// Precondition: lock_roles() has been called.
+void change_role_privileges(CatalogEditor& editor, const ast::RoleName& grantee_name,
+                            const PrivilegesByRelation& changes, bool is_revoke);
+
 void create_role(CatalogEditor& editor, const ast::CreateRole& statement);
 void alter_role(CatalogEditor& editor, const ast::AlterRole& statement);
 void drop_roles(CatalogEditor& editor, const ast::DropRole& statement);

@@ -1,6 +1,7 @@
 #include "sql/ddl/schema_ddl.h"
 #include <fmt/format.h>
 #include <set>
+#include "sql/ddl/defaults_ddl.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/role_ddl.h"
 
@@ -33,10 +34,12 @@ void create_schema(CatalogEditor& editor, const ast::CreateSchema& statement) {
     return;
   }
   DataAccess& access = editor.get_access();
-  store_schema(editor, {.id = access.allocate_id(), .name = name});
+  const ObjectId id = access.allocate_id();
+  store_schema(editor, {.id = id, .name = name});
   if (!access.read_entry(kCatalogTree, kSchemaMarkerKey, ReadMode::kLatest)) {
     access.put_entry(kCatalogTree, kSchemaMarkerKey, encode_value(true));
   }
+  grant_on_created_schema(editor, id);
   warn_about_new_owners(editor, statement.new_owners);
 }
 
@@ -50,6 +53,7 @@ void drop_schemas(CatalogEditor& editor, const ast::DropSchema& statement) {
     }
     if (schema->id < kFirstUserTree) throw_unsupported("dropping schema " + name);
     drop_schema_contents(editor, name, statement.is_cascade);
+    drop_schema_defaults(editor, schema->id);
     editor.get_access().erase_entry(kCatalogTree, make_schema_key(name));
   }
 }

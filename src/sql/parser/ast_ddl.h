@@ -279,7 +279,7 @@ using DdlStatement =
                  Drop, Truncate, AlterTable, Rename, Comment, LockTable, Vacuum, ChangeExtensions,
                  DoBlock, CreateRole, AlterRole, DropRole, Grant, CreateSchema, DropSchema,
                  CommentOnSchema, CreateEnum, AddEnumLabel, AlterType, DropType, CommentOnType,
-                 SetSchemaOwner>;
+                 SetSchemaOwner, SetSessionDefault, AlterDefaultPrivileges>;
 
 }  // namespace ast
 }  // namespace holdfast::sql

@@ -45,6 +45,21 @@ struct Grant {
   std::vector<RoleName> grantees;
 };
 
+// ALTER ROLE or ALTER DATABASE with SET or RESET.
+struct SetSessionDefault {
+  bool is_alter_database = false;  // Selects the command tag.
+  std::optional<RoleName> role;    // Absent for all roles.
+  std::optional<std::string> database_name;
+  std::string name;                  // Empty for RESET ALL.
+  std::optional<std::string> value;  // Absent for RESET, DEFAULT and FROM CURRENT.
+  bool is_from_current = false;
+};
+
+struct AlterDefaultPrivileges {
+  std::vector<RoleName> creators;
+  Grant action;  // Its containers are the schemas of IN SCHEMA.
+};
+
 struct SetSchemaOwner {
   std::string schema;
   RoleName owner;

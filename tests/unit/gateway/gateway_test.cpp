@@ -62,7 +62,9 @@ TEST_F(GatewayTest, DeclinesEncryptionAndRelaysAQuery) {
     EXPECT_EQ(application.read_bytes(1), "N");
   }
   application.log_in();
-  EXPECT_THAT(pair.last_parameters, ElementsAre(Pair("TimeZone", "UTC")));
+  EXPECT_THAT(pair.last_parameters,
+              ElementsAre(Pair("TimeZone", "UTC"), Pair("holdfast.client_addr", ""),
+                          Pair("holdfast.client_port", "-1")));
   application.send_bytes(make_query("first"));
   EXPECT_EQ(application.read_message().body, make_query("first"));
 }

@@ -11,6 +11,9 @@ namespace holdfast::sql::converter {
 // `names` are the parts of a possibly qualified name.
 ast::RelationName make_relation_name(const std::vector<std::string>& names);
 
+// Precondition: the kind is not VAR_SET_MULTI.
+SetCommand convert_assignment(const VariableSetStmt& statement);
+
 // Converts the raw tree of one statement to the syntax tree. Every field of a raw node is either
 // converted, rejected with 0A000, or dropped because it cannot change a result.
 class Converter {
@@ -110,6 +113,8 @@ class Converter {
   // roles.cpp
   [[nodiscard]] std::optional<ast::DdlStatement> convert_role_statement(const Node& node) const;
   [[nodiscard]] ast::Grant convert_grant(const GrantStmt& statement) const;
+  [[nodiscard]] ast::AlterDefaultPrivileges convert_default_privileges(
+      const AlterDefaultPrivilegesStmt& statement) const;
   static ast::RoleName convert_role_name(const RoleSpec& role);
   static std::vector<ast::RoleName> convert_role_names(const List* list);
 

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <pg_query/pg_query.pb-c.h>
 
+#include <algorithm>
+#include <array>
 #include <span>
 
 #include "common/check.h"
@@ -69,6 +71,9 @@ bool get_option_flag(const DefElem& option) {
 }
 
 std::vector<Token> scan_tokens(std::string_view text) {
+  constexpr std::array kLiteralTokens = {PG_QUERY__TOKEN__SCONST, PG_QUERY__TOKEN__USCONST,
+                                         PG_QUERY__TOKEN__BCONST, PG_QUERY__TOKEN__XCONST,
+                                         PG_QUERY__TOKEN__ICONST, PG_QUERY__TOKEN__FCONST};
   const PgQueryScanResult packed = pg_query_scan(std::string(text).c_str());
   if (packed.error != nullptr) {
     std::string message = packed.error->message;
@@ -91,6 +96,7 @@ std::vector<Token> scan_tokens(std::string_view text) {
       continue;
     }
     Token& token = tokens.emplace_back(Token{offset});
+    token.is_literal = std::ranges::count(kLiteralTokens, raw->token) != 0;
     if (raw->keyword_kind != PG_QUERY__KEYWORD_KIND__NO_KEYWORD) {
       token.keyword = text.substr(token.offset, static_cast<std::size_t>(raw->end - raw->start));
       absl::AsciiStrToLower(&token.keyword);

@@ -28,14 +28,20 @@ void reject_unless_default(const DefElem& option) {
   }
 }
 
-ast::RoleAttributes convert_role_attributes(const List* options) {
-  ast::RoleAttributes attributes;
-  std::set<std::string> names;
+void reject_repeated_options(const List* options) {
+  std::set<std::string_view> names;
   for (const DefElem* option : get_elements<DefElem>(options)) {
-    const std::string name = option->defname;
-    if (!names.insert(name).second) {
+    if (!names.insert(option->defname).second) {
       throw_sql_error(sqlstate::kSyntaxError, "conflicting or redundant options");
     }
+  }
+}
+
+ast::RoleAttributes convert_role_attributes(const List* options) {
+  ast::RoleAttributes attributes;
+  reject_repeated_options(options);
+  for (const DefElem* option : get_elements<DefElem>(options)) {
+    const std::string name = option->defname;
     if (name == "password") {
       attributes.password = option->arg == nullptr ? "" : get_option_text(*option);
     } else if (name == "canlogin") {
@@ -75,6 +81,17 @@ void check_container_privilege(const GrantStmt& statement, std::string_view priv
        .hint = "Every role has CONNECT, and USAGE on public. To let a role create and alter "
                "tables, run ALTER "
                "SCHEMA public OWNER TO that role."});
+}
+
+ast::SetSessionDefault convert_session_default(const VariableSetStmt& statement,
+                                               const char* database_name) {
+  reject_feature_if(statement.kind == VAR_SET_MULTI, "SET TRANSACTION as a default");
+  SetCommand command = convert_assignment(statement);
+  ast::SetSessionDefault result{.name = std::move(command.name),
+                                .value = std::move(command.value),
+                                .is_from_current = statement.kind == VAR_SET_CURRENT};
+  if (database_name != nullptr) result.database_name = database_name;
+  return result;
 }
 
 }  // namespace
@@ -121,11 +138,39 @@ std::optional<ast::DdlStatement> Converter::convert_role_statement(const Node& n
       return convert_grant(cast_node<GrantStmt>(&node));
     case T_GrantRoleStmt:
       throw_unsupported("role membership");
-    case T_AlterRoleSetStmt:
-      throw_unsupported("ALTER ROLE ... SET");
+    case T_AlterRoleSetStmt: {
+      const auto& statement = cast_node<AlterRoleSetStmt>(&node);
+      auto result = convert_session_default(*statement.setstmt, statement.database);
+      if (statement.role != nullptr) result.role.emplace(convert_role_name(*statement.role));
+      return result;
+    }
+    case T_AlterDatabaseSetStmt: {
+      const auto& statement = cast_node<AlterDatabaseSetStmt>(&node);
+      auto result = convert_session_default(*statement.setstmt, statement.dbname);
+      result.is_alter_database = true;
+      return result;
+    }
+    case T_AlterDefaultPrivilegesStmt:
+      return convert_default_privileges(cast_node<AlterDefaultPrivilegesStmt>(&node));
     default:
       return std::nullopt;
   }
+}
+
+ast::AlterDefaultPrivileges Converter::convert_default_privileges(
+    const AlterDefaultPrivilegesStmt& statement) const {
+  ast::AlterDefaultPrivileges result{.creators = {ast::RoleName()},
+                                     .action = convert_grant(*statement.action)};
+  reject_repeated_options(statement.options);
+  for (const DefElem* option : get_elements<DefElem>(statement.options)) {
+    const List* names = &cast_node<List>(option->arg);
+    if (std::string_view(option->defname) == "schemas") {
+      result.action.container_names = get_strings(names);
+    } else {
+      result.creators = convert_role_names(names);
+    }
+  }
+  return result;
 }
 
 ast::Grant Converter::convert_grant(const GrantStmt& statement) const {

@@ -67,18 +67,7 @@ SessionCommand convert_set_statement(const VariableSetStmt& statement) {
     reject_feature_if(name == "transaction snapshot", "SET TRANSACTION SNAPSHOT");
     return SetTransactionCommand{convert_transaction_modes(statement.args), name != "transaction"};
   }
-  SetCommand command{.name = name,
-                     .is_local = statement.is_local,
-                     .is_reset = statement.kind == VAR_RESET || statement.kind == VAR_RESET_ALL};
-  for (const Node* argument : get_elements(statement.args)) {
-    if (command.value) {
-      *command.value += ", ";
-    } else {
-      command.value.emplace();
-    }
-    *command.value += format_setting_argument(name, *argument);
-  }
-  return command;
+  return convert_assignment(statement);
 }
 
 FetchCommand convert_fetch(const FetchStmt& statement) {
@@ -136,6 +125,22 @@ std::optional<SessionCommand> convert_simple_command(const Node& node) {
 }
 
 }  // namespace
+
+SetCommand convert_assignment(const VariableSetStmt& statement) {
+  const std::string name = absl::AsciiStrToLower(copy_string(statement.name));
+  SetCommand command{.name = name,
+                     .is_local = statement.is_local,
+                     .is_reset = statement.kind == VAR_RESET || statement.kind == VAR_RESET_ALL};
+  for (const Node* argument : get_elements(statement.args)) {
+    if (command.value) {
+      *command.value += ", ";
+    } else {
+      command.value.emplace();
+    }
+    *command.value += format_setting_argument(name, *argument);
+  }
+  return command;
+}
 
 std::optional<ast::SessionStatement> Converter::convert_session_statement(const Node& node) {
   switch (node.type) {

@@ -1,0 +1,202 @@
+#include "sql/ddl/defaults_ddl.h"
+
+#include <fmt/format.h>
+
+#include "sql/catalog/authorizer.h"
+#include "sql/ddl/role_ddl.h"
+
+namespace holdfast::sql {
+namespace {
+
+using Target = ast::Grant::Target;
+
+template <typename Defaults>
+void store_or_erase(CatalogEditor& editor, const Defaults& defaults, bool is_empty) {
+  DataAccess& access = editor.get_access();
+  const std::string key = make_defaults_key(defaults);
+  if (!is_empty) {
+    access.put_entry(kCatalogTree, key, encode_value(defaults));
+  } else if (access.read_entry(kCatalogTree, key, ReadMode::kLatest)) {
+    access.erase_entry(kCatalogTree, key);
+  }
+  editor.flush_changes();
+}
+
+void store_defaults(CatalogEditor& editor, const SessionDefaults& defaults) {
+  store_or_erase(editor, defaults, defaults.values.empty());
+}
+
+void store_defaults(CatalogEditor& editor, const DefaultPrivileges& defaults) {
+  store_or_erase(editor, defaults, defaults.privileges_by_grantee.empty());
+}
+
+// Returns the id of the role whose defaults are to change. Without a `name`, that is kAllRoles.
+RoleId authorize_role(CatalogEditor& editor, const std::optional<ast::RoleName>& name) {
+  const ExecutionContext& context = editor.get_context();
+  const RoleId id = name ? get_role(editor, *name).id : kAllRoles;
+  if (id == context.role_id || is_administrator(context)) return id;
+  throw SqlException({.sqlstate = sqlstate::kInsufficientPrivilege,
+                      .message = fmt::format("permission denied to change the defaults of {}",
+                                             name ? "another role" : "all roles"),
+                      .detail = "Only a role with SUPERUSER may do that."});
+}
+
+// The value is absent for RESET.
+CheckedSetting check_assignment(const ExecutionContext& context,
+                                const ast::SetSessionDefault& statement) {
+  const std::optional<std::string> value =
+      statement.is_from_current ? context.session.get_setting(statement.name) : statement.value;
+  CheckedSetting setting = context.session.check_setting(statement.name, value);
+  if (setting.needs_administrator && !is_administrator(context)) {
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    fmt::format("permission denied to set parameter \"{}\"", setting.name));
+  }
+  return setting;
+}
+
+DefaultAclKind get_acl_kind(Target target) {
+  if (target == Target::kSchema) return DefaultAclKind::kSchemas;
+  return target == Target::kSequences ? DefaultAclKind::kSequences : DefaultAclKind::kTables;
+}
+
+// Locks the schemas against DROP SCHEMA. Without `names`, returns kNoObject alone.
+std::vector<ObjectId> lock_schemas(CatalogEditor& editor, const std::vector<std::string>& names) {
+  std::vector<ObjectId> ids;
+  for (const std::string& name : names) {
+    editor.get_access().lock_key(kCatalogTree, make_schema_key(name), LockMode::kForKeyShare);
+    const std::optional<SchemaDefinition> schema = editor.open_reader().find_schema(name);
+    if (!schema) throw_undefined_schema(name);
+    ids.push_back(schema->id);
+  }
+  if (ids.empty()) ids.push_back(kNoObject);
+  return ids;
+}
+
+void change_default_privileges(CatalogEditor& editor, const DefaultPrivileges& identity,
+                               const ast::Grant& action, PrivilegeSet changed_privileges) {
+  DefaultPrivileges defaults = read_defaults(editor.get_access(), identity);
+  for (const ast::RoleName& name : action.grantees) {
+    const RoleDefinition grantee = get_grantee(editor, name);
+    if (grantee.id == defaults.creator_id) continue;  // A role that may create has every privilege.
+    PrivilegeSet& privileges = defaults.privileges_by_grantee[grantee.name];
+    privileges =
+        action.is_revoke ? privileges & ~changed_privileges : privileges | changed_privileges;
+    if (privileges == 0) defaults.privileges_by_grantee.erase(grantee.name);
+  }
+  if (defaults.id == kNoObject && !defaults.privileges_by_grantee.empty()) {
+    defaults.id = editor.get_access().allocate_id();
+  }
+  store_defaults(editor, defaults);
+}
+
+void grant_defaults(CatalogEditor& editor, ObjectId schema_id, DefaultAclKind kind,
+                    ObjectId object_id) {
+  const DefaultPrivileges identity{
+      .creator_id = editor.get_context().role_id, .schema_id = schema_id, .kind = kind};
+  if (read_defaults(editor.get_access(), identity).id == kNoObject) return;
+  lock_roles(editor);
+  // A grantee may have been dropped during the wait.
+  const DefaultPrivileges defaults = read_defaults(editor.get_access(), identity);
+  for (const auto& [grantee_name, privileges] : defaults.privileges_by_grantee) {
+    change_role_privileges(editor, grantee_name, {{object_id, privileges}}, /*is_revoke=*/false);
+  }
+}
+
+}  // namespace
+
+void set_session_default(CatalogEditor& editor, const ast::SetSessionDefault& statement) {
+  const ExecutionContext& context = editor.get_context();
+  if (statement.database_name) check_database_name(context, *statement.database_name);
+  std::optional<CheckedSetting> setting;
+  if (!statement.name.empty()) setting = check_assignment(context, statement);
+
+  // Any role can run this, so it must not hold up all role changes as lock_roles() would.
+  const SessionDefaults identity{authorize_role(editor, statement.role),
+                                 statement.database_name.has_value()};
+  editor.get_access().lock_key(kCatalogTree, make_defaults_key(identity), LockMode::kForUpdate);
+  if (authorize_role(editor, statement.role) != identity.role_id) throw_concurrent_change("a role");
+  SessionDefaults defaults = read_defaults(editor.get_access(), identity);
+  if (!setting) {
+    const bool may_reset_all = is_administrator(context);
+    std::erase_if(defaults.values, [&](const auto& entry) {
+      return may_reset_all ||
+             !context.session.check_setting(entry.first, std::nullopt).needs_administrator;
+    });
+  } else if (setting->value) {
+    defaults.values[setting->name] = *setting->value;
+  } else {
+    defaults.values.erase(setting->name);
+  }
+  store_defaults(editor, defaults);
+}
+
+void alter_default_privileges(CatalogEditor& editor, const ast::AlterDefaultPrivileges& statement) {
+  const ast::Grant& action = statement.action;
+  const DefaultAclKind kind = get_acl_kind(action.target);
+  if (kind == DefaultAclKind::kSchemas && !action.container_names.empty()) {
+    throw_sql_error(sqlstate::kInvalidGrantOperation,
+                    "cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS");
+  }
+  const PrivilegeSet privileges =
+      kind == DefaultAclKind::kSchemas
+          ? kUsagePrivilege
+          : get_changed_privileges(
+                action,
+                kind == DefaultAclKind::kTables ? RelationKind::kTable : RelationKind::kSequence,
+                "defaults");
+  for (const ast::RoleName& creator : statement.creators) authorize_role(editor, creator);
+  const std::vector<ObjectId> schema_ids = lock_schemas(editor, action.container_names);
+  lock_roles(editor);
+  for (const ast::RoleName& creator : statement.creators) {
+    const RoleId creator_id = authorize_role(editor, creator);
+    for (const ObjectId schema_id : schema_ids) {
+      change_default_privileges(editor,
+                                {.creator_id = creator_id, .schema_id = schema_id, .kind = kind},
+                                action, privileges);
+    }
+  }
+}
+
+void grant_on_created_relations(CatalogEditor& editor) {
+  for (const RelationEntry& relation : editor.get_created_relations()) {
+    const DefaultAclKind kind = relation.kind == RelationKind::kSequence
+                                    ? DefaultAclKind::kSequences
+                                    : DefaultAclKind::kTables;
+    const ObjectId schema_id = editor.open_reader().find_schema(relation.get_schema_name())->id;
+    grant_defaults(editor, kNoObject, kind, relation.id);
+    grant_defaults(editor, schema_id, kind, relation.id);
+  }
+}
+
+void grant_on_created_schema(CatalogEditor& editor, ObjectId schema_id) {
+  grant_defaults(editor, kNoObject, DefaultAclKind::kSchemas, schema_id);
+}
+
+void drop_role_defaults(CatalogEditor& editor, const RoleDefinition& role) {
+  DataAccess& access = editor.get_access();
+  for (const bool is_in_database : {false, true}) {
+    const SessionDefaults no_defaults{role.id, is_in_database};
+    access.lock_key(kCatalogTree, make_defaults_key(no_defaults), LockMode::kForUpdate);
+    store_defaults(editor, no_defaults);
+  }
+  for (DefaultPrivileges& defaults : list_default_privileges(access, ReadMode::kLatest)) {
+    if (defaults.creator_id == role.id) {
+      defaults.privileges_by_grantee.clear();
+    } else if (defaults.privileges_by_grantee.erase(role.name) == 0) {
+      continue;
+    }
+    store_defaults(editor, defaults);
+  }
+}
+
+void drop_schema_defaults(CatalogEditor& editor, ObjectId schema_id) {
+  for (DefaultPrivileges& defaults :
+       list_default_privileges(editor.get_access(), ReadMode::kLatest)) {
+    if (defaults.schema_id != schema_id) continue;
+    lock_roles(editor);
+    defaults.privileges_by_grantee.clear();
+    store_defaults(editor, defaults);
+  }
+}
+
+}  // namespace holdfast::sql

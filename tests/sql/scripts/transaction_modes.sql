@@ -1,0 +1,20 @@
+-- set_config() with the modes of the transaction.
+CREATE TABLE fares (id int);
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+SELECT set_config('transaction_isolation', 'REPEATABLE READ', true), set_config('transaction_read_only', 'off', true);
+SAVEPOINT writable;
+SELECT set_config('Transaction_Read_Only', 'true', false), current_setting('transaction_read_only');
+INSERT INTO fares VALUES (1);
+ROLLBACK TO writable;
+SELECT set_config('transaction_read_only', 'on', true), set_config('transaction_read_only', 'off', true);
+ROLLBACK TO writable;
+SELECT set_config('transaction_isolation', 'serializable', true);
+ROLLBACK TO writable;
+SELECT set_config('transaction_isolation', 'unknown', true);
+ROLLBACK TO writable;
+INSERT INTO fares VALUES (2);
+SELECT set_config('transaction_read_only', 'on', true);
+SELECT set_config('transaction_read_only', 'off', true);
+ROLLBACK;
+SELECT set_config('transaction_read_only', 'on', false);
+INSERT INTO fares VALUES (3);
