@@ -90,8 +90,11 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
   const auto is_contended = [&](const TableLock& lock) {
     return access.is_key_contended(kTableLockSpace, encode_value(lock.table_id), lock.mode);
   };
-  if (context.is_sole_query && (!access.has_exclusive_table_request() ||
-                                std::ranges::none_of(plan.get_plan().table_locks, is_contended))) {
+  // DDL may have committed and released its lock since the snapshot was taken.
+  if (context.is_sole_query &&
+      (!access.has_exclusive_table_request() ||
+       std::ranges::none_of(plan.get_plan().table_locks, is_contended)) &&
+      plan.get_read_set().is_current(access, ReadMode::kLatest)) {
     return true;
   }
   for (const TableLock& lock : plan.get_plan().table_locks) {
