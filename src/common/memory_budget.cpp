@@ -24,8 +24,8 @@ std::size_t MemoryBudget::get_used_size() const {
 
 void MemoryBudget::add_size(std::ptrdiff_t size) {
   Counter& counter = thread_counters_[get_thread_number() % kThreadCounterCount];
-  if (std::abs(counter.size += size) >= kMaxThreadCounterSize)
-    total_.size += counter.size.exchange(0);
+  const std::ptrdiff_t counter_size = counter.size += size;
+  if (std::abs(counter_size) >= kMaxThreadCounterSize) total_.size += counter.size.exchange(0);
 }
 
 void MemoryBudget::check_growth(std::string_view consumer_name, std::size_t consumer_size) const {

@@ -80,7 +80,7 @@ void Value::acquire_heap_payload(HeapHeader* header) noexcept {
 
 void Value::release_heap_payload(HeapHeader* header, Kind kind) noexcept {
   const std::atomic_ref reference_count(header->reference_count);
-  if (reference_count > 1 && --reference_count > 0) return;
+  if (reference_count > 1 && reference_count.fetch_sub(1) > 1) return;
   if (kind == Kind::kList) {
     delete static_cast<HeapList*>(header);
   } else {
