@@ -24,6 +24,9 @@ class MessageQueue {
   // Sender.
 
   void append_message(Message message) { open_batch_.push_back(std::move(message)); }
+  void prepend_message(Message message) {
+    open_batch_.insert(open_batch_.begin(), std::move(message));
+  }
   void send_batch();
 
   // Receiver.

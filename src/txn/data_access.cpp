@@ -109,8 +109,8 @@ std::string_view DataAccess::resume_chain(TreeId tree_id, std::string_view store
 std::optional<Entry> DataAccess::read_entry(TreeId tree_id, std::string_view key, ReadMode mode) {
   if (!is_on_write_thread()) return copy_entry(tree_id, key, mode);
   Entry entry{.key = key};
-  TreeCursor& cursor = point_cursor_.emplace(manager_.versions.get_pages(), tree_id);
-  return find_entry(cursor, tree_id, mode, entry) ? std::optional(entry) : std::nullopt;
+  point_cursor_ = std::make_unique<TreeCursor>(manager_.versions.get_pages(), tree_id);
+  return find_entry(*point_cursor_, tree_id, mode, entry) ? std::optional(entry) : std::nullopt;
 }
 
 // Completes `entry`, whose key is set, and returns whether it is visible.

@@ -286,7 +286,7 @@ class DataAccess {
   std::size_t unchecked_record_size_ = 0;
   // One of these owns the bytes of the last read_entry() result.
   EntryBuffer point_buffer_;
-  std::optional<TreeCursor> point_cursor_;
+  std::unique_ptr<TreeCursor> point_cursor_;
 };
 
 // Iterates over the visible entries of a range.

@@ -91,7 +91,10 @@ void DataAccess::call_write_thread(absl::FunctionRef<void()> function) {
     std::optional<Snapshot> snapshot;
     const ThreadState worker =
         std::exchange(thread_, {nullptr, &manager_.scheduler, &interrupts, &snapshot});
-    const absl::Cleanup restore_thread = [&] { thread_ = worker; };
+    const absl::Cleanup restore_thread = [&] {
+      thread_ = worker;
+      point_cursor_.reset();
+    };
     function();
   });
 }

@@ -1,6 +1,7 @@
 #include "txn/worker_link.h"
 
 #include "common/check.h"
+#include "common/prefetch.h"
 #include "txn/unexpected_exception.h"
 
 namespace holdfast {
@@ -8,6 +9,9 @@ namespace {
 
 // An idle worker delays the purge by this much, instead of waking for every commit.
 constexpr Duration kHorizonDelay = std::chrono::milliseconds(1);
+
+// The frames above a Call hold the context of its statement, in the CPU cache of the worker.
+constexpr std::size_t kCallerFramesSize = 2560;
 
 }  // namespace
 
@@ -152,6 +156,13 @@ void WorkerLink::send_to_write_thread() {
   HOLDFAST_CHECK(!has_open_effects_);
   finish_batch_();
   if (has_thread()) {
+    if (!batch_calls_.empty()) {
+      to_write_thread_.prepend_message([calls = batch_calls_] {
+        for (const Call* call : calls) prefetch_memory(call, sizeof(Call));
+        prefetch_memory(calls.front(), kCallerFramesSize);
+      });
+      batch_calls_.clear();
+    }
     // A snapshot ends for the write thread together with the session record that ends its use.
     const Lsn oldest_lsn = snapshots_.find_oldest_lsn(manager_.versions.get_purged_lsn())
                                .value_or(view_.published_lsn);
@@ -173,11 +184,13 @@ void WorkerLink::start_call(Call& call) {
   call.slot_index = free_slot_indexes_.back();
   free_slot_indexes_.pop_back();
   if (const TaskLabel* label = get_running_task_label()) call.label = *label;
+  batch_calls_.push_back(&call);
   post_to_write_thread([this, &call] {
     if (is_stopped_) return;
     if (call.slot_index == call_slots_.size()) call_slots_.emplace_back(manager_.scheduler);
     CallSlot& slot = call_slots_[call.slot_index];
     slot.interrupts.clear_error();
+    queued_calls_.push_back(&call);
     slot.task = manager_.scheduler.start_task(
         [this, &call] { run_call(call, call_slots_[call.slot_index].interrupts); },
         TaskClass::kOpenTransaction);
@@ -193,6 +206,8 @@ void WorkerLink::interrupt_call(const Call& call, SqlError error) {
 
 // A DiskError or a CorruptionError goes to the scheduler, and the caller stays suspended.
 void WorkerLink::run_call(Call& call, Interrupts& interrupts) {
+  queued_calls_.pop_front();
+  if (!queued_calls_.empty()) prefetch_memory(queued_calls_.front(), kCallerFramesSize);
   manager_.scheduler.set_task_label(call.label);
   try {
     call.function(interrupts);

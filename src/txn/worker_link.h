@@ -130,6 +130,7 @@ class WorkerLink {
   Signal barrier_passed_;
   bool is_stopped_ = false;
   std::deque<CallSlot> call_slots_;
+  std::deque<const Call*> queued_calls_;  // Their tasks have not started.
 
   // The worker's.
   alignas(kFalseSharingSize) MessageQueue to_write_thread_;
@@ -140,6 +141,7 @@ class WorkerLink {
   std::optional<TreeReader> reader_;
   std::vector<std::uint32_t> free_slot_indexes_;
   std::uint32_t slot_count_ = 0;
+  std::vector<const Call*> batch_calls_;
   std::uint64_t posted_effect_count_ = 0;
   bool has_open_effects_ = false;
 };
