@@ -35,6 +35,8 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Long lock queues](lock-queues.md)
 - [Which keys a serializable list query locks, and in which order](key-lists-and-lock-order.md)
 - [Undo that old snapshots retain](retained-undo.md)
+- [Session workers around one write thread](session-workers.md)
+- [A statement as the unit of execution and restart](commands.md)
 - [How a statement waits](suspending-statements.md)
 - [Task classes, time-bounded slices and reserve stacks](task-classes.md)
 - [The event loop and the disk hand-off](event-loop.md)

@@ -57,4 +57,7 @@ So the peak's targets are within reach of one thread, and 5 times PostgreSQL is 
    values, copied into an output row, and then formatted.
 3. **A second thread.** Sole queries and resumed fetches are over half of the time and change nothing
    shared. Running them in parallel between write phases would pass the floor above, but every cache on
-   their path (plans, executors, buffer pool references, residency hints) assumes one thread. Not built.
+   their path (plans, executors, buffer pool references, residency hints) assumes one thread.
+
+[Commands](commands.md) and [session workers](session-workers.md) later took the first and the third. The limit is then the write
+thread, at about 9 µs a statement with 40,000 sessions; 200,000 statements/s need 5.

@@ -13,6 +13,7 @@
 #include "cli/text_file.h"
 #include "fleet/placement.h"
 #include "gateway/gateway.h"
+#include "io/cpu_limits.h"
 #include "io/directory.h"
 #include "io/system_random.h"
 
@@ -308,8 +309,11 @@ password_file = "../{7}"
 void ClusterLayout::write_gateway_config(const ProcessLayout& gateway) const {
   const std::size_t thread_count =
       std::max<std::size_t>(1, choose_gateway_thread_count() / gateways_.size());
-  const std::string threads_line =
+  std::string thread_options =
       gateways_.size() > 1 ? fmt::format("threads = {}\n", thread_count) : "";
+  // With fewer, a polling gateway takes a core from the primary; see journal/session-workers.md.
+  constexpr std::size_t kMinPollingCoreCount = 16;
+  if (get_usable_core_count() < kMinPollingCoreCount) thread_options += "polling = \"off\"\n";
   write_private_file(
       gateway.config_path,
       fmt::format(R"(listen_address = "{}"
@@ -320,7 +324,7 @@ cluster_secret_file = "../{}"
 etcd_tls_directory = "../{}"
 {}
 )",
-                  gateway.get_client_address(), gateway.name, threads_line,
+                  gateway.get_client_address(), gateway.name, thread_options,
                   etcd_.get_client_address(), gateway.cache_path.filename().string(),
                   kClusterSecretPath,
                   get_tls_directory(CertificateRole::kNode).lexically_relative(directory_).string(),
