@@ -50,7 +50,7 @@ script or a large text, whose syntax trees it should not retain. The options for
 
 The text is mirrored with its request's number, so the next request outdates it without sending anything. A worker checks 256 sessions
 each 100 ms, which bounds the cost at 2.6 MB/s; with more open transactions than that, the delay grows.
-The timer made seven engine tests and the simulator report unequal digests: it changed the primary while idle nodes were being compared.
+The timer made six engine tests and the simulator report unequal digests: it changed the primary while idle nodes were being compared.
 So the digest omits this one part, on which no statement's execution depends.
 
 ## Logs

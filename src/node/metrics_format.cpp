@@ -137,6 +137,11 @@ std::string format_node_metrics(const json& status) {
   }
   writer.add_metrics(kNodeMetrics, status);
   if (status.contains("requests")) add_latency_histogram(writer, status.at("requests"));
+  writer.start_family("thread_busy_seconds_total", "Time that a thread neither slept nor polled.");
+  const json busy_seconds_by_thread = status.value("thread_busy_s", json::object());
+  for (const auto& [name, busy_seconds] : busy_seconds_by_thread.items()) {
+    writer.add_sample(busy_seconds, {format_label("thread", name)});
+  }
   writer.start_family("follower_lag_bytes", "Bytes of the stream that a follower has not applied.");
   for (const json& follower : status.value("followers", json::array())) {
     writer.add_sample(follower.at("lag_size"), {format_label("follower", follower.at("name"))});

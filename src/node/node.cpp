@@ -253,8 +253,14 @@ NodeMeasurements Node::take_measurements() {
   const WallTime now = loop_.get_wall_time();
   const WallTime start_time =
       state != nullptr ? state->find_oldest_transaction_time().value_or(now) : now;
+  using Seconds = std::chrono::duration<double>;
+  std::map<std::string, double> busy_seconds{{"write", Seconds(loop_.get_busy_time()).count()}};
+  for (const SystemWorkerThread& worker : workers_) {
+    busy_seconds[worker.get_name()] = Seconds(worker.get_busy_time()).count();
+  }
   return {.oldest_transaction_age = std::max(now - start_time, Duration{}),
-          .resident_memory_size = resident_page_count * getpagesize()};
+          .resident_memory_size = resident_page_count * getpagesize(),
+          .busy_seconds_by_thread = std::move(busy_seconds)};
 }
 
 void Node::report_to_agent() {
@@ -288,7 +294,7 @@ void Node::handle_signal(StopMode mode) {
 std::size_t choose_worker_count(std::size_t core_count) {
   // The write thread saturates before more workers do; see journal/session-workers.md.
   constexpr std::size_t kMaxDefaultCount = 6;
-  return std::min(core_count / 3, kMaxDefaultCount);
+  return std::min(core_count * 3 / 8, kMaxDefaultCount);
 }
 
 void run_node(NodeOptions options) {

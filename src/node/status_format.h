@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <string>
 
 #include "failover/replica_status.h"
 #include "replication/replica_options.h"
@@ -11,6 +13,7 @@ namespace holdfast {
 struct NodeMeasurements {
   Duration oldest_transaction_age{};
   std::uint64_t resident_memory_size = 0;
+  std::map<std::string, double> busy_seconds_by_thread;
 };
 
 // Returns the document of the status endpoint. docs/monitoring.md lists its fields.

@@ -116,6 +116,21 @@ def test_node_counts_statements_commits_and_errors(cluster):
     assert changes["holdfast_request_duration_seconds_sum"] >= 0.2
 
 
+def test_node_reports_the_busy_time_of_each_thread(cluster):
+    cluster.restart_with_node_options(workers="1")
+    address = cluster.find_node("primary").status_address
+
+    def fetch_busy_seconds():
+        return json.loads(fetch_page(address, "/status")[1])["thread_busy_s"]
+
+    connection = cluster.open_connection()
+    initial = fetch_busy_seconds()
+    connection.execute("SELECT count(*) FROM generate_series(1, 100000)")
+    final = fetch_busy_seconds()
+    assert {name for name in final if final[name] > initial[name]} == {"write", "worker-1"}
+    assert fetch_metrics(address)["holdfast_thread_busy_seconds_total"] >= sum(final.values())
+
+
 def test_node_reports_disk_space_memory_and_the_oldest_transaction(cluster):
     node = cluster.find_node("standby")
 
