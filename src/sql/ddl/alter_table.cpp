@@ -18,6 +18,7 @@
 #include "sql/executor/evaluator.h"
 #include "sql/parser/parser.h"
 #include "sql/types/type_info.h"
+#include "sql/types/type_modifier.h"
 #include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
@@ -36,11 +37,11 @@ bool is_widening_conversion(const ColumnDefinition& column, ResolvedType type) {
   const auto is_unpadded_string = [](TypeId id) {
     return id == TypeId::kText || id == TypeId::kVarchar;
   };
-  if (!is_unpadded_string(column.type_id) || !is_unpadded_string(type.type_id)) {
-    return column.type_id == type.type_id && column.type_modifier == type.type_modifier;
-  }
-  return type.type_modifier == kNoTypeModifier ||
-         (column.type_modifier != kNoTypeModifier && column.type_modifier <= type.type_modifier);
+  const bool has_same_values =
+      column.type_id == type.type_id ||
+      (is_unpadded_string(column.type_id) && is_unpadded_string(type.type_id));
+  return has_same_values &&
+         is_widening_modifier(type.type_id, column.type_modifier, type.type_modifier);
 }
 
 class ActionRunner {
@@ -90,6 +91,7 @@ class ActionRunner {
     const bool is_rewrite = action.conversion ||
                             was_ascii != ast::is_ascii_collation(action.collation) ||
                             !is_widening_conversion(column, type);
+    const bool may_violate_constraints = is_rewrite || column.type_id != type.type_id;
     const TableDefinition old_table = table_;
 
     convert_default(column, type);
@@ -99,7 +101,7 @@ class ActionRunner {
     for (IndexDefinition& index : table_.indexes) resolve_index_types(editor_, table_, index);
     if (is_generated) bind_generation(editor_, table_, column.number);
     if (is_rewrite) rewrite_table(editor_, old_table, table_, conversion);
-    revalidate_column_constraints(editor_, table_, column.number);
+    if (may_violate_constraints) revalidate_column_constraints(editor_, table_, column.number);
   }
 
   void operator()(const ast::SetColumnDefault& action) {

@@ -78,4 +78,24 @@ Value apply_type_modifier(TypeId type, TypeModifier modifier, const Value& value
   return Value::from_array(std::move(elements));
 }
 
+bool is_widening_modifier(TypeId type, TypeModifier old_modifier, TypeModifier new_modifier) {
+  if (new_modifier == kNoTypeModifier || new_modifier == old_modifier) return true;
+  if (old_modifier == kNoTypeModifier) return false;
+  switch (type) {
+    case TypeId::kNumeric: {
+      const NumericModifier old_numeric = unpack_numeric_modifier(old_modifier);
+      const NumericModifier new_numeric = unpack_numeric_modifier(new_modifier);
+      return new_numeric.scale == old_numeric.scale &&
+             new_numeric.precision > old_numeric.precision;
+    }
+    case TypeId::kVarchar:
+    case TypeId::kTime:
+    case TypeId::kTimestamp:
+    case TypeId::kTimestampTz:
+      return new_modifier > old_modifier;
+    default:
+      return false;
+  }
+}
+
 }  // namespace holdfast::sql

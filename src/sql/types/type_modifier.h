@@ -10,4 +10,7 @@ namespace holdfast::sql {
 Value apply_type_modifier(TypeId type, TypeModifier modifier, const Value& value,
                           bool is_explicit_cast = false);
 
+// Returns true only if `new_modifier` leaves every value of `old_modifier` unchanged.
+bool is_widening_modifier(TypeId type, TypeModifier old_modifier, TypeModifier new_modifier);
+
 }  // namespace holdfast::sql
