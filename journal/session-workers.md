@@ -39,7 +39,8 @@ With all servers on 8 cores, in runs of 3 s that started cold:
 | 3 | no | no | 84 | 46 | 56 | 78 | 61 |
 | 2 | yes | no | 92 | 54 | 65 | 90 | 66 |
 
-So 8 cores get 3 workers, and a local cluster's gateways do not poll below 16 cores. The limit of 6 workers comes from the profile
+A third worker seemed to help on separate 8-core machines too, but that run had a faster machine. So 8 cores get 2 workers,
+and a local cluster's gateways do not poll below 16 cores. The limit of 6 workers comes from the profile
 below, not from a sweep.
 
 ## Limits

@@ -294,7 +294,7 @@ void Node::handle_signal(StopMode mode) {
 std::size_t choose_worker_count(std::size_t core_count) {
   // The write thread saturates before more workers do; see journal/session-workers.md.
   constexpr std::size_t kMaxDefaultCount = 6;
-  return std::min(core_count * 3 / 8, kMaxDefaultCount);
+  return std::min(core_count / 3, kMaxDefaultCount);
 }
 
 void run_node(NodeOptions options) {
