@@ -90,11 +90,18 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
   const auto is_contended = [&](const TableLock& lock) {
     return access.is_key_contended(kTableLockSpace, encode_value(lock.table_id), lock.mode);
   };
-  // DDL may have committed and released its lock since the snapshot was taken.
+  // The holder of a table lock may have committed rows, DDL or a REVOKE since the snapshot was
+  // taken, even if this statement finds no contention.
+  const auto revalidate_plan = [&] {
+    if (context.concurrency_mode == ConcurrencyMode::kStatementSnapshot) access.refresh_snapshot();
+    if (!plan.get_read_set().is_current(access, ReadMode::kLatest)) return false;
+    check_all_privileges(context, plan.get_plan().required_privileges);
+    return true;
+  };
   if (context.is_sole_query &&
       (!access.has_exclusive_table_request() ||
        std::ranges::none_of(plan.get_plan().table_locks, is_contended)) &&
-      plan.get_read_set().is_current(access, ReadMode::kLatest)) {
+      revalidate_plan()) {
     return true;
   }
   for (const TableLock& lock : plan.get_plan().table_locks) {
@@ -102,8 +109,7 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
   }
   // Its locks have kept its trees since the first call, and a new index does not concern it.
   if (is_resumed) return true;
-  if (context.concurrency_mode == ConcurrencyMode::kStatementSnapshot) access.refresh_snapshot();
-  if (plan.get_read_set().is_current(access, ReadMode::kLatest)) return true;
+  if (revalidate_plan()) return true;
 
   // The transaction's or the cursor's snapshot still shows the old definition.
   if (context.concurrency_mode == ConcurrencyMode::kStatementSnapshot) access.refresh_snapshot();

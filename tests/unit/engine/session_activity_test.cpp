@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "support/virtual_event_loop.h"
+#include "unit/engine/test_session.h"
 
 namespace holdfast::testing {
 namespace {
@@ -31,6 +32,25 @@ TEST(SessionActivityTest, ShowsNoTextOfAnInvalidMessage) {
   postgres::append_query(query, "SELECT '\xff'");
   EXPECT_EQ(get_inherited_statement_text(query), "");
   EXPECT_EQ(get_inherited_statement_text(query.substr(0, 8)), "");
+}
+
+// The state digest omits the text. The first new primary has it from a change record, and the
+// second from an image.
+TEST(SessionActivityTest, MirrorsTheStatementOfAnIdleSessionInRecordsAndImages) {
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    EnginePair pair(seed);
+    TestSession idle_session(pair);
+    TestSession observer(pair);
+    idle_session.run_query("BEGIN");
+    pair.loop.run_for(std::chrono::seconds(1));
+    for (int takeover_index = 0; takeover_index < 2; ++takeover_index) {
+      pair.take_over();
+      EXPECT_EQ(observer.run_query("SELECT query FROM pg_stat_activity WHERE pid = " +
+                                   idle_session.get_process_id()),
+                "T:query|D:BEGIN|C:SELECT 1|Z:I")
+          << "seed " << seed << ", takeover " << takeover_index;
+    }
+  }
 }
 
 }  // namespace
