@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <atomic>
+#include <chrono>
 #include <exception>
 #include <new>
 #include <string>
@@ -36,7 +37,10 @@ constexpr std::size_t kStackReserve = kStackSize / 16;
 constexpr std::size_t kGuardSize = std::size_t{64} << 10;
 // A guarded stack takes two of the process's 65,530 memory mappings; unguarded ones merge.
 constexpr std::size_t kMaxGuardedStackCount = 16384;
-constexpr std::size_t kMaxIdleStackCount = 1024;
+// Idle stacks beyond this count are unmapped, but only one in each interval: munmap interrupts the
+// other threads' cores, and a backlog soon needs the stack again (journal/separate-machines.md).
+constexpr std::size_t kRetainedStackCount = 1024;
+constexpr std::chrono::milliseconds kUnmapInterval{5};
 // Under RLIMIT_AS or strict overcommit, stacks leave this much address space to the heap.
 constexpr std::size_t kHeapHeadroomSize = std::size_t{256} << 20;
 
@@ -84,11 +88,13 @@ class StackPool {
 
   void release_stack(std::byte* stack, std::size_t size) {
     ASAN_UNPOISON_MEMORY_REGION(stack + size - kGuardSize, kGuardSize);
-    if (size == kStackSize && idle_stacks_.size() < kMaxIdleStackCount) {
-      idle_stacks_.push_back(stack);
-    } else {
-      unmap_stack(stack, size);
-    }
+    if (size != kStackSize) return unmap_stack(stack, size);
+    idle_stacks_.push_back(stack);
+    if (idle_stacks_.size() <= kRetainedStackCount) return;
+    const auto now = std::chrono::steady_clock::now();
+    if (now < next_unmap_time_) return;
+    next_unmap_time_ = now + kUnmapInterval;
+    trim_idle_stacks(idle_stacks_.size() - 1);
   }
 
  private:
@@ -114,7 +120,8 @@ class StackPool {
 
   std::vector<std::byte*> idle_stacks_;
   std::size_t stack_count_ = 0;
-  std::uint64_t observed_shortage_count_ = 0;
+  std::uint64_t observed_shortage_count_ = shortage_count;
+  std::chrono::steady_clock::time_point next_unmap_time_;
 };
 
 // Fiber owns the stack, so Boost.Context must not free it.

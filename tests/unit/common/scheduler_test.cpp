@@ -5,7 +5,9 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <deque>
 #include <fstream>
+#include <thread>
 
 #include "common/sql_error.h"
 #include "support/virtual_event_loop.h"
@@ -232,6 +234,23 @@ void recurse_until_error(std::size_t& depth) {
   check_stack_depth();
   if (++depth < 100'000'000) recurse_until_error(depth);
   asm volatile("");  // Prevents a tail call.
+}
+
+TEST(StackPoolTest, KeepsTheStacksOfABurstAndUnmapsThemGradually) {
+  // A new thread has an empty pool.
+  std::thread([] {
+    constexpr std::size_t kFiberCount = 2000;
+    std::deque<Fiber> fibers;
+    for (std::size_t index = 0; index < kFiberCount; ++index)
+      fibers.emplace_back([&, index] { fibers[index].suspend(); }).resume();
+    for (Fiber& fiber : fibers) fiber.resume();
+    const std::size_t idle_count = prepare_idle_stacks(0);
+    EXPECT_GT(idle_count, kFiberCount * 2 / 3);
+
+    std::this_thread::sleep_for(10ms);
+    Fiber([] {}).resume();
+    EXPECT_EQ(prepare_idle_stacks(0), idle_count - 1);
+  }).join();
 }
 
 TEST_F(SchedulerTest, TurnsStackExhaustionIntoAnError) {
