@@ -149,6 +149,9 @@ class Engine final : public ReplicatedState {
   void start_image_round(std::function<void()> pause_round) override {
     server_->start_image_round(std::move(pause_round));
   }
+  [[nodiscard]] bool is_image_round_active() const override {
+    return server_->is_image_round_active();
+  }
 
   void stop_serving() override { server_->stop_serving(); }
 

@@ -104,6 +104,7 @@ class ReplicatedState {
   // Starts, or restarts, writing an image of every session into the stream, in a task
   // that calls `pause_round` after each record.
   virtual void start_image_round(std::function<void()> pause_round) = 0;
+  [[nodiscard]] virtual bool is_image_round_active() const = 0;
   // Cancels all execution, and puts every session change that followers lack into the frame being
   // built.
   virtual void stop_serving() = 0;

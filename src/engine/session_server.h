@@ -36,6 +36,7 @@ class SessionServer {
   void handle_message(ClientId client_id, ClientMessage message);
   void set_client_connected(ClientId client_id, bool is_connected);
   void start_image_round(std::function<void()> pause_round);
+  [[nodiscard]] bool is_image_round_active() const { return image_task_.is_active(); }
   void stop_serving();
 
   [[nodiscard]] SnapshotHorizon finish_frame();

@@ -237,11 +237,11 @@ std::optional<TimePoint> PeerMonitor::get_echo_time(const std::string& node_name
   return entry != peers_.end() ? entry->second.echo_time : std::nullopt;
 }
 
-bool PeerMonitor::is_unreachable(const std::string& node_name) const {
+bool PeerMonitor::is_unreachable(const std::string& node_name, Duration grace_period) const {
   const Duration timeout =
       context_.options.failure_timeout + kMaxEchoAgeTickCount * get_tick_interval(context_.options);
   const std::optional<TimePoint> echo_time = get_echo_time(node_name);
-  return echo_time && context_.clock.get_time_since(*echo_time) >= timeout;
+  return echo_time && context_.clock.get_time_since(*echo_time) >= timeout + grace_period;
 }
 
 Lsn PeerMonitor::get_needed_lsn() const {

@@ -38,8 +38,9 @@ class PeerMonitor {
   [[nodiscard]] bool has_restarted(const Member& member) const;
   // Returns when this node sent the last status that the peer is known to have received.
   [[nodiscard]] std::optional<TimePoint> get_echo_time(const std::string& node_name) const;
-  // Returns whether the node has stopped receiving from this one.
-  [[nodiscard]] bool is_unreachable(const std::string& node_name) const;
+  // Returns whether the node has stopped receiving from this one: its echo is overdue by at least
+  // `grace_period`.
+  [[nodiscard]] bool is_unreachable(const std::string& node_name, Duration grace_period = {}) const;
   // Returns the oldest checkpoint of any peer, after which it may need this node's WAL.
   [[nodiscard]] Lsn get_needed_lsn() const;
 

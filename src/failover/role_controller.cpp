@@ -89,22 +89,29 @@ Observation RoleController::observe_node() const {
 
 // A working stream outranks evidence of death, which may be about an earlier process.
 PartnerHealth RoleController::observe_partner() const {
-  const auto observe_member = [&](const Member& member, bool is_connected, Duration silence) {
+  const auto observe_member = [&](const Member& member, bool is_connected, Duration silence,
+                                  Duration reported_silence) {
+    // Congestion also delays echoes. If the partner's stream shows that it still receives, only a
+    // lasting delay counts (journal/separate-machines.md).
+    const Duration timeout = context_.options.failure_timeout;
+    const Duration grace_period =
+        is_connected && reported_silence < timeout / 2 ? 3 * timeout : Duration{};
     const bool is_known_dead = !is_connected && peers_.is_known_dead(member);
     return PartnerHealth{.is_known_dead = is_known_dead,
                          .has_restarted = is_known_dead && peers_.has_restarted(member),
-                         .is_unreachable = peers_.is_unreachable(member.node_name),
+                         .is_unreachable = peers_.is_unreachable(member.node_name, grace_period),
                          .silence = silence};
   };
   if (const StreamReceiver* receiver = resources_.get_receiver()) {
     return observe_member(receiver->get_source(), receiver->is_established(),
-                          receiver->get_silence());
+                          receiver->get_silence(), receiver->get_reported_silence());
   }
   const StreamSource* source = resources_.get_source();
   if (source == nullptr || !source->get_mirror()) return {.is_known_dead = true};
   const Mirror& mirror = *source->get_mirror();
   PartnerHealth health =
-      observe_member(mirror.member, source->is_mirror_connected(), source->get_mirror_silence());
+      observe_member(mirror.member, source->is_mirror_connected(), source->get_mirror_silence(),
+                     mirror.progress.source_silence);
   health.disk_wait_time = mirror.progress.disk_wait_time;
   return health;
 }

@@ -162,8 +162,9 @@ void FollowerFeed::send_batch(std::vector<std::string_view> frames) {
   for (const std::string_view frame : frames) size += frame.size();
   std::string message;
   message.reserve(size + frames.size() * kMaxSizePrefixSize + kMaxBatchHeaderSize);
-  append_encoded(message, SourceMessage{FrameBatch{context_.loop.get_time(), data_.get_stable_lsn(),
-                                                   is_mirror(), std::move(frames)}});
+  append_encoded(
+      message, SourceMessage{FrameBatch{context_.loop.get_time(), data_.get_stable_lsn(),
+                                        is_mirror(), channel_->get_silence(), std::move(frames)}});
   channel_->send_message(message);
   sent_byte_count_ += size;
   has_sent_since_tick_ = true;

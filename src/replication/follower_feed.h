@@ -40,6 +40,7 @@ class FollowerFeed {
   // Returns whether the follower has received every durable-only frame, and needs no more of them.
   [[nodiscard]] bool is_live() const;
   [[nodiscard]] bool needs_images() const { return is_live() && !progress_.has_volatile_state; }
+  [[nodiscard]] bool is_receiving_images() const { return needs_images() && has_requested_images_; }
   // Precondition: is_open().
   [[nodiscard]] TimePoint get_last_receive_time() const {
     return channel_->get_last_receive_time();

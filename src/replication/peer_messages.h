@@ -53,6 +53,7 @@ struct FrameBatch {
   Lsn stable_lsn{};     // No epoch can truncate the log up to here, so a checkpoint may cover it.
   // Replies and commits wait for this follower, so it syncs without delay.
   bool is_mirror = false;
+  Duration follower_silence{};  // Since the source last received on this connection.
   std::vector<std::string_view> frames;
 };
 
@@ -68,6 +69,7 @@ struct Acknowledgement {
   TimePoint echoed_send_time;             // Of the last batch.
   std::uint64_t received_byte_count = 0;  // Frame bytes on this connection.
   Duration disk_wait_time{};              // See MonitoredDisk::get_wait_time().
+  Duration source_silence{};              // Since the follower last received from the source.
   bool has_volatile_state = false;
   bool is_congested = false;  // The follower's apply queue or WAL is too far behind.
   bool needs_residency_report = false;

@@ -238,7 +238,9 @@ void PrimaryStream::handle_durability() {
 }
 
 void PrimaryStream::handle_acknowledgement(FollowerFeed& feed) {
-  if (feed.take_image_request()) state_.start_image_round([this] { pause_image_round(); });
+  if (feed.needs_images() && !defer_image_round() && feed.take_image_request()) {
+    state_.start_image_round([this] { pause_image_round(); });
+  }
   if (const Acknowledgement& progress = feed.get_progress();
       progress.needs_residency_report && progress.has_volatile_state &&
       progress.received_lsn >= residency_report_lsn_ && !residency_task_.is_active()) {
@@ -261,6 +263,21 @@ void PrimaryStream::send_residency_report() {
   data_.get_store().report_resident_leaves([this] { end_slice_if_due(false); });
   append_residency_record(writer_, ResidencyReportEnd{});
   residency_report_lsn_ = writer_.get_lsn();
+}
+
+// A new round would delay the admission of the follower that receives the current one. While
+// commits wait, that follower also gets failure_timeout after its round to be admitted.
+bool PrimaryStream::defer_image_round() {
+  const TimePoint now = context_.loop.get_time();
+  const auto is_receiving_images = [](const auto& entry) {
+    return entry.second->is_receiving_images();
+  };
+  if (state_.is_image_round_active() &&
+      std::ranges::any_of(source_.get_feeds(), is_receiving_images)) {
+    image_deferral_end_time_ = now + context_.options.failure_timeout;
+    return true;
+  }
+  return !are_commits_enabled() && now < image_deferral_end_time_;
 }
 
 void PrimaryStream::pause_image_round() {

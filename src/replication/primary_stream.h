@@ -68,6 +68,8 @@ class PrimaryStream final : public PrimaryHost {
   void handle_durability();
   void handle_acknowledgement(FollowerFeed& feed);
   void send_residency_report();
+  // Returns whether a request for an image round must wait.
+  bool defer_image_round();
   void pause_image_round();
   void end_slice_if_due(bool is_urgent);
   // Returns the least lag, in bytes, among the followers that need images, if there are any.
@@ -97,6 +99,7 @@ class PrimaryStream final : public PrimaryHost {
   Lsn sync_frame_lsn_{};        // The last frame that required a sync.
   TimePoint sync_frame_time_;
   TimePoint slice_start_time_;  // Of the image round or the residency report.
+  TimePoint image_deferral_end_time_;
   Signal capacity_available_;
   Signal followers_changed_{context_.scheduler};
   Timer seal_timer_;

@@ -57,6 +57,7 @@ void StreamReceiver::handle_message(std::string_view message) {
 
 void StreamReceiver::receive_batch(const FrameBatch& batch) {
   is_mirror_ = batch.is_mirror;
+  reported_silence_ = batch.follower_silence;
   for (const std::string_view bytes : batch.frames) {
     if (data_.receive_frame(bytes).requires_sync && is_mirror_) data_.get_log().request_sync();
     acknowledgement_.received_byte_count += bytes.size();
@@ -79,6 +80,7 @@ void StreamReceiver::send_acknowledgement() {
   acknowledgement_.applied_lsn = data_.get_applied_lsn();
   acknowledgement_.durable_lsn = data_.get_log().get_durable_entry_lsn();
   acknowledgement_.disk_wait_time = data_.get_disk_wait_time();
+  acknowledgement_.source_silence = get_silence();
   acknowledgement_.has_volatile_state = data_.has_volatile_state();
   acknowledgement_.is_congested = data_.is_congested();
   acknowledgement_.needs_residency_report = data_.get_cache_warmer().needs_report();

@@ -23,6 +23,8 @@ class StreamReceiver {
   // Returns whether the source has refused to continue this log.
   [[nodiscard]] bool is_rejected() const { return is_rejected_; }
   [[nodiscard]] Duration get_silence() const { return subscription_.get_silence(); }
+  // Returns this node's silence, as the source measured it when it sent its last batch.
+  [[nodiscard]] Duration get_reported_silence() const { return reported_silence_; }
 
  private:
   PeerRequest make_request();
@@ -36,6 +38,7 @@ class StreamReceiver {
   Member source_;
   bool is_rejected_ = false;
   bool is_mirror_ = false;
+  Duration reported_silence_{};
   Acknowledgement acknowledgement_;  // The last one sent.
   Epoch acknowledged_epoch_{};
   bool has_sent_since_tick_ = false;

@@ -27,6 +27,8 @@ class SimulatedNode {
 
   // Also applies to later processes.
   void set_peers(const std::vector<PeerAddress>& peers);
+  // Applies only to later processes.
+  void set_frame_buffer_size(std::size_t size) { options_.frame_buffer_size = size; }
 
   // These act on the current process, and have no effect without one.
   void set_paused(bool is_paused);

@@ -8,6 +8,7 @@
 namespace holdfast::testing {
 namespace {
 
+using std::chrono::milliseconds;
 using std::chrono::seconds;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
@@ -109,6 +110,58 @@ TEST(ReplicaTest, FollowerTakesOverWithoutHavingHeardOfItsAdmission) {
   pair.find_node(Role::kPrimary)->cut_power();
   cluster.world.clock.run_for(seconds(2));
   EXPECT_EQ(follower.get_status()->role, Role::kPrimary);
+}
+
+// The delay rises in steps, so that neither member is silent for failure_timeout.
+TEST(ReplicaTest, KeepsRolesWhileCongestionDelaysEchoes) {
+  Cluster cluster(1, 3);
+  cluster.start_nodes();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  cluster.world.clock.run_for(seconds(1));
+  const Epoch epoch = cluster.world.etcd.get_configuration()->epoch;
+  for (const milliseconds delay : {milliseconds(100), milliseconds(200), milliseconds(1)}) {
+    cluster.world.network.set_delay({delay, delay});
+    cluster.world.clock.run_for(milliseconds(1500));
+  }
+  EXPECT_EQ(cluster.world.etcd.get_configuration()->epoch, epoch);
+}
+
+// Restarts both followers of a primary that keeps 16 MB of undo, the second after `start_delay`.
+// Returns the time until the pair has a standby.
+Duration measure_admission_time(Duration start_delay) {
+  Cluster cluster(1, 3);
+  BlockingClient client(cluster, "app");
+  for (const auto& node : cluster.pair.nodes)
+    node->set_frame_buffer_size(ReplicaOptions{}.frame_buffer_size);
+  cluster.world.max_disk_latency = Duration(101);  // Both followers open their data equally fast.
+  cluster.start_nodes();
+  client.run_query("CREATE TABLE notes (id int PRIMARY KEY, body text)");
+  client.run_query(
+      "INSERT INTO notes SELECT n, repeat('x', 1000) FROM generate_series(1, 16000) n");
+  BlockingClient reader(cluster, "reader");
+  reader.run_query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+  reader.run_query("SELECT body FROM notes WHERE id = 1");
+  EXPECT_EQ(client.run_query("UPDATE notes SET body = ''").command_tag, "UPDATE 16000");
+  cluster.world.clock.run_for(seconds(5));
+  SimulatedNode& standby = *cluster.pair.find_node(Role::kStandby);
+  SimulatedNode& spare = *cluster.pair.find_node(Role::kSpare);
+  spare.kill_process();
+  standby.kill_process();
+  cluster.world.clock.run_for(seconds(2));
+  cluster.world.network.set_delay({milliseconds(25), milliseconds(25)});
+
+  const TimePoint start_time = cluster.world.clock.get_time();
+  const auto has_standby = [&] { return cluster.pair.find_node(Role::kStandby) != nullptr; };
+  standby.start_process();
+  if (!cluster.world.clock.run_until(has_standby, start_delay)) spare.start_process();
+  EXPECT_TRUE(cluster.world.clock.run_until(has_standby, seconds(30)));
+  return cluster.world.clock.get_time() - start_time;
+}
+
+TEST(ReplicaTest, SecondFollowerDoesNotRestartTheImageRoundOfTheFirst) {
+  const Duration single_follower_time = measure_admission_time(seconds(30));
+  EXPECT_LT(measure_admission_time(milliseconds(200)).count(),
+            (single_follower_time + milliseconds(100)).count());
 }
 
 // More takeovers than the epoch history holds.
