@@ -51,6 +51,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [The catalog is entries of an ordinary tree](catalog-as-rows.md)
 - [A statement or cursor that meets its own writes](own-writes-in-a-statement.md)
 - [Indexes on functions that change](index-versions.md)
+- [Building an index beside writers](concurrent-index.md)
 - [Dumps](dumps.md)
 - [Enum values](enum-values.md)
 - [The search path and cached plans](search-path.md)

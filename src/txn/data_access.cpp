@@ -378,24 +378,32 @@ void DataAccess::make_lock_explicit(TreeId tree_id, const TreeCursor& cursor,
 bool DataAccess::acquire_lock(const LockRequest& request, WaitPolicy policy) {
   const LockResult result =
       manager_.locks.acquire_lock(session_id_, request, policy, thread_.interrupts->get_signal());
-  if (result == LockResult::kQueued) wait_for_grant();
+  if (result == LockResult::kQueued &&
+      !wait_for_grant(lock_timeout_ == Duration::zero() ? std::nullopt
+                                                        : std::optional(lock_timeout_))) {
+    throw_lock_timeout();
+  }
   return result != LockResult::kUnavailable;
 }
 
-// On an error the queue entry remains, until the session ends the statement.
-void DataAccess::wait_for_grant() {
+// After an error or the timeout, the queue entry remains until the session ends the statement.
+bool DataAccess::wait_for_grant(std::optional<Duration> timeout) {
   while (const Waiter* waiter = manager_.locks.get_state().find_waiter(session_id_)) {
     thread_.interrupts->throw_if_raised();
     manager_.scheduler.check_stack_for_long_wait();
-    const TimePoint deadline = waiter->enqueue_time + lock_timeout_;
-    if (lock_timeout_ == Duration::zero()) {
+    if (!timeout) {
       thread_.interrupts->get_signal().wait_for_notification();
-    } else if (manager_.scheduler.get_loop().get_time() < deadline) {
-      thread_.interrupts->get_signal().wait_until_deadline(deadline);
-    } else {
-      throw_sql_error(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
+      continue;
     }
+    const TimePoint deadline = waiter->enqueue_time + *timeout;
+    if (manager_.scheduler.get_loop().get_time() >= deadline) return false;
+    thread_.interrupts->get_signal().wait_until_deadline(deadline);
   }
+  return true;
+}
+
+void DataAccess::throw_lock_timeout() {
+  throw_sql_error(sqlstate::kLockNotAvailable, "canceling statement due to lock timeout");
 }
 
 void DataAccess::account_for_record(std::size_t size) {

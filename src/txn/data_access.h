@@ -111,6 +111,12 @@ class DataAccess {
                   WaitPolicy policy = WaitPolicy::kWait);
   bool lock_range(TreeId space, const KeyRange& range, LockMode mode,
                   WaitPolicy policy = WaitPolicy::kWait);
+  // Like lock_key(), but stays in the queue only briefly at a time, so that later requests pass.
+  // The attempts grow longer until they outlast the usual holder. For the write thread.
+  void lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
+                             absl::FunctionRef<void()> prepare_attempt);
+  // Removes the queue entry that a restarted statement may have inherited. For the write thread.
+  void cancel_lock_wait();
   // Returns whether another session holds or awaits a lock that conflicts with `mode` on `key`.
   [[nodiscard]] bool is_key_contended(TreeId space, std::string_view key, LockMode mode);
   // See LockState. Never suspends.
@@ -177,6 +183,7 @@ class DataAccess {
   void sleep_for(Duration duration);
 
  private:
+  friend class ChangeFeed;
   friend class Scanner;
 
   enum class WriteKind : std::uint8_t { kInsert, kPut, kErase };
@@ -269,7 +276,8 @@ class DataAccess {
                           std::set<SessionId>& writer_ids);
   bool has_inserted_key(TreeId tree_id, std::string_view key);
   bool acquire_lock(const LockRequest& request, WaitPolicy policy);
-  void wait_for_grant();
+  [[nodiscard]] bool wait_for_grant(std::optional<Duration> timeout);
+  [[noreturn]] static void throw_lock_timeout();
   void account_for_record(std::size_t size);
 
   TransactionManager& manager_;

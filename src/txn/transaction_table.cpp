@@ -297,6 +297,15 @@ std::optional<Lsn> TransactionTable::get_oldest_pending_commit() const {
   return pending_commits_.front().first;
 }
 
+WriteSetList TransactionTable::list_next_publication(Lsn lsn) const {
+  const auto get_commit_lsn = [](const auto& write_set) { return write_set->commit_lsn; };
+  const auto end = published_write_sets_.end();
+  const auto first = std::ranges::upper_bound(published_write_sets_, lsn, {}, get_commit_lsn);
+  return {first, std::find_if(first, end, [&](const auto& write_set) {
+            return write_set->commit_lsn != (*first)->commit_lsn;
+          })};
+}
+
 std::optional<Lsn> TransactionTable::get_oldest_published_commit() const {
   if (!restored_write_sets_.empty()) return restored_write_sets_.begin()->first;
   if (published_write_sets_.empty()) return std::nullopt;

@@ -126,6 +126,9 @@ class TransactionTable {
 
   [[nodiscard]] std::optional<Lsn> get_oldest_pending_commit() const;
   [[nodiscard]] std::optional<Lsn> get_oldest_published_commit() const;
+  // Returns the write sets of the lowest published commit LSN above `lsn`, which must be that of an
+  // unexpired snapshot taken on this node as the primary, or a later one.
+  [[nodiscard]] WriteSetList list_next_publication(Lsn lsn) const;
   [[nodiscard]] bool has_open_writes(SessionId session_id, WriteId first_write_id) const;
   [[nodiscard]] bool has_reserved_writes(SessionId session_id) const {
     return reservations_.contains(session_id);

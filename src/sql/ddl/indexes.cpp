@@ -102,7 +102,7 @@ Annotations make_annotations(const ast::CreateIndex& statement, const IndexDefin
 
 // Completes `index`, adds it to `table` and builds it.
 void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition index,
-               const std::vector<std::string>& included_column_names) {
+               const std::vector<std::string>& included_column_names, bool is_concurrent = false) {
   if (table.indexes.size() >= kMaxIndexCount) {
     throw_sql_error(sqlstate::kProgramLimitExceeded,
                     fmt::format("a table can have at most {} indexes", kMaxIndexCount));
@@ -127,14 +127,19 @@ void add_index(CatalogEditor& editor, TableDefinition& table, IndexDefinition in
   } else {
     index.tree_id = editor.get_access().allocate_id();
     store_index_version(editor, index);
-    build_index(editor, table, table.indexes.emplace_back(std::move(index)).id);
+    const ObjectId index_id = table.indexes.emplace_back(std::move(index)).id;
+    (is_concurrent ? build_index_concurrently : build_index)(editor, table, index_id);
   }
 }
 
 }  // namespace
 
 void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
-  TableDefinition& table = editor.edit_table(statement.table, LockMode::kShare);
+  // Later queries on a transaction snapshot would find rows in the index that the table lacks.
+  const bool is_concurrent = statement.is_concurrent && editor.get_context().concurrency_mode !=
+                                                            ConcurrencyMode::kTransactionSnapshot;
+  TableDefinition& table = editor.edit_table(
+      statement.table, is_concurrent ? LockMode::kShareUpdateExclusive : LockMode::kShare);
   editor.reject_if_in_use(table.id, "CREATE INDEX", table.name);
   if (editor.is_creation_skipped({table.extension->schema, statement.name},
                                  statement.if_not_exists))
@@ -149,7 +154,7 @@ void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
     index.predicate =
         make_stored_expression(*statement.predicate, bound.resolved_literals, editor.open_reader());
   }
-  add_index(editor, table, std::move(index), statement.included_column_names);
+  add_index(editor, table, std::move(index), statement.included_column_names, is_concurrent);
   table.set_annotations(table.indexes.back().id, make_annotations(statement, table.indexes.back()));
 }
 

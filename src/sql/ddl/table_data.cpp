@@ -11,6 +11,7 @@
 #include "sql/executor/table_writer.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
+#include "txn/change_feed.h"
 
 namespace holdfast::sql {
 namespace {
@@ -135,35 +136,99 @@ void insert_rewritten_row(TableWriter& writer, std::span<Value> row) {
   }
 }
 
+// Maintains one secondary index from stored rows.
+class IndexBuilder {
+ public:
+  IndexBuilder(CatalogEditor& editor, const TableDefinition& table, const IndexDefinition& index)
+      : tree_id_(index.tree_id),
+        plan_(bind_storage_plan(editor, table, &index)),
+        position_(plan_->indexes.size() - 1),
+        runtime_(editor.get_context()),
+        writer_(plan_, runtime_, nullptr),
+        decoder_(table, list_targets(index)),
+        row_(table.columns.size()) {}
+
+  // `visit_rows` calls its argument with each row.
+  void add_all_rows(absl::FunctionRef<void(ChangeFeed::Visitor)> visit_rows) {
+    SortedFeed feed(runtime_, [&](std::string_view key, std::string_view value) {
+      writer_.insert_index_entry(position_, key, value);
+    });
+    visit_rows([&](const Entry& row_entry) {
+      const TableWriter::IndexEntry& entry = make_entry(row_entry);
+      if (entry.is_present) feed.add_entry(entry.key, entry.value);
+    });
+    feed.flush_entries();
+  }
+
+  void add_row(const Entry& row_entry) {
+    const TableWriter::IndexEntry& entry = make_entry(row_entry);
+    if (entry.is_present) writer_.insert_index_entry(position_, entry.key, entry.value);
+  }
+
+  void remove_row(const Entry& row_entry) {
+    const TableWriter::IndexEntry& entry = make_entry(row_entry);
+    if (entry.is_present) runtime_.get_access().erase_entry(tree_id_, entry.key);
+  }
+
+ private:
+  static std::vector<RowDecoder::Target> list_targets(const IndexDefinition& index) {
+    std::vector<RowDecoder::Target> targets;
+    targets.reserve(index.referenced_columns.size());
+    for (const ColumnNumber number : index.referenced_columns) {
+      targets.push_back({number, static_cast<std::uint32_t>(get_column_index(number))});
+    }
+    return targets;
+  }
+
+  const TableWriter::IndexEntry& make_entry(const Entry& row_entry) {
+    row_key_ = row_entry.key;
+    decoder_.decode_row(row_key_, row_entry.value, row_.data());
+    return writer_.make_index_entry(position_, row_key_, row_);
+  }
+
+  TreeId tree_id_;
+  WritePlanPtr plan_;
+  std::size_t position_;
+  StatementRuntime runtime_;
+  TableWriter writer_;
+  RowDecoder decoder_;
+  Row row_;
+  std::string row_key_;
+};
+
 }  // namespace
 
 void build_index(CatalogEditor& editor, const TableDefinition& table, ObjectId index_id) {
-  const IndexDefinition& index = *table.find_index(index_id);
-  const WritePlanPtr plan = bind_storage_plan(editor, table, &index);
-  const std::size_t position = plan->indexes.size() - 1;
-  StatementRuntime runtime(editor.get_context());
-  TableWriter writer(plan, runtime, nullptr);
-  SortedFeed feed(runtime, [&](std::string_view key, std::string_view value) {
-    writer.insert_index_entry(position, key, value);
-  });
-
-  std::vector<RowDecoder::Target> targets;
-  targets.reserve(index.referenced_columns.size());
-  for (const ColumnNumber number : index.referenced_columns) {
-    targets.push_back({number, static_cast<std::uint32_t>(get_column_index(number))});
-  }
-  const RowDecoder decoder(table, targets);
-  Row row(table.columns.size());
+  IndexBuilder builder(editor, table, *table.find_index(index_id));
   prepare_scan(editor, table);
-  Scanner scanner(editor.get_access(), table.tree_id, {}, ScanDirection::kForward,
-                  ReadMode::kLatest);
-  for (std::string key; const Entry* row_entry = scanner.read_next();) {
-    key = row_entry->key;
-    decoder.decode_row(key, row_entry->value, row.data());
-    const TableWriter::IndexEntry& entry = writer.make_index_entry(position, key, row);
-    if (entry.is_present) feed.add_entry(entry.key, entry.value);
-  }
-  feed.flush_entries();
+  builder.add_all_rows([&](ChangeFeed::Visitor visit) {
+    Scanner scanner(editor.get_access(), table.tree_id, {}, ScanDirection::kForward,
+                    ReadMode::kLatest);
+    while (const Entry* entry = scanner.read_next()) visit(*entry);
+  });
+}
+
+void build_index_concurrently(CatalogEditor& editor, const TableDefinition& table,
+                              ObjectId index_id) {
+  DataAccess& access = editor.get_access();
+  access.cancel_lock_wait();
+  IndexBuilder builder(editor, table, *table.find_index(index_id));
+  ChangeFeed changes(access, table.tree_id);
+  builder.add_all_rows([&](ChangeFeed::Visitor visit) { changes.visit_snapshot(visit); });
+
+  const auto apply_changes = [&] {
+    access.advance_command();
+    return changes.advance_snapshot([&](const Entry& row) { builder.remove_row(row); },
+                                    [&](const Entry& row) { builder.add_row(row); });
+  };
+  access.lock_key_with_backoff(kTableLockSpace, encode_value(table.id), LockMode::kShare, [&] {
+    // Each round applies what was committed during the previous one, for as long as that shrinks.
+    for (std::size_t row_count = apply_changes(); row_count > 0;) {
+      const std::size_t previous_row_count = std::exchange(row_count, apply_changes());
+      if (row_count >= previous_row_count) break;
+    }
+  });
+  apply_changes();
 }
 
 void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, TableDefinition& table,

@@ -110,6 +110,7 @@ struct CreateIndex {
   RelationName table;
   bool if_not_exists = false;
   bool is_unique = false;
+  bool is_concurrent = false;
   std::vector<SortItem> keys;  // A plain column is a ColumnReference.
   std::vector<std::string> included_column_names;
   ExpressionPtr predicate;  // May be null.

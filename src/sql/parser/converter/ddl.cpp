@@ -144,6 +144,7 @@ ast::CreateIndex Converter::convert_create_index(const IndexStmt& statement) {
                          .table = convert_relation_name(*statement.relation),
                          .if_not_exists = statement.if_not_exists,
                          .is_unique = statement.unique,
+                         .is_concurrent = statement.concurrent,
                          .predicate = convert_expression(statement.whereClause),
                          .is_hash = method == "hash",
                          .storage_parameters = convert_storage_parameters(statement.options)};

@@ -1,0 +1,27 @@
+# Building an index beside writers
+
+`CREATE INDEX CONCURRENTLY` was a plain build, and blocked a table's writers for seconds.
+
+| option | verdict |
+|---|---|
+| PostgreSQL's way: commit an index that writers maintain, fill it, then commit it as valid | A statement would commit three times, but a takeover restarts it as one step. It also needs an invalid state in the stored catalog and in every user of an index |
+| Writers append to a side log | A cost in every write, and another mirrored structure |
+| Build from a snapshot, and find later changes in the undo that this snapshot retains (chosen) | One transaction, no change to writers or formats |
+
+The last changes are applied under a SHARE lock. A queued request for it would block new writers for as long as the oldest one
+stays open, so the build leaves the queue after 20 ms and tries again. Each failure lengthens the next attempt by half, or writers
+whose transactions always overlap would starve it. An attempt does not wait at all while a transaction that blocked an earlier one
+is open, or one idle transaction would make the pauses grow without bound.
+
+That is the price against PostgreSQL: where long writing transactions always overlap, new writers pause for about as long as one
+of them lasts.
+
+Four clients updated random rows of 5 million, on a machine with a load average above 50 on 32 cores:
+
+| beside them | took, s | their longest statement, ms |
+|---|---|---|
+| Nothing | 4 | 29 |
+| A plain build | 3.0 | 3,011 |
+| A concurrent build | 4.2, 3.6, 3.8 | 81, 63, 22 |
+| The same with a SIGKILL of the primary | 6.2 | 37 |
+| Raising a `numeric`'s precision, which changes only the catalog | 0.017 | 16 |

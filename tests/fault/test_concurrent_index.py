@@ -1,0 +1,112 @@
+"""CREATE INDEX CONCURRENTLY admits writers, and its index has exactly their committed rows."""
+
+import random
+import threading
+from contextlib import suppress
+
+import pytest
+from holdfast_tools.cluster import wait_until
+from postgres_tools import query_column, query_value, start_call
+from psycopg import errors
+
+BUILD_INDEX = "CREATE UNIQUE INDEX CONCURRENTLY seats_by_code ON seats (code)"
+ROW_COUNT = 20_000
+
+
+@pytest.fixture
+def connection(cluster):
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE seats (id int PRIMARY KEY, code int, fare int)")
+    connection.execute(
+        f"INSERT INTO seats SELECT 2 * n, n, 0 FROM generate_series(1, {ROW_COUNT}) n"
+    )
+    return connection
+
+
+def check_table(connection):
+    return query_value(connection, "SELECT holdfast_check_table('seats')")
+
+
+def start_blocked_build(cluster, connection):
+    """Return an open writer of the table, and a build that cannot end before it."""
+    writer = cluster.open_connection()
+    writer.execute("BEGIN; UPDATE seats SET code = -1 WHERE id = 2")
+    build = start_call(cluster.open_connection().execute, BUILD_INDEX)
+    lock_query = "SELECT count(*) FROM pg_locks WHERE mode = 'ShareUpdateExclusiveLock'"
+    wait_until(lambda: query_value(connection, lock_query) == 1)
+    return writer, build
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_index_has_the_commits_made_during_its_build(cluster, connection, has_takeover):
+    writer, build = start_blocked_build(cluster, connection)
+    connection.execute("DELETE FROM seats WHERE id BETWEEN 101 AND 300")
+    if has_takeover:
+        cluster.kill_node("primary")
+    # This insert is large enough to be remembered as a key range, which overlaps the other writes.
+    connection.execute("INSERT INTO seats SELECT 2 * n + 1, -n - 1 FROM generate_series(1, 6000) n")
+    connection.execute("UPDATE seats SET code = 10001 - code WHERE id IN (10000, 10002)")
+    connection.execute("BEGIN; UPDATE seats SET code = 3 WHERE id = 8; ROLLBACK")
+    assert not build.done()
+    writer.execute("COMMIT")
+    build.result()
+    assert check_table(connection) == ROW_COUNT - 100 + 6000
+    query = "SELECT id FROM seats WHERE code IN (-1, 3, 5000) ORDER BY code"
+    assert "seats_by_code" in str(query_column(connection, f"EXPLAIN {query}"))
+    assert query_column(connection, query) == [2, 6, 10002]
+
+
+def test_duplicate_committed_during_the_build_leaves_no_index(cluster, connection):
+    writer, build = start_blocked_build(cluster, connection)
+    writer.execute("INSERT INTO seats VALUES (1, 7); COMMIT")
+    with pytest.raises(errors.UniqueViolation, match=r"\(code\)=\(7\) is duplicated"):
+        build.result()
+    assert query_value(connection, "SELECT to_regclass('seats_by_code')") is None
+
+
+def test_deadlock_with_a_writer_is_detected(cluster, connection):
+    writer, build = start_blocked_build(cluster, connection)
+    truncation = start_call(writer.execute, "TRUNCATE seats")
+    outcomes = {type(call.exception()) for call in (build, truncation)}
+    assert outcomes == {errors.DeadlockDetected, type(None)}
+
+
+def test_lock_timeout_ends_the_wait_for_a_writer(cluster, connection):
+    connection.execute("BEGIN; DELETE FROM seats WHERE id = 2")
+    with pytest.raises(errors.LockNotAvailable):
+        cluster.open_connection(options="-c lock_timeout=200").execute(BUILD_INDEX)
+
+
+def test_builds_beside_random_writers(cluster, connection):
+    is_finished = threading.Event()
+    templates = [
+        "UPDATE seats SET code = code + 1, fare = fare + 1 WHERE id BETWEEN {0} AND {0} + 20",
+        "UPDATE seats SET id = id + 1 WHERE id = {0}",
+        "DELETE FROM seats WHERE id = {0}",
+        "INSERT INTO seats VALUES ({0}, NULL, 1)",
+    ]
+
+    def write_rows(seed):
+        generator = random.Random(seed)
+        writer = cluster.open_connection()
+        while not is_finished.is_set():
+            with suppress(errors.UniqueViolation, errors.DeadlockDetected), writer.transaction(
+                force_rollback=generator.random() < 0.2
+            ):
+                for template in generator.choices(templates, k=2):
+                    writer.execute(template.format(generator.randrange(2000)))
+
+    writers = [start_call(write_rows, seed) for seed in range(4)]
+    try:
+        for keys in [
+            "(code)",
+            "((code + fare) DESC) INCLUDE (fare)",
+            "(code) WHERE fare % 2 = 1",
+        ] * 3:
+            connection.execute(f"CREATE INDEX CONCURRENTLY ON seats {keys}")
+    finally:
+        is_finished.set()
+    for writer in writers:
+        writer.result()
+    assert query_value(connection, "SELECT sum(fare) FROM seats") > 0
+    assert check_table(connection) == query_value(connection, "SELECT count(*) FROM seats")
