@@ -244,7 +244,7 @@ MUTATIONS = {
             "request/request_runner.cpp",
             "RequestRunner::undo_step() {",
             "RequestRunner::undo_step() { "
-            "environment_.transactions.locks.cancel_wait(session_.id);",
+            "session_.handle->get_link().get_manager().locks.cancel_wait(session_.id);",
         )
     ],
     "cursor positions are mirrored": [
