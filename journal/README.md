@@ -16,6 +16,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 
 - [Fencing](fencing.md)
 - [Slow members](slow-members.md)
+- [One pair on separate machines](separate-machines.md)
 - [Switchover](switchover.md)
 - [The stall of a takeover at peak](takeover-stall.md)
 - [Long steps, crashing requests and the memory budget](long-steps.md)
