@@ -74,8 +74,10 @@ void ConfigurationTracker::probe_periodically() {
 // permissions to the write, and needs a majority to answer.
 std::optional<std::string> ConfigurationTracker::probe_write(Duration timeout) {
   const std::optional<VersionedConfiguration> known = latest_;
+  // A late answer may serve an equal request, so the value keeps those from before `known` apart.
+  const std::string value = "probe " + std::to_string(known ? known->revision : 0);
   const std::optional<StoredValue> answer =
-      store_.compare_and_swap({.revision = kUnusedRevision}, "probe", timeout);
+      store_.compare_and_swap({.revision = kUnusedRevision}, value, timeout);
   if (!handle_answer(answer)) return "the configuration store does not accept writes";
   if (known && (answer->revision == 0 ||
                 std::pair(parse_configuration(answer->value).epoch, answer->revision) <

@@ -169,6 +169,8 @@ def test_paused_or_isolated_primary_is_replaced_and_fenced(networked_cluster, fa
         probe.check_that_no_reply_arrived()
         assert cluster.find_node("primary").name == standby.name
         cluster.promote_node(primary.name)
+    # etcd's late answers to requests from before the fault must raise no alarm.
+    assert "has lost the pair's current record" not in cluster.get_log_path(primary).read_text()
 
 
 @pytest.mark.parametrize("direction", DIRECTIONS)
