@@ -33,12 +33,19 @@ class NoticeThread::Mailbox final : private PolledDescriptor {
   void handle_events(std::uint32_t /*events*/) override {
     std::array<char, 256> notice{};
     const ssize_t size = recv(get_descriptor(), notice.data(), notice.size(), 0);
-    if (size == 0) request_flush();
-    if (size <= 0) return;
+    if (size < 0) return;
+    // Follows the callbacks that add the sockets which existed when the notice was sent.
+    owner_.loop_.post_callback(
+        [this, bytes = std::string(notice.data(), size)] { send_notice(bytes); });
+  }
+
+  void send_notice(std::string_view bytes) {
+    if (bytes.empty()) {
+      request_flush();
+      return;
+    }
     for (const std::shared_ptr<Entry>& entry : owner_.entries_) {
-      if (entry->socket->get_unsent_size() < kMaxUnsentSize) {
-        entry->socket->send_bytes(std::string_view(notice.data(), size));
-      }
+      if (entry->socket->get_unsent_size() < kMaxUnsentSize) entry->socket->send_bytes(bytes);
     }
   }
 

@@ -103,6 +103,11 @@ TEST_F(SchedulerTest, ResumesAStartedRequestBeforeNewOnes) {
 }
 
 TEST_F(SchedulerTest, RefusesLongWaitsAndKeepsRunningWhenNoStackCanBeMapped) {
+#ifdef __has_feature
+#if __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "ThreadSanitizer aborts when RLIMIT_AS denies its own mappings";
+#endif
+#endif
   rlimit old_limit{};
   getrlimit(RLIMIT_AS, &old_limit);
   const absl::Cleanup restore_limit = [&] { setrlimit(RLIMIT_AS, &old_limit); };
