@@ -11,7 +11,8 @@ void SessionMirror::apply_content(Session& session, const SessionContent& conten
                         statement_pools_[get_worker_index(session.id, statement_pools_.size())],
                         descriptions_);
   session.update_measurements();
-  session.request_start_time = transactions_.scheduler.get_loop().get_time() - content.elapsed_time;
+  session.last_record_time = transactions_.scheduler.get_loop().get_time();
+  session.request_start_time = session.last_record_time - content.elapsed_time;
 }
 
 void SessionMirror::apply_record(const Record& record) {

@@ -207,7 +207,7 @@ void SessionWorker::run_request(Session& session) {
   if (is_inherited) {
     session.handle->call_write_thread(
         [&](Interrupts&) { is_refused = resources_.host.has_crashed_peer(label); });
-    runner.undo_step();
+    runner.inherit_request();
   } else {
     if (session.is_queued_request_throttled) {
       session.handle->call_write_thread(

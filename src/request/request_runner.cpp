@@ -67,6 +67,17 @@ void RequestRunner::start_request(Request request) {
   finish_step();
 }
 
+void RequestRunner::inherit_request() {
+  // The takeover counts toward the commit's wait for a standby, as it does for a resent request.
+  // The limit keeps a long execution or lock wait before it from counting too.
+  constexpr Duration kMaxTakeoverTime = std::chrono::milliseconds(500);
+  if (session_.progress->phase != Phase::kCommit) {
+    session_.progress.edit().initial_age +=
+        std::min(loop_.get_time() - session_.last_record_time, kMaxTakeoverTime);
+  }
+  undo_step();
+}
+
 void RequestRunner::undo_step() {
   session_.handle->call_write_thread([&](Interrupts&) {
     if (commits_.is_prepared(session_.id)) return;

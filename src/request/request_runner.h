@@ -23,8 +23,8 @@ class RequestRunner {
 
   // Makes `request` the request in progress. After a partial reply it continues the previous one.
   void start_request(Request request);
-  // Undoes the unfinished step, as of a request that an earlier primary was running.
-  void undo_step();
+  // Prepares to continue the request that an earlier primary was running.
+  void inherit_request();
   // For a request that crashed an earlier primary: each step that would parse, plan or execute
   // fails with XX000. A commit that was prepared still gets its outcome.
   void refuse_remaining_work() { is_work_refused_ = true; }
@@ -44,6 +44,7 @@ class RequestRunner {
   };
 
   void run_step();
+  void undo_step();
   void finish_step();
   void finish_reply(ReplyStatus status);
   void handle_error(SqlError error);

@@ -121,6 +121,7 @@ struct Session : SessionState {
 
   // On this node's clock: the start of the request in progress, or else the end of the last one.
   TimePoint request_start_time;
+  TimePoint last_record_time;    // When this node, as a follower, last applied a record of it.
   TimePoint statement_end_time;  // Of the latest one under log_min_duration_statement.
   bool is_marked_changed = false;
   bool has_unsettled_advisory_locks = false;  // Beyond those in `released_advisory_locks`.

@@ -199,7 +199,7 @@ struct RequestProgress {
   WallTime arrival_time;  // For now() and statement_timestamp().
   // The start of the current statement or commit wait, from Session::request_start_time.
   Duration timeout_start_offset{};
-  Duration initial_age{};  // Of the request when it first ran.
+  Duration initial_age{};  // Of the request when it first ran, plus its takeovers.
 };
 
 struct CopyInState {
