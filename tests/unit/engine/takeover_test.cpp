@@ -176,6 +176,15 @@ TEST_F(TakeoverTest, RefusesACommitAfterFiveSecondsWithoutAStandby) {
             "C:BEGIN|T:owner|D:|C:SELECT 1|C:COMMIT|Z:I");
 }
 
+TEST_F(TakeoverTest, CountsTheTakeoverButNotTheRepeatedExecutionAsWaitingForAStandby) {
+  pair.set_commits_enabled(false);
+  first.send_query("SELECT pg_sleep(1);" + make_update("a"));
+  EXPECT_EQ(first.wait_for_result(300ms), "(waiting)");
+  pair.take_over();
+  EXPECT_EQ(first.wait_for_result(5600ms), "(waiting)");
+  EXPECT_TRUE(first.wait_for_result(200ms).ends_with("E:40000|Z:I"));
+}
+
 TEST_F(TakeoverTest, NeverRollsBackAPendingCommitRecord) {
   pair.is_publication_enabled = false;
   first.send_query(make_update("a"));
