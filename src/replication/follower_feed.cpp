@@ -158,6 +158,8 @@ void FollowerFeed::read_wal_entries() {
 }
 
 void FollowerFeed::send_batch(std::vector<std::string_view> frames) {
+  // The connection may have closed during a read of the WAL.
+  if (!is_open()) return;
   std::size_t size = 0;
   for (const std::string_view frame : frames) size += frame.size();
   std::string message;
