@@ -74,6 +74,10 @@ A primary that receives nothing but still sends notices first: it loses its stan
 statuses go unechoed only after 350 ms. With a delay of one `failure_timeout` the standby would have about 100 ms for its sync and
 its write, so the delay is two. It costs no commit, because a member without a spare cannot commit anyway.
 
+It does stall every reply, though. When the standby and the spare were killed together, a driver's Parse waited 0.5 s, and its
+refusal came after 5.515 s. A partner that refuses connections is almost always dead, so the delay is then 1.5 timeouts. One that
+is alive behind a rejecting firewall has about 125 ms to act first.
+
 A wrong guess: the standby at first acted on missing echoes only if the spare lacked them too. In seed 222 of the `stepwise`
 scenario, the primary lost only its standby's packets and its disk, sat out its delay, and won.
 

@@ -127,7 +127,10 @@ bool may_replace_partner(const Observation& observation, const Timeouts& timeout
   const PartnerLoss& loss = observation.loss;
   if (health.has_restarted) return true;
   if (loss.has_reached_spare && (loss.has_synced_disk || health.is_known_dead)) return true;
-  int timeout_count = observation.configured_peer_count > 1 || loss.has_pool ? 2 : 0;
+  // The shorter delay keeps the stall below 0.5 s when a member dies while the spare is down.
+  const double spare_timeout_count = health.is_known_dead ? 1.5 : 2;
+  double timeout_count =
+      observation.configured_peer_count > 1 || loss.has_pool ? spare_timeout_count : 0;
   if (!loss.hears_client && !health.is_known_dead) ++timeout_count;
   return loss.duration >= timeout_count * timeouts.failure_timeout;
 }

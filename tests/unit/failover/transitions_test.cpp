@@ -106,6 +106,16 @@ TEST_F(TransitionsTest, OnlyTheNamedIncarnationTakesOver) {
   EXPECT_TRUE(select_step<Remain>());
 }
 
+TEST_F(TransitionsTest, ReplacesADeadPartnerWithinHalfASecondIfTheSpareIsDown) {
+  observation.self = make_status(make_member("b"));
+  observation.configured_peer_count = 2;
+  observation.partner.is_known_dead = true;
+  observation.loss = {.duration = milliseconds(350)};
+  EXPECT_TRUE(select_step<Remain>());
+  observation.loss.duration = milliseconds(400);
+  EXPECT_TRUE(select_step<TakeOver>());
+}
+
 TEST_F(TransitionsTest, StalledDiskCountsOnlyIfTheOtherWorks) {
   observation.self = make_status(make_member("a"));
   observation.disk_wait_time = milliseconds(2100);
