@@ -49,9 +49,19 @@ With 40,000 sessions the write thread saturates at about 9 µs a statement, agai
 cache misses on replies and calls that another core wrote, and by `eventfd` writes that wake workers. Moving connections and held
 replies to the workers would remove most of the former; it is the next step towards 200,000.
 
-TPC-B gains nothing. Five of its seven statements write or commit, and each of those now crosses between threads at least four times while
+TPC-B on 8 cores became slower: 67,000 statements/s with 3 workers, against 92,000 for 0.1.0 in an earlier series.
+Five of its seven statements write or commit, and each of those now crosses between threads at least four times while
 the write thread still executes it. Executors are also shared between a worker and the write thread, so their memory moves with
 every call. Untried: an executor pool on the write thread.
+
+Three more misses have no profile yet:
+
+- After a SIGKILL at the peak, answers resume within about 20 ms, but the backlog lasts 2.5 s and the longest statement took 955 ms.
+  After a pause it took 1,356 ms.
+- The stream grew from about 280 to 350 bytes a statement. A likely cause is that a writing statement now mirrors its session
+  twice, before its call and with its reply.
+- The primary's memory grew from 1,346 to 2,193 MiB in ten minutes of the peak. How much of that is new rows in the buffer pool was
+  not measured.
 
 ## Checkpoints
 
@@ -62,7 +72,7 @@ the next checkpoint is already due or disk space is low. It was not measured apa
 
 The simulator interleaves workers at suspension points only, so a review and ThreadSanitizer had to find these:
 
-- A reader cached a frame hint in an inner page while a checkpoint was writing that page, which damaged the data file.
+- A reader cached a frame hint in an inner page while a checkpoint was writing that page, so the page could get a wrong checksum.
 - A stopping worker ran messages that pointed into the stacks of cancelled calls.
 - `EXECUTE p(pg_sleep(1))` slept on the other thread's scheduler.
 - The status endpoint read a session's transaction time from the write thread.

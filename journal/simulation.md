@@ -145,3 +145,7 @@ operator, although the partner's was intact and as long. A member without intact
 | exit on a disk fault | 57686 |
 
 A copy after a diverged checkpoint never happened: the rule of stable checkpoints prevents it unless two disks lose data.
+
+With session workers, seeds from 80,000,000 on found two faults that the fixed set had missed. In seed 80004584 a takeover
+restarted an autocommit INSERT, its 0.26 s counted as execution, and the refusal came after 5.27 s. In about one seed of 1,200, a
+feed read the silence of a connection that had closed during a WAL read, and crashed.
