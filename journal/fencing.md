@@ -99,3 +99,6 @@ an emptied etcd, a pause of 600 ms thus stopped the pair for good.
 | List the alarms | Not built. It covers one cause. |
 | Write a second key, or the record | Not built. Each probe would add a revision to a database that may be running out of space. |
 | **A compare-and-swap of the record whose comparison cannot hold** | Chosen. etcd 3.4.23 rejects it under a space alarm, and otherwise returns the record, which shows whether that was lost. |
+
+The probe at first raised false alarms after a healed cut, five times in eight cuts: a late answer to an equal, earlier probe showed
+the old record. Its value now names the known revision, so such requests differ. There was no alarm in 14 further cuts.

@@ -76,3 +76,5 @@ The simulator interleaves workers at suspension points only, so a review and Thr
 - A stopping worker ran messages that pointed into the stacks of cancelled calls.
 - `EXECUTE p(pg_sleep(1))` slept on the other thread's scheduler.
 - The status endpoint read a session's transaction time from the write thread.
+
+ThreadSanitizer still reports one race: a worker's watchdog can send on the notice descriptor while the write thread closes it.

@@ -149,3 +149,6 @@ A copy after a diverged checkpoint never happened: the rule of stable checkpoint
 With session workers, seeds from 80,000,000 on found two faults that the fixed set had missed. In seed 80004584 a takeover
 restarted an autocommit INSERT, its 0.26 s counted as execution, and the refusal came after 5.27 s. In about one seed of 1,200, a
 feed read the silence of a connection that had closed during a WAL read, and crashed.
+
+Of 103,400 further seeds at f5a4568, one fails: 80113264 reports unequal digests. A slow primary handed over, and a statement
+finished, while the digests were being computed. So the check may have compared different positions, but that is not confirmed.
