@@ -35,6 +35,12 @@ def fetch_metrics(address):
     return values
 
 
+def list_documented_metrics():
+    section = (REPOSITORY_ROOT / "docs/monitoring.md").read_text().partition("## Metrics")[2]
+    table = "".join(re.findall(r"^\|.*", section, re.MULTILINE))
+    return {f"holdfast_{name}" for name in re.findall(r"`(\w+)`", table)}
+
+
 def run_status(cluster, *arguments):
     result = run_holdfast("status", "--data-dir", cluster.directory, *arguments)
     assert (result.returncode, result.stderr) == (0, "")
@@ -179,11 +185,10 @@ def test_gateway_endpoints_and_alert_rules(cluster):
         assert fetch_page(address, "/ready")[0] == 200
 
         metrics |= fetch_metrics(cluster.find_node("primary").status_address)
-        for path in "packaging/prometheus/alerts.yml", "docs/monitoring.md":
-            assert set(re.findall(r"holdfast_\w+", (REPOSITORY_ROOT / path).read_text())) <= {
-                *metrics,
-                "holdfast_request_duration_seconds",
-            }
+        alert_rules = (REPOSITORY_ROOT / "packaging/prometheus/alerts.yml").read_text()
+        assert set(re.findall(r"holdfast_\w+", alert_rules)) <= set(metrics)
+        family_names = {re.sub(r"_(bucket|sum|count)$", "", name) for name in metrics}
+        assert list_documented_metrics() == family_names
 
         os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGTERM)
         wait_until(lambda: fetch_page(address, "/ready")[0] == 503)
