@@ -150,5 +150,11 @@ With session workers, seeds from 80,000,000 on found two faults that the fixed s
 restarted an autocommit INSERT, its 0.26 s counted as execution, and the refusal came after 5.27 s. In about one seed of 1,200, a
 feed read the silence of a connection that had closed during a WAL read, and crashed.
 
-Of 103,400 further seeds at f5a4568, one fails: 80113264 reports unequal digests. A slow primary handed over, and a statement
-finished, while the digests were being computed. So the check may have compared different positions, but that is not confirmed.
+Of 103,400 further seeds at f5a4568, 80113264 reported unequal digests. The fault was in the check. A digest needs an idle state and
+reads every page, which took 0.5 s on a slow disk. Meanwhile the primary handed over because of that disk, so its digest began at LSN 11667
+and ended at 11679, after an epoch start and a SELECT. Computed again, all three digests were equal, and no node had rebuilt its state. The
+check now repeats a failed comparison if the epoch changed during it, at most twice, and still ends only with equal digests.
+
+That SELECT had taken 14 s, which looked like a stuck request. It came from a read probe that is connected to one node only, and
+that node was not the primary for those 14 s. But nothing checked that such a probe is ever answered, so a run now ends by waiting for
+the primary's probe.

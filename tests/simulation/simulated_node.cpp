@@ -1,5 +1,7 @@
 #include "simulation/simulated_node.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "engine/engine.h"
@@ -139,6 +141,7 @@ void SimulatedNode::start_shutdown() {
 }
 
 std::uint64_t SimulatedNode::compute_digest() {
+  const Lsn start_lsn = get_status()->end_position.lsn;
   std::optional<std::uint64_t> digest;
   Signal computed(world_.scheduler);
   const Task task = process_->scheduler.start_task([&] {
@@ -146,6 +149,9 @@ std::uint64_t SimulatedNode::compute_digest() {
     computed.notify_all();
   });
   computed.wait_until([&] { return digest.has_value(); });
+  world_.write_log(get_name(),
+                   fmt::format("digest {:016x}, computed from LSN {} to LSN {}", *digest,
+                               to_integer(start_lsn), to_integer(get_status()->end_position.lsn)));
   return *digest;
 }
 

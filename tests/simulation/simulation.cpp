@@ -133,7 +133,10 @@ class Simulation {
       return;
     }
     workload_.finish_sessions();
-    wait_until([&] { return workload_.has_finished(); }, "the transactions end");
+    if (!wait_until([&] { return workload_.has_finished(); }, "the transactions end")) return;
+    wait_until(
+        [&] { return workload_.has_read_probe_ended(pair_.find_node(Role::kPrimary)->get_name()); },
+        "the primary answers its read probe");
   }
 
   void run_single_fault(Fault fault, Role role) {
@@ -338,28 +341,46 @@ class Simulation {
 
   // Compares the nodes while transactions are open and others wait for their locks.
   bool check_digests() {
+    constexpr int kMaxAttemptCount = 3;
     workload_.set_held(true);
-    world_.scheduler.sleep_for(milliseconds(500));
-    const auto has_equal_positions = [&] {
-      return pair_.is_healthy() && std::ranges::all_of(pair_.nodes, [&](const auto& node) {
-               return node->get_status()->applied_lsn ==
-                      pair_.find_node(Role::kPrimary)->get_status()->end_position.lsn;
-             });
-    };
-    if (!wait_until(has_equal_positions, "all nodes reach the same position")) return false;
-    // Reading every page would expose corruption that has stayed latent so far.
-    if (!injector_.has_corrupted_disk()) {
-      SimulatedNode& primary = *pair_.find_node(Role::kPrimary);
-      const std::uint64_t expected_digest = primary.compute_digest();
-      for (const auto& node : pair_.nodes) {
-        if (node->compute_digest() != expected_digest) {
-          world_.report_violation(fmt::format("the state of {} differs from that of the primary {}",
-                                              node->get_name(), primary.get_name()));
-        }
+    for (int attempt_count = 1;; ++attempt_count) {
+      world_.scheduler.sleep_for(milliseconds(500));
+      if (!wait_until([&] { return has_equal_positions(); }, "all nodes reach the same position")) {
+        return false;
+      }
+      // Reading every page would expose corruption that has stayed latent so far.
+      if (injector_.has_corrupted_disk()) break;
+      const Epoch epoch = world_.etcd.get_configuration()->epoch;
+      const std::optional<std::string> difference = find_digest_difference();
+      if (!difference) break;
+      // A digest reads pages, so a slow member can be replaced meanwhile. The new epoch changes the
+      // state, and the digests are then of different positions.
+      if (world_.etcd.get_configuration()->epoch == epoch || attempt_count == kMaxAttemptCount) {
+        world_.report_violation(*difference);
+        return false;
       }
     }
     workload_.set_held(false);
     return true;
+  }
+
+  [[nodiscard]] bool has_equal_positions() const {
+    return pair_.is_healthy() && std::ranges::all_of(pair_.nodes, [&](const auto& node) {
+             return node->get_status()->applied_lsn ==
+                    pair_.find_node(Role::kPrimary)->get_status()->end_position.lsn;
+           });
+  }
+
+  std::optional<std::string> find_digest_difference() {
+    SimulatedNode& primary = *pair_.find_node(Role::kPrimary);
+    const std::uint64_t expected_digest = primary.compute_digest();
+    for (const auto& node : pair_.nodes) {
+      if (node->compute_digest() != expected_digest) {
+        return fmt::format("the state of {} differs from that of the primary {}", node->get_name(),
+                           primary.get_name());
+      }
+    }
+    return std::nullopt;
   }
 
   bool wait_until_healthy() {

@@ -248,8 +248,9 @@ Workload::Workload(SimulatedWorld& world, const SimulatedPair& pair)
   std::vector<std::string> addresses;
   for (const auto& node : pair.nodes) {
     addresses.push_back(node->get_client_address());
-    pinned_clients_.push_back(std::make_unique<ClientProcess>(
-        world, "probe-" + node->get_name(), std::vector{node->get_client_address()}));
+    pinned_clients_.emplace(
+        node->get_name(), std::make_unique<ClientProcess>(world, "probe-" + node->get_name(),
+                                                          std::vector{node->get_client_address()}));
   }
   for (const char* host : {"app0", "app1"}) {
     clients_.push_back(std::make_unique<ClientProcess>(world, host, addresses));
@@ -273,17 +274,17 @@ void Workload::sleep_between(ClientProcess& process, Duration minimum, Duration 
 void Workload::start_sessions() {
   control_task_ = clients_.front()->scheduler.start_task([this] {
     create_tables();
-    start_agent(*clients_.front(), session_tasks_, &Agent::run_commit_probe);
-    start_agent(*clients_.back(), session_tasks_, &Agent::run_visibility_probe);
+    session_tasks_.push_back(start_agent(*clients_.front(), &Agent::run_commit_probe));
+    session_tasks_.push_back(start_agent(*clients_.back(), &Agent::run_visibility_probe));
     for (auto count = world_.random.generate_between(3, 8); count > 0; --count) {
-      start_agent(*clients_[count % clients_.size()], session_tasks_, &Agent::run_transfer,
-                  RequestMode::kManyRequests);
+      session_tasks_.push_back(start_agent(*clients_[count % clients_.size()], &Agent::run_transfer,
+                                           RequestMode::kManyRequests));
     }
     start_probe<QueueProbe>(*clients_.front());
     start_probe<BulkProbe>(*clients_.back());
     start_probe<PipelineProbe>(*clients_.front());
-    for (const auto& client : pinned_clients_) {
-      start_agent(*client, read_probe_tasks_, &Agent::run_read_probe);
+    for (const auto& [node_name, client] : pinned_clients_) {
+      read_probe_tasks_[node_name] = start_agent(*client, &Agent::run_read_probe);
     }
   });
 }
@@ -311,17 +312,16 @@ void Workload::create_tables() {
   }
 }
 
-void Workload::start_agent(ClientProcess& process, std::vector<Task>& tasks,
-                           void (Agent::*run_step)(), RequestMode mode) {
-  const std::string name = fmt::format("agent{}", agent_count_++);
+Task Workload::start_agent(ClientProcess& process, void (Agent::*run_step)(), RequestMode mode) {
+  const std::string name = fmt::format("agent{}@{}", agent_count_++, process.host);
   PauseFunction pause;
   if (mode == RequestMode::kManyRequests) {
     pause = [this, &process] { sleep_between(process, Duration(50), milliseconds(50)); };
   }
-  tasks.push_back(process.scheduler.start_task([this, &process, name, pause, run_step] {
+  return process.scheduler.start_task([this, &process, name, pause, run_step] {
     Agent agent(*this, process, name, pause);
     while (!is_finishing_) (agent.*run_step)();
-  }));
+  });
 }
 
 void Workload::set_held(bool is_held) { is_held_ = is_held; }

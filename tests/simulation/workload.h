@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -37,6 +38,10 @@ class Workload {
 
   [[nodiscard]] bool has_started() const { return !session_tasks_.empty(); }
   [[nodiscard]] bool has_finished() const { return has_finished_; }
+  // The probe of another node than the primary waits until that node becomes the primary.
+  [[nodiscard]] bool has_read_probe_ended(const std::string& node_name) const {
+    return !read_probe_tasks_.at(node_name).is_active();
+  }
   [[nodiscard]] std::size_t get_commit_count() const { return checker_.get_commit_count(); }
   // Returns the hosts of the clients that use all nodes.
   [[nodiscard]] std::vector<std::string> get_client_hosts() const;
@@ -47,7 +52,7 @@ class Workload {
   class Agent;
 
   void create_tables();
-  void start_agent(ClientProcess& process, std::vector<Task>& tasks, void (Agent::*run_step)(),
+  Task start_agent(ClientProcess& process, void (Agent::*run_step)(),
                    RequestMode mode = RequestMode::kSingleRequest);
   template <typename Probe>
   void start_probe(ClientProcess& process);
@@ -64,9 +69,9 @@ class Workload {
   bool is_finishing_ = false;
   bool has_finished_ = false;
   std::vector<std::unique_ptr<ClientProcess>> clients_;
-  std::vector<std::unique_ptr<ClientProcess>> pinned_clients_;
+  std::map<std::string, std::unique_ptr<ClientProcess>> pinned_clients_;  // By node name.
   std::vector<Task> session_tasks_;
-  std::vector<Task> read_probe_tasks_;
+  std::map<std::string, Task> read_probe_tasks_;  // By node name.
   Task control_task_;
 };
 
