@@ -1,491 +1,235 @@
 """Breaks each safety rule in a copy of the sources, and prints which check catches it.
 
 Exits with 1 if a broken rule passes the simulation, the unit tests and those of real threads.
+A mutant compiles only the objects that its edits affect, and takes the others from build/.
 """
 
 import argparse
+import json
 import os
 import re
+import shlex
+import shutil
 import subprocess
 import sys
-from collections import Counter
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache, partial
 from pathlib import Path
 
+from mutations import MUTATIONS, mutate_sources
+
 REPOSITORY = Path(__file__).resolve().parents[2]
-SEED_COUNTS = (60, 1500)  # The second batch runs only if the first finds nothing.
+BUILD_DIRECTORY = REPOSITORY / "build"
+SIMULATOR = "tests/simulation/holdfast_simulate"
 UNIT_TESTS = (
-    "unit/engine/engine_test",
-    "unit/failover/failover_test",
-    "unit/replication/replication_test",
-    "unit/client/client_test",
-    "unit/storage/storage_test",
-    "simulation/suite/simulation_test",
+    "tests/unit/failover/failover_test",
+    "tests/unit/replication/replication_test",
+    "tests/unit/client/client_test",
+    "tests/simulation/suite/simulation_test",
+    "tests/unit/engine/engine_test",
+    "tests/unit/storage/storage_test",
 )
+TEST_TIMEOUT_S = 900
+# Concurrent clusters would miss their time bounds, which would count as catching a mutant.
+CLUSTER_LOCK = threading.Lock()
 
-STREAM = "replication/primary_stream.cpp"
-PERMIT = "replication/reply_permit.cpp"
-PUBLICATION = "replication/publication_rule.cpp"
-CONTROLLER = "failover/role_controller.cpp"
-RESOURCES = "failover/replica_resources.cpp"
-TRANSITIONS = "failover/transitions.cpp"
-RECOVERY = "failover/recovery.cpp"
-RECOVERY_STEPS = "failover/role_controller_recovery.cpp"
-WORKER = "engine/session_worker.cpp"
-SERVER = "engine/session_server.cpp"
-POOL = "engine/worker_pool.cpp"
-LINK = "txn/worker_link.cpp"
-HANDLE = "txn/transaction_handle.cpp"
-COMMITS = "request/commit_coordinator.cpp"
 
-# For each rule: (file, text, replacement). Whitespace in the text matches any whitespace.
-MUTATIONS = {
-    "replies wait for the standby": [(PERMIT, "mirror_progress.received_lsn", "Lsn{~0ULL}")],
-    "replies are held during an admission": [
-        (STREAM, "(!mirror_) return make_solo", "(!are_commits_enabled()) return make_solo")
-    ],
-    "a permit without a mirror ends at the open frame": [
-        (PERMIT, "= open_frame_lsn", "= get_successor(open_frame_lsn)")
-    ],
-    "publication waits for the standby's sync": [
-        (PUBLICATION, "std::min(received_marker_, mirror_durable_lsn_)", "received_marker_")
-    ],
-    "the flush marker follows the sync": [
-        (STREAM, ".flushed_lsn = log_.get_durable_entry_lsn()", ".flushed_lsn = log_.get_end_lsn()")
-    ],
-    "publication waits until the standby has the marker": [
-        (PUBLICATION, "std::min(received_marker_,", "std::min(sent_marker_,")
-    ],
-    "a takeover publishes up to the marker": [
-        (CONTROLLER, "data.get_log().get_flush_marker()", "Lsn{}")
-    ],
-    "nothing is published during an eviction": [
-        (PUBLICATION, "if (!are_commits_enabled_) return Lsn{};", ""),
-    ],
-    "an epoch start voids pending commits": [
-        ("txn/version_store.cpp", "table_.void_pending_commits();", "apply_publication(lsn);")
-    ],
-    "no commit record without a standby": [
-        (COMMITS, "is_enabled_ = is_enabled;", "is_enabled_ |= is_enabled;")
-    ],
-    "a pending commit record is never refused": [
-        (
-            COMMITS,
-            "signal.wait_for_notification();",
-            "if (!signal.wait_until_deadline(deadline)) "
-            "throw SqlException(make_standby_timeout_error(standby_wait_timeout_));",
+def run_program(*command, **options):
+    return subprocess.run(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace", **options
+    )
+
+
+def run_build_step(*command):
+    result = run_program(*command, cwd=BUILD_DIRECTORY)
+    if result.returncode != 0:
+        sys.exit(result.stdout)
+    return result.stdout
+
+
+@cache
+def list_build_commands(program):
+    """Return the compiler's and the linker's arguments for `program`, by output file."""
+    commands = {}
+    for line in run_build_step("ninja", "-t", "commands", program).splitlines():
+        for arguments in map(shlex.split, line.split(" && ")):
+            if "-o" in arguments:
+                commands[arguments[arguments.index("-o") + 1]] = arguments
+    return commands
+
+
+@cache
+def list_dependencies():
+    """Return the set of source files that each object was compiled from."""
+    dependencies = {}
+    for block in run_build_step("ninja", "-t", "deps").strip().split("\n\n"):
+        heading, *paths = block.split("\n    ")
+        dependencies[heading.partition(":")[0]] = {
+            os.path.normpath(BUILD_DIRECTORY / path) for path in paths if "/src/" in path
+        }
+    return dependencies
+
+
+def replace_option(arguments, option, value):
+    index = arguments.index(option) + 1
+    return [*arguments[:index], value, *arguments[index:][1:]]
+
+
+class Mutant:
+    """The sources with `edits` applied, and the programs built from them, in `directory`."""
+
+    def __init__(self, directory, edits):
+        self.directory = directory
+        self.edited_paths = {str(REPOSITORY / "src" / name) for name, _, _ in edits}
+        shutil.copytree(REPOSITORY / "src", directory / "src")
+        for path, content in mutate_sources(directory, edits).items():
+            path.write_text(content)
+
+    def compile_object(self, name, arguments):
+        path = self.directory / name.replace("/", "_")
+        if not path.exists():
+            arguments = [
+                argument.replace(str(REPOSITORY / "src"), str(self.directory / "src"))
+                for argument in arguments
+            ]
+            arguments = replace_option(arguments, "-MF", path.with_suffix(".d"))
+            run_build_step(*replace_option(arguments, "-o", path), "-w", "-O1", "-g0")
+        return path
+
+    def build_program(self, program):
+        path = self.directory / Path(program).name
+        if not path.exists():
+            commands = list_build_commands(program)
+            objects = {
+                name: self.compile_object(name, arguments)
+                for name, arguments in commands.items()
+                if self.edited_paths & list_dependencies().get(name, set())
+            }
+            linker, *arguments = [name for name in commands[program] if name not in objects]
+            # The linker skips a library's member if earlier objects have defined its symbols.
+            run_build_step(linker, *objects.values(), *replace_option(arguments, "-o", path))
+        return path
+
+
+def find_simulation_failure(scenario, seeds, mutant):
+    program = mutant.build_program(SIMULATOR)
+    for seed in seeds:
+        result = run_program(
+            program, f"--scenario={scenario}", f"--seed={seed}", timeout=TEST_TIMEOUT_S
         )
-    ],
-    "a commit is refused after 5 s": [
-        (COMMITS, "start_time + standby_wait_timeout_", "start_time + 2 * standby_wait_timeout_")
-    ],
-    "the standby stops acknowledging before it takes over": [
-        (RESOURCES, "prepare_promotion() { receiver_.reset();", "prepare_promotion() {"),
-        (RESOURCES, "if (!primary_) primary_ =", "receiver_.reset(); if (!primary_) primary_ ="),
-    ],
-    "the WAL is synced before a compare-and-swap": [
-        ("replication/local_log.cpp", "!= position) wal_->sync_entries();", "!= position) {}")
-    ],
-    "an unanswered compare-and-swap is repeated": [
-        (
-            "failover/configuration_tracker.cpp",
-            "while (get_epoch() <= replaced_epoch)",
-            "while (get_epoch() <= replaced_epoch && (!has_warned || !latest_))",
-        ),
-        (
-            CONTROLLER,
-            "member, barrier), configuration_.epoch)) return;",
-            "member, barrier), configuration_.epoch)) return primary.cancel_admission();",
-        ),
-    ],
-    "members are named by incarnation": [
-        (
-            TRANSITIONS,
-            "configuration.standby == self.member",
-            "configuration.standby && configuration.standby->node_name == self.member.node_name",
+        if result.returncode != 0:
+            message = re.search(
+                r"(?:^seed \d+: |invariant violated: )(.{1,70})", result.stdout, re.M
+            )
+            return f"seed {seed}: {message.group(1) if message else 'crash'}"
+    return None
+
+
+def find_unit_test_failure(test, mutant):
+    result = run_program(mutant.build_program(test), "--gtest_fail_fast", timeout=TEST_TIMEOUT_S)
+    if result.returncode == 0:
+        return None
+    names = re.findall(r"\[  FAILED  \] (\S+\.[\w/]+)", result.stdout)
+    return (names or re.findall(r"\[ RUN      \] (\S+)", result.stdout))[-1]
+
+
+def find_thread_test_failure(mutant):
+    environment = {**os.environ, "HOLDFAST_PROGRAM": str(mutant.build_program("holdfast"))}
+    test_path = REPOSITORY / "tests/fault/test_workers.py"
+    with CLUSTER_LOCK:
+        result = run_program(
+            sys.executable, "-m", "pytest", "--exitfirst", test_path, env=environment
         )
-    ],
-    "an admission waits for its barrier": [
-        (STREAM, "mirror_->progress.durable_lsn) >= barrier.lsn", "barrier.lsn) >= Lsn{}")
-    ],
-    "an admission needs the volatile state": [
-        (STREAM, "feed->is_live() && has_state &&", "(has_state || feed->is_live()) &&")
-    ],
-    "recovery needs the start position": [
-        (RECOVERY, "!longer_log.contains_position(configuration.start_position)", "false"),
-        (RECOVERY, "(log.contains_position(configuration.start_position)", "(true"),
-    ],
-    "the only member acts on no record older than its log": [
-        ("failover/witnessed_commits.cpp", "log.end_position.epoch > record.epoch", "false")
-    ],
-    "a member serves only with every witnessed commit": [
-        (RECOVERY, "!has_role || self.missing_commits.empty()", "has_role || true")
-    ],
-    "a recovery needs proof that a member has ended": [
-        (RECOVERY, "member.resources == ExclusiveResources{}", "true")
-    ],
-    "a slow etcd still gets the position": [
-        (
-            "failover/progress_recorder.cpp",
-            "(*record, timeout)",
-            "(*record, context_.options.store_timeout)",
+    if result.returncode == 0:
+        return None
+    name = re.search(r"^(?:FAILED|ERROR) \S+::(\S+)", result.stdout, re.M)
+    if not name:
+        sys.exit(result.stdout)
+    return name.group(1)
+
+
+# In the order in which they run.
+CHECKS = {
+    "overlapping": partial(find_simulation_failure, "overlapping", range(1, 61)),
+    "no-standby": partial(find_simulation_failure, "no-standby", range(1, 21)),
+    **{Path(test).name: partial(find_unit_test_failure, test) for test in UNIT_TESTS},
+    "test_workers.py": find_thread_test_failure,
+    **{
+        f"overlapping from {seed}": partial(
+            find_simulation_failure, "overlapping", range(seed, seed + 240)
         )
-    ],
-    "recovery catches up from a spare": [
-        (RECOVERY, "peer.log.end_position > end_position", "peer.log.end_position < Position{}")
-    ],
-    "recovery respects a start position that has advanced": [
-        (
-            "failover/configuration_tracker.cpp",
-            "next.start_position < latest_->configuration.start_position",
-            "false",
-        )
-    ],
-    "recovery first equalizes both logs": [
-        (RECOVERY, "if (is_behind) return select_catch_up(observation, *peer);", ""),
-        (
-            RECOVERY,
-            "was_primary && peer->log.end_position == log.end_position && "
-            "peer->log.durable_lsn >= log.end_position.lsn",
-            "was_primary && log.contains_position(configuration.start_position)",
-        ),
-    ],
-    "recovery compares epochs before LSNs": [
-        (
-            RECOVERY,
-            "log.end_position < peer->log.end_position",
-            "log.end_position.lsn < peer->log.end_position.lsn",
-        )
-    ],
-    "recovery keeps the published LSN of etcd": [
-        (RECOVERY, "Recover{configuration.published_lsn}", "Recover{log.end_position.lsn}")
-    ],
-    "a node follows no older epoch": [
-        (
-            RECOVERY,
-            "primary->log.end_position.epoch < observation.self.log.end_position.epoch",
-            "false",
-        )
-    ],
-    "a returning node truncates its log where it diverges": [
-        (RECOVERY_STEPS, "follow.common_lsn < end_position.lsn", "follow.common_lsn < Lsn{}")
-    ],
-    "a checkpoint covers only stable positions": [
-        (
-            "replication/checkpoint_scheduler.cpp",
-            "return stable_lsn_ >= captured_lsn_;",
-            "return true;",
-        )
-    ],
-    "replies need a recent acknowledgement": [
-        (PERMIT, "+ failure_timeout", "+ 1'000'000 * failure_timeout")
-    ],
-    "clients drop replies of superseded epochs": [
-        ("client/primary_router.cpp", "stamped->epoch >= highest_epoch_", "true")
-    ],
-    "a repeated request does not run again": [
-        (WORKER, "if (is_next) {", "if (is_next || !is_busy) {")
-    ],
-    "an unknown number is rejected": [(WORKER, "== get_successor(last_number)", "!= last_number")],
-    "an unfinished statement is undone": [
-        (
-            "request/request_runner.cpp",
-            "session_.progress->first_write_id)",
-            "WriteId{~0ULL})",
-        )
-    ],
-    "a repeated statement keeps its time": [
-        (
-            "request/request_runner.cpp",
-            "RequestRunner::undo_step() {",
-            "RequestRunner::undo_step() { "
-            "session_.progress.edit().arrival_time = loop_.get_wall_time();",
-        )
-    ],
-    "a role change first checks that etcd answers": [
-        (CONTROLLER, "if (!tracker_.check_availability())", "if (false)")
-    ],
-    "a follower that loses its primary reads etcd": [
-        (
-            CONTROLLER,
-            "remain.needs_polling || has_lost_source",
-            "remain.needs_polling && resources_.get_receiver() == nullptr",
-        )
-    ],
-    "an isolated node waits longer": [
-        (TRANSITIONS, "loss.duration >= timeout_count *", "loss.duration >= 0 * timeout_count *")
-    ],
-    "a promoted node waits for the fence": [(TRANSITIONS, "observation.is_fence_pending", "false")],
-    "replies wait for a recent read of the record": [
-        (STREAM, "context_.reply_deadline", "TimePoint::max()")
-    ],
-    "a handover offer is valid only in its epoch": [
-        (TRANSITIONS, "&& primary->handover->epoch == configuration.epoch", "")
-    ],
-    "an abandoned handover keeps the published commits": [
-        (
-            CONTROLLER,
-            "published_lsn = resources_.get_data()->get_state()->get_published_lsn();",
-            "published_lsn = Lsn{};",
-        )
-    ],
-    "a primary that hands over drops its unfinished steps": [(WORKER, "if (image.empty())", "")],
-    "a stalled data file replaces its member": [
-        ("replication/monitored_disk.cpp", "if (pending_operations_.empty())", "if (true)")
-    ],
-    "locks are mirrored": [
-        (
-            "engine/session_mirror.cpp",
-            "sessions_.find_by_id(lock_record.session_id) != nullptr",
-            "false",
-        )
-    ],
-    "a waiter keeps its position": [
-        (
-            "request/request_runner.cpp",
-            "RequestRunner::undo_step() {",
-            "RequestRunner::undo_step() { "
-            "session_.handle->get_link().get_manager().locks.cancel_wait(session_.id);",
-        )
-    ],
-    "cursor positions are mirrored": [
-        ("session/session_state.h", "visit(state.portal_positions),", "")
-    ],
-    "omitted rows are regenerated": [(WORKER, "if (!session.reply.lacks_rows())", "if (true)")],
-    "a joining follower gets every row description": [
-        ("engine/session_encoder.h", "descriptions_.forget_sent_entries();", "")
-    ],
-    "timeouts continue across a takeover": [
-        ("engine/session_mirror.cpp", "- content.elapsed_time", "+ std::chrono::hours(1)")
-    ],
-    "a commit's outcome outlives its session": [
-        ("engine/ended_sessions.cpp", "reply.payload = std::move(outcome->reply);", "")
-    ],
-    "threads 1: batches arrive in order": [
-        (
-            "common/message_queue.cpp",
-            "std::back_inserter(inbox_->messages)",
-            "std::inserter(inbox_->messages, inbox_->messages.begin())",
-        )
-    ],
-    "threads 2: a call travels with its session's state": [
-        (
-            WORKER,
-            "encoder_.append_marked_changes(); if (!batch_records_",
-            "if (!link_.has_thread() || !outgoing_messages_.empty()) "
-            "encoder_.append_marked_changes(); if (!batch_records_",
-        ),
-        (WORKER, "finish_batch(); //", "encoder_.append_marked_changes(); finish_batch(); //"),
-    ],
-    "threads 3: an effect shares a batch with its session record": [
-        (
-            LINK,
-            "post_to_write_thread(std::move(effect));",
-            "const auto shared = std::make_shared<Message>(std::move(effect));"
-            "const auto run = [shared] { if (*shared) std::exchange(*shared, nullptr)(); };"
-            "auto timer = std::make_unique<Timer>(manager_.scheduler.get_loop(), run);"
-            "timer->start_soon();"
-            "post_to_write_thread([run, timer = std::move(timer)] { run(); });",
-        )
-    ],
-    "threads 4: write-id boundaries come from the last call": [
-        (
-            HANDLE,
-            "summary_ = call.summary;",
-            "call.summary.next_write_id = summary_.next_write_id; summary_ = call.summary;",
-        )
-    ],
-    "threads 5: a worker's snapshots stop the purge": [
-        (LINK, "SnapshotHorizon{oldest_lsn,", "SnapshotHorizon{view_.published_lsn,")
-    ],
-    "threads 5: the purge waits for the pins of inherited sessions": [
-        (SERVER, "purge_blocker_(transactions_.versions.restore_snapshot(Lsn{})),", "")
-    ],
-    "threads 6: a reply waits for the frame of its session record": [
-        (WORKER, "outgoing.is_implied_by_commit ?", "link_.has_thread() ?")
-    ],
-    "threads 7: only the write thread releases a reply": [
-        (
-            WORKER,
-            "outgoing_messages_.push_back({client_id, std::move(message), is_implied_by_commit});",
-            "resources_.host.send_message(client_id, std::move(message), "
-            "resources_.host.get_record_writer().get_lsn());",
-        )
-    ],
-    "threads 8: a session has one owner": [
-        (
-            SERVER,
-            "route->session_id, [session",
-            "SessionId{static_cast<std::uint32_t>(client_id)}, [session",
-        )
-    ],
-    "threads 9: the write thread decides whether a cancel ends a commit": [
-        (HANDLE, "if (call.failure)", "interrupts_.throw_if_raised(); if (call.failure)")
-    ],
-    "threads 10: a lock image follows its session's image": [
-        (POOL, "wait_for_workers(); for", "if (get_running_task_label()) wait_for_workers(); for"),
-        (POOL, "finish(session_id);", "finish(session_id); wait_for_workers();"),
-    ],
-    "threads 10: row description indexes are per worker": [
-        ("session/row_description_table.cpp", "worker_index_ * kMaxEntryCount +", "")
-    ],
-    "threads 11: a switchover drains the queues": [
-        (SERVER, "worker.get_link().run_remaining_messages();", ";")
-    ],
-    "threads 11: a stuck worker silences its node": [
-        ("node/node.cpp", "worker.wait_if_stuck();", ";")
-    ],
-    "threads 12: every batch carries the latest publication": [
-        (
-            LINK,
-            "if (has_thread()) to_worker_.append_message",
-            "if (has_thread() && !horizon_timer_.is_pending()) to_worker_.append_message",
-        )
-    ],
-    "threads 13: only forgotten write sets are settled": [
-        (LINK, "versions.get_table().get_oldest_write_id()", "versions.get_next_write_id()")
-    ],
-    "threads 13: a reader latches its leaf": [
-        (
-            "storage/tree_search.cpp",
-            "const std::shared_lock lock(pool_.get_frame(frame).leaf_latch);",
-            "",
-        )
-    ],
-    "threads 13: a reader keeps its frames from being freed": [
-        ("storage/tree_reader.cpp", "const std::shared_lock lock(latch_); Result", "Result")
-    ],
-    "threads 14: a catalog with writers has no version": [
-        (
-            LINK,
-            "versions.get_table().get_stable_catalog_version()",
-            "versions.get_table().get_stable_catalog_version().value_or(0)",
-        )
-    ],
+        for seed in range(61, 1501, 240)
+    },
 }
 
 
-def mutate_sources(source_directory, edits):
-    """Return the content of each file in `edits` with its edits applied, by path."""
-    contents = {}
-    for name, text, replacement in edits:
-        path = source_directory / "src" / name
-        pattern = r"\s+".join(re.escape(word) for word in text.split())
-        content = contents.get(path) or path.read_text()
-        contents[path], count = re.subn(pattern, lambda _: replacement, content)
-        if count != 1:
-            raise ValueError(f"{path} contains {count} matches of {text!r}, expected 1")
-    return contents
-
-
-def write_files(contents):
-    for path, content in contents.items():
-        path.write_text(content)
-
-
-def run_program(*command):
-    return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-
-
-def build_target(build_directory, target, job_count):
-    result = run_program(
-        "cmake", "--build", build_directory, f"--parallel={job_count}", "--target", target
-    )
-    if result.returncode != 0:
-        sys.exit(result.stdout)
-
-
-def find_simulation_failure(build_directory, job_count):
-    build_target(build_directory, "holdfast_simulate", job_count)
-    program = build_directory / "tests/simulation/holdfast_simulate"
-    runs = [("overlapping", SEED_COUNTS[0]), ("no-standby", 20), ("overlapping", SEED_COUNTS[1])]
-    for scenario, seed_count in runs:
-        result = run_program(
-            program, f"--scenario={scenario}", f"--count={seed_count}", f"--jobs={job_count}"
-        )
-        if result.returncode != 0:
-            messages = re.findall(
-                r"(?:^seed \d+: |invariant violated: )(.{1,70})", result.stdout, re.M
-            )
-            kinds = Counter(re.sub(r"\d+", "N", message) for message in messages)
-            summary = re.search(r"\d+ of \d+ seeds", result.stdout).group()
-            return f"{summary} ({scenario}): {kinds.most_common(1)[0][0]}"
+def find_failure(work_directory, edits, check_names):
+    """Return the name of the first check that fails with `edits` and its message, or None."""
+    with tempfile.TemporaryDirectory(dir=work_directory) as directory:
+        mutant = Mutant(Path(directory), edits)
+        for name in check_names:
+            try:
+                if message := CHECKS[name](mutant):
+                    return name, message
+            except subprocess.TimeoutExpired:
+                return name, f"no result within {TEST_TIMEOUT_S} s"
     return None
-
-
-def find_unit_test_failure(build_directory, job_count):
-    for test in UNIT_TESTS:
-        build_target(build_directory, Path(test).name, job_count)
-        result = run_program(build_directory / "tests" / test, "--gtest_fail_fast")
-        if result.returncode != 0:
-            name = re.search(r"\[  FAILED  \] (\S+)", result.stdout)
-            return f"unit test {name.group(1) if name else test}"
-    return None
-
-
-def find_thread_test_failure(build_directory, job_count):
-    build_target(build_directory, "holdfast", job_count)
-    os.environ["HOLDFAST_PROGRAM"] = str(build_directory / "holdfast")
-    test_path = REPOSITORY / "tests/fault/test_workers.py"
-    result = run_program(sys.executable, "-m", "pytest", "--exitfirst", test_path)
-    if result.returncode == 0:
-        return None
-    name = re.search(r"^(?:FAILED|ERROR) (\S+)", result.stdout, re.M)
-    return name.group(1) if name else test_path.name
 
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("work_directory", type=Path, help="receives the copy and its build")
+    parser.add_argument(
+        "work_directory",
+        type=Path,
+        help="receives the mutants, and records each rule's check, which the next run tries first",
+    )
     parser.add_argument(
         "rule_pattern", nargs="?", default="", help="a regular expression that selects rules"
     )
-    parser.add_argument(
-        "--jobs", type=int, default=4, help="parallel compilations and seeds (default: 4)"
-    )
-    parser.add_argument(
-        "--unit-tests-only", action="store_true", help="skip the simulation's random seeds"
-    )
+    parser.add_argument("--jobs", type=int, default=4, help="parallel mutants (default: 4)")
     arguments = parser.parse_args()
     if arguments.jobs < 1:
         parser.error(f"--jobs is {arguments.jobs}, expected at least 1")
     arguments.rules = [rule for rule in MUTATIONS if re.search(arguments.rule_pattern, rule)]
     if not arguments.rules:
         parser.error(f"rule_pattern {arguments.rule_pattern!r} matches no rule")
+    if not (BUILD_DIRECTORY / "build.ninja").exists():
+        parser.error(f"{BUILD_DIRECTORY} is not configured: run cmake -S . -B build -G Ninja")
     return arguments
 
 
 def main():
     arguments = parse_arguments()
-    source_directory = arguments.work_directory.resolve() / "source"
-    build_directory = source_directory / "build"
-    source_directory.mkdir(parents=True, exist_ok=True)
-    entries = ["CMakeLists.txt", "bench", "cmake", "packaging", "src", "tests"]
-    subprocess.run(["cp", "--recursive", *entries, source_directory], cwd=REPOSITORY, check=True)
-    subprocess.run(
-        ["cmake", "-S", source_directory, "-B", build_directory, "-G", "Ninja", "--log-level=ERROR"]
-        + ["-DCMAKE_CXX_FLAGS=-w"],
-        check=True,
-    )
-
-    def find_failure():
-        if not arguments.unit_tests_only:
-            if failure := find_simulation_failure(build_directory, arguments.jobs):
-                return failure
-        failure = find_unit_test_failure(build_directory, arguments.jobs)
-        return failure or find_thread_test_failure(build_directory, arguments.jobs)
-
-    if failure := find_failure():
-        sys.exit(f"the unchanged sources fail: {failure}")
-    missed_count = 0
+    work_directory = arguments.work_directory.resolve()
+    work_directory.mkdir(parents=True, exist_ok=True)
+    record_path = work_directory / "checks_by_rule.json"
+    checks_by_rule = json.loads(record_path.read_text()) if record_path.exists() else {}
     for rule in arguments.rules:
-        mutated_contents = mutate_sources(source_directory, MUTATIONS[rule])
-        original_contents = {path: path.read_text() for path in mutated_contents}
-        write_files(mutated_contents)
-        failure = find_failure()
-        write_files(original_contents)
-        missed_count += failure is None
-        print(f"| {rule} | {failure or 'NOT CAUGHT'} |", flush=True)
-    return 1 if missed_count else 0
+        mutate_sources(REPOSITORY, MUTATIONS[rule])  # Fails early if an edit is outdated.
+    run_build_step("ninja", f"-j{arguments.jobs}", "holdfast", SIMULATOR, *UNIT_TESTS)
+
+    def check_rule(rule):
+        start_time = time.monotonic()
+        check_names = sorted(CHECKS, key=lambda name: name != checks_by_rule.get(rule))
+        failure = find_failure(work_directory, MUTATIONS[rule], check_names)
+        outcome = ", ".join(failure) if failure else "NOT CAUGHT"
+        print(f"| {rule} | {outcome} | {time.monotonic() - start_time:.0f} s |", flush=True)
+        checks_by_rule[rule] = failure and failure[0]
+        return failure is not None
+
+    def check_unchanged_sources(check_name):
+        if failure := find_failure(work_directory, [], [check_name]):
+            print(f"THE UNCHANGED SOURCES FAIL: {', '.join(failure)}", flush=True)
+        return failure is None
+
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        futures = [executor.submit(check_rule, rule) for rule in arguments.rules]
+        futures += [executor.submit(check_unchanged_sources, name) for name in CHECKS]
+    record_path.write_text(json.dumps(checks_by_rule, indent=2))
+    return 0 if all([future.result() for future in futures]) else 1
 
 
 if __name__ == "__main__":

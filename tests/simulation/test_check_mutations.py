@@ -1,7 +1,8 @@
 """check_mutations.py patches the sources by text, so a refactoring can outdate it."""
 
 import pytest
-from check_mutations import MUTATIONS, REPOSITORY, mutate_sources
+from check_mutations import REPOSITORY
+from mutations import MUTATIONS, mutate_sources
 
 
 @pytest.mark.parametrize("rule", MUTATIONS)

@@ -1,0 +1,357 @@
+"""The edits of the sources that break each safety rule."""
+
+import re
+
+STREAM = "replication/primary_stream.cpp"
+PERMIT = "replication/reply_permit.cpp"
+PUBLICATION = "replication/publication_rule.cpp"
+CONTROLLER = "failover/role_controller.cpp"
+RESOURCES = "failover/replica_resources.cpp"
+TRANSITIONS = "failover/transitions.cpp"
+RECOVERY = "failover/recovery.cpp"
+RECOVERY_STEPS = "failover/role_controller_recovery.cpp"
+WORKER = "engine/session_worker.cpp"
+SERVER = "engine/session_server.cpp"
+POOL = "engine/worker_pool.cpp"
+LINK = "txn/worker_link.cpp"
+HANDLE = "txn/transaction_handle.cpp"
+COMMITS = "request/commit_coordinator.cpp"
+
+# For each rule: (file, text, replacement). Whitespace in the text matches any whitespace.
+MUTATIONS = {
+    "replies wait for the standby": [(PERMIT, "mirror_progress.received_lsn", "Lsn{~0ULL}")],
+    "replies are held during an admission": [
+        (STREAM, "(!mirror_) return make_solo", "(!are_commits_enabled()) return make_solo")
+    ],
+    "a permit without a mirror ends at the open frame": [
+        (PERMIT, "= open_frame_lsn", "= get_successor(open_frame_lsn)")
+    ],
+    "publication waits for the standby's sync": [
+        (PUBLICATION, "std::min(received_marker_, mirror_durable_lsn_)", "received_marker_")
+    ],
+    "the flush marker follows the sync": [
+        (STREAM, ".flushed_lsn = log_.get_durable_entry_lsn()", ".flushed_lsn = log_.get_end_lsn()")
+    ],
+    "publication waits until the standby has the marker": [
+        (PUBLICATION, "std::min(received_marker_,", "std::min(sent_marker_,")
+    ],
+    "a takeover publishes up to the marker": [
+        (CONTROLLER, "data.get_log().get_flush_marker()", "Lsn{}")
+    ],
+    "nothing is published during an eviction": [
+        (PUBLICATION, "if (!are_commits_enabled_) return Lsn{};", ""),
+    ],
+    "an epoch start voids pending commits": [
+        ("txn/version_store.cpp", "table_.void_pending_commits();", "apply_publication(lsn);")
+    ],
+    "no commit record without a standby": [
+        (COMMITS, "is_enabled_ = is_enabled;", "is_enabled_ |= is_enabled;")
+    ],
+    "a pending commit record is never refused": [
+        (
+            COMMITS,
+            "signal.wait_for_notification();",
+            "if (!signal.wait_until_deadline(deadline)) "
+            "throw SqlException(make_standby_timeout_error(standby_wait_timeout_));",
+        )
+    ],
+    "a commit is refused after 5 s": [
+        (COMMITS, "start_time + standby_wait_timeout_", "start_time + 2 * standby_wait_timeout_")
+    ],
+    "the standby stops acknowledging before it takes over": [
+        (RESOURCES, "prepare_promotion() { receiver_.reset();", "prepare_promotion() {"),
+        (RESOURCES, "if (!primary_) primary_ =", "receiver_.reset(); if (!primary_) primary_ ="),
+    ],
+    "the WAL is synced before a compare-and-swap": [
+        ("replication/local_log.cpp", "!= position) wal_->sync_entries();", "!= position) {}")
+    ],
+    "an unanswered compare-and-swap is repeated": [
+        (
+            "failover/configuration_tracker.cpp",
+            "while (get_epoch() <= replaced_epoch)",
+            "while (get_epoch() <= replaced_epoch && (!has_warned || !latest_))",
+        ),
+        (
+            CONTROLLER,
+            "member, barrier), configuration_.epoch)) return;",
+            "member, barrier), configuration_.epoch)) return primary.cancel_admission();",
+        ),
+    ],
+    "members are named by incarnation": [
+        (
+            TRANSITIONS,
+            "configuration.standby == self.member",
+            "configuration.standby && configuration.standby->node_name == self.member.node_name",
+        )
+    ],
+    "an admission waits for its barrier": [
+        (STREAM, "mirror_->progress.durable_lsn) >= barrier.lsn", "barrier.lsn) >= Lsn{}")
+    ],
+    "an admission needs the volatile state": [
+        (STREAM, "feed->is_live() && has_state &&", "(has_state || feed->is_live()) &&")
+    ],
+    "recovery needs the start position": [
+        (RECOVERY, "!longer_log.contains_position(configuration.start_position)", "false"),
+        (RECOVERY, "(log.contains_position(configuration.start_position)", "(true"),
+    ],
+    "the only member acts on no record older than its log": [
+        ("failover/witnessed_commits.cpp", "log.end_position.epoch > record.epoch", "false")
+    ],
+    "a member serves only with every witnessed commit": [
+        (RECOVERY, "!has_role || self.missing_commits.empty()", "has_role || true")
+    ],
+    "a recovery needs proof that a member has ended": [
+        (RECOVERY, "member.resources == ExclusiveResources{}", "true")
+    ],
+    "a slow etcd still gets the position": [
+        (
+            "failover/progress_recorder.cpp",
+            "(*record, timeout)",
+            "(*record, context_.options.store_timeout)",
+        )
+    ],
+    "recovery catches up from a spare": [
+        (RECOVERY, "peer.log.end_position > end_position", "peer.log.end_position < Position{}")
+    ],
+    "recovery respects a start position that has advanced": [
+        (
+            "failover/configuration_tracker.cpp",
+            "next.start_position < latest_->configuration.start_position",
+            "false",
+        )
+    ],
+    "recovery first equalizes both logs": [
+        (RECOVERY, "if (is_behind) return select_catch_up(observation, *peer);", ""),
+        (
+            RECOVERY,
+            "was_primary && peer->log.end_position == log.end_position && "
+            "peer->log.durable_lsn >= log.end_position.lsn",
+            "was_primary && log.contains_position(configuration.start_position)",
+        ),
+    ],
+    "recovery compares epochs before LSNs": [
+        (
+            RECOVERY,
+            "log.end_position < peer->log.end_position",
+            "log.end_position.lsn < peer->log.end_position.lsn",
+        )
+    ],
+    "recovery keeps the published LSN of etcd": [
+        (RECOVERY, "Recover{configuration.published_lsn}", "Recover{log.end_position.lsn}")
+    ],
+    "a node follows no older epoch": [
+        (
+            RECOVERY,
+            "primary->log.end_position.epoch < observation.self.log.end_position.epoch",
+            "false",
+        )
+    ],
+    "a returning node truncates its log where it diverges": [
+        (RECOVERY_STEPS, "follow.common_lsn < end_position.lsn", "follow.common_lsn < Lsn{}")
+    ],
+    "a checkpoint covers only stable positions": [
+        (
+            "replication/checkpoint_scheduler.cpp",
+            "return stable_lsn_ >= captured_lsn_;",
+            "return true;",
+        )
+    ],
+    "replies need a recent acknowledgement": [
+        (PERMIT, "+ failure_timeout", "+ 1'000'000 * failure_timeout")
+    ],
+    "clients drop replies of superseded epochs": [
+        ("client/primary_router.cpp", "stamped->epoch >= highest_epoch_", "true")
+    ],
+    "a repeated request does not run again": [
+        (WORKER, "if (is_next) {", "if (is_next || !is_busy) {")
+    ],
+    "an unknown number is rejected": [(WORKER, "== get_successor(last_number)", "!= last_number")],
+    "an unfinished statement is undone": [
+        (
+            "request/request_runner.cpp",
+            "session_.progress->first_write_id)",
+            "WriteId{~0ULL})",
+        )
+    ],
+    "a repeated statement keeps its time": [
+        (
+            "request/request_runner.cpp",
+            "RequestRunner::undo_step() {",
+            "RequestRunner::undo_step() { "
+            "session_.progress.edit().arrival_time = loop_.get_wall_time();",
+        )
+    ],
+    "a role change first checks that etcd answers": [
+        (CONTROLLER, "if (!tracker_.check_availability())", "if (false)")
+    ],
+    "a follower that loses its primary reads etcd": [
+        (
+            CONTROLLER,
+            "remain.needs_polling || has_lost_source",
+            "remain.needs_polling && resources_.get_receiver() == nullptr",
+        )
+    ],
+    "an isolated node waits longer": [
+        (TRANSITIONS, "loss.duration >= timeout_count *", "loss.duration >= 0 * timeout_count *")
+    ],
+    "a promoted node waits for the fence": [(TRANSITIONS, "observation.is_fence_pending", "false")],
+    "replies wait for a recent read of the record": [
+        (STREAM, "context_.reply_deadline", "TimePoint::max()")
+    ],
+    "a handover offer is valid only in its epoch": [
+        (TRANSITIONS, "&& primary->handover->epoch == configuration.epoch", "")
+    ],
+    "an abandoned handover keeps the published commits": [
+        (
+            CONTROLLER,
+            "published_lsn = resources_.get_data()->get_state()->get_published_lsn();",
+            "published_lsn = Lsn{};",
+        )
+    ],
+    "a primary that hands over drops its unfinished steps": [(WORKER, "if (image.empty())", "")],
+    "a stalled data file replaces its member": [
+        ("replication/monitored_disk.cpp", "if (pending_operations_.empty())", "if (true)")
+    ],
+    "locks are mirrored": [
+        (
+            "engine/session_mirror.cpp",
+            "sessions_.find_by_id(lock_record.session_id) != nullptr",
+            "false",
+        )
+    ],
+    "a waiter keeps its position": [
+        (
+            "request/request_runner.cpp",
+            "RequestRunner::undo_step() {",
+            "RequestRunner::undo_step() { "
+            "session_.handle->get_link().get_manager().locks.cancel_wait(session_.id);",
+        )
+    ],
+    "cursor positions are mirrored": [
+        ("session/session_state.h", "visit(state.portal_positions),", "")
+    ],
+    "omitted rows are regenerated": [(WORKER, "if (!session.reply.lacks_rows())", "if (true)")],
+    "a joining follower gets every row description": [
+        ("engine/session_encoder.h", "descriptions_.forget_sent_entries();", "")
+    ],
+    "timeouts continue across a takeover": [
+        ("engine/session_mirror.cpp", "- content.elapsed_time", "+ std::chrono::hours(1)")
+    ],
+    "a commit's outcome outlives its session": [
+        ("engine/ended_sessions.cpp", "reply.payload = std::move(outcome->reply);", "")
+    ],
+    "threads 1: batches arrive in order": [
+        (
+            "common/message_queue.cpp",
+            "std::back_inserter(inbox_->messages)",
+            "std::inserter(inbox_->messages, inbox_->messages.begin())",
+        )
+    ],
+    "threads 2: a call travels with its session's state": [
+        (
+            WORKER,
+            "encoder_.append_marked_changes(); if (!batch_records_",
+            "if (!link_.has_thread() || !outgoing_messages_.empty()) "
+            "encoder_.append_marked_changes(); if (!batch_records_",
+        ),
+        (WORKER, "finish_batch(); //", "encoder_.append_marked_changes(); finish_batch(); //"),
+    ],
+    "threads 3: an effect shares a batch with its session record": [
+        (
+            LINK,
+            "post_to_write_thread(std::move(effect));",
+            "const auto shared = std::make_shared<Message>(std::move(effect));"
+            "const auto run = [shared] { if (*shared) std::exchange(*shared, nullptr)(); };"
+            "auto timer = std::make_unique<Timer>(manager_.scheduler.get_loop(), run);"
+            "timer->start_soon();"
+            "post_to_write_thread([run, timer = std::move(timer)] { run(); });",
+        )
+    ],
+    "threads 4: write-id boundaries come from the last call": [
+        (
+            HANDLE,
+            "summary_ = call.summary;",
+            "call.summary.next_write_id = summary_.next_write_id; summary_ = call.summary;",
+        )
+    ],
+    "threads 5: a worker's snapshots stop the purge": [
+        (LINK, "SnapshotHorizon{oldest_lsn,", "SnapshotHorizon{view_.published_lsn,")
+    ],
+    "threads 5: the purge waits for the pins of inherited sessions": [
+        (SERVER, "purge_blocker_(transactions_.versions.restore_snapshot(Lsn{})),", "")
+    ],
+    "threads 6: a reply waits for the frame of its session record": [
+        (WORKER, "outgoing.is_implied_by_commit ?", "link_.has_thread() ?")
+    ],
+    "threads 7: only the write thread releases a reply": [
+        (
+            WORKER,
+            "outgoing_messages_.push_back({client_id, std::move(message), is_implied_by_commit});",
+            "resources_.host.send_message(client_id, std::move(message), "
+            "resources_.host.get_record_writer().get_lsn());",
+        )
+    ],
+    "threads 8: a session has one owner": [
+        (
+            SERVER,
+            "route->session_id, [session",
+            "SessionId{static_cast<std::uint32_t>(client_id)}, [session",
+        )
+    ],
+    "threads 9: the write thread decides whether a cancel ends a commit": [
+        (HANDLE, "if (call.failure)", "interrupts_.throw_if_raised(); if (call.failure)")
+    ],
+    "threads 10: a lock image follows its session's image": [
+        (POOL, "wait_for_workers(); for", "if (get_running_task_label()) wait_for_workers(); for"),
+        (POOL, "finish(session_id);", "finish(session_id); wait_for_workers();"),
+    ],
+    "threads 10: row description indexes are per worker": [
+        ("session/row_description_table.cpp", "worker_index_ * kMaxEntryCount +", "")
+    ],
+    "threads 11: a switchover drains the queues": [
+        (SERVER, "worker.get_link().run_remaining_messages();", ";")
+    ],
+    "threads 11: a stuck worker silences its node": [
+        ("node/node.cpp", "worker.wait_if_stuck();", ";")
+    ],
+    "threads 12: every batch carries the latest publication": [
+        (
+            LINK,
+            "if (has_thread()) to_worker_.append_message",
+            "if (has_thread() && !horizon_timer_.is_pending()) to_worker_.append_message",
+        )
+    ],
+    "threads 13: only forgotten write sets are settled": [
+        (LINK, "versions.get_table().get_oldest_write_id()", "versions.get_next_write_id()")
+    ],
+    "threads 13: a reader latches its leaf": [
+        (
+            "storage/tree_search.cpp",
+            "const std::shared_lock lock(pool_.get_frame(frame).leaf_latch);",
+            "",
+        )
+    ],
+    "threads 13: a reader keeps its frames from being freed": [
+        ("storage/tree_reader.cpp", "const std::shared_lock lock(latch_); Result", "Result")
+    ],
+    "threads 14: a catalog with writers has no version": [
+        (
+            LINK,
+            "versions.get_table().get_stable_catalog_version()",
+            "versions.get_table().get_stable_catalog_version().value_or(0)",
+        )
+    ],
+}
+
+
+def mutate_sources(source_directory, edits):
+    """Return the content of each file in `edits` with its edits applied, by path."""
+    contents = {}
+    for name, text, replacement in edits:
+        path = source_directory / "src" / name
+        pattern = r"\s+".join(re.escape(word) for word in text.split())
+        content = contents.get(path) or path.read_text()
+        contents[path], count = re.subn(pattern, lambda _: replacement, content)
+        if count != 1:
+            raise ValueError(f"{path} contains {count} matches of {text!r}, expected 1")
+    return contents
