@@ -196,11 +196,11 @@ class SessionClient:
         assert read_bytes(answer) == compute_hmac(server_key, auth_message)
         return token
 
-    def send_query(self, token, sequence_number, statement):
+    def send_query(self, token, sequence_number, statement, age_us=0):
         body = statement.encode() + b"\0"
         payload = b"Q" + struct.pack(">I", 4 + len(body)) + body
-        acknowledged_number, age = sequence_number - 1, 0
-        numbers = map(encode_uint, [sequence_number, acknowledged_number, age])
+        acknowledged_number, zigzag_age = sequence_number - 1, 2 * age_us
+        numbers = map(encode_uint, [sequence_number, acknowledged_number, zigzag_age])
         self.send_message(REQUEST, token, *numbers, encode_bytes(payload))
 
     def read_reply(self, timeout_s=TIMEOUT_S):
