@@ -52,6 +52,9 @@ more of the time in LeakSanitizer, which libFuzzer ran after inputs that grew th
   interceptor checks the whole remaining text for each match. `intercept_memmem=0` makes it linear again.
 - A test waited 30 s for 5,000 bookings. Under ASan, on a busy machine and at an eighth of the test's size,
   pgbench made 84 a second with no failure, so that wait was a speed target. It now allows 30 s for every 50.
+- TSan reported the first use of Abseil's time zones by two workers. The library creates a mutex in a function-local static, and the
+  guard's acquiring load is in uninstrumented code, so TSan sees the allocation and the lock but not their order. A program of two threads
+  that only call `LoadTimeZone` gets the same report. Loading one zone before `main` removes it without a suppression.
 - The takeover loop under TSan is in long-steps.md.
 
 ### Five tests that failed only under a sanitizer

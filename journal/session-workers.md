@@ -77,4 +77,5 @@ The simulator interleaves workers at suspension points only, so a review and Thr
 - `EXECUTE p(pg_sleep(1))` slept on the other thread's scheduler.
 - The status endpoint read a session's transaction time from the write thread.
 
-ThreadSanitizer still reports one race: a worker's watchdog can send on the notice descriptor while the write thread closes it.
+ThreadSanitizer also found that a worker's watchdog could send on the notice descriptor while the last peer connection closed it, and so
+into whichever socket got that number next. Each watchdog now shares the ownership of the notice thread.

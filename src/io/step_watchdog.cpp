@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "io/crash_handler.h"
-#include "io/notice_thread.h"
 #include "io/tcp_network.h"
 
 namespace holdfast {

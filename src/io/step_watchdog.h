@@ -2,8 +2,10 @@
 
 #include <pthread.h>
 
+#include <memory>
 #include <thread>
 
+#include "io/notice_thread.h"
 #include "io/system_event_loop.h"
 
 namespace holdfast {
@@ -24,6 +26,8 @@ class StepWatchdog {
   Duration interval_;
   Duration max_cpu_time_;
   pthread_t loop_thread_ = pthread_self();
+  // Keeps the descriptor of broadcast_notice() open until thread_ has ended.
+  std::shared_ptr<NoticeThread> notice_thread_ = NoticeThread::get_instance();
   std::jthread thread_;
 };
 

@@ -4,7 +4,8 @@ import resource
 from pathlib import Path
 
 import psycopg
-from holdfast_tools.cluster import wait_until
+import pytest
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
 from postgres_tools import start_call
 
 WAITER_COUNT = 400
@@ -12,6 +13,8 @@ SPARE_ADDRESS_SPACE_SIZE = 600 << 20
 
 
 def test_waiters_beyond_the_address_space_limit_fail(cluster):
+    if b"__tsan_init" in HOLDFAST_PROGRAM.read_bytes():
+        pytest.skip("ThreadSanitizer aborts when RLIMIT_AS denies its own mappings")
     holder = cluster.open_connection()
     holder.execute("BEGIN; SELECT pg_advisory_xact_lock(1)")
     connections = [cluster.open_connection() for _ in range(WAITER_COUNT)]

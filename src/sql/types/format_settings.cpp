@@ -45,6 +45,10 @@ std::map<std::string, std::string> load_zone_names() {
   return names;
 }
 
+// Abseil creates the mutex of its zone cache on first use, in code that ThreadSanitizer does not
+// instrument. A first use before main() orders that creation before every thread's lock.
+[[maybe_unused]] const absl::TimeZone kFirstLoadedZone = absl::FixedTimeZone(3600);
+
 std::optional<NamedTimeZone> find_iana_zone(std::string_view name) {
   static const std::map<std::string, std::string> kZoneNames = load_zone_names();
   const auto entry = kZoneNames.find(ascii::convert_to_lower(name));

@@ -49,6 +49,17 @@ TEST_F(StepWatchdogTest, ReportsAStepThatUsesCpuTime) {
   EXPECT_TRUE(bytes.starts_with(encode_notice(BusyNotice{})));
 }
 
+TEST_F(StepWatchdogTest, KeepsTheNoticeThreadAfterTheLastSocketCloses) {
+  enable_notices();
+  const std::weak_ptr<NoticeThread> notice_thread = NoticeThread::get_instance();
+  {
+    const StepWatchdog watchdog(loop, 1ms, 1h);
+    notices.reset();
+    EXPECT_FALSE(notice_thread.expired());
+  }
+  EXPECT_TRUE(notice_thread.expired());
+}
+
 TEST_F(StepWatchdogTest, AbortsAndNamesATaskThatNeverYields) {
   constexpr TaskLabel kLabel = {'s', 't', 'u', 'c', 'k'};
   const auto run_endless_task = [&] {
