@@ -44,8 +44,7 @@ void check_round_trips(TypeId type, const Value& value, const FormatSettings& se
   append_key_value(bytes, type, value, {});
   remainder = bytes;
   const Value key_value = read_key_value(remainder, type, {});
-  check_property(remainder.empty() && compare_values(type, key_value, value) == 0 &&
-                     hash_value(type, key_value) == hash_value(type, value),
+  check_property(remainder.empty() && compare_values(type, key_value, value) == 0,
                  "a key decodes to an equal value");
 }
 

@@ -1,8 +1,5 @@
 #include "sql/types/comparison.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <cmath>
 #include <string>
 
@@ -60,10 +57,6 @@ std::string encode_key(TypeId type, const Value& value) {
   return key;
 }
 
-std::uint64_t hash_bytes(std::string_view bytes, std::uint64_t seed) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
-
 }  // namespace
 
 int compare_values_by_family(TypeId type, const Value& left, const Value& right) {
@@ -96,17 +89,6 @@ int compare_values_by_family(TypeId type, const Value& left, const Value& right)
       break;
   }
   return encode_key(type, left).compare(encode_key(type, right));
-}
-
-std::uint64_t hash_value(TypeId type, const Value& value, std::uint64_t seed) {
-  if (value.get_kind() == Value::Kind::kInteger) {
-    const std::int64_t number = value.get_integer();
-    return XXH3_64bits_withSeed(&number, sizeof(number), seed);
-  }
-  if (!value.is_null() && get_type_info(type).family == TypeFamily::kString) {
-    return hash_bytes(value.get_string(), seed);
-  }
-  return hash_bytes(encode_key(type, value), seed);
 }
 
 }  // namespace holdfast::sql

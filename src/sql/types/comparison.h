@@ -19,8 +19,4 @@ inline int compare_values(TypeId type, const Value& left, const Value& right) {
   return compare_values_by_family(type, left, right);
 }
 
-// Values that compare equal have equal hashes, in every process. `value` may be NULL. Pass the hash
-// of the previous column as `seed` to hash a row.
-std::uint64_t hash_value(TypeId type, const Value& value, std::uint64_t seed = 0);
-
 }  // namespace holdfast::sql

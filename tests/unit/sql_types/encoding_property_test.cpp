@@ -126,7 +126,6 @@ TEST_P(EncodingPropertyTest, KeyOrderEqualsValueOrder) {
     const int expected_order = compare_values(type, left, right) * (is_reversed ? -1 : 1);
     ASSERT_EQ(left_key <=> right_key, expected_order <=> 0);
     ASSERT_EQ(left_key.starts_with(right_key), expected_order == 0);
-    ASSERT_EQ(hash_value(type, left) == hash_value(type, right), expected_order == 0);
 
     const std::string both_keys = left_key + right_key;
     std::string_view input = both_keys;
