@@ -18,6 +18,7 @@
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 #include "sql/types/wire_format.h"
+#include "txn/table_lock_key.h"
 
 namespace holdfast::sql {
 namespace {
@@ -40,12 +41,6 @@ CommandNames get_command_names(CommandKind kind) {
   }
   HOLDFAST_UNREACHABLE();
 }
-
-class DiscardingSink final : public RowSink {
- public:
-  void start_result(const std::shared_ptr<const StatementDescription>& /*description*/) override {}
-  bool write_row(std::span<const Value> /*row*/) override { return true; }
-};
 
 std::shared_ptr<const StatementDescription> describe_explain(const StatementPlan& plan) {
   return std::make_shared<const StatementDescription>(StatementDescription{
@@ -88,7 +83,7 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
   rebuild_outdated_indexes(plan.get_outdated_table_ids(), context);
   DataAccess& access = context.access;
   const auto is_contended = [&](const TableLock& lock) {
-    return access.is_key_contended(kTableLockSpace, encode_value(lock.table_id), lock.mode);
+    return access.is_key_contended(kTableLockSpace, make_table_lock_key(lock.table_id), lock.mode);
   };
   // The holder of a table lock may have committed rows, DDL or a REVOKE since the snapshot was
   // taken, even if this statement finds no contention.

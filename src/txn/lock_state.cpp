@@ -7,6 +7,7 @@
 #include "common/background_job.h"
 #include "common/overloaded.h"
 #include "txn/system_trees.h"
+#include "txn/table_lock_key.h"
 
 namespace holdfast {
 namespace {
@@ -34,7 +35,7 @@ constexpr std::array<unsigned, kLockModeCount> kCoveringModeMasks = [] {
 
 // Precondition: the space is kTableLockSpace.
 TreeId get_table_id(const LockRequest& request) {
-  return decode_value<TreeId>(request.target.begin);
+  return parse_table_lock_key(request.target.begin);
 }
 
 bool is_exclusive_table_request(const LockRequest& request) {

@@ -10,7 +10,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/record_fields.h"
 #include "sql/catalog/enums.h"
-#include "sql/catalog/name_functions.h"
+#include "sql/catalog/oid_input.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/comparison.h"
 #include "sql/types/interval.h"

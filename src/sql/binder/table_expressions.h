@@ -31,7 +31,7 @@ struct BindingRecord {
   std::map<ast::Location, std::string> resolved_literals;
   std::set<ObjectId> regclass_ids;       // Those of regclass literals, and sequences in FROM.
   std::set<ObjectId> grouped_table_ids;  // Their primary keys make ungrouped columns valid.
-  // These hold what catalog/view_text.h edits.
+  // These hold what system_catalog/view_text.h edits.
   std::map<ast::Location, FromItem> from_items;
   std::map<ast::Location, ObjectId> regclass_literals;
   std::map<ast::Location, TypeId> user_types;  // What a name stands for, without any [] after it.

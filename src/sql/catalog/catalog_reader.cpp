@@ -7,6 +7,7 @@
 #include "sql/catalog/catalog_scan.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/parser/name_text.h"
+#include "txn/table_lock_key.h"
 
 namespace holdfast::sql {
 namespace {
@@ -281,7 +282,7 @@ void read_catalog_under_locks(ExecutionContext& context,
 }
 
 bool lock_table(DataAccess& access, ObjectId table_id, LockMode mode, WaitPolicy policy) {
-  return access.lock_key(kTableLockSpace, encode_value(table_id), mode, policy);
+  return access.lock_key(kTableLockSpace, make_table_lock_key(table_id), mode, policy);
 }
 
 }  // namespace holdfast::sql

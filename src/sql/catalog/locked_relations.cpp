@@ -1,6 +1,7 @@
 #include "sql/catalog/locked_relations.h"
 
 #include "sql/catalog/catalog_reader.h"
+#include "txn/table_lock_key.h"
 
 namespace holdfast::sql {
 namespace {
@@ -23,7 +24,7 @@ std::optional<LockedRelation> LockedRelationFinder::operator()(const LockRequest
   CatalogReader catalog(access, ReadMode::kLatest);
   ObjectId relation_id = kNoObject;
   if (request.space == kTableLockSpace) {
-    relation_id = decode_value<ObjectId>(request.target.begin);
+    relation_id = parse_table_lock_key(request.target.begin);
   } else {
     if (!table_ids_by_tree_.contains(request.space)) {
       table_ids_by_tree_ = map_trees_to_tables(catalog);

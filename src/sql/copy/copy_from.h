@@ -1,7 +1,8 @@
 #pragma once
 
+#include "sql/execution_context.h"
 #include "sql/parser/ast.h"
-#include "sql/sql_processor.h"
+#include "sql/statement_result.h"
 
 namespace holdfast::sql {
 

@@ -2,8 +2,9 @@
 
 #include <array>
 
+#include "sql/execution_context.h"
 #include "sql/parser/ast.h"
-#include "sql/sql_processor.h"
+#include "sql/statement_result.h"
 
 namespace holdfast::sql {
 

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "sql/catalog/definition_text.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
@@ -17,6 +16,7 @@
 #include "sql/ddl/view_dependencies.h"
 #include "sql/executor/evaluator.h"
 #include "sql/parser/parser.h"
+#include "sql/system_catalog/definition_text.h"
 #include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
 #include "sql/types/wire_format.h"

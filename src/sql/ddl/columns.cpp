@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include "sql/binder/coercion.h"
-#include "sql/catalog/definition_text.h"
 #include "sql/catalog/enums.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/executor/evaluator.h"
+#include "sql/system_catalog/definition_text.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
 

@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <map>
 
-#include "sql/catalog/definition_text.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/table_data.h"
 #include "sql/executor/deferred_checks.h"
+#include "sql/system_catalog/definition_text.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {

@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "sql/catalog/view_text.h"
 #include "sql/ddl/columns.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/generated_columns.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
+#include "sql/system_catalog/view_text.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "common/fiber.h"
-#include "sql/catalog/definition_text.h"
 #include "sql/catalog/enums.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/create_table.h"
@@ -16,6 +15,7 @@
 #include "sql/ddl/table_data.h"
 #include "sql/ddl/view_dependencies.h"
 #include "sql/parser/sql_text.h"
+#include "sql/system_catalog/definition_text.h"
 
 namespace holdfast::sql {
 namespace {

@@ -1,8 +1,8 @@
 #include "sql/ddl/generated_columns.h"
 #include <fmt/format.h>
 #include <algorithm>
-#include "sql/catalog/definition_text.h"
 #include "sql/parser/parser.h"
+#include "sql/system_catalog/definition_text.h"
 
 namespace holdfast::sql {
 namespace {

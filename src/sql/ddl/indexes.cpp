@@ -6,11 +6,11 @@
 #include <set>
 
 #include "sql/binder/expression_binder.h"
-#include "sql/catalog/definition_text.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parser/parser.h"
+#include "sql/system_catalog/definition_text.h"
 #include "sql/types/operator_classes.h"
 #include "sql/types/type_info.h"
 

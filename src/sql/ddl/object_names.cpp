@@ -5,11 +5,10 @@
 #include <algorithm>
 
 #include "sql/types/utf8.h"
+#include "sql/types/value.h"
 
 namespace holdfast::sql {
 namespace {
-
-constexpr std::size_t kMaxNameSize = 63;
 
 // Shortens the longer of the first two parts until the name fits.
 std::string join_name_parts(std::string_view table_part, std::string_view column_part,

@@ -4,9 +4,9 @@
 
 #include <limits>
 
-#include "sql/catalog/definition_text.h"
 #include "sql/catalog/sequences.h"
 #include "sql/ddl/object_names.h"
+#include "sql/system_catalog/definition_text.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {

@@ -12,6 +12,7 @@
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 #include "txn/change_feed.h"
+#include "txn/table_lock_key.h"
 
 namespace holdfast::sql {
 namespace {
@@ -65,12 +66,6 @@ class SortedFeed {
   std::size_t ascending_count_ = 0;
   std::string last_key_;
   std::size_t batch_size_ = 0;
-};
-
-class DiscardingSink : public RowSink {
- public:
-  void start_result(const std::shared_ptr<const StatementDescription>& /*description*/) override {}
-  bool write_row(std::span<const Value> /*row*/) override { return true; }
 };
 
 std::uint64_t count_snapshot_rows(DataAccess& access, const TableDefinition& table) {
@@ -221,13 +216,15 @@ void build_index_concurrently(CatalogEditor& editor, const TableDefinition& tabl
     return changes.advance_snapshot([&](const Entry& row) { builder.remove_row(row); },
                                     [&](const Entry& row) { builder.add_row(row); });
   };
-  access.lock_key_with_backoff(kTableLockSpace, encode_value(table.id), LockMode::kShare, [&] {
-    // Each round applies what was committed during the previous one, for as long as that shrinks.
-    for (std::size_t row_count = apply_changes(); row_count > 0;) {
-      const std::size_t previous_row_count = std::exchange(row_count, apply_changes());
-      if (row_count >= previous_row_count) break;
-    }
-  });
+  access.lock_key_with_backoff(
+      kTableLockSpace, make_table_lock_key(table.id), LockMode::kShare, [&] {
+        // Each round applies what was committed during the previous one, for as long as that
+        // shrinks.
+        for (std::size_t row_count = apply_changes(); row_count > 0;) {
+          const std::size_t previous_row_count = std::exchange(row_count, apply_changes());
+          if (row_count >= previous_row_count) break;
+        }
+      });
   apply_changes();
 }
 

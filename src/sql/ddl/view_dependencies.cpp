@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "sql/catalog/view_text.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
 #include "sql/planner/planner.h"
+#include "sql/system_catalog/view_text.h"
 #include "sql/types/ascii.h"
 
 namespace holdfast::sql {

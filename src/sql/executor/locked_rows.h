@@ -6,7 +6,8 @@
 #include <string>
 #include <string_view>
 
-#include "sql/sql_processor.h"
+#include "sql/execution_context.h"
+#include "sql/statement_result.h"
 
 namespace holdfast::sql {
 

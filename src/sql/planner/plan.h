@@ -21,8 +21,9 @@
 
 #include "sql/binder/expression.h"
 #include "sql/binder/table_expressions.h"
+#include "sql/execution_context.h"
 #include "sql/parser/ast_query.h"
-#include "sql/sql_processor.h"
+#include "sql/statement_result.h"
 
 namespace holdfast::sql {
 

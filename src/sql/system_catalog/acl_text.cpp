@@ -1,4 +1,4 @@
-#include "sql/catalog/acl_text.h"
+#include "sql/system_catalog/acl_text.h"
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>

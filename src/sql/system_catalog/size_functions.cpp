@@ -1,4 +1,4 @@
-#include "sql/catalog/size_functions.h"
+#include "sql/system_catalog/size_functions.h"
 
 #include <fmt/format.h>
 

@@ -1,14 +1,14 @@
-#include "sql/catalog/view_text.h"
+#include "sql/system_catalog/view_text.h"
 #include <fmt/format.h>
 #include <algorithm>
 #include "sql/binder/query_binder.h"
-#include "sql/catalog/definition_text.h"
 #include "sql/catalog/enums.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/parser/name_text.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
 #include "sql/parser/tokens.h"
+#include "sql/system_catalog/definition_text.h"
 
 namespace holdfast::sql {
 namespace {

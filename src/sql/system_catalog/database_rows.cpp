@@ -3,12 +3,12 @@
 #include <fmt/core.h>
 
 #include <array>
-#include "sql/catalog/acl_text.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/role_defaults.h"
-#include "sql/catalog/virtual_scan.h"
+#include "sql/system_catalog/acl_text.h"
+#include "sql/system_catalog/virtual_scan.h"
 
 namespace holdfast::sql {
 namespace {

@@ -7,12 +7,13 @@
 #include <array>
 
 #include "sql/catalog/authorizer.h"
-#include "sql/catalog/key_text.h"
-#include "sql/catalog/virtual_scan.h"
 #include "sql/executor/row_format.h"
 #include "sql/session_activity.h"
+#include "sql/system_catalog/key_text.h"
+#include "sql/system_catalog/virtual_scan.h"
 #include "sql/types/datetime.h"
 #include "sql/types/utf8.h"
+#include "txn/table_lock_key.h"
 
 namespace holdfast::sql {
 namespace {
@@ -84,7 +85,7 @@ class LockDescriber {
     const std::string_view key = request.target.begin;
     if (request.space == kAdvisoryLockSpace) return describe_advisory_key(key);
     if (request.space == kTableLockSpace) {
-      return {.relation = Value::from_integer(to_integer(decode_value<ObjectId>(key)))};
+      return {.relation = Value::from_integer(to_integer(parse_table_lock_key(key)))};
     }
     if (request.space == kTransactionLockSpace) {
       std::int64_t transaction_id = 0;

@@ -1,11 +1,11 @@
 #include "sql/catalog/standard_functions.h"
 
-#include "sql/catalog/catalog_functions.h"
 #include "sql/catalog/enums.h"
-#include "sql/catalog/name_functions.h"
-#include "sql/catalog/role_functions.h"
-#include "sql/catalog/size_functions.h"
 #include "sql/executor/index_check.h"
+#include "sql/system_catalog/catalog_functions.h"
+#include "sql/system_catalog/name_functions.h"
+#include "sql/system_catalog/role_functions.h"
+#include "sql/system_catalog/size_functions.h"
 
 namespace holdfast::sql {
 

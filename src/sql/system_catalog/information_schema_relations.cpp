@@ -4,9 +4,9 @@
 #include <array>
 
 #include "sql/catalog/authorizer.h"
-#include "sql/catalog/definition_text.h"
-#include "sql/catalog/information_schema.h"
-#include "sql/catalog/view_text.h"
+#include "sql/system_catalog/definition_text.h"
+#include "sql/system_catalog/information_schema.h"
+#include "sql/system_catalog/view_text.h"
 #include "sql/types/ascii.h"
 #include "sql/types/interval.h"
 

@@ -1,11 +1,11 @@
-#include "sql/catalog/role_functions.h"
+#include "sql/system_catalog/role_functions.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include "sql/catalog/acl_text.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/system_catalog/acl_text.h"
 
 namespace holdfast::sql {
 namespace {

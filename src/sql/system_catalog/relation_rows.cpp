@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 #include <array>
 #include "sql/catalog/authorizer.h"
-#include "sql/catalog/definition_text.h"
 #include "sql/catalog/sequences.h"
-#include "sql/catalog/view_text.h"
-#include "sql/catalog/virtual_scan.h"
+#include "sql/system_catalog/definition_text.h"
+#include "sql/system_catalog/view_text.h"
+#include "sql/system_catalog/virtual_scan.h"
 
 namespace holdfast::sql {
 namespace {

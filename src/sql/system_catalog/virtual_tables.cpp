@@ -6,9 +6,9 @@
 #include <array>
 
 #include "common/check.h"
-#include "sql/catalog/information_schema.h"
 #include "sql/catalog/sequences.h"
-#include "sql/catalog/virtual_scan.h"
+#include "sql/system_catalog/information_schema.h"
+#include "sql/system_catalog/virtual_scan.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 #include <array>
-#include "sql/catalog/definition_text.h"
-#include "sql/catalog/virtual_scan.h"
+#include "sql/system_catalog/definition_text.h"
+#include "sql/system_catalog/virtual_scan.h"
 #include "sql/types/operator_classes.h"
 
 namespace holdfast::sql {

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "sql/catalog/virtual_scan.h"
+#include "sql/system_catalog/virtual_scan.h"
 
 namespace holdfast::sql {
 namespace {

@@ -1,4 +1,4 @@
-#include "sql/catalog/key_text.h"
+#include "sql/system_catalog/key_text.h"
 
 #include <fmt/format.h>
 

@@ -1,23 +1,16 @@
-#include "sql/catalog/name_functions.h"
-#include <charconv>
-#include "sql/catalog/definition_text.h"
-#include "sql/catalog/virtual_scan.h"
+#include "sql/system_catalog/name_functions.h"
+
+#include "sql/catalog/oid_input.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/parser/sql_text.h"
+#include "sql/system_catalog/definition_text.h"
+#include "sql/system_catalog/virtual_scan.h"
 #include "sql/types/ascii.h"
 
 namespace holdfast::sql {
 namespace {
 
 // The reg* types. Their text is a name, a number, or "-" for zero.
-
-std::optional<Value> parse_oid_text(std::string_view text) {
-  if (text == "-") return Value::from_integer(0);
-  std::uint32_t oid = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), oid);
-  if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;
-  return Value::from_integer(oid);
-}
 
 Value format_unnamed_oid(const Value& oid) {
   return Value::from_string(oid.get_integer() == 0 ? "-" : std::to_string(oid.get_integer()));
@@ -132,20 +125,6 @@ Value get_current_schema(Arguments arguments, const CallContext& context) {
 }
 
 }  // namespace
-
-ObjectId parse_regclass(std::string_view text, CatalogReader& catalog, NameOrigin origin,
-                        std::string_view database_name) {
-  if (const auto oid = parse_oid_text(text)) return static_cast<ObjectId>(oid->get_integer());
-  ast::RelationName name = parse_relation_name(text, database_name);
-  if (origin == NameOrigin::kView) {
-    name = qualify_stored_name(std::move(name));
-  } else {
-    catalog.check_schema_usage(name.schema);
-  }
-  if (const auto relation = catalog.find_relation(name.schema, name.name)) return relation->id;
-  catalog.check_schema_exists(name.schema);
-  throw_undefined_relation(name);
-}
 
 FunctionTable make_name_functions() {
   using enum TypeId;

@@ -1,7 +1,7 @@
 // The virtual tables about types.
 
 #include <array>
-#include "sql/catalog/virtual_scan.h"
+#include "sql/system_catalog/virtual_scan.h"
 
 namespace holdfast::sql {
 namespace {

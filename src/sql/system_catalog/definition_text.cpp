@@ -1,14 +1,15 @@
-#include "sql/catalog/definition_text.h"
+#include "sql/system_catalog/definition_text.h"
 
 #include <fmt/format.h>
 
 #include <array>
 
-#include "sql/catalog/constant_text.h"
 #include "sql/catalog/enums.h"
+#include "sql/catalog/oid_input.h"
 #include "sql/parser/name_text.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
+#include "sql/system_catalog/constant_text.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -179,18 +180,6 @@ std::string format_stored_expression(const std::string& stored_text, CatalogRead
         return format_string_literal(format_relation_name(*relation, catalog)) + "::regclass";
       });
   return replace_enum_references(std::move(text), catalog);
-}
-
-ast::RelationName parse_relation_name(std::string_view text, std::string_view database_name) {
-  auto names = parse_identifier_list(text, '.');
-  if (names && names->size() == 3 && !database_name.empty()) {
-    if (names->front() != database_name) throw_unsupported("a cross-database reference");
-    names->erase(names->begin());
-  }
-  if (!names || names->empty() || names->size() > 2 || std::ranges::count(*names, "") > 0) {
-    throw_sql_error(sqlstate::kInvalidName, "invalid name syntax");
-  }
-  return {.schema = names->size() == 2 ? names->front() : "", .name = names->back()};
 }
 
 bool is_relation_visible(const RelationEntry& relation, CatalogReader& catalog) {

@@ -1,8 +1,8 @@
-#include "sql/catalog/virtual_scan.h"
+#include "sql/system_catalog/virtual_scan.h"
 #include <algorithm>
 #include "common/check.h"
-#include "sql/catalog/acl_text.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/system_catalog/acl_text.h"
 
 namespace holdfast::sql {
 namespace {

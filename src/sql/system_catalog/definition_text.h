@@ -30,10 +30,6 @@ std::set<ObjectId> get_relation_references(const std::string& stored_text);
 std::string format_stored_expression(const std::string& stored_text, CatalogReader& catalog,
                                      const FormatSettings& settings = {});
 
-// Parses the text input of regclass: a name that may be quoted and qualified. Throws 42602, or
-// 0A000 if it names a database other than `database_name`.
-ast::RelationName parse_relation_name(std::string_view text, std::string_view database_name = {});
-
 // Qualifies the name unless the search path finds `relation`.
 std::string format_relation_name(const RelationEntry& relation, CatalogReader& catalog);
 bool is_relation_visible(const RelationEntry& relation, CatalogReader& catalog);

@@ -1,15 +1,16 @@
-#include "sql/catalog/catalog_functions.h"
+#include "sql/system_catalog/catalog_functions.h"
 
 #include <fmt/format.h>
 
-#include "sql/catalog/comments.h"
-#include "sql/catalog/definition_text.h"
+#include "sql/catalog/oid_input.h"
 #include "sql/catalog/sequences.h"
-#include "sql/catalog/view_text.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/functions/function_builder.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
+#include "sql/system_catalog/comments.h"
+#include "sql/system_catalog/definition_text.h"
+#include "sql/system_catalog/view_text.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {

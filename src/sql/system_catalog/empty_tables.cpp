@@ -1,7 +1,7 @@
 // The virtual tables about absent features. They have the columns that clients query.
 
 #include <array>
-#include "sql/catalog/virtual_scan.h"
+#include "sql/system_catalog/virtual_scan.h"
 
 namespace holdfast::sql {
 

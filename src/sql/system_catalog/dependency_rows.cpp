@@ -1,11 +1,11 @@
 // The virtual tables that refer to objects of any kind.
 
 #include <array>
-#include "sql/catalog/comments.h"
-#include "sql/catalog/definition_text.h"
 #include "sql/catalog/enums.h"
-#include "sql/catalog/view_text.h"
-#include "sql/catalog/virtual_scan.h"
+#include "sql/system_catalog/comments.h"
+#include "sql/system_catalog/definition_text.h"
+#include "sql/system_catalog/view_text.h"
+#include "sql/system_catalog/virtual_scan.h"
 
 namespace holdfast::sql {
 namespace {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <array>
 
-#include "sql/catalog/definition_text.h"
-#include "sql/catalog/information_schema.h"
+#include "sql/system_catalog/definition_text.h"
+#include "sql/system_catalog/information_schema.h"
 
 namespace holdfast::sql {
 namespace {

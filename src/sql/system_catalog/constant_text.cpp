@@ -1,4 +1,4 @@
-#include "sql/catalog/constant_text.h"
+#include "sql/system_catalog/constant_text.h"
 
 #include "sql/binder/coercion.h"
 #include "sql/parser/sql_text.h"

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/catalog/virtual_scan.h"
+#include "sql/system_catalog/virtual_scan.h"
 
 namespace holdfast::sql {
 

@@ -1,4 +1,4 @@
-#include "sql/catalog/comments.h"
+#include "sql/system_catalog/comments.h"
 #include "sql/types/enum_type.h"
 
 namespace holdfast::sql {

@@ -1,0 +1,72 @@
+#pragma once
+
+// What describing and running a statement produce.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "sql/types/value.h"
+
+namespace holdfast::sql {
+
+struct ResultColumn {
+  std::string name;
+  TypeId type_id;
+  std::int32_t type_modifier = -1;
+  std::uint32_t table_oid = 0;
+  std::int16_t column_number = 0;
+
+  bool operator==(const ResultColumn&) const = default;
+};
+
+struct CopyFormat {
+  bool is_binary = false;
+  std::uint16_t column_count = 0;
+};
+
+struct StatementDescription {
+  std::vector<TypeId> parameter_types;
+  // Absent if the statement returns no rows, and for COPY.
+  std::optional<std::vector<ResultColumn>> columns;
+  // Present for COPY. COPY TO produces the rows that copy/copy_to.h describes.
+  std::optional<CopyFormat> copy_format;
+  // For a SELECT without nested DML: its relations, and the tree in which it would resume.
+  std::vector<TreeId> read_object_ids;
+};
+
+class RowSink {
+ public:
+  virtual ~RowSink() = default;
+
+  // Called once, before any row, with the description of the plan that runs.
+  virtual void start_result(const std::shared_ptr<const StatementDescription>& description) = 0;
+  // `row` is valid during the call. Returns false to ask for a pause: a resumable query then stops
+  // without reading or locking another row, and any other statement continues to its end.
+  virtual bool write_row(std::span<const Value> row) = 0;
+};
+
+class DiscardingSink final : public RowSink {
+ public:
+  void start_result(const std::shared_ptr<const StatementDescription>& /*description*/) override {}
+  bool write_row(std::span<const Value> /*row*/) override { return true; }
+};
+
+struct ExecutionResult {
+  // Such as "SELECT", "INSERT 0" or "CREATE TABLE". Refers to static storage.
+  std::string_view command_tag;
+  // Rows returned or affected by this call; present if the tag is followed by a count.
+  std::optional<std::uint64_t> row_count;
+  // Present if the query paused. It holds the chosen index, the last key and the LIMIT state, and
+  // is valid on any node of the pair.
+  std::optional<std::string> resume_position;
+  // The tree that the query scanned, if repeat_query() can produce these rows again.
+  std::optional<TreeId> repeatable_tree_id;
+};
+
+}  // namespace holdfast::sql
