@@ -6,6 +6,7 @@
 
 #include "client/pair_client.h"
 #include "common/check.h"
+#include "common/large_strings.h"
 #include "protocol/digest.h"
 
 namespace holdfast {
@@ -61,13 +62,20 @@ void ClientSession::resume_session(const SessionHandle& handle) {
 }
 
 void ClientSession::send_request(std::string_view payload) {
+  if (needs_fragments(payload.size())) return send_large_request(std::string(payload));
+  HOLDFAST_CHECK(is_open_ && !has_request());
+  client_.start_request(*this, payload);
+}
+
+void ClientSession::send_large_request(std::string payload) {
   HOLDFAST_CHECK(is_open_ && !has_request());
   if (payload.size() > kMaxRequestSize) {
     throw_sql_error(sqlstate::kProgramLimitExceeded,
                     fmt::format("request of {} bytes exceeds the limit of {} bytes", payload.size(),
                                 kMaxRequestSize));
   }
-  client_.start_request(*this, payload);
+  large_payload_ = std::make_shared<const std::string>(std::move(payload));
+  client_.start_request(*this, {});
 }
 
 void ClientSession::cancel_request() {
@@ -125,14 +133,25 @@ void ClientSession::fail_open(const SqlError& error) {
 }
 
 void ClientSession::handle_reply(const ReplyView& reply) {
-  if (!has_request() || reply.sequence_number != get_successor(handle_.answered_number)) return;
+  if (accept_reply(reply)) observer_.handle_reply(reply.status, reply.payload);
+}
+
+void ClientSession::handle_large_reply(Reply reply) {
+  if (accept_reply({reply.token, reply.sequence_number, reply.status, reply.payload})) {
+    observer_.handle_large_reply(reply.status, std::move(reply.payload));
+  }
+}
+
+bool ClientSession::accept_reply(const ReplyView& reply) {
+  if (!has_request() || reply.sequence_number != get_successor(handle_.answered_number))
+    return false;
   if (reply.status == ReplyStatus::kSessionEnded) {
     handle_end(reply.payload);
-    return;
+    return false;
   }
   client_.finish_request(*this);
   if (reply.status != ReplyStatus::kRejected) handle_.answered_number = reply.sequence_number;
-  observer_.handle_reply(reply.status, reply.payload);
+  return true;
 }
 
 void ClientSession::handle_end(std::string_view payload) {

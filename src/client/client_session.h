@@ -3,6 +3,7 @@
 #include <boost/intrusive/list_hook.hpp>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -30,6 +31,10 @@ class SessionObserver {
   // Answers a request. The status kSessionEnded also reports the end of an idle session, and a
   // request that no primary answered in time (08007).
   virtual void handle_reply(ReplyStatus status, std::string_view payload) = 0;
+  // Lets an observer keep a large payload without a copy.
+  virtual void handle_large_reply(ReplyStatus status, std::string&& payload) {
+    handle_reply(status, payload);
+  }
 };
 
 // All that is needed to continue a session, on any client. The token is a credential.
@@ -60,6 +65,8 @@ class ClientSession : public boost::intrusive::list_base_hook<> {
   // Sends whole PostgreSQL frontend messages. Throws SqlException 54000 if `payload` exceeds
   // kMaxRequestSize. Precondition: is_open(), and !has_request().
   void send_request(std::string_view payload);
+  // The same, but without a copy of `payload`.
+  void send_large_request(std::string payload);
   // Continues after a reply with the status kPartial.
   void fetch_partial_reply() { send_request({}); }
   // Cancels the unanswered request, if any; its reply still arrives. Needs the session's key, which
@@ -74,7 +81,9 @@ class ClientSession : public boost::intrusive::list_base_hook<> {
 
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] bool has_request() const { return is_linked(); }
-  [[nodiscard]] std::size_t get_request_size() const { return payload_.size(); }
+  [[nodiscard]] std::size_t get_request_size() const {
+    return large_payload_ ? large_payload_->size() : payload_.size();
+  }
   [[nodiscard]] const PairClient& get_client() const { return client_; }
   [[nodiscard]] const SessionHandle& get_handle() const { return handle_; }
   [[nodiscard]] const postgres::BackendKeyData& get_key() const { return key_; }
@@ -87,6 +96,9 @@ class ClientSession : public boost::intrusive::list_base_hook<> {
   void handle_open_reply(const OpenReply& reply);
   void fail_open(const SqlError& error);
   void handle_reply(const ReplyView& reply);
+  void handle_large_reply(Reply reply);
+  // Returns whether `reply` is to be passed to the observer.
+  bool accept_reply(const ReplyView& reply);
   void handle_end(std::string_view payload);
 
   PairClient& client_;
@@ -97,6 +109,7 @@ class ClientSession : public boost::intrusive::list_base_hook<> {
   std::optional<CallId> open_call_id_;
   // The unanswered request.
   std::string payload_;
+  std::shared_ptr<const std::string> large_payload_;  // Replaces `payload_`.
   TimePoint request_start_time_;
 };
 

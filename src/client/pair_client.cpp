@@ -37,7 +37,12 @@ PairClient::PairClient(EventLoop& loop, Network& network, Random& random, Client
       expiry_timer_(loop, [this] { expire_unanswered(); }),
       router_(loop, network, random, options_,
               {.on_new_route = [this] { resend_unanswered(); },
-               .on_message = [this](const auto& message) { handle_message(message); }}) {
+               .on_message = [this](const auto& message) { handle_message(message); },
+               .on_large_reply =
+                   [this](Reply reply) {
+                     if (ClientSession* session = find_session(reply.token))
+                       session->handle_large_reply(std::move(reply));
+                   }}) {
   expire_unanswered();
 }
 
@@ -102,6 +107,7 @@ void PairClient::start_request(ClientSession& session, std::string_view payload)
 
 void PairClient::finish_request(ClientSession& session) {
   requesting_sessions_.erase(requesting_sessions_.iterator_to(session));
+  session.large_payload_.reset();
   std::string buffer;
   buffer.swap(session.payload_);
   if (free_buffers_.size() < kMaxFreeBufferCount && buffer.capacity() <= kMaxFreeBufferSize) {
@@ -126,11 +132,16 @@ void PairClient::send_call(Call& call) {
 
 void PairClient::send_request(const ClientSession& session, Duration age) {
   const SessionHandle& handle = session.handle_;
-  router_.send_message(RequestView{.token = handle.token,
-                                   .sequence_number = get_successor(handle.answered_number),
-                                   .acknowledged_number = handle.answered_number,
-                                   .age = age,
-                                   .payload = session.payload_});
+  const RequestView request{.token = handle.token,
+                            .sequence_number = get_successor(handle.answered_number),
+                            .acknowledged_number = handle.answered_number,
+                            .age = age,
+                            .payload = session.payload_};
+  if (session.large_payload_) {
+    router_.send_large_request(request, session.large_payload_);
+  } else {
+    router_.send_message(request);
+  }
 }
 
 void PairClient::resend_unanswered() {
@@ -142,11 +153,12 @@ void PairClient::resend_unanswered() {
   for (auto& [call_id, call] : calls_) send_call(call);
 }
 
+ClientSession* PairClient::find_session(const SessionToken& token) const {
+  const auto entry = sessions_by_token_.find(token);
+  return entry == sessions_by_token_.end() ? nullptr : entry->second;
+}
+
 void PairClient::handle_message(const EngineMessageView& message) {
-  const auto find_session = [&](const SessionToken& token) {
-    const auto entry = sessions_by_token_.find(token);
-    return entry == sessions_by_token_.end() ? nullptr : entry->second;
-  };
   const Overloaded handle{[&](const ReplyView& reply) {
                             if (ClientSession* session = find_session(reply.token))
                               session->handle_reply(reply);

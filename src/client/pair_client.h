@@ -79,6 +79,7 @@ class PairClient {
   void send_call(Call& call);
   void send_request(const ClientSession& session, Duration age);
   void resend_unanswered();
+  [[nodiscard]] ClientSession* find_session(const SessionToken& token) const;
   void handle_message(const EngineMessageView& message);
   void complete_call(CallId call_id, const EngineMessageView& answer);
   void expire_unanswered();

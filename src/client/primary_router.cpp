@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/fragment_channel.h"
 #include "protocol/handshake.h"
 #include "protocol/silence_detector.h"
 
@@ -32,7 +33,8 @@ class PrimaryRouter::NodeLink {
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
   [[nodiscard]] Duration get_announced_interval() const { return announced_interval_; }
-  // Precondition: the node has sent its status on the current connection.
+  // Precondition of these two: the node has sent its status on the current connection.
+  [[nodiscard]] FragmentChannel& get_fragments() { return *fragments_; }
   void send_envelope(std::string_view envelope) { connection_->send_message(envelope); }
 
   // Precondition: the node has been sent ClientHello on the current connection.
@@ -72,6 +74,7 @@ class PrimaryRouter::NodeLink {
         router_.loop_, router_.random_,
         {.on_authenticated = [this] { send_hello(); },
          .on_failed = [this](const HandshakeFailure& failure) { log_failure(failure.message); }});
+    fragments_.emplace(*connection_);
     connection_->set_max_message_size(kMaxEnvelopeSize);
     connection_->set_handlers({
         .on_message = [this](std::string_view bytes) { handle_bytes(bytes); },
@@ -83,6 +86,7 @@ class PrimaryRouter::NodeLink {
     send_envelope(
         encode_value(ClientEnvelope{ClientHello{router_.client_id_, ++router_.connection_count_}}));
     has_sent_hello_ = true;
+    fragments_->send_acknowledgement();
     report_last_promotion();
     reported_commit_.reset();
     report_last_commit();
@@ -99,6 +103,9 @@ class PrimaryRouter::NodeLink {
     NodeEnvelope envelope;
     try {
       envelope = decode_value<NodeEnvelope>(bytes);
+      if (const auto* fragment = std::get_if<PayloadFragment>(&envelope)) {
+        return fragments_->handle_fragment(*fragment);
+      }
     } catch (const DecodeError& error) {
       log_failure(std::string("invalid message: ") + error.what());
       drop_connection();
@@ -108,6 +115,8 @@ class PrimaryRouter::NodeLink {
     last_failure_.clear();
     if (const auto* heartbeat = std::get_if<HeartbeatInterval>(&envelope)) {
       set_heartbeat_interval(std::clamp(heartbeat->interval, {}, kMaxHeartbeatInterval));
+    } else if (std::holds_alternative<FragmentAcknowledgement>(envelope)) {
+      fragments_->handle_acknowledgement();
     } else {
       router_.handle_envelope(*this, envelope);
     }
@@ -139,6 +148,7 @@ class PrimaryRouter::NodeLink {
   }
 
   void drop_connection() {
+    fragments_.reset();
     connection_.reset();
     has_sent_hello_ = false;
     heartbeat_timer_.cancel();
@@ -167,6 +177,7 @@ class PrimaryRouter::NodeLink {
   const ClientOptions& options_;
   std::string address_;
   std::unique_ptr<Connection> connection_;
+  std::optional<FragmentChannel> fragments_;
   bool has_sent_hello_ = false;
   std::optional<CommitNotice> reported_commit_;
   SilenceDetector silence_detector_;
@@ -205,9 +216,28 @@ void PrimaryRouter::set_node_addresses(const std::vector<std::string>& addresses
 bool PrimaryRouter::send_message(const ClientMessageView& message) {
   if (primary_ == nullptr) return false;
   append_client_envelope(encode_buffer_, message);
-  primary_->send_envelope(encode_buffer_);
+  if (std::holds_alternative<CancelRequest>(message)) {
+    // A cancel that overtook its request would have no effect.
+    primary_->get_fragments().send_payload(
+        nullptr, [link = primary_, envelope = encode_buffer_] { link->send_envelope(envelope); });
+  } else {
+    primary_->send_envelope(encode_buffer_);
+  }
   clear_encode_buffer(encode_buffer_);
   return true;
+}
+
+void PrimaryRouter::send_large_request(RequestView request,
+                                       std::shared_ptr<const std::string> payload) {
+  if (primary_ == nullptr) return;
+  auto send_request = [this, link = primary_, request,
+                       start_time = loop_.get_time() - request.age]() mutable {
+    request.age = loop_.get_time() - start_time;
+    std::string envelope;
+    append_client_envelope(envelope, request);
+    link->send_envelope(envelope);
+  };
+  primary_->get_fragments().send_payload(std::move(payload), send_request);
 }
 
 NodeStatus PrimaryRouter::get_primary_status() const {
@@ -222,7 +252,15 @@ Duration PrimaryRouter::get_slow_heartbeat_interval() const {
 
 void PrimaryRouter::handle_envelope(NodeLink& link, const NodeEnvelope& envelope) {
   if (const auto* stamped = std::get_if<StampedMessage>(&envelope)) {
-    if (stamped->epoch >= highest_epoch_) handlers_.on_message(stamped->message);
+    const bool is_current = stamped->epoch >= highest_epoch_;
+    const auto* view = std::get_if<ReplyView>(&stamped->message);
+    if (view != nullptr && link.get_fragments().has_payload()) {
+      Reply reply{view->token, view->sequence_number, view->status,
+                  link.get_fragments().take_payload()};
+      if (is_current) handlers_.on_large_reply(std::move(reply));
+    } else if (is_current) {
+      handlers_.on_message(stamped->message);
+    }
   } else if (const auto* commit = std::get_if<CommitNotice>(&envelope)) {
     if (commit->data_id != last_commit_.data_id || commit->position > last_commit_.position) {
       last_commit_ = *commit;
@@ -261,6 +299,7 @@ void PrimaryRouter::handle_status(NodeLink& link, NodeStatus status) {
                   to_integer(status.epoch));
     // A primary that lacks the commit closes the connection, and so runs no request.
     link.report_last_commit();
+    link.get_fragments().discard_unsent_payloads();
     handlers_.on_new_route();
   }
 }

@@ -18,6 +18,8 @@ struct RouterHandlers {
   std::function<void()> on_new_route;
   // `message` is valid during the call, and is not from a superseded epoch.
   std::function<void(const EngineMessageView& message)> on_message;
+  // Replaces on_message for a reply whose payload has arrived in fragments.
+  std::function<void(Reply reply)> on_large_reply;
 };
 
 // Keeps a connection to every node of a pair, and routes messages to the node that claims to be
@@ -37,6 +39,8 @@ class PrimaryRouter {
   void set_node_addresses(const std::vector<std::string>& addresses);
   // Returns false, and drops `message`, if there is no primary.
   bool send_message(const ClientMessageView& message);
+  // Likewise, but sends `payload` in fragments, in place of that of `request`.
+  void send_large_request(RequestView request, std::shared_ptr<const std::string> payload);
 
   [[nodiscard]] ClientId get_client_id() const { return client_id_; }
   [[nodiscard]] NodeStatus get_primary_status() const;

@@ -60,6 +60,9 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   [[nodiscard]] bool admit_request(std::size_t size);
   void finish_admitted_request();
 
+  // See InputBuffer::take_bytes().
+  [[nodiscard]] std::string take_input(std::string_view bytes) { return input_.take_bytes(bytes); }
+
   // These three are valid also without a socket.
   void send_bytes(std::string_view bytes);
   [[nodiscard]] std::size_t get_unsent_size() const;

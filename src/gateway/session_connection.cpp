@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/large_strings.h"
 
 namespace holdfast {
 namespace {
@@ -49,6 +50,8 @@ void SessionConnection::send_next_request(std::string_view& input) {
     has_reached_terminate_ = batch->is_last;
     if (batch->payload.empty()) {
       finish_phase();
+    } else if (needs_fragments(batch->payload.size())) {
+      session_.send_large_request(take_input(batch->payload));
     } else {
       session_.send_request(batch->payload);
     }
@@ -64,10 +67,20 @@ bool SessionConnection::outlives_socket(std::string_view input) {
 void SessionConnection::handle_open_reply(const OpenReply& /*reply*/) { HOLDFAST_UNREACHABLE(); }
 
 void SessionConnection::handle_reply(ReplyStatus status, std::string_view payload) {
-  finish_admitted_request();
   send_bytes(payload);
+  finish_request(status, payload.ends_with(kIdleReadyForQuery));
+}
+
+void SessionConnection::handle_large_reply(ReplyStatus status, std::string&& payload) {
+  const bool is_idle = payload.ends_with(kIdleReadyForQuery);
+  if (has_socket()) get_socket().send_large_bytes(std::move(payload));
+  finish_request(status, is_idle);
+}
+
+void SessionConnection::finish_request(ReplyStatus status, bool is_idle) {
+  finish_admitted_request();
   has_partial_reply_ = status == ReplyStatus::kPartial;
-  is_in_transaction_ = has_partial_reply_ || !payload.ends_with(kIdleReadyForQuery);
+  is_in_transaction_ = has_partial_reply_ || !is_idle;
   if (!has_partial_reply_ && status != ReplyStatus::kComplete) finish_phase();
   if (!has_socket()) start_timeout(kOrphanedRequestTimeout);
   process_events();

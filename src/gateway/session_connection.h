@@ -31,7 +31,9 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   }
   void handle_open_reply(const OpenReply& reply) override;
   void handle_reply(ReplyStatus status, std::string_view payload) override;
+  void handle_large_reply(ReplyStatus status, std::string&& payload) override;
 
+  void finish_request(ReplyStatus status, bool is_idle);
   void send_next_request(std::string_view& input);
 
   ClientSession session_;

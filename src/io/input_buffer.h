@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <utility>
 
 namespace holdfast {
 
@@ -45,6 +46,16 @@ class InputBuffer {
 
   // Callers consume input by removing a prefix of the result.
   std::string_view& get_bytes() { return unconsumed_; }
+  // Returns `bytes`, which were just consumed. It avoids copying them if the rest is shorter.
+  [[nodiscard]] std::string take_bytes(std::string_view bytes) {
+    if (storage_.empty() || unconsumed_.size() >= bytes.size()) return std::string(bytes);
+    const auto offset = static_cast<std::size_t>(bytes.data() - storage_.data());
+    std::string result = std::exchange(storage_, std::string(unconsumed_));
+    unconsumed_ = storage_;
+    result.resize(offset + bytes.size());
+    result.erase(0, offset);
+    return result;
+  }
 
  private:
   void move_to_new_storage(std::size_t capacity) {

@@ -7,6 +7,8 @@
 
 #include <vector>
 
+#include "common/large_strings.h"
+
 namespace holdfast {
 namespace {
 
@@ -83,8 +85,31 @@ void TcpSocket::set_handlers(SocketHandlers handlers) {
 
 void TcpSocket::send_bytes(std::string_view bytes) {
   if (!is_open() || bytes.empty()) return;
+  if (deferred_size_ > 0) return send_large_bytes(std::string(bytes));
   finish_delegated_write();
   if (get_unsent_size() == 0 && !is_connecting_) request_flush();
+  queue_bytes(bytes);
+}
+
+void TcpSocket::send_large_bytes(std::string bytes) {
+  if (!is_open() || bytes.empty()) return;
+  if (!is_connecting_) request_flush();
+  deferred_size_ += bytes.size();
+  deferred_outputs_.push_back(std::move(bytes));
+}
+
+void TcpSocket::queue_deferred_fragment() {
+  const std::string_view bytes = deferred_outputs_.front();
+  const std::string_view fragment = bytes.substr(deferred_offset_, kFragmentSize);
+  queue_bytes(fragment);
+  deferred_size_ -= fragment.size();
+  deferred_offset_ += fragment.size();
+  if (deferred_offset_ < bytes.size()) return;
+  deferred_outputs_.pop_front();
+  deferred_offset_ = 0;
+}
+
+void TcpSocket::queue_bytes(std::string_view bytes) {
   if (!tls_) {
     append_output(bytes);
     return;
@@ -183,6 +208,7 @@ void TcpSocket::flush_output() {
     report_closure(*pending_closure_);
     return;
   }
+  if (deferred_size_ > 0 && get_output_size() == 0) queue_deferred_fragment();
   if (tls_ && tls_->get_queued_size() > 0) tls_->flush_plaintext();
   if (get_output_size() == 0) return;
   if (send_thread_ != nullptr && get_loop().has_due_work() && !is_send_buffer_full_) {
@@ -262,6 +288,7 @@ void TcpSocket::record_write(std::size_t size) {
   is_send_buffer_full_ = get_output_size() > 0;
   if (!is_send_buffer_full_) {
     release_output();
+    if (deferred_size_ > 0) request_flush();
   } else if (sent_size_ == output_.size()) {
     sent_size_ = 0;
     output_.swap(later_outputs_.front());
@@ -294,6 +321,8 @@ void TcpSocket::report_closure(CloseReason reason) {
   tls_.reset();
   pending_closure_.reset();
   close_descriptor();
+  deferred_outputs_.clear();
+  deferred_size_ = 0;
   release_output();
   std::shared_ptr(handlers_)->on_closed(reason);
 }

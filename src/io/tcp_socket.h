@@ -46,9 +46,11 @@ class TcpSocket final : private PolledDescriptor {
   // Queues `bytes`, also while connecting. Consecutive calls share one write. Has no effect once
   // the socket has failed.
   void send_bytes(std::string_view bytes);
+  // The same, but one loop iteration copies and encrypts only a part of `bytes`.
+  void send_large_bytes(std::string bytes);
   // Returns the bytes queued and not yet accepted by the operating system.
   [[nodiscard]] std::size_t get_unsent_size() const {
-    return get_output_size() + (tls_ ? tls_->get_queued_size() : 0);
+    return get_output_size() + (tls_ ? tls_->get_queued_size() : 0) + deferred_size_;
   }
 
   // Encrypts everything from here on; bytes that are already queued stay plaintext. `input` is what
@@ -85,6 +87,8 @@ class TcpSocket final : private PolledDescriptor {
   void finish_connecting();
   void read_input();
   std::string_view decrypt_input(std::string_view ciphertext);
+  void queue_bytes(std::string_view bytes);
+  void queue_deferred_fragment();
   void append_output(std::string_view bytes);
   [[nodiscard]] std::size_t get_output_size() const {
     return output_.size() - sent_size_ + later_output_size_;
@@ -105,6 +109,10 @@ class TcpSocket final : private PolledDescriptor {
   // What follows a large output_, which appending would copy.
   std::list<std::string> later_outputs_;
   std::size_t later_output_size_ = 0;
+  // Plaintext that follows all other output.
+  std::list<std::string> deferred_outputs_;
+  std::size_t deferred_offset_ = 0;  // In the first.
+  std::size_t deferred_size_ = 0;
   std::optional<CloseReason> pending_closure_;  // Reported by the next flush.
   std::unique_ptr<TlsStream> tls_;
   SendThread* send_thread_ = nullptr;

@@ -73,6 +73,16 @@ inline constexpr int kMaxSilentIntervalCount = 3;
 // The number of clients with which a node exchanges heartbeats at the default interval.
 inline constexpr std::size_t kMaxFastClientCount = 512;
 
+// A part of the payload of the Request or Reply that directly follows the last part.
+struct PayloadFragment {
+  std::uint32_t payload_size;
+  std::uint32_t offset;
+  std::string_view bytes;
+};
+
+// Answers each PayloadFragment. A node sends fragments only to a client that has sent one of these.
+struct FragmentAcknowledgement {};
+
 // Request and Reply with the same encoding, but without a copy of the payload.
 struct RequestView {
   SessionToken token;
@@ -97,10 +107,10 @@ struct StampedMessage {
   EngineMessageView message;
 };
 
-using ClientEnvelope =
-    std::variant<ClientMessage, ClientHello, ClientHeartbeat, CommitNotice, PromotionNotice>;
-using NodeEnvelope =
-    std::variant<StampedMessage, NodeStatus, HeartbeatInterval, CommitNotice, PromotionNotice>;
+using ClientEnvelope = std::variant<ClientMessage, ClientHello, ClientHeartbeat, CommitNotice,
+                                    PromotionNotice, PayloadFragment, FragmentAcknowledgement>;
+using NodeEnvelope = std::variant<StampedMessage, NodeStatus, HeartbeatInterval, CommitNotice,
+                                  PromotionNotice, PayloadFragment, FragmentAcknowledgement>;
 
 // Append the encoding of the ClientEnvelope or NodeEnvelope that would hold `message`.
 void append_client_envelope(std::string& output, const ClientMessageView& message);

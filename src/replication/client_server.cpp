@@ -52,17 +52,29 @@ void ClientServer::send_last_promotion(const Peer& peer) {
   peer.connection->send_message(encode_value(NodeEnvelope{*last_promotion_}));
 }
 
-void ClientServer::send_message(ClientId client_id, const EngineMessage& message) {
+void ClientServer::send_message(ClientId client_id, EngineMessage&& message) {
   const auto entry = peers_by_client_id_.find(client_id);
   if (entry == peers_by_client_id_.end() || status_.state == ServingState::kNotPrimary) return;
   Peer& peer = *entry->second;
+  auto* reply = std::get_if<Reply>(&message);
+  if (reply == nullptr || !needs_fragments(reply->payload.size()) || !peer.accepts_fragments) {
+    return send_whole_message(peer, status_.epoch, message);
+  }
+  auto payload = std::make_shared<const std::string>(std::exchange(reply->payload, {}));
+  peer.fragments->send_payload(std::move(payload),
+                               [this, &peer, epoch = status_.epoch, message = std::move(message)] {
+                                 send_whole_message(peer, epoch, message);
+                               });
+}
+
+void ClientServer::send_whole_message(Peer& peer, Epoch epoch, const EngineMessage& message) {
   if (peer.sent_commit && *peer.sent_commit != last_commit_) {
     peer.sent_commit = last_commit_;
     append_encoded(encode_buffer_, NodeEnvelope{last_commit_});
     peer.connection->send_message(encode_buffer_);
     encode_buffer_.clear();
   }
-  append_node_envelope(encode_buffer_, status_.epoch, message);
+  append_node_envelope(encode_buffer_, epoch, message);
   peer.connection->send_message(encode_buffer_);
   clear_encode_buffer(encode_buffer_);
 }
@@ -87,6 +99,7 @@ void ClientServer::accept_connection(std::unique_ptr<Connection> transport) {
   peer.connection = authenticate_connection(
       std::move(transport), HandshakeRole::kAcceptor, handshake_options_, loop_, random_,
       {.on_failed = [this](const HandshakeFailure& failure) { log_rejection(failure.message); }});
+  peer.fragments.emplace(*peer.connection);
   peer.connection->set_max_message_size(kMaxEnvelopeSize);
   peer.connection->set_handlers({
       .on_message = [this, &peer](std::string_view bytes) { handle_envelope(peer, bytes); },
@@ -103,15 +116,25 @@ void ClientServer::handle_envelope(Peer& peer, std::string_view bytes) {
     if (std::holds_alternative<ClientHello>(envelope) == peer.hello.has_value()) {
       throw DecodeError("ClientHello must be the first message, and be sent once");
     }
+    if (const auto* fragment = std::get_if<PayloadFragment>(&envelope)) {
+      peer.fragments->handle_fragment(*fragment);
+    }
   } catch (const DecodeError& error) {
     log_rejection(std::string("invalid message: ") + error.what());
     remove_peer(peer);
     return;
   }
   if (auto* message = std::get_if<ClientMessage>(&envelope)) {
+    if (auto* request = std::get_if<Request>(message);
+        request != nullptr && peer.fragments->has_payload()) {
+      request->payload = peer.fragments->take_payload();
+    }
     if (status_.state != ServingState::kNotPrimary) {
       handlers_.on_message(peer.hello->client_id, std::move(*message));
     }
+  } else if (std::holds_alternative<FragmentAcknowledgement>(envelope)) {
+    peer.accepts_fragments = true;
+    peer.fragments->handle_acknowledgement();
   } else if (const auto* hello = std::get_if<ClientHello>(&envelope)) {
     identify_peer(peer, *hello);
   } else if (const auto* promotion = std::get_if<PromotionNotice>(&envelope)) {

@@ -15,6 +15,7 @@
 #include "common/event_loop.h"
 #include "common/network.h"
 #include "common/random.h"
+#include "protocol/fragment_channel.h"
 #include "protocol/handshake.h"
 #include "protocol/session_envelopes.h"
 #include "protocol/silence_detector.h"
@@ -67,7 +68,7 @@ class ClientServer {
 
   // Stamps `message` with the current epoch. Drops it if the client is not connected or the state
   // is kNotPrimary.
-  void send_message(ClientId client_id, const EngineMessage& message);
+  void send_message(ClientId client_id, EngineMessage&& message);
 
   // Returns the connected clients in ascending order.
   [[nodiscard]] std::vector<ClientId> get_connected_clients() const;
@@ -83,13 +84,16 @@ class ClientServer {
                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     std::uint64_t accept_number = 0;
     std::unique_ptr<Connection> connection;
+    std::optional<FragmentChannel> fragments;
     std::optional<ClientHello> hello;
     std::optional<CommitNotice> sent_commit;  // Absent until the client has sent a CommitNotice.
     bool accepts_promotion_notices = false;
+    bool accepts_fragments = false;
     SilenceDetector silence_detector;
   };
   using PeerList = boost::intrusive::list<Peer, boost::intrusive::constant_time_size<false>>;
 
+  void send_whole_message(Peer& peer, Epoch epoch, const EngineMessage& message);
   void accept_connection(std::unique_ptr<Connection> transport);
   void handle_envelope(Peer& peer, std::string_view bytes);
   void identify_peer(Peer& peer, const ClientHello& hello);

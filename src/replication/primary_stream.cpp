@@ -184,7 +184,7 @@ void PrimaryStream::send_message(ClientId client_id, EngineMessage message, Lsn 
   // Most replies must wait, and need no reading of the clock.
   if (required_lsn <= permit.max_lsn &&
       permit.allows_reply(required_lsn, context_.loop.get_time())) {
-    clients_.send_message(client_id, message);
+    clients_.send_message(client_id, std::move(message));
     return;
   }
   if (required_lsn == writer_.get_lsn()) writer_.mark_pending();
@@ -334,8 +334,8 @@ void PrimaryStream::update_stable_lsn() {
 void PrimaryStream::release_messages() {
   const ReplyPermit permit = get_reply_permit();
   const TimePoint now = context_.loop.get_time();
-  while (const std::optional<HeldMessage> held = held_messages_.take_reply(permit, now)) {
-    clients_.send_message(held->client_id, held->message);
+  while (std::optional<HeldMessage> held = held_messages_.take_reply(permit, now)) {
+    clients_.send_message(held->client_id, std::move(held->message));
   }
 }
 

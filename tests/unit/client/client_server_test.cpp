@@ -61,5 +61,29 @@ TEST_F(ClientServerTest, ProtocolViolationClosesOnlyThatConnection) {
   EXPECT_THAT(pair.nodes[0]->get_connected_clients(), ElementsAre(ClientId{8}));
 }
 
+TEST_F(ClientServerTest, InvalidFragmentClosesTheConnection) {
+  const PayloadFragment first{4, 0, "ab"};
+  for (const PayloadFragment second :
+       {PayloadFragment{4, 3, "d"}, {4, 2, "cde"}, {5, 2, "cd"}, {kMaxEnvelopeSize + 1, 0, "a"}}) {
+    RecordedConnection client;
+    connect_and_send(client, {ClientHello{ClientId{7}, 1}, first, second});
+    EXPECT_EQ(client.close_reason, CloseReason::kClosed);
+  }
+  connect_and_send(clients[0],
+                   {ClientHello{ClientId{7}, 1}, first, first, PayloadFragment{4, 2, "cd"}});
+  EXPECT_EQ(clients[0].close_reason, std::nullopt);
+}
+
+TEST_F(ClientServerTest, SendsFragmentsOnlyToAClientThatAcceptsThem) {
+  connect_and_send(clients[0], {ClientHello{ClientId{7}, 1}});
+  clients[0].connection->set_max_message_size(kMaxEnvelopeSize);
+  const Reply reply{.payload = std::string(8 * kChunkSize, 'x')};
+  pair.nodes[0]->send_message(ClientId{7}, reply);
+  loop.run_for(50ms);
+  std::string expected_envelope;
+  append_node_envelope(expected_envelope, pair.epoch, reply);
+  EXPECT_TRUE(clients[0].messages.back() == expected_envelope);
+}
+
 }  // namespace
 }  // namespace holdfast::testing

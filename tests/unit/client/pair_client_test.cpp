@@ -74,6 +74,46 @@ TEST_F(PairClientTest, FetchesPartialReplies) {
   EXPECT_EQ(events.size(), FakePair::kLargeChunkCount);
 }
 
+std::string make_long_payload() {
+  std::string payload;
+  while (payload.size() < 20 * kChunkSize) payload += std::to_string(payload.size());
+  return payload;
+}
+
+TEST_F(PairClientTest, OtherSessionsOvertakeALongRequestAndItsReply) {
+  RecordedSession second(client);
+  second.session.open_with_password("user", std::string(FakePair::kPassword));
+  loop.run_for(1s);
+  const auto run_short_request = [&] {
+    second.session.send_request("short");
+    while (second.session.has_request()) loop.run_for(10us);
+  };
+  const auto& executed_payloads = pair.sessions.at(session.get_handle().token).executed_payloads;
+  session.send_request(make_long_payload());
+  run_short_request();
+  EXPECT_TRUE(executed_payloads.empty());
+  while (executed_payloads.empty()) loop.run_for(10us);
+  run_short_request();
+  EXPECT_TRUE(events.empty());
+  loop.run_for(1s);
+  EXPECT_TRUE(events == std::vector{make_long_payload()});
+}
+
+TEST_F(PairClientTest, RestartsALongTransferInEachEpoch) {
+  const std::string payload = make_long_payload();
+  int interruption_count = 0;
+  for (int round = 0; round < 16; ++round) {
+    session.send_request(payload);
+    loop.run_for(round * 250us);
+    interruption_count += session.has_request() ? 1 : 0;
+    pair.promote_node(round / 2 % 2);
+    loop.run_for(100ms);
+    EXPECT_TRUE(std::exchange(events, {}) == std::vector{payload}) << "round " << round;
+  }
+  EXPECT_GE(interruption_count, 8);
+  EXPECT_TRUE(pair.get_only_session().executed_payloads == std::vector(16, payload));
+}
+
 TEST_F(PairClientTest, ResendsToTheNewPrimaryWithTheAge) {
   fabric.cut_one_way("host0", "client", CutMode::kLoss);
   session.send_request("first");
