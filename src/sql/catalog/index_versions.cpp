@@ -18,10 +18,26 @@ namespace {
 // Increment it when the result of an immutable function changes, and list the function below.
 constexpr int kFunctionRevision = 1;
 
-constexpr auto kVersionedNames = std::to_array<std::string_view>(
-    {"lower", "upper", "initcap", "~~*", "!~~*", "~", "!~", "~*", "!~*", "regexp_like",
-     "regexp_match", "regexp_replace", "regexp_split_to_array", "substring", "timezone",
-     "date_trunc", "to_char"});
+constexpr auto kVersionedNames = std::to_array<std::string_view>({"lower",
+                                                                  "upper",
+                                                                  "initcap",
+                                                                  "~~*",
+                                                                  "!~~*",
+                                                                  "~",
+                                                                  "!~",
+                                                                  "~*",
+                                                                  "!~*",
+                                                                  "regexp_like",
+                                                                  "regexp_match",
+                                                                  "regexp_replace",
+                                                                  "regexp_split_to_array",
+                                                                  "substring",
+                                                                  "timezone",
+                                                                  "regexp_count",
+                                                                  "regexp_instr",
+                                                                  "regexp_substr",
+                                                                  "date_trunc",
+                                                                  "to_char"});
 
 bool is_versioned_name(std::string_view name) {
   return std::ranges::count(kVersionedNames, name) > 0;

@@ -57,7 +57,21 @@ bool match_regex(string_view text, string_view pattern, const CallContext& conte
   return regex::Matcher(compiled->automaton, text, context).has_match();
 }
 
-enum class MatchCount : std::uint8_t { kOne, kAll, kAllWithFlag };
+// The last two accept the flag "g".
+enum class MatchCount : std::uint8_t { kOne, kAll, kAllWithFlag, kAllIgnoringFlag };
+
+// Returns arguments[index], or `default_value` if it is absent. Throws 22023 if it is out of range.
+std::size_t get_integer_argument(Arguments arguments, std::size_t index, string_view name,
+                                 std::int64_t default_value, std::int64_t minimum,
+                                 std::int64_t maximum = INT32_MAX) {
+  const std::int64_t value =
+      index < arguments.size() ? arguments[index].get_integer() : default_value;
+  if (value < minimum || value > maximum) {
+    throw_formatted_error(sqlstate::kInvalidParameterValue,
+                          "invalid value for parameter \"{}\": {}", name, value);
+  }
+  return static_cast<std::size_t>(value);
+}
 
 // Iterates over the matches of the second argument in the first.
 class MatchIterator {
@@ -75,6 +89,13 @@ class MatchIterator {
   MatchIterator(const MatchIterator&) = delete;
   MatchIterator& operator=(const MatchIterator&) = delete;
 
+  // The search begins at the character whose number, counted from 1, is in arguments[index].
+  void apply_start_argument(Arguments arguments, std::size_t index) {
+    const std::size_t skipped_count = get_integer_argument(arguments, index, "start", 1, 1) - 1;
+    const string_view prefix = get_character_prefix(text_.get_string(), skipped_count);
+    offset_ = prefix.size() + (count_characters(prefix) < skipped_count ? 1 : 0);
+  }
+
   std::optional<regex::Span> find_next_match() {
     const string_view text = text_.get_string();
     const std::optional<regex::Span> match = matcher_.find_match(offset_);
@@ -82,7 +103,7 @@ class MatchIterator {
     if (!match) return match;
     match_ = *match;
     groups_.clear();
-    if (count_ != MatchCount::kAll) return match;
+    if (count_ == MatchCount::kOne || count_ == MatchCount::kAllWithFlag) return match;
     offset_ = match->end;
     if (match->begin == match->end) {
       offset_ += std::max<std::size_t>(get_character_prefix(text.substr(offset_), 1).size(), 1);
@@ -90,14 +111,25 @@ class MatchIterator {
     return match;
   }
 
-  // Group 0 is the whole match. Returns NULL for a group that does not exist or did not
-  // participate.
-  Value get_group(std::size_t index) {
+  // Group 0 is the whole match. A group that does not exist or did not participate is absent.
+  std::optional<regex::Span> find_group(std::size_t index) {
     if (groups_.empty()) groups_ = matcher_.find_groups(match_);
-    if (index >= groups_.size() || !groups_[index]) return {};
-    const auto [begin, end] = *groups_[index];
-    return Value::from_string(text_.get_string().substr(begin, end - begin));
+    return index < groups_.size() ? groups_[index] : std::nullopt;
   }
+
+  // Advances by `match_count` matches. Without capturing groups, group 1 is the whole match too.
+  std::optional<regex::Span> find_later_group(std::size_t match_count, std::size_t index) {
+    for (; match_count > 0; --match_count, context_.check_interrupts()) {
+      if (!find_next_match()) return std::nullopt;
+    }
+    return find_group(index == 1 && pattern_->automaton.group_count == 0 ? 0 : index);
+  }
+
+  [[nodiscard]] Value get_text(std::optional<regex::Span> span) const {
+    if (!span) return {};
+    return Value::from_string(text_.get_string().substr(span->begin, span->end - span->begin));
+  }
+  Value get_group(std::size_t index) { return get_text(find_group(index)); }
 
   // Returns an array of the capturing groups, or of the whole match if there are none.
   Value get_captures() {
@@ -113,7 +145,7 @@ class MatchIterator {
  private:
   regex::Options parse_flags(string_view flags, Locale locale) {
     regex::Options options{locale};
-    const bool accepts_global_flag = count_ == MatchCount::kAllWithFlag;
+    const bool accepts_global_flag = count_ >= MatchCount::kAllWithFlag;
     for (const char flag : flags) {
       if (flag == 'g' && accepts_global_flag) {
         count_ = MatchCount::kAll;
@@ -151,18 +183,72 @@ void append_replacement(std::string& output, string_view replacement, MatchItera
   }
 }
 
-template <Locale kLocale>
-Value replace_matches(Arguments arguments, const CallContext& context) {
+// Replaces the match `match_number`, counted from 1, or every match if that is 0.
+Value replace_matches(Arguments arguments, MatchIterator& matches, std::size_t match_number,
+                      const CallContext& context) {
   const string_view text = arguments[0].get_string();
   std::string result;
   std::size_t offset = 0;
-  MatchIterator matches(arguments, 3, MatchCount::kAllWithFlag, kLocale, context);
-  for (; const auto match = matches.find_next_match(); context.check_interrupts()) {
+  for (std::size_t number = 1; const auto match = matches.find_next_match(); ++number) {
+    context.check_interrupts();
+    if (number < match_number) continue;
     result.append(text.substr(offset, match->begin - offset));
     append_replacement(result, arguments[2].get_string(), matches);
     offset = match->end;
+    if (number == match_number) break;
   }
   return Value::from_string(result.append(text.substr(offset)));
+}
+
+// regexp_replace(text, pattern, replacement [, flags])
+template <Locale kLocale>
+Value replace_by_flags(Arguments arguments, const CallContext& context) {
+  MatchIterator matches(arguments, 3, MatchCount::kAllWithFlag, kLocale, context);
+  return replace_matches(arguments, matches, 0, context);
+}
+
+// regexp_replace(text, pattern, replacement, start [, n [, flags]])
+template <Locale kLocale>
+Value replace_by_number(Arguments arguments, const CallContext& context) {
+  MatchIterator matches(arguments, 5, MatchCount::kAllIgnoringFlag, kLocale, context);
+  matches.apply_start_argument(arguments, 3);
+  return replace_matches(arguments, matches, get_integer_argument(arguments, 4, "n", 1, 0),
+                         context);
+}
+
+// regexp_count(text, pattern [, start [, flags]])
+template <Locale kLocale>
+Value count_matches(Arguments arguments, const CallContext& context) {
+  MatchIterator matches(arguments, 3, MatchCount::kAll, kLocale, context);
+  matches.apply_start_argument(arguments, 2);
+  std::int64_t match_count = 0;
+  for (; matches.find_next_match(); context.check_interrupts()) ++match_count;
+  return Value::from_integer(match_count);
+}
+
+// regexp_instr(text, pattern [, start [, n [, endoption [, flags [, subexpr]]]]])
+template <Locale kLocale>
+Value find_match_position(Arguments arguments, const CallContext& context) {
+  MatchIterator matches(arguments, 5, MatchCount::kAll, kLocale, context);
+  matches.apply_start_argument(arguments, 2);
+  const std::size_t match_number = get_integer_argument(arguments, 3, "n", 1, 1);
+  const bool returns_end = get_integer_argument(arguments, 4, "endoption", 0, 0, 1) == 1;
+  const auto group =
+      matches.find_later_group(match_number, get_integer_argument(arguments, 6, "subexpr", 0, 0));
+  if (!group) return Value::from_integer(0);
+  const string_view prefix =
+      arguments[0].get_string().substr(0, returns_end ? group->end : group->begin);
+  return Value::from_integer(static_cast<std::int64_t>(count_characters(prefix)) + 1);
+}
+
+// regexp_substr(text, pattern [, start [, n [, flags [, subexpr]]]])
+template <Locale kLocale>
+Value find_match_text(Arguments arguments, const CallContext& context) {
+  MatchIterator matches(arguments, 4, MatchCount::kAll, kLocale, context);
+  matches.apply_start_argument(arguments, 2);
+  const std::size_t match_number = get_integer_argument(arguments, 3, "n", 1, 1);
+  return matches.get_text(
+      matches.find_later_group(match_number, get_integer_argument(arguments, 5, "subexpr", 0, 0)));
 }
 
 template <Locale kLocale>
@@ -211,7 +297,21 @@ void add_locale_functions(FunctionBuilder& builder) {
   add_match_operators<match_regex<kLocale, false>>(builder, "~", "!~");
   add_match_operators<match_regex<kLocale, true>>(builder, "~*", "!~*");
   builder.add_with_optional_parameter("regexp_replace", {kText, kText, kText, kText}, kText,
-                                      replace_matches<kLocale>);
+                                      replace_by_flags<kLocale>);
+  const auto add_overloads = [&](string_view name, FunctionBuilder::Types types,
+                                 std::size_t required_count, TypeId result_type,
+                                 ScalarFunction evaluate) {
+    for (; types.size() >= required_count; types.pop_back()) {
+      builder.add_function(name, types, result_type, evaluate);
+    }
+  };
+  add_overloads("regexp_replace", {kText, kText, kText, kInt4, kInt4, kText}, 4, kText,
+                replace_by_number<kLocale>);
+  add_overloads("regexp_count", {kText, kText, kInt4, kText}, 2, kInt4, count_matches<kLocale>);
+  add_overloads("regexp_instr", {kText, kText, kInt4, kInt4, kInt4, kText, kInt4}, 2, kInt4,
+                find_match_position<kLocale>);
+  add_overloads("regexp_substr", {kText, kText, kInt4, kInt4, kText, kInt4}, 2, kText,
+                find_match_text<kLocale>);
   builder.add_with_optional_parameter("regexp_match", {kText, kText, kText}, kTextArray,
                                       get_first_captures<kLocale>);
   builder.add_with_optional_parameter("regexp_split_to_array", {kText, kText, kText}, kTextArray,
