@@ -13,6 +13,7 @@
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/sequence_ddl.h"
 #include "sql/ddl/table_data.h"
+#include "sql/ddl/tuning_actions.h"
 #include "sql/ddl/view_dependencies.h"
 #include "sql/executor/evaluator.h"
 #include "sql/parser/parser.h"
@@ -405,10 +406,15 @@ void alter_table(CatalogEditor& editor, const ast::AlterTable& statement) {
   if (entry && !statement.storage_parameters.empty()) {
     set_storage_parameters(editor, *entry, statement.storage_parameters, mode);
   }
-  if (!entry || statement.actions.empty()) return;
-  if (entry->kind != RelationKind::kTable) throw_wrong_kind(entry->name, RelationKind::kTable);
-  ActionRunner runner(editor, editor.edit_table(entry->id, mode));
-  for (const ast::AlterTableAction& action : statement.actions) std::visit(runner, action);
+  if (!entry) return;
+  if (!statement.actions.empty()) {
+    if (entry->kind != RelationKind::kTable) throw_wrong_kind(entry->name, RelationKind::kTable);
+    ActionRunner runner(editor, editor.edit_table(entry->id, mode));
+    for (const ast::AlterTableAction& action : statement.actions) std::visit(runner, action);
+  }
+  for (const ast::TuningAction& action : statement.tuning_actions) {
+    check_tuning_action(editor, *entry, action);
+  }
 }
 
 void rename_object(CatalogEditor& editor, const ast::Rename& statement) {

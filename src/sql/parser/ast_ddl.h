@@ -213,12 +213,28 @@ using AlterTableAction =
                  AddIdentity, SetIdentity, DropIdentity, DropExpression, AddConstraint,
                  DropConstraint, ValidateConstraint>;
 
-// Actions that cannot change a result, such as SET STATISTICS, are left out.
+// An action that only tunes PostgreSQL's storage or planner. It is checked, and has no effect.
+struct TuningAction {
+  enum class Kind : std::uint8_t {
+    kRelation,       // SET WITHOUT CLUSTER, and the like.
+    kLogging,        // SET LOGGED or UNLOGGED.
+    kColumn,         // A setting that any column can have.
+    kToastedColumn,  // A storage mode or compression method for values of variable length.
+    kStatistics,
+    kClusterIndex,
+    kReplicaIdentityIndex,
+  };
+  Kind kind;
+  std::string name;       // Of the column or the index.
+  int column_number = 0;  // Replaces `name` in ALTER INDEX.
+};
+
 struct AlterTable {
   RelationKind kind;  // ALTER TABLE, INDEX, SEQUENCE or VIEW.
   RelationName name;
   bool if_exists = false;
   std::vector<AlterTableAction> actions;
+  std::vector<TuningAction> tuning_actions;
   std::vector<RoleName> new_owners;      // OWNER TO, which has no effect.
   StorageParameters storage_parameters;  // An empty value stands for RESET.
 };

@@ -87,7 +87,7 @@ class Converter {
   // tables.cpp
   ast::CreateTable convert_create_table(const CreateStmt& statement);
   ast::AlterTable convert_alter_table(const AlterTableStmt& statement);
-  std::optional<ast::AlterTableAction> convert_alter_action(const AlterTableCmd& command);
+  ast::AlterTableAction convert_alter_action(const AlterTableCmd& command);
   ast::ColumnDeclaration convert_column(const ColumnDef& column,
                                         std::vector<ast::Constraint>& constraints);
   ast::Constraint convert_constraint(const Constraint& constraint, const char* column_name);

@@ -8,8 +8,11 @@
 namespace holdfast::sql::converter {
 
 // For WITH (...) and SET (...). Throws 0A000 for a parameter that would change results or
-// privileges, and 22023 for an unknown one.
+// privileges, and 22023 for an unknown one or an invalid value.
 StorageParameters convert_storage_parameters(const List* options);
+
+// Returns nothing if `command` is another kind of action. Throws 22023 for an invalid value.
+std::optional<ast::TuningAction> convert_tuning_action(const AlterTableCmd& command);
 
 // These throw 42704 unless `name` is null or PostgreSQL's default.
 void check_tablespace(const char* name);

@@ -179,15 +179,16 @@ ast::AlterTable Converter::convert_alter_table(const AlterTableStmt& statement) 
       for (const DefElem* option : get_elements<DefElem>(command->def)) {
         if (option->defnamespace == nullptr) converted.storage_parameters[option->defname] = "";
       }
-    } else if (auto action = convert_alter_action(*command)) {
-      converted.actions.push_back(std::move(*action));
+    } else if (auto action = convert_tuning_action(*command)) {
+      converted.tuning_actions.push_back(std::move(*action));
+    } else {
+      converted.actions.push_back(convert_alter_action(*command));
     }
   }
   return converted;
 }
 
-// Returns nothing for an action that cannot change a result.
-std::optional<ast::AlterTableAction> Converter::convert_alter_action(const AlterTableCmd& command) {
+ast::AlterTableAction Converter::convert_alter_action(const AlterTableCmd& command) {
   const std::string name = copy_string(command.name);
   const bool is_cascade = command.behavior == DROP_CASCADE;
   switch (command.subtype) {
@@ -231,21 +232,6 @@ std::optional<ast::AlterTableAction> Converter::convert_alter_action(const Alter
       return ast::DropConstraint{name, command.missing_ok, is_cascade};
     case AT_ValidateConstraint:
       return ast::ValidateConstraint{name};
-    case AT_SetOptions:
-
-      convert_storage_parameters(&cast_node<List>(command.def));
-      return std::nullopt;
-    case AT_SetStatistics:
-    case AT_ResetOptions:
-    case AT_SetStorage:
-    case AT_SetCompression:
-    case AT_ClusterOn:
-    case AT_DropCluster:
-    case AT_SetLogged:
-    case AT_SetUnLogged:
-    case AT_DropOids:
-    case AT_ReplicaIdentity:
-      return std::nullopt;
     case AT_AlterConstraint:
       throw_unsupported("ALTER CONSTRAINT");
     case AT_EnableRowSecurity:
