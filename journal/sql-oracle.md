@@ -104,3 +104,17 @@ PYTHONPATH=python:tests/support python3 tests/sql/time_queries.py 10000 1000000
 | Sum for a common indexed value | 3.0 | 3.0 | 147 | 187 |
 | Top 10 customers | 3.1 | 4.5 | 437 | 1,539 |
 | `jsonb` containment | 3.0 | 3.8 | 257 | 162 |
+
+## Calls that the generator does not make
+
+Calling every signature of PostgreSQL 18's `pg_proc` with typed NULLs found 40 implemented names with missing overloads, which gave 42883
+as if the caller had made a mistake. They now give 0A000. It also ended both members: `enum_last(NULL::anyenum)` matched its polymorphic
+signature exactly, and so skipped the check that binds the type. No value can have a polymorphic type now. A further 231,000 calls,
+operators and casts on 36 unusual values crashed nothing.
+
+PostgreSQL keeps the rows of a function in `FROM` between scans unless a parameter changed. Buffering them in a CTE would do the same,
+but a large series would then count against the memory limit. Every set-returning function here is determined by its arguments, so only the
+volatile arguments are kept, as uncorrelated subqueries. A function that reads only a column from two levels up still runs at each scan.
+
+A sort key is encoded before it is compared, so it cannot fail only when a comparison reaches a `json` field. It fails when it is encoded: with
+42883 for the first field, and 0A000 for a later one, where PostgreSQL's outcome depends on the data.

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <utility>
 
@@ -63,6 +64,14 @@ ExpressionPtr fold_call(BinderState& state, Expression call) {
     }
   }
   return make_expression(std::move(call));
+}
+
+// These functions use the type of their first argument only for its first subscript.
+bool reads_lower_bound(const Function& function) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"array_lower", "array_position", "array_slice",
+                                       "array_subscript", "array_upper", "generate_subscripts"});
+  return std::ranges::count(kNames, function.name) > 0;
 }
 
 Expression make_cast_call(const Function& function, const ExpressionPtr& operand, TypeId target) {
@@ -274,7 +283,8 @@ ExpressionPtr try_coerce(BinderState& state, const ExpressionPtr& expression, Re
 ExpressionPtr coerce_explicitly(BinderState& state, const ExpressionPtr& expression,
                                 ResolvedType target, ast::Location location) {
   if (const ExpressionPtr result = try_coerce(state, expression, target, CastContext::kExplicit)) {
-    return relabel_expression(result, target.type_id, target.type_modifier);
+    return copy_lower_bound(relabel_expression(result, target.type_id, target.type_modifier),
+                            *expression);
   }
   throw_error_at(location, sqlstate::kCannotCoerce,
                  fmt::format("cannot cast type {} to {}", format_type_name(expression->type_id),
@@ -343,11 +353,15 @@ ExpressionPtr make_call(BinderState& state, const ResolvedCall& call, Expression
     arguments[index] = coerce_implicitly(state, arguments[index], call.argument_types[index]);
   }
   const Function* function = select_locale_variant(*call.function, arguments);
+  std::vector<TypeId> argument_types = call.argument_types;
+  if (!arguments.empty() && arguments[0]->is_zero_based && reads_lower_bound(*function)) {
+    argument_types[0] = TypeId::kInt2Vector;
+  }
   return fold_call(state, {.kind = ExpressionKind::kCall,
                            .type_id = call.result_type,
                            .arguments = std::move(arguments),
                            .function = function,
-                           .argument_types = call.argument_types});
+                           .argument_types = std::move(argument_types)});
 }
 
 ExpressionPtr make_function_call(BinderState& state, std::string_view name,
@@ -393,6 +407,7 @@ std::optional<Value> parse_in_any_session(TypeId type_id, std::string_view text)
   const FormatSettings other_settings{.time_zone = absl::FixedTimeZone(kOtherZoneOffsetSeconds),
                                       .is_day_first = true};
   std::optional<Value> value = try_compute([&] { return parse_text_value(type_id, text, {}); });
+  if (!is_comparable_type(type_id)) return value;
   const std::optional<Value> other_value =
       try_compute([&] { return parse_text_value(type_id, text, other_settings); });
   if (!value || !other_value || compare_values(type_id, *value, *other_value) != 0) return {};

@@ -128,6 +128,7 @@ class NodeBinder {
 
   ExpressionPtr operator()(const ast::Cast& node) {
     const ResolvedType target = resolve_type_name(node.type, state_.context.catalog);
+    check_value_type(target.type_id);
     if (state_.context.record != nullptr && is_user_type(target.type_id)) {
       state_.context.record->user_types[node.type.location] =
           node.type.is_array ? get_element_type(target.type_id) : target.type_id;

@@ -56,6 +56,7 @@ void inherit_output_properties(std::vector<ScopeColumn>& columns, const BoundQue
     const Expression& output = *query.outputs[index];
     columns[index].value =
         copy_record_fields(apply_collation(columns[index].value, output.collation), output);
+    columns[index].value = copy_lower_bound(columns[index].value, output);
   }
 }
 
@@ -192,6 +193,32 @@ ScopeRelation bind_node(Scope& scope, const ast::DerivedTable& node, const ast::
   return make_query_relation(scope, bind_query(scope, *node.query), alias.name);
 }
 
+// A function in FROM returns the same rows at each scan, unless it reads a column. If none of
+// `values` does, each volatile one becomes an uncorrelated subquery, which runs only once.
+ExpressionList evaluate_volatile_values_once(BoundStatement& statement, ExpressionList values) {
+  SlotSet read_slots;
+  for (const ExpressionPtr& value : values) collect_slots(*value, read_slots);
+  if (!read_slots.empty()) return values;
+  for (ExpressionPtr& value : values) {
+    if (!value->is_volatile()) continue;
+    const auto index = static_cast<std::uint32_t>(statement.subqueries.size());
+    BoundSubquery& subquery = statement.subqueries.emplace_back();
+    subquery.plan.kind = SubqueryKind::kScalar;
+    subquery.query =
+        std::make_shared<BoundQuery>(BoundQuery{.from = make_single_row_relation(),
+                                                .outputs = {value},
+                                                .columns = {{.type_id = value->type_id}},
+                                                .is_volatile = true});
+    value = make_expression({.kind = ExpressionKind::kSubquery,
+                             .type_id = value->type_id,
+                             .index = index,
+                             .subquery_class = index,
+                             .volatility = Volatility::kVolatile,
+                             .collation = value->collation});
+  }
+  return values;
+}
+
 ScopeRelation bind_node(Scope& scope, const ast::FunctionTable& node, const ast::Alias& alias) {
   BoundStatement& statement = scope.state.statement;
   const ScopedAssignment guard(scope.clause, {"functions in FROM"});
@@ -208,7 +235,8 @@ ScopeRelation bind_node(Scope& scope, const ast::FunctionTable& node, const ast:
   if (call == nullptr || overloads.empty() || !overloads.front().is_set_returning()) {
     const ExpressionPtr value =
         resolve_unknown_type(scope.state, bind_expression(scope, *node.call));
-    ValuesNode values{.rows = {{value}}, .slots = {add_column(result.name, value->type_id)}};
+    ValuesNode values{.rows = {evaluate_volatile_values_once(statement, {value})},
+                      .slots = {add_column(result.name, value->type_id)}};
     if (node.has_ordinality) {
       values.rows[0].push_back(make_constant(Value::from_integer(1), TypeId::kInt8));
       values.slots.push_back(add_column("ordinality", TypeId::kInt8));
@@ -222,7 +250,9 @@ ScopeRelation bind_node(Scope& scope, const ast::FunctionTable& node, const ast:
   const auto add_call = [&](ExpressionList arguments, std::string_view column_name) {
     generate.calls.push_back(make_generator_call(
         statement,
-        make_function_call(scope.state, call->name, std::move(arguments), node.call->location),
+        make_function_call(scope.state, call->name,
+                           evaluate_volatile_values_once(statement, std::move(arguments)),
+                           node.call->location),
         column_name, result.columns));
   };
   const ExpressionList arguments = bind_expressions(scope, call->arguments);

@@ -87,6 +87,12 @@ std::optional<std::uint64_t> create_table_as(CatalogEditor& editor,
   const QueryDescription description = describe_locked_query(editor, *statement.query);
   TableDefinition& table = editor.create_table(name, RelationKind::kTable);
   append_query_columns(table, description.columns, statement.column_names);
+  for (std::size_t index = 0; index < description.collations.size(); ++index) {
+    const Collation collation = description.collations[index];
+    if (collation == Collation::kImplicitAscii || collation == Collation::kExplicitAscii) {
+      set_column_collation(editor, table.id, table.columns[index], "C");
+    }
+  }
   if (!statement.has_data) return std::nullopt;
   return insert_query_rows(editor, table, statement.query);
 }

@@ -64,7 +64,7 @@ Value find_element(const Value& array, const Value& element, const CallContext& 
   for (int64_t index = 0; index < std::ssize(elements); ++index) {
     context.check_interrupts();
     if (compare_values(context.argument_types[1], elements[index], element) == 0)
-      return Value::from_integer(index + 1);
+      return Value::from_integer(index + get_first_subscript(context));
   }
   return {};
 }

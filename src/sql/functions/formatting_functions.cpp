@@ -1,6 +1,9 @@
 // to_char for timestamps and numbers.
 #include <algorithm>
 
+#include <cmath>
+#include <limits>
+
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/functions/datetime_patterns.h"
@@ -195,7 +198,8 @@ Value format_timestamp(std::int64_t timestamp, string_view format, const CallCon
 }
 
 // Supports an optional FM, digits (9 and 0), group separators (, and G) and a point (. and D).
-std::string format_number(const Value& value, string_view format_text) {
+std::string format_number(const Value& value, string_view format_text,
+                          bool has_minus_sign = false) {
   string_view rest = format_text;
   const bool is_fill_mode = ascii::consume_prefix(rest, "FM") || ascii::consume_prefix(rest, "fm");
   std::string format = ascii::convert_to_upper(rest);
@@ -212,7 +216,7 @@ std::string format_number(const Value& value, string_view format_text) {
   std::string text;
   append_numeric(text, round_numeric(value, static_cast<int>(fraction_format.size())));
   string_view fraction = text;
-  const bool is_negative = ascii::consume_sign(fraction);
+  const bool is_negative = ascii::consume_sign(fraction) || has_minus_sign;
   string_view integer = ascii::consume_digits(fraction);
   if (integer == "0" && !fraction.empty() && point_index > 0) integer = "";
   if (is_fill_mode && !fraction.empty()) {
@@ -238,6 +242,24 @@ std::string format_number(const Value& value, string_view format_text) {
   return std::string(padding_size, ' ').append(is_negative ? "-" : "").append(result);
 }
 
+// Unlike a numeric, a float rounds half to even, keeps its sign if it rounds to zero, and has no
+// decimals beyond the precision of its type.
+template <typename Float>
+std::string format_float(double number, string_view format) {
+  constexpr std::size_t kPrecision = std::numeric_limits<Float>::digits10;
+  std::size_t scale = 0;
+  if (const std::size_t point_index = format.find_first_of(".Dd");
+      point_index != string_view::npos &&
+      format.find_first_not_of("90", point_index + 1) == string_view::npos) {
+    const std::size_t digit_count = fmt::formatted_size("{:.0f}", std::abs(number));
+    scale =
+        std::min(format.size() - point_index - 1, kPrecision - std::min(digit_count, kPrecision));
+    format = format.substr(0, point_index + 1 + scale);
+  }
+  return format_number(parse_numeric(fmt::format("{:.{}f}", number, scale)), format,
+                       std::signbit(number));
+}
+
 }  // namespace
 
 void add_formatting_functions(FunctionBuilder& builder) {
@@ -245,22 +267,17 @@ void add_formatting_functions(FunctionBuilder& builder) {
     builder.add_function("to_char", {type, kText}, kText, call_adapted<format_timestamp>,
                          Volatility::kStable);
   }
-  builder.add_function("to_char", {kNumeric, kText}, kText, call_adapted<format_number>);
+  builder.add_function(
+      "to_char", {kNumeric, kText}, kText,
+      [](const Value& number, string_view format) { return format_number(number, format); });
   for (const TypeId type : {kInt4, kInt8}) {
     builder.add_function("to_char", {type, kText}, kText,
                          [](std::int64_t number, string_view format) {
                            return format_number(make_numeric(number), format);
                          });
   }
-  builder.add_function("to_char", {kFloat8, kText}, kText, [](double number, string_view format) {
-    // A float rounds half to even, unlike a numeric.
-    const std::size_t point_index = format.find_first_of(".Dd");
-    const std::size_t scale =
-        point_index == string_view::npos ? 0 : format.size() - point_index - 1;
-    return format_number(parse_numeric(fmt::format("{:.{}f}", number,
-                                                   std::min<std::size_t>(scale, kMaxNumericScale))),
-                         format);
-  });
+  builder.add_function("to_char", {kFloat4, kText}, kText, call_adapted<format_float<float>>);
+  builder.add_function("to_char", {kFloat8, kText}, kText, call_adapted<format_float<double>>);
 }
 
 }  // namespace holdfast::sql

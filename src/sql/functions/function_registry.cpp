@@ -7,6 +7,7 @@
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/functions/overload_resolution.h"
+#include "sql/functions/unimplemented_functions.h"
 #include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
 #include "sql/types/value_errors.h"
@@ -122,6 +123,9 @@ ResolvedCall FunctionRegistry::resolve_function(std::string_view name,
   std::string type_names;
   for (const TypeId type : argument_types) {
     type_names.append(type_names.empty() ? "" : ", ").append(format_type_name(type));
+  }
+  if (calls.empty() && is_unimplemented_call(*this, name, argument_types)) {
+    throw_unsupported(fmt::format("function {}({})", name, type_names));
   }
   throw_resolution_error(!calls.empty(),
                          fmt::format("function {}({}) {}", name, type_names,

@@ -22,7 +22,7 @@ std::vector<TypeId> get_declared_types(const PlanOptions& options) {
   std::vector<TypeId> types(options.parameter_types.begin(), options.parameter_types.end());
   types.resize(std::max(types.size(), static_cast<std::size_t>(options.parameter_count)));
   std::ranges::replace(types, TypeId::kUnspecified, TypeId::kUnknown);
-  for (const TypeId type : types) get_type_info(type);  // Rejects an unsupported type.
+  for (const TypeId type : types) check_value_type(type);
   return types;
 }
 
@@ -163,7 +163,12 @@ StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& opti
 QueryDescription describe_query(const ast::Query& query, const BindingContext& context) {
   BinderState binder{.context = context};
   bind_statement(binder, query);
-  return {binder.statement.query->columns, std::move(binder.statement.named_relations)};
+  const BoundQuery& bound_query = *binder.statement.query;
+  QueryDescription description{bound_query.columns, std::move(binder.statement.named_relations)};
+  for (const ExpressionPtr& output : bound_query.outputs) {
+    description.collations.push_back(output->collation);
+  }
+  return description;
 }
 
 bool is_plan_outdated(const StatementPlan& plan, const DataAccess& access) {

@@ -37,6 +37,7 @@ StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& opti
 struct QueryDescription {
   std::vector<ResultColumn> columns;
   std::vector<ViewDependency> dependencies;  // The tables and views that it names directly.
+  std::vector<Collation> collations;         // Parallel to `columns`.
 };
 QueryDescription describe_query(const ast::Query& query, const BindingContext& context);
 

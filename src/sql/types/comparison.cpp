@@ -18,6 +18,12 @@ int compare_numbers(T left, T right) {
   return static_cast<int>(left > right) - static_cast<int>(left < right);
 }
 
+[[noreturn]] void throw_missing_equality(TypeId type) {
+  throw_formatted_error(sqlstate::kUndefinedFunction,
+                        "could not identify an equality operator for type {}",
+                        format_type_name(type));
+}
+
 int compare_arrays(TypeId element_type, std::span<const Value> left, std::span<const Value> right) {
   for (std::size_t index = 0; index < std::min(left.size(), right.size()); ++index) {
     const int order = compare_values(element_type, left[index], right[index]);
@@ -37,11 +43,7 @@ int compare_records(const Value& left, const Value& right) {
                             format_type_name(left_types[index]),
                             format_type_name(right_types[index]), index + 1);
     }
-    if (!is_comparable_type(left_types[index])) {
-      throw_formatted_error(sqlstate::kUndefinedFunction,
-                            "could not identify an equality operator for type {}",
-                            format_type_name(left_types[index]));
-    }
+    if (!is_comparable_type(left_types[index])) throw_missing_equality(left_types[index]);
     const int order =
         compare_values(left_types[index], left.get_elements()[index], right.get_elements()[index]);
     if (order != 0) return order;
@@ -74,6 +76,7 @@ int compare_values_by_family(TypeId type, const Value& left, const Value& right)
     case TypeFamily::kNumeric:
       return compare_numerics(left, right);
     case TypeFamily::kString:
+      if (type == TypeId::kJson) throw_missing_equality(type);
       return left.get_string().compare(right.get_string());
     case TypeFamily::kPaddedString:
       return ascii::trim_padding(left.get_string())

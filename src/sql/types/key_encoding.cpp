@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "common/fiber.h"
+#include "common/sql_error.h"
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
 #include "sql/types/interval.h"
@@ -106,6 +107,15 @@ void append_jsonb_key(std::string& output, std::string_view json) {
   }
 }
 
+// In PostgreSQL, the data decides whether a comparison reaches a field after the first.
+[[noreturn]] void throw_incomparable_field(TypeId type, std::size_t field_index) {
+  const std::string name = format_type_name(type);
+  if (field_index > 0)
+    throw_unsupported("sorting or grouping records with a field of type " + name);
+  throw_sql_error(sqlstate::kUndefinedFunction,
+                  "could not identify a comparison function for type " + name);
+}
+
 void append_ascending_value(std::string& output, TypeId type, const Value& value) {
   const TypeInfo& info = get_type_info(type);
   if (info.family == TypeFamily::kNumeric) return append_numeric_key(output, value);
@@ -134,6 +144,7 @@ void append_ascending_value(std::string& output, TypeId type, const Value& value
     case TypeFamily::kRecord:
       for (std::size_t index = 0; index < value.get_elements().size(); ++index) {
         const TypeId field_type = value.get_field_types()[index];
+        if (!is_comparable_type(field_type)) throw_incomparable_field(field_type, index);
         append_integer(output, static_cast<std::int64_t>(field_type));
         append_key_value(output, field_type, value.get_elements()[index]);
       }

@@ -163,6 +163,12 @@ const TypeInfo& get_type_info(TypeId type) {
   return *info;
 }
 
+void check_value_type(TypeId type) {
+  if (get_type_info(type).category == Category::kPseudo && type != kRecord && type != kVoid) {
+    throw_unsupported("a value of type " + format_type_name(type));
+  }
+}
+
 std::optional<TypeId> find_type_by_name(std::string_view name) {
   const auto* info = std::ranges::find(kTypes, name, &TypeInfo::name);
   if (info == kTypes.end()) return std::nullopt;

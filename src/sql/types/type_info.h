@@ -58,6 +58,8 @@ std::span<const TypeInfo> get_all_types();
 const TypeInfo* find_type_info(TypeId type);
 // Throws 0A000 for an unsupported OID.
 const TypeInfo& get_type_info(TypeId type);
+// Throws 0A000 unless a value can have `type`: it is supported, and not polymorphic like anyarray.
+void check_value_type(TypeId type);
 // Looks up a TypeInfo::name, which is what the grammar emits ("int4" for INTEGER).
 std::optional<TypeId> find_type_by_name(std::string_view name);
 // Like find_type_by_name. Throws 0A000 for a PostgreSQL type that is not supported, else 42704.

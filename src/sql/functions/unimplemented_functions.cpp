@@ -1,0 +1,88 @@
+#include "sql/functions/unimplemented_functions.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/functions/overload_resolution.h"
+
+namespace holdfast::sql {
+namespace {
+
+using enum TypeId;
+
+// Functions without any overload, except those that administer a PostgreSQL server.
+// clang-format off
+constexpr auto kMissingNames = std::to_array<std::string_view>({
+  "acosd", "acosh", "any_value", "array_dims", "array_fill", "array_positions", "array_replace",
+  "array_reverse", "array_sample", "array_shuffle", "array_sort", "asind", "asinh", "atan2d",
+  "atand", "atanh", "bit_count", "bit_xor", "casefold", "corr", "cosd", "cosh", "cot", "cotd",
+  "covar_pop", "covar_samp", "crc32", "crc32c", "current_query", "date_add", "date_bin",
+  "date_subtract", "daterange", "erf", "erfc", "factorial", "gamma", "gcd", "get_bit",
+  "get_byte", "has_any_column_privilege", "has_column_privilege", "has_database_privilege",
+  "has_function_privilege", "has_schema_privilege", "has_type_privilege", "inet_client_addr",
+  "inet_client_port", "inet_server_addr", "inet_server_port", "int4range", "int8range",
+  "is_normalized", "json_object", "json_populate_record", "json_populate_recordset",
+  "json_strip_nulls", "json_to_record", "json_to_recordset", "jsonb_insert", "jsonb_object",
+  "jsonb_path_exists", "jsonb_path_match", "jsonb_path_query", "jsonb_path_query_array",
+  "jsonb_path_query_first", "jsonb_populate_record", "jsonb_populate_recordset",
+  "jsonb_set_lax", "jsonb_to_record", "jsonb_to_recordset", "justify_days", "justify_hours",
+  "justify_interval", "lcm", "lgamma", "min_scale", "normalize", "num_nonnulls", "num_nulls",
+  "numrange", "overlaps", "parse_ident", "pg_column_size", "pg_current_xact_id",
+  "pg_database_size", "pg_has_role", "pg_input_is_valid", "pg_notify",
+  "pg_postmaster_start_time", "pg_sleep_until", "phraseto_tsquery", "plainto_tsquery",
+  "random_normal", "regr_avgx", "regr_avgy", "regr_count", "regr_intercept", "regr_r2",
+  "regr_slope", "regr_sxx", "regr_sxy", "regr_syy", "set_bit", "set_byte", "setseed", "sind",
+  "sinh", "string_to_table", "tand", "tanh", "timeofday", "to_ascii", "to_number", "to_tsquery",
+  "to_tsvector", "trim_array", "trim_scale", "tsrange", "tstzrange", "txid_current", "unistr",
+  "uuid_extract_timestamp", "uuid_extract_version", "uuidv4", "uuidv7", "websearch_to_tsquery",
+  "width_bucket"});
+// clang-format on
+
+std::vector<Function> list_missing_overloads() {
+  return {{"array_position", {kAnyCompatibleArray, kAnyCompatible, kInt4}},
+          {"array_to_json", {kAnyArray, kBool}},
+          {"btrim", {kBytea, kBytea}},
+          {"generate_series", {kTimestampTz, kTimestampTz, kInterval, kText}},
+          {"has_sequence_privilege", {kOid, kAny, kText}},
+          {"has_table_privilege", {kOid, kAny, kText}},
+          {"isfinite", {kInterval}},
+          {"jsonb_strip_nulls", {kJsonb, kBool}},
+          {"length", {kBytea, kName}},
+          {"like_escape", {kBytea, kBytea}},
+          {"ltrim", {kBytea, kBytea}},
+          {"make_interval", {}},
+          {"max", {kBytea}},
+          {"max", {kRecord}},
+          {"min", {kBytea}},
+          {"min", {kRecord}},
+          {"overlay", {kBytea, kBytea, kInt4}},
+          {"overlay", {kBytea, kBytea, kInt4, kInt4}},
+          {"pg_get_ruledef", {kOid}},
+          {"pg_get_triggerdef", {kOid}},
+          {"pg_get_viewdef", {kOid, kInt4}},
+          {"pg_get_viewdef", {kText}},
+          {"pg_get_viewdef", {kText, kBool}},
+          {"pg_relation_size", {kRegclass, kText}},
+          {"pg_size_pretty", {kNumeric}},
+          {"pg_terminate_backend", {kInt4, kInt8}},
+          {"random", {kNumeric, kNumeric}},
+          {"reverse", {kBytea}},
+          {"row_to_json", {kRecord, kBool}},
+          {"rtrim", {kBytea, kBytea}},
+          {"timestamptz", {kDate, kTime}},
+          {"timezone", {kTimestampTz}},
+          {"to_char", {kInterval, kText}}};
+}
+
+}  // namespace
+
+bool is_unimplemented_call(const FunctionRegistry& registry, std::string_view name,
+                           std::span<const TypeId> argument_types) {
+  return std::ranges::count(kMissingNames, name) > 0 ||
+         std::ranges::any_of(list_missing_overloads(), [&](const Function& overload) {
+           return overload.name == name &&
+                  !select_overloads(registry, {&overload, 1}, argument_types).empty();
+         });
+}
+
+}  // namespace holdfast::sql
