@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "cli/cluster_layout.h"
+#include "cli/option_builders.h"
 #include "cli/option_values.h"
 
 namespace holdfast::cli {
@@ -58,10 +59,7 @@ CLI::App& add_admin_command(CLI::App& parent, const std::string& name,
 }
 
 OptionDefinition define_pair_option(std::string& pair_name) {
-  return {.key = "pair",
-          .value_name = "NAME",
-          .description = "The pair; may be omitted if the fleet has only one",
-          .apply_value = [&pair_name](const std::string& text) { pair_name = parse_name(text); }};
+  return define_name("pair", "The pair; may be omitted if the fleet has only one", pair_name);
 }
 
 std::string select_pair_name(const FleetDirectory& directory, const std::string& pair_name) {

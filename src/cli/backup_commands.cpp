@@ -11,6 +11,7 @@
 #include <iostream>
 
 #include "cli/admin_command.h"
+#include "cli/option_builders.h"
 #include "cli/option_values.h"
 #include "cli/progress_printer.h"
 #include "cli/text_file.h"
@@ -185,15 +186,6 @@ BackupSummary restore_files(const fs::path& directory, BackupReader& reader,
   return summary;
 }
 
-OptionDefinition define_path(std::string key, std::string description, fs::path& target) {
-  return {.key = std::move(key),
-          .value_name = "PATH",
-          .description = std::move(description),
-          .kind = OptionKind::kPath,
-          .is_required = true,
-          .apply_value = [&target](const std::string& text) { target = text; }};
-}
-
 }  // namespace
 
 void restore_node_directory(const fs::path& input_path, const fs::path& node_directory) {
@@ -224,19 +216,17 @@ void add_backup_commands(CLI::App& parent) {
   const auto backup = std::make_shared<BackupCommand>();
   add_admin_command(
       parent, "backup", "Write a consistent backup of a running pair to a file",
-      {define_path("output", "The backup file, which is replaced atomically", backup->output_path),
+      {mark_required(define_path("output", "The backup file, which is replaced atomically",
+                                 backup->output_path)),
        define_pair_option(backup->pair_name),
-       {.key = "node",
-        .value_name = "NAME",
-        .description =
-            "The node to read from (default: a spare, else the standby, else the primary)",
-        .apply_value =
-            [backup](const std::string& text) { backup->node_name = parse_name(text); }}},
+       define_name("node",
+                   "The node to read from (default: a spare, else the standby, else the primary)",
+                   backup->node_name)},
       [backup](const AdminOptions& options) { run_backup(options, *backup); });
 
   const auto input_path = std::make_shared<fs::path>();
   const OptionDefinition input_option =
-      define_path("input", "The backup file, or - for standard input", *input_path);
+      mark_required(define_path("input", "The backup file, or - for standard input", *input_path));
   add_command(parent, "verify-backup", "Verify the checksums of a backup file", {input_option},
               [input_path] {
                 const BackupSummary summary =
@@ -247,8 +237,8 @@ void add_backup_commands(CLI::App& parent) {
   const auto node_directory = std::make_shared<fs::path>();
   add_command(
       parent, "restore", "Create the data directory of a new pair's first node from a backup",
-      {input_option,
-       define_path("node_dir", "The node's data_dir; absent or empty", *node_directory)},
+      {input_option, mark_required(define_path("node_dir", "The node's data_dir; absent or empty",
+                                               *node_directory))},
       [input_path, node_directory] { restore_node_directory(*input_path, *node_directory); });
 }
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <map>
 
+#include "cli/option_builders.h"
 #include "cli/option_values.h"
 #include "cli/text_file.h"
 #include "io/directory.h"
@@ -78,42 +79,29 @@ KeyAndCertificate read_authority(const std::filesystem::path& directory, const s
 }  // namespace
 
 std::vector<OptionDefinition> define_options(CertificateRequest& request) {
-  const auto define_servers = [&](std::string key, CertificateRole role, std::string description) {
-    return OptionDefinition{.key = std::move(key),
-                            .value_name = "HOST|NAME=HOST,...",
-                            .description = std::move(description),
-                            .kind = OptionKind::kList,
-                            .apply_value = [&request, role](const std::string& text) {
-                              request.identities.push_back(parse_server_identity(role, text));
-                            }};
+  const auto define_servers = [&](const char* key, CertificateRole role, const char* description) {
+    return define_list(key, "HOST|NAME=HOST,...", description, request.identities,
+                       std::bind_front(parse_server_identity, role));
   };
   return {
-      {.key = "output_directory",
-       .value_name = "PATH",
-       .description = "Created if missing; the authorities in it are reused",
-       .is_required = true,
-       .apply_value = [&](const std::string& text) { request.output_directory = text; }},
+      mark_required(define_path("output_directory",
+                                "Created if missing; the authorities in it are reused",
+                                request.output_directory)),
       define_servers("nodes", CertificateRole::kNode, "Each machine that runs nodes"),
       define_servers("gateways", CertificateRole::kGateway,
                      "Each gateway, with the hosts that applications connect to"),
       define_servers("etcd_members", CertificateRole::kEtcd,
                      "Each etcd member, with the hosts of its URLs"),
-      {.key = "administrators",
-       .value_name = "NAME",
-       .description = "Each person or job that runs administrative commands",
-       .kind = OptionKind::kList,
-       .apply_value =
-           [&](const std::string& text) {
-             request.identities.push_back({CertificateRole::kAdministrator, parse_name(text)});
-           }},
-      {.key = "days",
-       .value_name = "COUNT",
-       .description = fmt::format("Validity in days (default: {})", request.validity.count()),
-       .apply_value =
-           [&](const std::string& text) {
-             request.validity =
-                 std::chrono::days(parse_integer(text, 1, kAuthorityValidity.count()));
-           }},
+      define_list("administrators", "NAME", "Each person or job that runs administrative commands",
+                  request.identities,
+                  [](const std::string& text) {
+                    return Identity{CertificateRole::kAdministrator, parse_name(text)};
+                  }),
+      define_scalar("days", "COUNT", append_default("Validity in days", request.validity.count()),
+                    request.validity,
+                    [](const std::string& text) {
+                      return std::chrono::days(parse_integer(text, 1, kAuthorityValidity.count()));
+                    }),
   };
 }
 

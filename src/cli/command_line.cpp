@@ -9,18 +9,16 @@
 #include <csignal>
 #include <cstdlib>
 #include <fstream>
-#include <limits>
 
 #include "bench/benchmark.h"
 #include "cli/backup_commands.h"
 #include "cli/bench_options.h"
 #include "cli/certificates.h"
-#include "cli/cluster_control.h"
-#include "cli/cluster_status.h"
+#include "cli/cluster_commands.h"
+#include "cli/cluster_layout.h"
 #include "cli/command.h"
 #include "cli/directory_cache.h"
 #include "cli/fleet_commands.h"
-#include "cli/option_values.h"
 #include "cli/process.h"
 #include "cli/promote_command.h"
 #include "cli/server_options.h"
@@ -83,98 +81,6 @@ void add_server_command(CLI::App& parent, const std::string& name, const std::st
   server.add_option("--config", *config_path)
       ->description("TOML file of options; --data-dir is the key data_dir. Flags override it")
       ->type_name("PATH");
-}
-
-std::vector<OptionDefinition> define_start_options(ClusterStartFlags& flags) {
-  constexpr std::uint64_t kMaxPairCount = 1024;
-  constexpr std::uint64_t kMaxGatewayCount = 256;
-  const ClusterOptions defaults;
-  const auto define_integer = [](std::string key, std::string value_name, std::string description,
-                                 std::optional<std::uint64_t>& target, std::uint64_t minimum,
-                                 std::uint64_t maximum) {
-    return OptionDefinition{.key = std::move(key),
-                            .value_name = std::move(value_name),
-                            .description = std::move(description),
-                            .apply_value = [&target, minimum, maximum](const std::string& text) {
-                              target = parse_integer(text, minimum, maximum);
-                            }};
-  };
-  return {
-      define_integer(
-          "port", "PORT",
-          fmt::format("PostgreSQL port; other ports follow it (default: {})", defaults.port),
-          flags.port, 1, std::numeric_limits<std::uint16_t>::max()),
-      define_integer("pairs", "COUNT",
-                     fmt::format("Number of pairs (default: {})", defaults.pair_count),
-                     flags.pair_count, 1, kMaxPairCount),
-      define_integer("spares", "0|1",
-                     fmt::format("Spares per pair (default: {})", defaults.spare_count),
-                     flags.spare_count, 0, 1),
-      define_integer(
-          "gateways", "COUNT",
-          fmt::format("Gateway processes on the port (default: {})", defaults.gateway_count),
-          flags.gateway_count, 1, kMaxGatewayCount),
-      {.key = "restore",
-       .value_name = "PATH",
-       .description = "Create the cluster from backups: one for each pair, in order",
-       .kind = OptionKind::kList,
-       .apply_value = [&flags](const std::string& text) { flags.backup_paths.emplace_back(text); }},
-      define_integer("pool_nodes", "COUNT",
-                     "Unassigned nodes, for new pairs and as replacements (default: 0)",
-                     flags.pool_node_count, 0, kMaxPairCount),
-      {.key = "buffer_pool",
-       .value_name = "SIZE",
-       .description = fmt::format("Memory for cached pages on each node (default: {})",
-                                  format_size(defaults.buffer_pool_size)),
-       .apply_value =
-           [&flags](const std::string& text) {
-             flags.buffer_pool_size = parse_buffer_pool_size(text);
-           }},
-  };
-}
-
-struct ClusterCommand {
-  std::filesystem::path directory;
-  ClusterStartFlags start_flags;
-  bool is_json = false;
-};
-
-void print_uris(const ClusterLayout& layout) {
-  for (const PairLayout& pair : layout.get_pairs()) fmt::print("{}\n", layout.build_uri(pair.name));
-}
-
-void print_cluster_status(const ClusterCommand& command) {
-  const ClusterLayout layout = ClusterLayout::open_existing(command.directory);
-  HttpClient client(layout.load_status_tls_context());
-  const ClusterStatus status = fetch_cluster_status(layout, client);
-  fmt::print("{}", command.is_json ? format_status_json(layout, status)
-                                   : format_status_table(layout, status));
-}
-
-void add_cluster_commands(CLI::App& parent) {
-  const auto command = std::make_shared<ClusterCommand>();
-  const OptionDefinition directory_option{
-      .key = "data_dir",
-      .value_name = "PATH",
-      .description = "Directory of the cluster",
-      .is_required = true,
-      .apply_value = [command](const std::string& text) { command->directory = text; }};
-  std::vector<OptionDefinition> start_options = define_start_options(command->start_flags);
-  start_options.insert(start_options.begin(), directory_option);
-
-  CLI::App& cluster = *parent.add_subcommand("cluster", "Manage a whole cluster on this machine");
-  cluster.require_subcommand(1);
-  add_command(cluster, "start",
-              "Create a cluster, or start its processes that are down; print its URIs",
-              std::move(start_options),
-              [command] { print_uris(start_cluster(command->directory, command->start_flags)); })
-      .add_flag("--tls", command->start_flags.has_tls,
-                "Use TLS on every connection, not only on those to etcd");
-  add_command(cluster, "status", "Show the role of each node", {directory_option}, [command] {
-    print_cluster_status(*command);
-  }).add_flag("--json", command->is_json, "Print JSON, which includes the URIs");
-  add_command(cluster, "stop", "Stop every process of the cluster", {directory_option},
-              [command] { stop_cluster(command->directory); });
 }
 
 void add_certificates_command(CLI::App& parent) {

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cli/admin_command.h"
+#include "cli/option_builders.h"
 #include "cli/option_values.h"
 #include "fleet/placement.h"
 
@@ -229,16 +230,10 @@ void reinstate_nodes(const FleetCommand& command, FleetClient& fleet) {
 }
 
 std::vector<OptionDefinition> define_create_options(FleetCommand& command) {
-  return {{.key = "spares",
-           .value_name = "0|1",
-           .description = "Spares per pair (default: 1)",
-           .apply_value =
-               [&](const std::string& text) { command.spare_count = parse_integer(text, 0, 1); }},
-          {.key = "nodes",
-           .value_name = "NAME",
-           .description = "The pair's nodes (default: chosen from the pool)",
-           .kind = OptionKind::kList,
-           .apply_value = [&](const std::string& text) { command.node_names.push_back(text); }}};
+  return {
+      define_integer("spares", "0|1", "Spares per pair (default: 1)", command.spare_count, 0, 1),
+      define_list("nodes", "NAME", "The pair's nodes (default: chosen from the pool)",
+                  command.node_names)};
 }
 
 }  // namespace

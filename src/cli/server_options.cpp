@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "cli/option_builders.h"
 #include "cli/option_values.h"
 #include "cli/tls_options.h"
 #include "io/socket_address.h"
@@ -14,33 +15,6 @@ namespace {
 
 constexpr std::size_t kMinClusterSecretSize = 16;
 constexpr std::uint64_t kMinSize = std::uint64_t{1} << 20;
-constexpr std::uint64_t kMaxThreadCount = 256;
-
-template <typename Target, typename Parser>
-OptionDefinition define_scalar(const std::string& key, const std::string& value_name,
-                               const std::string& description, Target& target, Parser parse_value) {
-  return {.key = key,
-          .value_name = value_name,
-          .description = description,
-          .apply_value = [&target, parse_value](const std::string& text) {
-            target = parse_value(text);
-          }};
-}
-
-OptionDefinition mark_required(OptionDefinition definition) {
-  definition.is_required = true;
-  return definition;
-}
-
-template <typename Value>
-std::string append_default(const std::string& description, const Value& value) {
-  return fmt::format("{} (default: {})", description, value);
-}
-
-OptionDefinition define_name(const std::string& key, const std::string& description,
-                             std::string& target) {
-  return define_scalar(key, "NAME", description, target, parse_name);
-}
 
 OptionDefinition define_address(const std::string& key, const std::string& description,
                                 std::string& target, const std::filesystem::path& tls_directory) {
@@ -71,24 +45,10 @@ OptionDefinition define_node_address(const std::string& key, const std::string& 
       define_scalar(key, "HOST:PORT", description, target, parse_published_address));
 }
 
-OptionDefinition define_duration(const std::string& key, const std::string& description,
-                                 Duration& target) {
-  return define_scalar(key, "DURATION", append_default(description, format_duration(target)),
-                       target, parse_duration);
-}
-
 OptionDefinition define_size(const std::string& key, const std::string& description,
                              std::uint64_t& target) {
   return define_scalar(key, "SIZE", append_default(description, format_size(target)), target,
                        [](const std::string& text) { return parse_size(text, kMinSize); });
-}
-
-template <typename Target, typename Parser = std::identity>
-OptionDefinition define_path(const std::string& key, const std::string& description, Target& target,
-                             Parser parse_value = {}) {
-  OptionDefinition definition = define_scalar(key, "PATH", description, target, parse_value);
-  definition.kind = OptionKind::kPath;
-  return definition;
 }
 
 OptionDefinition define_secret(const std::string& key, const std::string& content,
@@ -103,22 +63,10 @@ OptionDefinition define_cluster_secret(std::string& target) {
                        target, kMinClusterSecretSize);
 }
 
-OptionDefinition define_list(const std::string& key, const std::string& value_name,
-                             const std::string& description,
-                             std::function<void(const std::string&)> add_value) {
-  return {.key = key,
-          .value_name = value_name,
-          .description = description,
-          .kind = OptionKind::kList,
-          .is_required = true,
-          .apply_value = std::move(add_value)};
-}
-
 OptionDefinition define_etcd_endpoints(EtcdOptions& etcd) {
-  return define_list("etcd_endpoints", "HOST:PORT", "Client address of each etcd member",
-                     [&](const std::string& text) {
-                       etcd.endpoints.push_back(parse_etcd_endpoint(text, etcd.tls_directory));
-                     });
+  return mark_required(define_list(
+      "etcd_endpoints", "HOST:PORT", "Client address of each etcd member", etcd.endpoints,
+      [&](const std::string& text) { return parse_etcd_endpoint(text, etcd.tls_directory); }));
 }
 
 spdlog::level::level_enum parse_log_level(const std::string& text) {
@@ -144,27 +92,7 @@ std::string parse_label(const std::string& text) {
   return text;
 }
 
-bool parse_boolean(const std::string& text) {
-  if (text != "true" && text != "false") {
-    throw std::invalid_argument(fmt::format("\"{}\" is neither true nor false", text));
-  }
-  return text == "true";
-}
-
 }  // namespace
-
-OptionDefinition define_polling(PollingMode& target) {
-  const auto parse_mode = [](const std::string& text) {
-    if (text != "adaptive" && text != "off") {
-      throw std::invalid_argument(fmt::format("\"{}\" is neither adaptive nor off", text));
-    }
-    return text == "off" ? PollingMode::kOff : PollingMode::kAdaptive;
-  };
-  return define_scalar("polling", "adaptive|off",
-                       append_default("Polling under load, for lower latency",
-                                      target == PollingMode::kOff ? "off" : "adaptive"),
-                       target, parse_mode);
-}
 
 std::vector<OptionDefinition> define_options(NodeCommand& command) {
   NodeOptions& node = command.options;
@@ -187,9 +115,7 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                     parse_label),
       define_scalar("zone", "TEXT", "The machine's failure zone (default: none)", node.zone,
                     parse_label),
-      define_scalar("spare_host", "true|false",
-                    "Whether the machine is meant for spares (default: false)", node.is_spare_host,
-                    parse_boolean),
+      define_boolean("spare_host", "Whether the machine is meant for spares", node.is_spare_host),
       define_duration("replacement_delay", "Absence after which the pool replaces a node",
                       node.replacement_delay),
       define_cluster_secret(replica.cluster_secret),
@@ -199,20 +125,17 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
           "buffer_pool", "SIZE",
           append_default("Memory for cached pages", format_size(replica.buffer_pool_size)),
           replica.buffer_pool_size, parse_buffer_pool_size),
-      define_scalar("residency_hints", "true|false",
-                    "Whether followers cache the pages that this node reads (default: true)",
-                    replica.sends_residency_hints, parse_boolean),
+      define_boolean("residency_hints", "Whether followers cache the pages that this node reads",
+                     replica.sends_residency_hints),
       define_size("statement_memory_limit", "Memory for one statement",
                   node.limits.statement_memory_limit),
       define_size("transaction_memory_limit", "Memory for the undo and locks of one transaction",
                   node.limits.transaction_memory_limit),
       define_size("total_memory_limit", "Memory for all sessions, apart from the buffer pool",
                   node.limits.total_memory_limit),
-      define_scalar(
-          "max_sessions", "COUNT",
-          append_default("Limit on open sessions", node.limits.max_session_count),
-          node.limits.max_session_count,
-          [](const std::string& text) { return parse_integer(text, 1, kMaxSessionCount); }),
+      define_integer("max_sessions", "COUNT",
+                     append_default("Limit on open sessions", node.limits.max_session_count),
+                     node.limits.max_session_count, 1, kMaxSessionCount),
       define_duration("failure_timeout", "Silence after which a member is replaced",
                       replica.failure_timeout),
       define_duration("disk_timeout", "Limit for one WAL write or sync", replica.disk_timeout),
@@ -231,12 +154,10 @@ std::vector<OptionDefinition> define_options(NodeCommand& command) {
                   replica.wal_retention_size),
       define_size("disk_reserve", "Free disk space below which writes are refused",
                   replica.disk_reserve_size),
-      define_scalar(
-          "workers", "COUNT",
-          append_default("Threads for sessions; 0 runs them on the write thread",
-                         std::to_string(node.worker_count)),
-          node.worker_count,
-          [](const std::string& text) { return parse_integer(text, 0, kMaxWorkerCount); }),
+      define_integer("workers", "COUNT",
+                     append_default("Threads for sessions; 0 runs them on the write thread",
+                                    std::to_string(node.worker_count)),
+                     node.worker_count, 0, kMaxWorkerCount),
       define_polling(node.polling_mode),
       define_log_level(command.log_level),
   };
@@ -260,10 +181,8 @@ std::vector<OptionDefinition> define_options(GatewayCommand& command) {
       define_path("directory_cache_file", "Copy of the fleet directory, for a start without etcd",
                   command.directory_cache_file),
       define_cluster_secret(gateway.cluster_secret),
-      define_scalar(
-          "threads", "COUNT", append_default("Number of threads", gateway.thread_count),
-          gateway.thread_count,
-          [](const std::string& text) { return parse_integer(text, 1, kMaxThreadCount); }),
+      define_integer("threads", "COUNT", append_default("Number of threads", gateway.thread_count),
+                     gateway.thread_count, 1, kMaxGatewayThreadCount),
       define_polling(gateway.polling_mode),
       define_duration("startup_timeout", "Limit for an application to log in",
                       gateway.startup_timeout),

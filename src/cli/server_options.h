@@ -45,6 +45,4 @@ std::vector<OptionDefinition> define_options(EtcdProxyCommand& command);
 std::vector<OptionDefinition> define_options(NodeCommand& command);
 std::vector<OptionDefinition> define_options(GatewayCommand& command);
 
-OptionDefinition define_polling(PollingMode& target);
-
 }  // namespace holdfast::cli

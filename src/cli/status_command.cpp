@@ -9,6 +9,7 @@
 
 #include "cli/admin_command.h"
 #include "cli/fleet_status.h"
+#include "cli/option_builders.h"
 #include "cli/option_values.h"
 
 namespace holdfast::cli {
@@ -107,13 +108,10 @@ void print_status(const AdminOptions& options, const StatusFlags& flags) {
 
 void add_status_command(CLI::App& parent) {
   const auto flags = std::make_shared<StatusFlags>();
-  const OptionDefinition wait_option{
-      .key = "wait",
-      .value_name = "DURATION",
-      .description = "First wait until every node of every pair is ready; fail after this time",
-      .apply_value = [flags](const std::string& text) {
-        flags->wait_timeout = parse_duration(text);
-      }};
+  const OptionDefinition wait_option =
+      define_scalar("wait", "DURATION",
+                    "First wait until every node of every pair is ready; fail after this time",
+                    flags->wait_timeout, parse_duration);
   CLI::App& command =
       add_admin_command(parent, "status", "Show the state of every pair and node", {wait_option},
                         [flags](const AdminOptions& options) {

@@ -10,18 +10,15 @@
 #include <array>
 #include <stdexcept>
 
+#include "cli/option_builders.h"
 #include "io/socket_address.h"
 
 namespace holdfast::cli {
 namespace {
 
-OptionDefinition define_directory(std::string key, std::string description,
-                                  std::function<void(const std::string&)> apply_value) {
-  return {.key = std::move(key),
-          .value_name = "PATH",
-          .description = std::move(description),
-          .kind = OptionKind::kPath,
-          .apply_value = std::move(apply_value)};
+std::string check_credentials(TlsPurpose purpose, const std::string& directory) {
+  load_tls_context(directory, purpose);
+  return directory;
 }
 
 // Prefers IPv4, so that every process chooses the same address of a host that has both kinds.
@@ -47,35 +44,31 @@ std::string resolve_host(const std::string& host) {
 
 OptionDefinition define_tls_directory(CertificateRole role, std::filesystem::path& directory,
                                       std::vector<std::filesystem::path*> other_directories) {
-  return define_directory(
-      "tls_directory", "Directory with tls.crt, tls.key and ca.crt; required beyond loopback",
-      [role, &directory,
-       other_directories = std::move(other_directories)](const std::string& text) {
-        if (TlsContext(text, TlsPurpose::kConnectToNode).get_own_role() != role) {
-          throw std::invalid_argument(fmt::format(
-              "{0}/{1} is not a certificate with the role {2}: its subject must have OU={2}", text,
-              kCertificateFileName, get_role_name(role)));
-        }
-        directory = text;
-        for (std::filesystem::path* other_directory : other_directories) *other_directory = text;
-      });
+  auto parse_directory = [role, other_directories =
+                                    std::move(other_directories)](const std::string& text) {
+    if (TlsContext(text, TlsPurpose::kConnectToNode).get_own_role() != role) {
+      throw std::invalid_argument(fmt::format(
+          "{0}/{1} is not a certificate with the role {2}: its subject must have OU={2}", text,
+          kCertificateFileName, get_role_name(role)));
+    }
+    for (std::filesystem::path* other_directory : other_directories) *other_directory = text;
+    return text;
+  };
+  return define_path("tls_directory",
+                     "Directory with tls.crt, tls.key and ca.crt; required beyond loopback",
+                     directory, std::move(parse_directory));
 }
 
 OptionDefinition define_etcd_tls_directory(std::filesystem::path& directory) {
-  return define_directory("etcd_tls_directory", "Credentials for etcd (default: tls_directory)",
-                          [&directory](const std::string& text) {
-                            load_tls_context(text, TlsPurpose::kConnectToEtcd);
-                            directory = text;
-                          });
+  return define_path("etcd_tls_directory", "Credentials for etcd (default: tls_directory)",
+                     directory, std::bind_front(check_credentials, TlsPurpose::kConnectToEtcd));
 }
 
 OptionDefinition define_application_tls_directory(std::filesystem::path& directory) {
-  return define_directory("application_tls_directory",
-                          "Certificate and key shown to applications (default: tls_directory)",
-                          [&directory](const std::string& text) {
-                            load_tls_context(text, TlsPurpose::kAcceptApplications);
-                            directory = text;
-                          });
+  return define_path("application_tls_directory",
+                     "Certificate and key shown to applications (default: tls_directory)",
+                     directory,
+                     std::bind_front(check_credentials, TlsPurpose::kAcceptApplications));
 }
 
 std::string resolve_address(const std::string& text) {

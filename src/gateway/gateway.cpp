@@ -25,7 +25,6 @@
 namespace holdfast {
 namespace {
 
-constexpr std::size_t kMaxThreadCount = 256;
 constexpr Duration kThreadStatusTimeout = std::chrono::milliseconds(250);
 // Also the time that a TCP handshake has to reach a listener which is about to close.
 constexpr Duration kSuccessorPollInterval = std::chrono::milliseconds(25);
@@ -38,9 +37,9 @@ void check_options(const GatewayOptions& options) {
     throw std::invalid_argument(fmt::format(
         "listen address {} is not a loopback address, so it requires TLS", options.listen_address));
   }
-  if (options.thread_count < 1 || options.thread_count > kMaxThreadCount) {
+  if (options.thread_count < 1 || options.thread_count > kMaxGatewayThreadCount) {
     throw std::invalid_argument(fmt::format("thread count is {}, but must be between 1 and {}",
-                                            options.thread_count, kMaxThreadCount));
+                                            options.thread_count, kMaxGatewayThreadCount));
   }
   if (options.cluster_secret.empty()) throw std::invalid_argument("the cluster secret is empty");
   if (options.etcd.endpoints.empty()) throw std::invalid_argument("there is no etcd endpoint");

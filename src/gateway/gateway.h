@@ -21,6 +21,8 @@ inline constexpr Duration kDirectoryPollInterval = std::chrono::milliseconds(250
 // The client addresses of each pair's nodes, by the name that applications give as the database.
 using PairAddresses = std::map<std::string, std::vector<std::string>>;
 
+inline constexpr std::size_t kMaxGatewayThreadCount = 256;
+
 // Returns half of the usable cores, and at most 4. Each thread has its own connection to a primary,
 // which pays a system call for each connection in every round of replies.
 std::size_t choose_gateway_thread_count();
