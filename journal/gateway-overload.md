@@ -53,4 +53,4 @@ SIGTERM closed the listeners, so a service manager that waits for the exit refus
 
 Closing one listener of an `SO_REUSEPORT` group resets its queued connections, so it first drops SYNs for 25 ms. A login in that
 window waits 1 s for its retransmission. One accepting thread replaced the listener of each thread, since a Unix socket cannot be shared that way.
-The store's protocol is one datagram, so it is written here instead of linking libsystemd. Its test imitates the service manager.
+The store's protocol was first written by hand, and now uses libsystemd. Its test imitates the service manager.
