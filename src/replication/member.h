@@ -10,7 +10,7 @@ enum class Incarnation : std::uint64_t {};
 // Random, and chosen when a pair is created. It tells the data of different clusters apart.
 enum class DataId : std::uint64_t {};
 
-// Hashes of two things that only one process at a time can hold. A node that holds one of a
+// Hashes of two resources that only one process at a time can hold. A node that holds one of a
 // member's therefore knows that the member's process has ended. Zero means unknown.
 struct ExclusiveResources {
   std::uint64_t directory_id = 0;  // The locked data directory. A copy of it has another id.

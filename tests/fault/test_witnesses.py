@@ -203,13 +203,19 @@ def test_node_with_the_name_of_an_unreachable_only_member_needs_force(create_clu
             assert list_sales(cluster) == [1]
 
 
-def test_orderly_stop_records_the_last_commit(create_cluster):
-    cluster = create_cluster(spares=0)
+def commit_around_member_snapshots(cluster):
+    """Commit sale 1, and sale 2 after the snapshots. etcd records neither. Return the members."""
     cluster.restart_with_node_options(progress_interval="60m")
     commit_sale(cluster, 1)
-    nodes = cluster.fetch_pair().nodes
-    take_disk_snapshots(nodes)
+    members = [cluster.find_node(role) for role in ("primary", "standby")]
+    take_disk_snapshots(members)
     commit_sale(cluster, 2)
+    return members
+
+
+def test_orderly_stop_records_the_last_commit(create_cluster):
+    cluster = create_cluster(spares=0)
+    nodes = commit_around_member_snapshots(cluster)
     cluster.stop_processes()
     restore_snapshots(cluster)
 
@@ -220,11 +226,7 @@ def test_orderly_stop_records_the_last_commit(create_cluster):
 
 def test_gateway_refuses_a_primary_without_a_commit_that_it_saw(create_cluster):
     cluster = create_cluster(spares=0)
-    cluster.restart_with_node_options(progress_interval="60m")
-    commit_sale(cluster, 1)
-    nodes = cluster.fetch_pair().nodes
-    take_disk_snapshots(nodes)
-    commit_sale(cluster, 2)
+    nodes = commit_around_member_snapshots(cluster)
     kill_nodes(cluster, nodes)
     restore_snapshots(cluster)
 
@@ -239,11 +241,8 @@ def test_gateway_refuses_a_primary_without_a_commit_that_it_saw(create_cluster):
 
 
 def test_late_spare_keeps_the_last_copy(cluster):
-    cluster.restart_with_node_options(progress_interval="60m")
-    commit_sale(cluster, 1)
-    *members, spare = find_nodes(cluster)
-    take_disk_snapshots(members)
-    commit_sale(cluster, 2)
+    members = commit_around_member_snapshots(cluster)
+    spare = cluster.find_node("spare")
     wait_for_last_commit(cluster, spare)
     end_lsn = spare.fetch_status()["stream"]["end_lsn"]
     wait_until(lambda: spare.fetch_status()["stream"]["durable_lsn"] >= end_lsn)

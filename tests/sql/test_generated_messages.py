@@ -8,6 +8,7 @@ import struct
 
 import psycopg
 import pytest
+from postgres_messages import encode_message
 from postgres_server import run_postgres
 
 SEEDS = range(*map(int, os.environ.get("MESSAGE_SEEDS", "0:4").split(":")))
@@ -43,11 +44,6 @@ STATEMENTS = DATA_STATEMENTS + [
     "MOVE c",
     "CLOSE c",
 ]
-
-
-def encode_message(message_type, *texts, suffix=b""):
-    body = b"".join(text.encode() + b"\0" for text in texts) + suffix
-    return message_type + struct.pack("!i", len(body) + 4) + body
 
 
 def generate_command(generator):

@@ -20,6 +20,8 @@ from enum import IntEnum
 from holdfast_tools.cluster import load_tls_context
 from psycopg.conninfo import conninfo_to_dict
 
+from postgres_messages import encode_message
+
 PROTOCOL_VERSION = 1
 TIMEOUT_S = 20
 HEARTBEAT_INTERVAL_S = 0.1
@@ -197,8 +199,7 @@ class SessionClient:
         return token
 
     def send_query(self, token, sequence_number, statement, age_us=0):
-        body = statement.encode() + b"\0"
-        payload = b"Q" + struct.pack(">I", 4 + len(body)) + body
+        payload = encode_message(b"Q", statement)
         acknowledged_number, zigzag_age = sequence_number - 1, 2 * age_us
         numbers = map(encode_uint, [sequence_number, acknowledged_number, zigzag_age])
         self.send_message(REQUEST, token, *numbers, encode_bytes(payload))

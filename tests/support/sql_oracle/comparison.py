@@ -5,6 +5,7 @@ import struct
 from collections import Counter
 from dataclasses import dataclass, field, replace
 
+from postgres_messages import encode_message
 from psycopg import pq
 
 FIRST_USER_OID = 16384
@@ -63,19 +64,15 @@ def read_outcome(connection, result):
     )
 
 
-def encode_message(message_type, body):
-    return message_type + struct.pack("!i", len(body) + 4) + body
-
-
 def bind_portal(connection, query):
     """Bind `query` to the portal `c`. libpq cannot name a portal, so this uses its socket."""
     outcome = Outcome()
     with socket.socket(fileno=socket.dup(connection.socket)) as stream:
         stream.settimeout(60)
         stream.sendall(
-            encode_message(b"P", b"\0" + query.encode() + bytes(3))
-            + encode_message(b"B", b"c" + bytes(8))
-            + encode_message(b"S", b"")
+            encode_message(b"P", "", query, suffix=bytes(2))
+            + encode_message(b"B", "c", "", suffix=bytes(6))
+            + encode_message(b"S")
         )
         with stream.makefile("rb") as replies:
             while True:
