@@ -3,9 +3,12 @@
 #include <absl/strings/escaping.h>
 #include <xxhash.h>
 
+#include "failover/admin_messages.h"
 #include "failover/peer_status.h"
+#include "fleet/directory.h"
 #include "fuzz/fuzz_target.h"
 #include "gateway/request_splitter.h"
+#include "protocol/fragment_channel.h"
 #include "protocol/handshake.h"
 #include "protocol/postgres_startup.h"
 #include "protocol/scram.h"
@@ -176,6 +179,37 @@ Strings make_envelope_seeds() {
   return seeds;
 }
 
+// Each part is the payload size, the offset and the bytes of one fragment.
+void run_fragments(std::string_view input) {
+  testing::VirtualEventLoop loop;
+  testing::SimulatedNetwork fabric(loop, 1);
+  const std::unique_ptr<Network> network = fabric.attach_process("host", loop);
+  testing::RecordedConnection receiver;
+  receiver.adopt_connection(network->connect_to("host:1"));
+  FragmentChannel channel(*receiver.connection);
+  std::string expected_payload;
+  run_allowing<DecodeError>([&] {
+    for (std::string_view part : split_parts(input)) {
+      const auto payload_size = static_cast<std::uint32_t>(take_byte(part));
+      const auto offset = static_cast<std::uint32_t>(take_byte(part));
+      channel.handle_fragment({payload_size, offset, part});
+      if (offset == 0) expected_payload.clear();
+      expected_payload += part;
+      check_property(
+          channel.has_payload() == (payload_size > 0 && expected_payload.size() == payload_size),
+          "a payload is complete at its declared size");
+      if (!channel.has_payload()) continue;
+      check_equal(channel.take_payload(), expected_payload, "a payload is its fragments in order");
+    }
+  });
+}
+
+Strings make_fragment_seeds() {
+  const std::string first_part{4, 0, 'a', 'b'};
+  const std::string second_part{4, 2, 'c', 'd'};
+  return {join_parts({first_part, second_part, first_part, first_part, second_part})};
+}
+
 // Sends the parts to one end of a handshake. None of them is derived from the cluster secret.
 void run_handshake(std::string_view input) {
   const auto role = static_cast<HandshakeRole>(take_byte(input) % 2);
@@ -238,7 +272,7 @@ Strings make_frame_seeds() {
 
 void run_peer_messages(std::string_view input) {
   check_encoding_round_trips<PeerRequest, SourceMessage, Acknowledgement, PeerStatus,
-                             StatusMessage>(input);
+                             NoticeOrMessage<StatusMessage>>(input);
   run_allowing<std::runtime_error>([&] {
     const Configuration configuration = parse_configuration(input);
     check_property(parse_configuration(format_configuration(configuration)) == configuration,
@@ -252,8 +286,33 @@ Strings make_peer_message_seeds() {
   return {encode_value(PeerRequest{StreamRequest{member}}),
           encode_value(SourceMessage{FrameBatch{.frames = {"first", "second"}}}),
           encode_value(Acknowledgement{}),
+          encode_value(NoticeOrMessage<StatusMessage>{StatusMessage{}}),
+          encode_value(NoticeOrMessage<StatusMessage>{CrashNotice{}}),
           encode_value(PeerStatus{member, VersionedConfiguration{configuration, 3}}),
           format_configuration(configuration)};
+}
+
+Strings make_admin_message_seeds() {
+  return {encode_value(AdminRequest{BackupRequest{}}), encode_value(AdminReply{ReplicaStatus{}}),
+          encode_value(AdminReply{SwitchoverReply{"node1", "node2"}}),
+          encode_value(AdminReply{NodeInspection{}}), encode_value(AdminReply{BackupPiece{}})};
+}
+
+void run_fleet_directory(std::string_view input) {
+  std::string text;
+  if (!run_allowing<std::runtime_error>([&] { text = format_directory(parse_directory(input)); }))
+    return;
+  check_equal(format_directory(parse_directory(text)), text, "a directory survives a round trip");
+}
+
+Strings make_directory_seeds() {
+  FleetDirectory directory;
+  const std::string empty_text = format_directory(directory);
+  directory.pairs["main"] = {.former_names = {"old"}};
+  directory.nodes["node"] = {
+      {"node", "host:1", "host:2", "host:3", "host", "zone"}, NodeState::kAssigned, "main"};
+  directory.release_counts["old"] = 1;
+  return {empty_text, format_directory(directory)};
 }
 
 }  // namespace
@@ -268,9 +327,13 @@ std::vector<FuzzTarget> make_protocol_targets() {
        .quick_input_count = 5000},
       {"session_envelopes", check_encoding_round_trips<ClientEnvelope, NodeEnvelope>,
        make_envelope_seeds},
+      {"payload_fragments", run_fragments, make_fragment_seeds},
       {"handshake", run_handshake, make_handshake_seeds},
       {"frames", run_frames, make_frame_seeds},
       {"peer_messages", run_peer_messages, make_peer_message_seeds},
+      {"admin_messages", check_encoding_round_trips<AdminRequest, AdminReply>,
+       make_admin_message_seeds},
+      {"fleet_directory", run_fleet_directory, make_directory_seeds},
   };
 }
 

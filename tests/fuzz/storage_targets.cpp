@@ -6,9 +6,11 @@
 #include <array>
 #include <cstddef>
 #include <span>
+#include <sstream>
 
 #include "common/encoding.h"
 #include "fuzz/fuzz_target.h"
+#include "replication/backup_format.h"
 #include "storage/checkpoint_copy.h"
 #include "storage/checksum.h"
 #include "storage/storage_error.h"
@@ -309,6 +311,41 @@ void run_checkpoint_copy(std::string_view input) {
   repairs_checksums ? run_allowing_damage(read_copy) : read_copy();
 }
 
+std::string make_backup() {
+  std::string bytes;
+  BackupWriter writer;
+  writer.append_record(bytes, BackupHeader{"pair", "node"});
+  writer.append_record(bytes, BackupChunk{"chunk"});
+  writer.append_record(bytes, WalEntry{{Epoch{1}, Lsn{2}}, "entry"});
+  writer.append_record(bytes, BackupTrailer{Lsn{2}});
+  return bytes;
+}
+
+// After the magic and the version, each record is its size, its checksum and its body.
+void repair_backup(std::string& bytes) {
+  std::uint64_t checksum = 0;
+  for (std::size_t offset = 12; offset + 16 <= bytes.size();) {
+    const std::string_view body =
+        std::string_view(bytes).substr(offset + 16, load_unaligned<std::uint64_t>(&bytes[offset]));
+    checksum = compute_checksum(body, checksum);
+    store_unaligned(&bytes[offset + 8], checksum);
+    offset += 16 + body.size();
+  }
+}
+
+// The input is the whole file instead of patches.
+void run_backup(std::string_view input) {
+  const bool repairs_checksums = take_byte(input) % 2 == 1;
+  std::string bytes(input);
+  if (repairs_checksums) repair_backup(bytes);
+  std::istringstream stream(bytes);
+  run_allowing<InvalidBackupError>([&] {
+    BackupReader reader(stream);
+    while (!std::holds_alternative<BackupTrailer>(reader.read_record())) continue;
+    if (!repairs_checksums) check_equal(bytes, make_backup(), "a damaged backup is rejected");
+  });
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> make_storage_targets() {
@@ -325,6 +362,7 @@ std::vector<FuzzTarget> make_storage_targets() {
        .run_input = run_checkpoint_copy,
        .make_seeds = make_chunk_seeds,
        .quick_input_count = 300},
+      {"backup", run_backup, [] { return Strings{"0" + make_backup(), "1" + make_backup()}; }},
   };
 }
 
