@@ -1,4 +1,4 @@
 add_executable(sql_benchmark sql_benchmark.cpp)
 target_link_libraries(sql_benchmark PRIVATE holdfast_sql holdfast_io)
 target_compile_definitions(sql_benchmark PRIVATE
-                           HOLDFAST_WORKLOAD_DIRECTORY="${PROJECT_SOURCE_DIR}/bench/workload")
+                           HOLDFAST_BENCH_DIRECTORY="${PROJECT_SOURCE_DIR}/bench")

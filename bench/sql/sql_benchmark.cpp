@@ -1,5 +1,5 @@
-// Measures the booking workload's statements from their text to their rows, on one thread: the SQL
-// layer, transactions and trees, without sessions, replication or a WAL.
+// Measures statements from their text to their rows, on one thread: the SQL layer, transactions and
+// trees, without sessions, replication or a WAL. They are the booking workload's or bench/shop's.
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 #include <random>
+#include <regex>
 #include <sstream>
 
 #include "common/check.h"
@@ -20,6 +21,7 @@ namespace holdfast::sql {
 namespace {
 
 constexpr SessionId kSessionId{1};
+constexpr int kShopKeyCount = 99'000;
 constexpr ConcurrencyMode kLocking = ConcurrencyMode::kTwoPhaseLocking;
 constexpr ConcurrencyMode kSnapshot = ConcurrencyMode::kTransactionSnapshot;
 
@@ -60,11 +62,20 @@ class SqlBenchmark {
     transactions_.wait_for_stream_capacity = [this] { seal_frame(); };
   }
 
-  void run_measurements() {
-    run_file("schema.sql", kLocking);
-    run_file("load.sql", kLocking);
+  void measure_bookings() {
+    run_file("workload/schema.sql", kLocking);
+    run_file("workload/load.sql", kLocking);
     for (int round = 0; round < 3; ++round) measure_statements();
-    run_file("check.sql", kSnapshot);
+    run_file("workload/check.sql", kSnapshot);
+  }
+
+  // Measures the statements whose names contain a match of `name_pattern`.
+  void measure_shop(const std::regex& name_pattern) {
+    run_file("shop/schema.sql", kLocking);
+    std::ifstream file(HOLDFAST_BENCH_DIRECTORY "/shop/statements.txt");
+    for (std::string name, text; std::getline(file >> name, text);) {
+      if (std::regex_search(name, name_pattern)) measure_shop_statement(name, text);
+    }
   }
 
  private:
@@ -117,30 +128,56 @@ class SqlBenchmark {
                          std::uint64_t expected_row_count, Generator generate_text) {
     std::vector<std::string> texts(50000);
     std::ranges::generate(texts, generate_text);
-    const auto measure = [&](auto run_text) {
-      const TimePoint start_time = scheduler_.get_loop().get_time();
-      for (const std::string& text : texts) run_text(text);
-      return static_cast<double>((scheduler_.get_loop().get_time() - start_time).count()) /
-             static_cast<double>(texts.size());
-    };
-    const double parse_time = measure([&](const auto& text) { processor_.parse_script(text); });
-    const double total_time = measure([&](const auto& text) {
+    const double parse_time =
+        measure_mean_time(texts, [&](const auto& text) { processor_.parse_script(text); });
+    const double total_time = measure_mean_time(texts, [&](const auto& text) {
       HOLDFAST_CHECK(run_statement(processor_.parse_script(text)[0], mode) == expected_row_count);
     });
     fmt::print("{:<24} {:7.2f} us, of which parse_script {:.2f} us\n", name, total_time,
                parse_time);
   }
 
+  // Prints the median of 15 rounds, which omits those that the operating system interrupted.
+  void measure_shop_statement(std::string_view name, const std::string& text_template) {
+    // A prime multiplier scatters the frequent keys over the table.
+    const auto choose_key = [this] {
+      return std::to_string(1 + choose_number(kShopKeyCount) * 7919 % kShopKeyCount);
+    };
+    std::array<double, 15> durations{};
+    std::vector<std::string> texts(200);
+    for (double& duration : durations) {
+      for (std::string& text : texts) {
+        text = absl::StrReplaceAll(
+            text_template, {{":a", choose_key()}, {":b", choose_key()}, {":c", choose_key()}});
+      }
+      duration = measure_mean_time(texts, [&](const auto& text) {
+        run_statement(processor_.parse_script(text)[0], ConcurrencyMode::kStatementSnapshot);
+      });
+    }
+    std::ranges::sort(durations);
+    fmt::print("{:<24} {:7.2f} us\n", name, durations[durations.size() / 2]);
+  }
+
+  // Returns microseconds.
+  template <typename Function>
+  double measure_mean_time(const std::vector<std::string>& texts, Function run_text) {
+    const TimePoint start_time = scheduler_.get_loop().get_time();
+    for (const std::string& text : texts) run_text(text);
+    return static_cast<double>((scheduler_.get_loop().get_time() - start_time).count()) /
+           static_cast<double>(texts.size());
+  }
+
   void run_file(const std::string& name, ConcurrencyMode mode) {
     std::ostringstream content;
-    content << std::ifstream(std::filesystem::path(HOLDFAST_WORKLOAD_DIRECTORY) / name).rdbuf();
+    content << std::ifstream(HOLDFAST_BENCH_DIRECTORY "/" + name).rdbuf();
     const TimePoint start_time = scheduler_.get_loop().get_time();
     for (const Statement& statement : processor_.parse_script(absl::StrReplaceAll(
              content.str(), {{":service_count", std::to_string(service_count_)}}))) {
       if (statement.get_kind() == StatementKind::kSessionCommand) continue;
       run_statement(statement, mode);
       // The queries of check.sql count violations.
-      HOLDFAST_CHECK(name != "check.sql" || statement.get_kind() != StatementKind::kReadOnlyQuery ||
+      HOLDFAST_CHECK(!name.ends_with("check.sql") ||
+                     statement.get_kind() != StatementKind::kReadOnlyQuery ||
                      sink_.last_value.get_integer() == 0);
     }
     const std::chrono::duration<double> duration = scheduler_.get_loop().get_time() - start_time;
@@ -161,7 +198,7 @@ class SqlBenchmark {
                              .memory_limit = std::size_t{1} << 30};
     const ExecutionResult result =
         processor_.execute_statement(statement, {}, {}, {}, context, sink_);
-    if (mode == kLocking) commit_transaction();
+    if (mode != kSnapshot) commit_transaction();
     return result.row_count.value_or(0);
   }
 
@@ -200,17 +237,24 @@ class SqlBenchmark {
 
 int main(int argument_count, char** arguments) {
   using namespace holdfast;
-  const int service_count = argument_count > 2 ? std::atoi(arguments[2]) : 200;
+  const bool is_shop = argument_count > 2 && std::string_view(arguments[2]) == "shop";
+  const int service_count = argument_count > 2 && !is_shop ? std::atoi(arguments[2]) : 200;
   if (argument_count < 2 || !std::filesystem::is_directory(arguments[1]) ||
       !std::filesystem::is_empty(arguments[1]) || service_count < 1) {
-    fmt::print(stderr, "usage: sql_benchmark EMPTY_DIRECTORY [SERVICE_COUNT]\n");
+    fmt::print(stderr,
+               "usage: sql_benchmark EMPTY_DIRECTORY [SERVICE_COUNT | shop [NAME_PATTERN]]\n");
     return 2;
   }
   SystemEventLoop loop;
   Scheduler scheduler(loop, std::rethrow_exception);
   SystemDisk disk(loop, scheduler, arguments[1]);
   const Task task = scheduler.start_task([&] {
-    sql::SqlBenchmark(scheduler, disk, service_count).run_measurements();
+    sql::SqlBenchmark benchmark(scheduler, disk, service_count);
+    if (is_shop) {
+      benchmark.measure_shop(std::regex(argument_count > 3 ? arguments[3] : ""));
+    } else {
+      benchmark.measure_bookings();
+    }
     loop.request_stop();
   });
   loop.run_until_stopped();
