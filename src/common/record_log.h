@@ -1,11 +1,12 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cstddef>
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "common/encoding.h"
 
@@ -56,7 +57,7 @@ class RecordLog {
   static constexpr std::size_t kMinChunkSize = 200;
   static constexpr std::size_t kMaxChunkSize = std::size_t{64} << 10;
 
-  std::vector<std::string> chunks_;
+  absl::InlinedVector<std::string, 1> chunks_;
   std::size_t record_count_ = 0;
   std::size_t memory_size_ = 0;
 };

@@ -18,8 +18,7 @@ std::set<Holder> list_conflicting_holders(const TransactionManager& manager, Ses
   std::set<Holder> holders;
   manager.locks.get_state().find_conflicting_holders(session_id, request, [&](SessionId holder_id) {
     const Transaction* transaction = manager.versions.get_table().find_transaction(holder_id);
-    holders.emplace(holder_id,
-                    transaction != nullptr ? transaction->write_sets.front()->id : WriteId{});
+    holders.emplace(holder_id, transaction != nullptr ? transaction->id : WriteId{});
     return false;
   });
   return holders;

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "common/check.h"
+#include "common/prefetch.h"
 #include "txn/system_trees.h"
 
 namespace holdfast {
@@ -40,23 +41,17 @@ void TransactionTable::open_write_set(WriteId write_id, SessionId session_id,
                                       SavepointNumber savepoint_number) {
   const Transaction* transaction = find_transaction(session_id);
   HOLDFAST_CHECK(transaction == nullptr || !transaction->is_committing());
-  restore_write_set(std::make_shared<WriteSet>(WriteSetHeader{
-      .id = write_id,
-      .transaction_id = transaction != nullptr ? transaction->write_sets.front()->id : write_id,
-      .session_id = session_id,
-      .savepoint_number = savepoint_number}));
+  restore_write_set(std::make_shared<WriteSet>(
+      WriteSetHeader{.id = write_id,
+                     .transaction_id = transaction != nullptr ? transaction->id : write_id,
+                     .session_id = session_id,
+                     .savepoint_number = savepoint_number}));
 }
 
-void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_set) {
+void TransactionTable::restore_write_set(std::shared_ptr<WriteSet> write_set) {
   write_set->capture_number_ = capture_number_;
-  write_sets_.try_emplace(write_sets_.end(), write_set->id, write_set);
-  {
-    Shard& shard = get_shard(write_set->id);
-    const std::lock_guard lock(shard.latch);
-    shard.write_sets.emplace(write_set->id, write_set.get());
-  }
+  index_.insert_write_set(write_set);
   memory_size_ += write_set->get_memory_size();
-  oldest_write_id_ = std::min(oldest_write_id_, write_set->id);
   if (write_set->has_written_system_tree(kCatalogTree)) ++catalog_writer_count_;
   if (write_set->state == WriteState::kRolledBack) return;
   if (write_set->state == WriteState::kReserved) {
@@ -70,14 +65,19 @@ void TransactionTable::restore_write_set(const std::shared_ptr<WriteSet>& write_
   }
   Transaction& transaction = transactions_.get_or_create_value(write_set->session_id);
   if (!transaction.write_sets.empty()) {
-    transaction.earlier_memory_size = transaction.get_memory_size();
     write_set->inherit_bulk_insert(*transaction.write_sets.back());
-  } else if (write_set->state == WriteState::kCommitting) {
-    const std::pair commit(write_set->commit_lsn, write_set->session_id);
-    pending_commits_.insert(std::ranges::upper_bound(pending_commits_, commit), commit);
+  } else {
+    transaction.id = write_set->id;
+    transaction.state = write_set->state;
+    if (transaction.is_committing()) {
+      const std::pair commit(write_set->commit_lsn, write_set->session_id);
+      pending_commits_.insert(std::ranges::upper_bound(pending_commits_, commit), commit);
+    }
   }
-  transaction.write_sets.push_back(write_set);
+  transaction.memory_size += write_set->get_memory_size();
+  transaction.system_tree_mask |= write_set->system_tree_mask;
   add_key_changes(transaction, write_set->key_change_mask);
+  transaction.write_sets.push_back(std::move(write_set));
 }
 
 void TransactionTable::erase_transaction(SessionId session_id) {
@@ -92,16 +92,12 @@ void TransactionTable::reserve_write_sets(SessionId session_id, WriteId first_wr
   while (has_open_writes(session_id, first_write_id)) {
     Transaction& transaction = get_transaction(session_id);
     HOLDFAST_CHECK(!transaction.is_committing());
-    WriteSetList& write_sets = transaction.write_sets;
+    auto& write_sets = transaction.write_sets;
+    transaction.memory_size -= write_sets.back()->get_memory_size();
     set_state(*write_sets.back(), WriteState::kReserved);
     add_to_reservation(std::move(write_sets.back()));
     write_sets.pop_back();
-    if (write_sets.empty()) {
-      erase_transaction(session_id);
-    } else {
-      transaction.earlier_memory_size -=
-          std::min(transaction.earlier_memory_size, write_sets.back()->get_memory_size());
-    }
+    if (write_sets.empty()) erase_transaction(session_id);
   }
 }
 
@@ -132,15 +128,17 @@ std::set<SessionId> TransactionTable::list_writing_sessions() const {
 }
 
 void TransactionTable::set_state(Transaction& transaction, WriteState state, Lsn commit_lsn) {
-  for (const auto& write_set : transaction.write_sets) {
-    if (state == WriteState::kPublished) retained_size_ += write_set->get_memory_size();
-    set_state(*write_set, state, commit_lsn);
-  }
+  transaction.state = state;
+  if (state == WriteState::kPublished) retained_size_ += transaction.memory_size;
+  // Each latch would wait for the cache miss before it.
+  for (const auto& write_set : transaction.write_sets)
+    prefetch_memory(write_set.get(), sizeof(WriteSet));
+  for (const auto& write_set : transaction.write_sets) set_state(*write_set, state, commit_lsn);
 }
 
 void TransactionTable::set_state(WriteSet& write_set, WriteState state, Lsn commit_lsn) {
   capture_write_set(write_set);
-  const std::lock_guard lock(get_shard(write_set.id).latch);
+  const std::lock_guard lock(index_.get_latch(write_set.id));
   write_set.state = state;
   write_set.commit_lsn = commit_lsn;
 }
@@ -216,49 +214,43 @@ void TransactionTable::add_to_capture(WriteSet& write_set) {
   if (!needs_records && write_set.dropped_ids.empty()) return;
   if (const std::shared_ptr<WriteSetCapture> capture = capture_.lock()) {
     capture->push_back({write_set, needs_records ? write_set.get_undo_log().get_record_count() : 0,
-                        write_sets_.at(write_set.id)});
+                        index_.find_next_write_set(write_set.id)});
   }
 }
 
 void TransactionTable::visit_write_sets(
     WriteId end_id, absl::FunctionRef<void(const std::shared_ptr<WriteSet>&)> visit) const {
-  for (auto entry = write_sets_.begin(); entry != write_sets_.end() && entry->first < end_id;) {
-    const std::shared_ptr<WriteSet> write_set = entry->second;
+  for (auto write_set = index_.find_next_write_set({}); write_set && write_set->id < end_id;
+       write_set = index_.find_next_write_set(get_successor(write_set->id))) {
     visit(write_set);
-    entry = write_sets_.upper_bound(write_set->id);
   }
 }
 
-void TransactionTable::forget_write_set(WriteId write_id) {
-  const auto entry = write_sets_.find(write_id);
-  capture_write_set(*entry->second);
-  if (entry->second->has_written_system_tree(kCatalogTree)) {
+void TransactionTable::forget_write_set(WriteSet& write_set) {
+  capture_write_set(write_set);
+  if (write_set.has_written_system_tree(kCatalogTree)) {
     --catalog_writer_count_;
     ++catalog_version_;
   }
-  memory_size_ -= entry->second->get_memory_size();
-  {
-    Shard& shard = get_shard(write_id);
-    const std::lock_guard lock(shard.latch);
-    shard.write_sets.erase(write_id);
-  }
-  write_sets_.erase(entry);
-  oldest_write_id_ = write_sets_.empty() ? kNoWriteId : write_sets_.begin()->first;
+  memory_size_ -= write_set.get_memory_size();
+  index_.erase_write_set(write_set.id);
 }
 
 void TransactionTable::remember_write(WriteSet& write_set, const UndoRecord& record) {
   const std::size_t previous_size = write_set.get_memory_size();
-  const std::lock_guard lock(get_shard(write_set.id).latch);
+  const std::lock_guard lock(index_.get_latch(write_set.id));
   write_set.remember_write(record);
   const std::size_t added_size = write_set.get_memory_size() - previous_size;
   memory_size_ += added_size;
-  if (write_set.state == WriteState::kPublished) retained_size_ += added_size;
+  (write_set.state == WriteState::kPublished ? retained_size_
+                                             : get_transaction(write_set.session_id).memory_size) +=
+      added_size;
 }
 
 std::size_t TransactionTable::get_session_memory_size(SessionId session_id) const {
   const Transaction* transaction = find_transaction(session_id);
   const auto reservation = reservations_.find(session_id);
-  return (transaction == nullptr ? 0 : transaction->get_memory_size()) +
+  return (transaction == nullptr ? 0 : transaction->memory_size) +
          (reservation == reservations_.end() ? 0 : reservation->second.memory_size);
 }
 
@@ -289,6 +281,7 @@ bool TransactionTable::may_have_implicit_locks(TreeId tree_id, SessionId session
 void TransactionTable::mark_system_tree(WriteSet& write_set, TreeId tree_id) {
   if (write_set.has_written_system_tree(tree_id)) return;
   write_set.system_tree_mask |= 1U << to_integer(tree_id);
+  get_transaction(write_set.session_id).system_tree_mask |= write_set.system_tree_mask;
   if (tree_id == kCatalogTree) ++catalog_writer_count_;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <array>
@@ -12,26 +12,25 @@
 #include <shared_mutex>
 #include <vector>
 
-#include "common/latch.h"
 #include "txn/session_map.h"
-#include "txn/write_set.h"
+#include "txn/write_set_index.h"
 
 namespace holdfast {
 
 using WriteSetList = std::vector<std::shared_ptr<WriteSet>>;
 
-// A transaction that has writes and is not yet published.
+// A transaction that has writes and is not yet published. It summarizes its write sets, which have
+// usually left the CPU cache by its next statement.
 struct Transaction {
-  WriteSetList write_sets;              // Ascending, never empty, and all in the same state.
-  std::size_t earlier_memory_size = 0;  // Of all write sets but the last.
-  std::uint64_t key_change_mask = 0;    // The union of those of its write sets, even undone ones.
+  WriteId id{};                          // That of its first write set.
+  WriteState state = WriteState::kOpen;  // That of all its write sets.
+  // The unions of the masks of its write sets, even undone ones.
+  std::uint8_t system_tree_mask = 0;
+  std::uint64_t key_change_mask = 0;
+  std::size_t memory_size = 0;
+  absl::InlinedVector<std::shared_ptr<WriteSet>, 5> write_sets;  // Ascending, and never empty.
 
-  [[nodiscard]] bool is_committing() const {
-    return write_sets.front()->state == WriteState::kCommitting;
-  }
-  [[nodiscard]] std::size_t get_memory_size() const {
-    return earlier_memory_size + write_sets.back()->get_memory_size();
-  }
+  [[nodiscard]] bool is_committing() const { return state == WriteState::kCommitting; }
 };
 
 // A write set as it was when a capture started. Undo logs only grow, so a record count fixes their
@@ -52,19 +51,17 @@ using WriteSetCapture = std::deque<CapturedWriteSet>;
 class TransactionTable {
  public:
   [[nodiscard]] WriteSet* find_write_set(WriteId write_id) const {
-    if (write_id < oldest_write_id_) return nullptr;
-    return get_shard(write_id).find_write_set(write_id);
+    return write_id < index_.get_oldest_id() ? nullptr : index_.find_write_set(write_id);
   }
   // The only function for other threads. Calls `visit` with the write set, or with null, while that
   // cannot change.
   template <typename Visitor>
   auto visit_latched_write_set(WriteId write_id, const Visitor& visit) const {
-    Shard& shard = get_shard(write_id);
-    const std::shared_lock lock(shard.latch);
-    return visit(static_cast<const WriteSet*>(shard.find_write_set(write_id)));
+    const std::shared_lock lock(index_.get_latch(write_id));
+    return visit(static_cast<const WriteSet*>(index_.find_write_set(write_id)));
   }
   // Returns the maximum id if there is no write set.
-  [[nodiscard]] WriteId get_oldest_write_id() const { return oldest_write_id_; }
+  [[nodiscard]] WriteId get_oldest_write_id() const { return index_.get_oldest_id(); }
   [[nodiscard]] const Transaction* find_transaction(SessionId session_id) const {
     return transactions_.find_value(session_id);
   }
@@ -76,7 +73,7 @@ class TransactionTable {
 
   void open_write_set(WriteId write_id, SessionId session_id, SavepointNumber savepoint_number);
   // Restores a write set from a checkpoint or an image. Unpublished ones must arrive in id order.
-  void restore_write_set(const std::shared_ptr<WriteSet>& write_set);
+  void restore_write_set(std::shared_ptr<WriteSet> write_set);
   void reserve_write_sets(SessionId session_id, WriteId first_write_id);
   [[nodiscard]] WriteSetList roll_back_write_sets(SessionId session_id, WriteId first_write_id);
   void start_commit(SessionId session_id, Lsn commit_lsn);
@@ -85,7 +82,7 @@ class TransactionTable {
   void void_pending_commits();
   // Returns at most `max_count` of the oldest write sets that were published up to `lsn`.
   [[nodiscard]] WriteSetList purge_write_sets(Lsn lsn, std::size_t max_count);
-  void forget_write_set(WriteId write_id);
+  void forget_write_set(WriteSet& write_set);
 
   // Starts a copy-on-write capture of the write sets that a restart needs, in constant time. It is
   // complete once capture_write_set() has been called for each write set that exists now and still
@@ -132,30 +129,8 @@ class TransactionTable {
   }
   // Returns the sessions that have a transaction or reserved write sets.
   [[nodiscard]] std::set<SessionId> list_writing_sessions() const;
-  [[nodiscard]] const absl::btree_map<WriteId, std::shared_ptr<WriteSet>>& get_write_sets() const {
-    return write_sets_;
-  }
 
  private:
-  static constexpr WriteId kNoWriteId{~std::uint64_t{0}};
-  static constexpr std::size_t kShardCount = 64;
-
-  // Finds a part of `write_sets_` by hash. Its latch guards the map, and the state and the undo of
-  // these write sets.
-  struct alignas(64) Shard {
-    [[nodiscard]] WriteSet* find_write_set(WriteId write_id) const {
-      const auto entry = write_sets.find(write_id);
-      return entry == write_sets.end() ? nullptr : entry->second;
-    }
-
-    Latch latch;
-    absl::flat_hash_map<WriteId, WriteSet*> write_sets;
-  };
-
-  [[nodiscard]] Shard& get_shard(WriteId write_id) const {
-    return shards_[to_integer(write_id) % kShardCount];
-  }
-  void set_state(WriteSet& write_set, WriteState state, Lsn commit_lsn = {});
   struct Reservation {
     WriteSetList write_sets;
     std::size_t memory_size = 0;
@@ -167,10 +142,9 @@ class TransactionTable {
   void erase_transaction(SessionId session_id);
   void add_to_reservation(std::shared_ptr<WriteSet> write_set);
   void set_state(Transaction& transaction, WriteState state, Lsn commit_lsn);
+  void set_state(WriteSet& write_set, WriteState state, Lsn commit_lsn = {});
 
-  absl::btree_map<WriteId, std::shared_ptr<WriteSet>> write_sets_;
-  mutable std::array<Shard, kShardCount> shards_;
-  WriteId oldest_write_id_ = kNoWriteId;
+  WriteSetIndex index_;
   SessionMap<Transaction> transactions_;
   // For each bit of Transaction::key_change_mask, the number of transactions that have it.
   std::array<std::uint32_t, 64> key_changer_counts_{};

@@ -45,7 +45,7 @@ void UndoCleaner::enqueue_next_purge() {
   // Most commits leave nothing to clean, and waking the task would cost a loop iteration.
   if (batches_.empty() && batch.size() <= kMaxImmediateBatchSize &&
       std::ranges::all_of(batch, can_forget_immediately)) {
-    for (const auto& write_set : batch) table_.forget_write_set(write_set->id);
+    for (const auto& write_set : batch) table_.forget_write_set(*write_set);
     batch.clear();
   }
   is_purging_ = !batch.empty();
@@ -63,7 +63,7 @@ void UndoCleaner::run_batches() {
     const bool is_purge = batch.front()->state == WriteState::kPublished;
     clean_batch(batch);
     for (std::shared_ptr<WriteSet>& write_set : batch) {
-      table_.forget_write_set(write_set->id);
+      table_.forget_write_set(*write_set);
       while (write_set->release_index_slice()) scheduler_.yield_if_due();
       write_set.reset();
       scheduler_.yield_if_due();

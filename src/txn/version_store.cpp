@@ -228,6 +228,7 @@ Lsn VersionStore::choose_purge_horizon(SnapshotHorizon workers) {
 bool VersionStore::has_written_system_tree(SessionId session_id, TreeId tree_id) const {
   const Transaction* transaction = table_.find_transaction(session_id);
   return transaction != nullptr &&
+         ((transaction->system_tree_mask >> to_integer(tree_id)) & 1) != 0 &&
          std::ranges::any_of(transaction->write_sets, [&](const auto& write_set) {
            return write_set->has_written_system_tree(tree_id);
          });

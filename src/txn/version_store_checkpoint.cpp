@@ -74,10 +74,11 @@ void VersionStore::restore_checkpoint(std::string_view checkpoint) {
 void VersionStore::add_to_digest(Digest& digest) {
   cleaner_.wait_until_idle();
   digest.add_values(state_);
-  for (const auto& [write_id, write_set] : table_.get_write_sets()) {
-    digest.add_values(write_id, write_set->transaction_id, write_set->session_id, write_set->state,
-                      write_set->commit_lsn, write_set->allocated_ids, write_set->dropped_ids);
-  }
+  table_.visit_write_sets(state_.next_write_id, [&](const std::shared_ptr<WriteSet>& write_set) {
+    digest.add_values(write_set->id, write_set->transaction_id, write_set->session_id,
+                      write_set->state, write_set->commit_lsn, write_set->allocated_ids,
+                      write_set->dropped_ids);
+  });
 
   const auto add_tree = [&](TreeId tree_id) {
     TreeCursor cursor(pages_, tree_id);

@@ -248,7 +248,7 @@ TEST_F(DataAccessTest, RollsBackABulkInsertThatHasNoUndoRecords) {
         ASSERT_TRUE(access.insert_entry(kTree, fmt::format("{:05}", index), "value"));
       }
     }
-    EXPECT_LT(get_versions().get_table().find_transaction(kFirst)->get_memory_size(), 200'000U);
+    EXPECT_LT(get_versions().get_table().find_transaction(kFirst)->memory_size, 200'000U);
     restart_follower_from_checkpoint();
     primary->manager->roll_back_transaction(kFirst);
     commit_transaction(kSecond);
@@ -423,7 +423,7 @@ TEST_F(DataAccessTest, MatchesAModelUnderRandomOperations) {
     }
     seal_frame();
     EXPECT_EQ(primary->compute_digest(), follower->compute_digest());
-    EXPECT_TRUE(get_versions().get_table().get_write_sets().empty());
+    EXPECT_GT(get_versions().get_table().get_oldest_write_id(), get_versions().get_next_write_id());
     EXPECT_EQ(follower->pages->get_entry_count(kTree), merge_rows(std::nullopt).size());
   });
 }
