@@ -42,6 +42,17 @@ bool is_exclusive_table_request(const LockRequest& request) {
   return request.space == kTableLockSpace && request.mode == LockMode::kAccessExclusive;
 }
 
+// Returns the bit of SessionLocks::key_filter for the first key of `request`.
+std::uint64_t get_key_bit(const LockRequest& request) {
+  return std::uint64_t{1} << (std::hash<std::string_view>()(request.target.begin) +
+                              to_integer(request.space)) %
+                                 64;
+}
+
+std::uint64_t get_space_bit(const LockRequest& request) {
+  return std::uint64_t{1} << to_integer(request.space) % 64;
+}
+
 std::size_t get_memory_size(const LockGroup& group) {
   return group.requests.get_memory_size() + group.requests.get_record_count() * kIndexBytesPerLock;
 }
@@ -144,6 +155,11 @@ void LockState::insert_group_lock(SessionLocks& locks, LockGroup& group,
         {table_id, request.mode, request.savepoint_number,
          table_index_.insert_holder(table_id, request.mode, group.owner.session_id)});
     return;
+  }
+  if (request.target.kind == LockTarget::Kind::kKey) {
+    locks.key_filter |= get_key_bit(request);
+  } else {
+    locks.range_space_filter |= get_space_bit(request);
   }
   LockIndex& index = group.private_index ? *group.private_index : index_;
   index.insert_lock(group.owner, decode_value<LockRequest>(bytes), ordinal);
@@ -319,6 +335,10 @@ bool LockState::is_held(SessionId session_id, const LockRequest& request) const 
 bool LockState::find_covering_locks(SessionId session_id, const SessionLocks& locks,
                                     const LockRequest& request, unsigned mode_mask,
                                     LockIndex::HolderVisitor visit) const {
+  if ((locks.range_space_filter & get_space_bit(request)) == 0 &&
+      (locks.key_filter & get_key_bit(request)) == 0) {
+    return false;
+  }
   // If many sessions share the range, it is faster to read this session's own locks.
   const std::size_t max_skipped_count =
       kMinSkippedRangeCount + locks.transaction_memory_size / kIndexBytesPerLock;

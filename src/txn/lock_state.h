@@ -42,6 +42,10 @@ struct SessionLocks {
   absl::InlinedVector<HeldTableLock, 4> table_locks;
   std::map<SavepointNumber, LockGroup> transaction_locks;
   std::size_t transaction_memory_size = 0;
+  // Bloom filters of the keys in `transaction_locks`, and of the spaces of its ranges. They spare
+  // most new requests the search for a lock that covers them.
+  std::uint64_t key_filter = 0;
+  std::uint64_t range_space_filter = 0;
   std::set<std::string> session_requests;   // Encoded LockRequests.
   std::optional<std::string> turn_request;  // The one of those that is a turn; see LockTable.
   std::unique_ptr<Waiter> waiter;
