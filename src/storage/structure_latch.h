@@ -10,7 +10,9 @@ namespace holdfast::storage {
 // one leaf. Each reader has a latch of its own, so reading writes no shared cache line.
 class StructureLatch {
  public:
-  struct alignas(kFalseSharingSize) ReaderLatch : Latch {};
+  struct alignas(kFalseSharingSize) ReaderLatch : Latch {
+    std::uint64_t structure_version = 1;  // Incremented by each lock() below.
+  };
 
   ReaderLatch& add_reader() { return readers_.emplace_back(); }
   void remove_reader(const ReaderLatch& latch) {
@@ -20,7 +22,10 @@ class StructureLatch {
   // Recursive.
   void lock() {
     if (depth_++ > 0) return;
-    for (ReaderLatch& reader : readers_) reader.lock();
+    for (ReaderLatch& reader : readers_) {
+      reader.lock();
+      ++reader.structure_version;
+    }
   }
   void unlock() {
     if (--depth_ > 0) return;

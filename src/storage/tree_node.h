@@ -66,6 +66,11 @@ class TreeNode {
   }
   // `index` may exceed the entry count by up to 200.
   void prefetch_cell(std::size_t index) const { __builtin_prefetch(get_cell(index)); }
+  [[nodiscard]] std::size_t get_mean_cell_size() const { return live_cell_size_ / entry_count_; }
+  [[gnu::always_inline]] void prefetch_cell(std::size_t index, std::size_t cell_size) const {
+    for (std::size_t offset = 0; offset < cell_size; offset += kCacheLineSize)
+      __builtin_prefetch(get_cell(index) + offset);
+  }
   // Prefetches the cell at which a search for `key` is likely to end. Reads no cell.
   void prefetch_cell_of_key(std::string_view key) const;
   // Prefetches what search_key reads in a leaf of up to `entry_count` entries. Reads nothing.

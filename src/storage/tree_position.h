@@ -28,7 +28,7 @@ struct LeafPosition {
   FrameIndex frame = kNoFrame;
   std::uint32_t index = 0;
   bool has_entry = false;
-  // A hint for prefetching: the frame of the following leaf, if a kAfter seek came across it.
+  // A hint for prefetching: the frame of the following leaf, if the seek came across it.
   FrameIndex next_frame = kNoFrame;
 };
 

@@ -1,5 +1,7 @@
 #include "storage/tree_reader.h"
 
+#include <absl/hash/hash.h>
+
 #include <shared_mutex>
 
 #include "storage/store_components.h"
@@ -11,12 +13,30 @@ TreeReader::TreeReader(PageStore& store)
 
 TreeReader::~TreeReader() { store_.pool.get_structure_latch().remove_reader(latch_); }
 
+storage::FrameIndex& TreeReader::get_leaf_hint(const TreeKey& key) {
+  // Up to 16 consecutive integers share a hint.
+  const std::uint64_t hash =
+      key.key.empty()
+          ? 0
+          : absl::HashOf(key.tree_id, absl::string_view(key.key.data(), key.key.size() - 1),
+                         key.key.back() >> 4);
+  LeafHint& hint = leaf_hints_[hash % leaf_hints_.size()];
+  if (hint.structure_version != latch_.structure_version || hint.key_hash != hash ||
+      hint.tree_id != key.tree_id) {
+    hint = {latch_.structure_version, hash, key.tree_id};
+  }
+  return hint.frame;
+}
+
 TreeReader::Result TreeReader::visit_leaf(TreeId tree_id, const storage::SeekRequest& request,
                                           LeafVisitor visit) {
   const std::shared_lock lock(latch_);
   Result result = Result::kAbsent;
-  const bool is_resident =
-      store_.trees.visit_latched_leaf(tree_id, request, [&](const storage::LeafPosition& position) {
+  storage::FrameIndex& hint = get_leaf_hint({tree_id, request.key});
+  const bool is_resident = store_.trees.visit_latched_leaf(
+      tree_id, request, hint, [&](const storage::LeafPosition& position) {
+        hint = position.frame;
+        next_frame_ = position.next_frame;
         ++accesses_.hit_count;
         if (!request.is_sequential && !store_.pool.is_hot(position.frame)) {
           accesses_.cold_frames.push_back(position.frame);
@@ -38,9 +58,14 @@ std::optional<std::string_view> TreeReader::read_overflow_value(const storage::N
   return overflow_value_;
 }
 
+void TreeReader::prefetch_next_leaf(std::size_t entry_count) const {
+  store_.trees.get_node(next_frame_).prefetch_leaf(entry_count);
+}
+
 void TreeReader::prefetch_entries(std::span<const TreeKey> keys) {
   const std::shared_lock lock(latch_);
-  for (const TreeKey& key : keys) store_.trees.prefetch_leaf(key);
+  store_.trees.prefetch_latched_entries(
+      keys, [this](const TreeKey& key, storage::FrameIndex frame) { get_leaf_hint(key) = frame; });
 }
 
 std::uint64_t TreeReader::estimate_entry_count(TreeId tree_id) const {

@@ -77,10 +77,12 @@ FrameIndex TreeSet::find_resident_leaf(TreeId tree_id, std::string_view key) {
 }
 
 // Each pass over the descents reads what the previous pass prefetched.
-void TreeSet::prefetch_entries(std::span<const TreeKey> keys) {
+template <TreeSet::Caller kCaller, typename Visitor>
+void TreeSet::descend_in_batches(std::span<const TreeKey> keys, const Visitor& visit_leaf) {
+  constexpr bool kIsReader = kCaller == Caller::kReader;
   struct Descent {
     Tree* tree;
-    std::string_view key;
+    const TreeKey* key;
     PageReference* reference;
     TreeNode* node;
   };
@@ -90,31 +92,43 @@ void TreeSet::prefetch_entries(std::span<const TreeKey> keys) {
     for (; !keys.empty() && count < storage.size(); keys = keys.subspan(1)) {
       const auto tree = trees_.find(keys.front().tree_id);
       if (tree == trees_.end()) continue;
-      tree->second.prefetched_layout_version = pool_.get_layout_version();
-      tree->second.prefetched_leaf_count = tree->second.next_prefetched_index = 0;
-      storage[count++] = {&tree->second, keys.front().key, &tree->second.root};
+      if constexpr (!kIsReader) {
+        tree->second.prefetched_layout_version = pool_.get_layout_version();
+        tree->second.prefetched_leaf_count = tree->second.next_prefetched_index = 0;
+      }
+      storage[count++] = {&tree->second, keys.data(), &tree->second.root};
     }
     for (bool is_root = true; count > 0; is_root = false) {
       for (Descent descent : std::span(storage).first(std::exchange(count, 0))) {
-        const FrameIndex frame = pool_.resolve_reference(*descent.reference);
+        const FrameIndex frame = kIsReader ? pool_.follow_reference(*descent.reference)
+                                           : pool_.resolve_reference(*descent.reference);
         if (frame == kNoFrame) continue;
         descent.node = &get_node(frame);
         if (descent.node->is_leaf()) {
-          descent.node->prefetch_cell_of_key(descent.key);
-          descent.tree->prefetched_leaves[descent.tree->prefetched_leaf_count++] = frame;
+          visit_leaf(*descent.tree, *descent.key, frame);
           continue;
         }
         pool_.record_access(frame);
-        if (!is_root) descent.node->prefetch_slot_group(descent.key);
+        if (!is_root) descent.node->prefetch_slot_group(descent.key->key);
         storage[count++] = descent;
       }
       for (Descent& descent : std::span(storage).first(count)) {
         TreeNode& node = *descent.node;
-        descent.reference = &node.get_child(choose_child(node, {descent.key, SeekMode::kExact}));
-        prefetch_child(node, *descent.reference, descent.tree->leaf_entry_count);
+        descent.reference =
+            &node.get_child(choose_child(node, {descent.key->key, SeekMode::kExact}));
+        prefetch_child(node, *descent.reference,
+                       kIsReader ? kTypicalLeafEntryCount : descent.tree->leaf_entry_count);
       }
     }
   }
+}
+
+void TreeSet::prefetch_entries(std::span<const TreeKey> keys) {
+  descend_in_batches<Caller::kStoreThread>(
+      keys, [&](Tree& tree, const TreeKey& key, FrameIndex frame) {
+        get_node(frame).prefetch_cell_of_key(key.key);
+        tree.prefetched_leaves[tree.prefetched_leaf_count++] = frame;
+      });
 }
 
 MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& request,
@@ -138,7 +152,7 @@ MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& reques
     }
     position = search_leaf(path.steps[path.length - 1].frame, request);
     if (!position.has_entry && request.mode != SeekMode::kExact) continue;
-    if (request.mode == SeekMode::kAfter) position.next_frame = find_next_sibling(path);
+    if (request.mode == SeekMode::kAfter) position.next_frame = guess_next_sibling(path);
 
     tree.leaf_entry_count =
         std::max(get_node(position.frame).get_entry_count() + 1, tree.leaf_entry_count) - 1;
@@ -152,8 +166,15 @@ MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& reques
   return {};
 }
 
-bool TreeSet::visit_latched_leaf(TreeId tree_id, const SeekRequest& request,
+bool TreeSet::visit_latched_leaf(TreeId tree_id, const SeekRequest& request, FrameIndex likely_leaf,
                                  absl::FunctionRef<void(const LeafPosition&)> visit) {
+  if (likely_leaf != kNoFrame && is_forward_mode(request.mode)) {
+    const std::shared_lock lock(pool_.get_frame(likely_leaf).leaf_latch);
+    if (LeafPosition position; try_leaf(likely_leaf, false, request, position)) {
+      visit(position);
+      return true;
+    }
+  }
   const auto tree = trees_.find(tree_id);
   if (tree == trees_.end()) return true;
   Path path;
@@ -163,21 +184,22 @@ bool TreeSet::visit_latched_leaf(TreeId tree_id, const SeekRequest& request,
       return false;
     const FrameIndex frame = path.steps[path.length - 1].frame;
     const std::shared_lock lock(pool_.get_frame(frame).leaf_latch);
-    const LeafPosition position = search_leaf(frame, request);
+    LeafPosition position = search_leaf(frame, request);
     if (!position.has_entry && request.mode != SeekMode::kExact) continue;
-    if (request.is_sequential)
-      get_node(find_next_sibling(path)).prefetch_leaf(kTypicalLeafEntryCount);
+    if (request.mode == SeekMode::kAtOrAfter) position.next_frame = guess_next_sibling(path);
     visit(position);
     break;
   }
   return true;
 }
 
-void TreeSet::prefetch_leaf(const TreeKey& key) {
-  const auto tree = trees_.find(key.tree_id);
-  if (tree == trees_.end()) return;
-  Path path;
-  extend_path<Caller::kReader>(tree->second, path, tree->second.root, {key.key, SeekMode::kExact});
+void TreeSet::prefetch_latched_entries(std::span<const TreeKey> keys,
+                                       absl::FunctionRef<void(const TreeKey&, FrameIndex)> visit) {
+  descend_in_batches<Caller::kReader>(keys, [&](Tree&, const TreeKey& key, FrameIndex leaf) {
+    visit(key, leaf);
+    const std::shared_lock lock(pool_.get_frame(leaf).leaf_latch);
+    get_node(leaf).prefetch_cell_of_key(key.key);
+  });
 }
 
 std::uint64_t TreeSet::estimate_entry_count(TreeId tree_id) const {
@@ -295,13 +317,14 @@ PageReference* TreeSet::step_to_adjacent_subtree(Path& path, bool is_forward) co
   return nullptr;
 }
 
-// Returns kNoFrame unless the leaf of `path` has a resident right sibling under the same parent.
-FrameIndex TreeSet::find_next_sibling(const Path& path) const {
+// Returns the last known frame of the leaf after that of `path` under the same parent, or kNoFrame.
+FrameIndex TreeSet::guess_next_sibling(const Path& path) const {
   if (path.length < 2) return kNoFrame;
   const Path::Step step = path.steps[path.length - 2];
   TreeNode& parent = get_node(step.frame);
   if (step.index == parent.get_entry_count()) return kNoFrame;
-  return pool_.follow_reference(parent.get_child(step.index + 1));
+  const FrameIndex hint = load_relaxed(parent.get_child(step.index + 1).frame_hint);
+  return hint > pool_.get_frame_count() ? kNoFrame : hint;
 }
 
 // `path` ends at the parent of a missing page.

@@ -45,10 +45,13 @@ class TreeSet {
   // These three serve a TreeReader, which holds its structure latch.
 
   // Calls `visit` under the latch of the leaf at which `request` ends, unless the tree has no
-  // further entry. Returns false if a page is not resident.
-  bool visit_latched_leaf(TreeId tree_id, const SeekRequest& request,
+  // further entry. Returns false if a page is not resident. `likely_leaf` is kNoFrame, or a leaf of
+  // the tree to try before a descent.
+  bool visit_latched_leaf(TreeId tree_id, const SeekRequest& request, FrameIndex likely_leaf,
                           absl::FunctionRef<void(const LeafPosition&)> visit);
-  void prefetch_leaf(const TreeKey& key);
+  // Like prefetch_entries(). Calls `visit` with each key whose leaf is resident, and that leaf.
+  void prefetch_latched_entries(std::span<const TreeKey> keys,
+                                absl::FunctionRef<void(const TreeKey&, FrameIndex)> visit);
   [[nodiscard]] std::uint64_t estimate_entry_count(TreeId tree_id) const;
 
   void record_accesses(const LeafAccesses& accesses);
@@ -114,10 +117,12 @@ class TreeSet {
   template <Caller kCaller = Caller::kStoreThread>
   PageId extend_path(const Tree& tree, Path& path, PageReference& start,
                      const SeekRequest& request) const;
+  template <Caller kCaller, typename Visitor>
+  void descend_in_batches(std::span<const TreeKey> keys, const Visitor& visit_leaf);
   void prefetch_child(const TreeNode& parent, const PageReference& child,
                       std::size_t leaf_entry_count) const;
   PageReference* step_to_adjacent_subtree(Path& path, bool is_forward) const;
-  [[nodiscard]] FrameIndex find_next_sibling(const Path& path) const;
+  [[nodiscard]] FrameIndex guess_next_sibling(const Path& path) const;
   void read_ahead(const Path& path, bool is_forward);
   void read_overflow_entry(TreeId tree_id, const SeekRequest& request, FoundEntry& result);
 

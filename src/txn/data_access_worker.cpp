@@ -22,6 +22,7 @@ constexpr std::size_t kMaxBatchSize = std::size_t{256} << 10;
 constexpr std::uint32_t kShortScanLeafCount = 5;
 constexpr std::uint32_t kPrefetchDistance = 16;
 constexpr std::uint32_t kSkipPrefetchDistance = 64;
+constexpr std::size_t kMaxPrefetchSize = 256;  // Of one cell.
 
 }  // namespace
 
@@ -229,19 +230,22 @@ bool Scanner::copy_entries(const storage::TreeNode& leaf, std::uint32_t first_in
   const std::string_view suffix = key_suffix_hint_;
   const std::int64_t distance =
       kStep * std::int64_t{suffix.empty() ? kPrefetchDistance : kSkipPrefetchDistance};
-  const auto prefetch_cell = [&](std::int64_t index) {
-    if (kStep * index < kStep * end_index) leaf.prefetch_cell(index);
-  };
+  const std::size_t prefetch_size =
+      suffix.empty() ? std::min(leaf.get_mean_cell_size(), kMaxPrefetchSize) : 1;
   for (std::int64_t offset = 0; offset != distance && first_index + offset != end_index;
        offset += kStep) {
-    leaf.prefetch_cell(first_index + offset);
+    leaf.prefetch_cell(first_index + offset, prefetch_size);
+  }
+  if (kStep > 0 && end_index == leaf_end_index) {
+    access_.thread_.handle->get_link().get_reader().prefetch_next_leaf(leaf.get_entry_count());
   }
 
   const WriteThreadView& view = access_.get_view();
   bool is_complete = true;
   std::int64_t index = first_index;
   for (std::size_t count = 0; index != end_index && count < batch_entry_count_; index += kStep) {
-    prefetch_cell(index + distance);
+    if (kStep * (index + distance) < kStep * end_index)
+      leaf.prefetch_cell(index + distance, prefetch_size);
     const std::string_view key = leaf.get_key(index);
     if (!suffix.empty() && (key.empty() || key.back() != suffix.back() || !key.ends_with(suffix)))
       continue;

@@ -42,6 +42,8 @@ void check_random_read(TreeReader& reader, SeededRandom& random, ReadCounts& cou
                                    SeekMode::kBefore}[random.generate_below(3)];
   const std::string key = mode == SeekMode::kExact ? upper_key : make_key(number);
 
+  if (random.generate_bool(0.5))
+    reader.prefetch_entries(std::array{TreeKey{kTree, lower_key}, TreeKey{kTree, key}});
   const TreeReader::Result result = reader.visit_leaf(
       kTree, {key, mode, random.generate_bool(0.5)},
       [&](const storage::TreeNode& leaf, std::uint32_t found_index) {
