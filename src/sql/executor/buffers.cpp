@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kFirstArenaChunkSize = 2048;
 constexpr std::size_t kMaxArenaChunkSize = std::size_t{64} << 10;
 constexpr std::size_t kInitialBucketCount = 16;
+// A smaller table grows faster, because its rehashing costs more than its memory.
+constexpr std::size_t kMinDoubledBucketCount = 4096;
 // Fewer rows than this are not worth a sort to discard them.
 constexpr std::uint64_t kMinDiscardedRowCount = 128;
 constexpr int kRadixBitCount = 8;
@@ -41,14 +43,17 @@ std::uint32_t hash_key(std::string_view key) {
 
 }  // namespace
 
-std::string_view ByteArena::copy_bytes(std::string_view bytes) {
+std::string_view ByteArena::copy_bytes(std::string_view bytes, std::string_view suffix) {
+  const std::size_t size = bytes.size() + suffix.size();
   if (chunks_.empty()) add_chunk(kFirstArenaChunkSize);
-  if (bytes.size() > chunks_.back().size - used_size_) {
-    add_chunk(std::max(bytes.size(), std::min(2 * chunks_.back().size, kMaxArenaChunkSize)));
+  if (size > chunks_.back().size - used_size_) {
+    add_chunk(std::max(size, std::min(2 * chunks_.back().size, kMaxArenaChunkSize)));
   }
   char* copy = chunks_.back().bytes.get() + used_size_;
-  used_size_ += bytes.copy(copy, bytes.size());
-  return {copy, bytes.size()};
+  used_size_ += size;
+  copy_short_bytes(bytes, copy);
+  copy_short_bytes(suffix, copy + bytes.size());
+  return {copy, size};
 }
 
 void ByteArena::add_chunk(std::size_t minimum_size) {
@@ -107,15 +112,10 @@ KeyTable::Insertion KeyTable::insert_key(std::string_view key) {
 }
 
 void KeyTable::grow_buckets() {
-  if (buckets_.empty()) {
-    while (buckets_.size() < kInitialBucketCount) buckets_.push_back({});
-    return;
-  }
+  if (buckets_.empty()) return buckets_.grow_to_size(kInitialBucketCount);
   ChunkedVector<Bucket> old_buckets = std::exchange(buckets_, ChunkedVector<Bucket>(*runtime_));
-  while (buckets_.size() < 2 * old_buckets.size()) {
-    buckets_.push_back({});
-    runtime_->check_interrupts();
-  }
+  buckets_.grow_to_size(old_buckets.size() *
+                        (old_buckets.size() < kMinDoubledBucketCount ? 16 : 2));
   const std::size_t mask = buckets_.size() - 1;
   for (const Bucket& bucket : old_buckets) {
     runtime_->check_interrupts();
@@ -129,11 +129,10 @@ void KeyTable::grow_buckets() {
 
 void RowSorter::add_row(std::string_view key, std::string_view row) {
   std::array<unsigned char, sizeof(std::uint64_t)> prefix{};
-  key.copy(reinterpret_cast<char*>(prefix.data()), prefix.size());
-  const std::string_view bytes = row.empty() ? key : record_bytes_.assign(key).append(row);
+  copy_short_bytes(key.substr(0, prefix.size()), reinterpret_cast<char*>(prefix.data()));
   records_.push_back({.key_prefix = boost::endian::load_big_u64(prefix.data()),
                       .arrival_index = arrival_count_++,
-                      .bytes = arena_.copy_bytes(bytes).data(),
+                      .bytes = arena_.copy_bytes(key, row).data(),
                       .key_size = static_cast<std::uint32_t>(key.size()),
                       .row_size = static_cast<std::uint32_t>(row.size())});
   if (row_limit_ && records_.size() / 2 > std::max(*row_limit_, kMinDiscardedRowCount)) {
@@ -239,7 +238,6 @@ void RowSorter::clear() {
   last_kept_key_.reset();
   records_.clear();
   arena_.clear();
-  trim_scratch_string(record_bytes_);
 }
 
 }  // namespace holdfast::sql

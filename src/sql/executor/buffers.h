@@ -57,11 +57,18 @@ class ChunkedVector {
   Iterator end() { return {this, static_cast<std::ptrdiff_t>(size_)}; }
 
   void push_back(T element) {
-    if (size_ == chunks_.size() * kChunkLength) {
-      if (!chunks_.empty()) runtime_->charge_memory(kChunkLength * sizeof(T));
-      chunks_.push_back(std::make_unique_for_overwrite<T[]>(kChunkLength));
-    }
+    if (size_ == chunks_.size() * kChunkLength) add_chunk();
     (*this)[size_++] = std::move(element);
+  }
+  // Appends value-initialized elements up to `new_size`. May suspend.
+  void grow_to_size(std::size_t new_size) {
+    while (size_ < new_size) {
+      if (size_ > 0) runtime_->check_interrupts();
+      if (size_ == chunks_.size() * kChunkLength) add_chunk();
+      const std::size_t count = std::min(new_size - size_, kChunkLength - size_ % kChunkLength);
+      std::fill_n(&(*this)[size_], count, T());
+      size_ += count;
+    }
   }
 
   void clear() {
@@ -80,6 +87,11 @@ class ChunkedVector {
  private:
   static constexpr std::size_t kChunkLength = 256;
 
+  [[gnu::noinline]] void add_chunk() {
+    if (!chunks_.empty()) runtime_->charge_memory(kChunkLength * sizeof(T));
+    chunks_.push_back(std::make_unique_for_overwrite<T[]>(kChunkLength));
+  }
+
   StatementRuntime* runtime_;
   std::vector<std::unique_ptr<T[]>> chunks_;
   std::size_t size_ = 0;
@@ -90,7 +102,8 @@ class ByteArena {
  public:
   explicit ByteArena(StatementRuntime& runtime) : runtime_(&runtime) {}
 
-  std::string_view copy_bytes(std::string_view bytes);
+  // Returns the concatenation of the arguments.
+  std::string_view copy_bytes(std::string_view bytes, std::string_view suffix = {});
   void clear();
 
  private:
@@ -214,7 +227,6 @@ class RowSorter {
   StatementRuntime& runtime_;
   ByteArena arena_;
   ChunkedVector<Record> records_;
-  std::string record_bytes_;
   std::uint64_t arrival_count_ = 0;
   std::optional<std::uint64_t> row_limit_;
   std::optional<std::string_view> last_kept_key_;

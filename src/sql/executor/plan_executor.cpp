@@ -52,17 +52,23 @@ PlanExecutor::PlanExecutor(StatementPlanPtr plan, ExecutionContext& context)
                  plan_->parameter_types.size() + plan_->literal_types.size(), plan_->cache_count,
                  this),
       foreign_keys_(runtime_),
-      subqueries_(plan_->subqueries.size()),
-      output_row_(plan_->root.outputs.size()) {
+      subqueries_(plan_->subqueries.size()) {
   ctes_.reserve(plan_->ctes.size());
   work_tables_.reserve(plan_->ctes.size());
   for (const CtePlan& cte : plan_->ctes) {
     ctes_.emplace_back(cte.source, *this);
     work_tables_.emplace_back(runtime_);
   }
-  for (const ExpressionPtr& expression : plan_->root.outputs) {
-    output_leaves_.push_back(evaluator_.find_leaf_value(*expression));
+  const ExpressionList& outputs = plan_->root.outputs;
+  bool are_consecutive_slots = !outputs.empty();
+  for (const ExpressionPtr& output : outputs) {
+    are_consecutive_slots &= output->kind == ExpressionKind::kSlot &&
+                             output->index == outputs.front()->index + output_leaves_.size();
+    output_leaves_.push_back(evaluator_.find_leaf_value(*output));
   }
+  if (!are_consecutive_slots) output_values_.resize(outputs.size());
+  output_row_ = {are_consecutive_slots ? output_leaves_.front() : output_values_.data(),
+                 outputs.size()};
   root_ = &build_operator(*plan_->root.plan);
 }
 
@@ -134,31 +140,32 @@ std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosi
 void PlanExecutor::write_or_buffer_row(RowSink& sink) {
   locked_rows_.clear();
   root_->append_locked_rows(locked_rows_);
-  if (!is_limit_reached_.has_value()) return write_row_with_locks(sink);
+  if (!is_limit_reached_.has_value()) return write_row_with_locks(sink, output_row_);
   std::string row;
   for (const Value& value : output_row_) append_stored_value(row, value);
   limited_rows_.append_row(row.append(locked_rows_));
 }
 
-void PlanExecutor::write_row_with_locks(RowSink& sink) {
+void PlanExecutor::write_row_with_locks(RowSink& sink, std::span<const Value> row) {
   auto* deferring_sink = locked_rows_.empty() ? nullptr : dynamic_cast<DeferringRowSink*>(&sink);
   if (deferring_sink != nullptr) deferring_sink->set_locked_rows(locked_rows_);
-  sink.write_row(output_row_);
+  sink.write_row(row);
 }
 
 void PlanExecutor::write_limited_rows(RowSink& sink) {
+  std::vector<Value> values(output_row_.size());
   for (std::size_t index = 0; index < limited_rows_.get_row_count(); ++index) {
     runtime_.check_interrupts();
     std::string_view row = limited_rows_.get_row(index);
-    for (Value& value : output_row_) read_stored_value(row, value);
+    for (Value& value : values) read_stored_value(row, value);
     locked_rows_ = row;
     if (is_limit_reached_ == true) forbid_row_omission(locked_rows_);
-    write_row_with_locks(sink);
+    write_row_with_locks(sink, values);
   }
 }
 
 inline void PlanExecutor::evaluate_output_row() {
-  const std::span<Value> row = output_row_;
+  const std::span<Value> row = output_values_;
   const Value* const* leaves = output_leaves_.data();
   for (std::size_t index = 0; index < row.size(); ++index) {
     if (leaves[index] != nullptr) {
@@ -177,7 +184,7 @@ void PlanExecutor::release_buffers() {
   for (CteBuffer& cte : ctes_) cte.clear();
   for (RowBuffer& work_table : work_tables_) work_table.clear();
   if (std::exchange(is_limit_reached_, std::nullopt).has_value()) limited_rows_.clear();
-  for (Value& value : output_row_) value.assign_null();
+  for (Value& value : output_values_) value.assign_null();
   evaluator_.clear_values();
 }
 

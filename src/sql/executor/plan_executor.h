@@ -94,7 +94,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   std::uint64_t produce_rows(RowSink& sink, std::optional<ResumePosition>* position);
   void evaluate_output_row();
   void write_or_buffer_row(RowSink& sink);
-  void write_row_with_locks(RowSink& sink);
+  void write_row_with_locks(RowSink& sink, std::span<const Value> row);
   void write_limited_rows(RowSink& sink);
   void release_buffers();
 
@@ -108,7 +108,9 @@ class PlanExecutor final : private SubqueryEvaluator {
   ResumePosition position_;
   std::string_view current_key_;
   bool is_resuming_ = false;
-  std::vector<Value> output_row_;
+  // The outputs themselves if they are consecutive slots, and otherwise `output_values_`.
+  std::span<const Value> output_row_;
+  std::vector<Value> output_values_;
   std::string locked_rows_;                  // Of `output_row_`.
   std::vector<const Value*> output_leaves_;  // Evaluator::find_leaf_value() of each output.
   // Locked rows under a LIMIT wait here until it is known whether the limit is reached.

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <cstring>
 #include <limits>
 #include <stdexcept>
 
@@ -45,7 +46,7 @@ void append_byte(std::string& output, std::uint64_t byte) {
 }
 
 void invert_suffix(std::string& output, std::size_t offset) {
-  for (; offset < output.size(); ++offset) output[offset] = static_cast<char>(~output[offset]);
+  for (char& byte : std::span(output).subspan(offset)) byte = static_cast<char>(~byte);
 }
 
 void append_big_endian(std::string& output, std::uint64_t bits, std::size_t size) {
@@ -60,10 +61,23 @@ void append_integer(std::string& output, std::int64_t number) {
   append_big_endian(output, number, size);
 }
 
+// Returns the number of leading bytes that need no escape.
+std::size_t count_plain_bytes(std::string_view bytes) {
+  constexpr std::uint64_t kOnes = 0x01010101'01010101;
+  std::size_t size = 0;
+  for (std::uint64_t word = 0; size + sizeof(word) <= bytes.size(); size += sizeof(word)) {
+    std::memcpy(&word, &bytes[size], sizeof(word));
+    if (((word - kOnes * (kEscape + 1)) & ~word & kOnes * 0x80) != 0) break;
+  }
+  while (size < bytes.size() && static_cast<std::uint8_t>(bytes[size]) > kEscape) ++size;
+  return size;
+}
+
 void append_string(std::string& output, std::string_view bytes) {
   while (true) {
-    output.append(ascii::consume_while(
-        bytes, [](char byte) { return static_cast<std::uint8_t>(byte) > kEscape; }));
+    const std::size_t size = count_plain_bytes(bytes);
+    output.append(bytes.data(), size);
+    bytes.remove_prefix(size);
     if (bytes.empty()) break;
     append_byte(output, kEscape);
     append_byte(output, bytes.front() + 1);

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "common/check.h"
+#include "sql/types/ascii.h"
 
 namespace holdfast::sql::storage_detail {
 namespace {
@@ -28,7 +29,7 @@ void append_integer(std::string& output, std::int64_t number) {
   output.append(reinterpret_cast<const char*>(&number), size);
 }
 
-std::int64_t read_integer(std::string_view& input) {
+[[gnu::always_inline]] inline std::int64_t read_integer(std::string_view& input) {
   const auto tag = static_cast<std::uint8_t>(input.front());
   const std::string_view bytes = input.substr(1, tag < kShortStringTag ? 0 : get_payload_size(tag));
   input.remove_prefix(bytes.size() + 1);
@@ -49,6 +50,24 @@ Value read_list(std::string_view& input) {
   std::vector<Value> elements(read_integer(input));
   for (Value& element : elements) read_stored_value(input, element);
   return Value::from_record(std::move(elements), std::move(types), std::move(names));
+}
+
+Value read_other_value(std::string_view& input) {
+  const auto tag = static_cast<std::uint8_t>(input.front());
+  input.remove_prefix(1);
+  switch (tag) {
+    case kFloatTag:
+      return Value::from_float(std::bit_cast<double>(read_integer(input)));
+    case kIntervalTag:
+      return Value::from_interval({.microseconds = read_integer(input),
+                                   .days = static_cast<std::int32_t>(read_integer(input)),
+                                   .months = static_cast<std::int32_t>(read_integer(input))});
+    case kListTag:
+      return read_list(input);
+    default:
+      HOLDFAST_CHECK(tag >= kSmallNumericTag && tag <= kSmallNumericTag + SmallNumeric::kMaxScale);
+      return Value::from_small_numeric({read_integer(input), tag - kSmallNumericTag});
+  }
 }
 
 }  // namespace
@@ -95,32 +114,20 @@ void append_general_value(std::string& output, const Value& value) {
   }
 }
 
-Value read_general_value(std::string_view& input) {
-  const auto tag = static_cast<std::uint8_t>(input.front());
-  input.remove_prefix(1);
-  switch (tag) {
-    case kFloatTag:
-      return Value::from_float(std::bit_cast<double>(read_integer(input)));
-    case kLongStringTag:
-      return Value::from_string(read_long_string(input));
-    case kIntervalTag:
-      return Value::from_interval({.microseconds = read_integer(input),
-                                   .days = static_cast<std::int32_t>(read_integer(input)),
-                                   .months = static_cast<std::int32_t>(read_integer(input))});
-    case kListTag:
-      return read_list(input);
-    default:
-      HOLDFAST_CHECK(tag >= kSmallNumericTag && tag <= kSmallNumericTag + SmallNumeric::kMaxScale);
-      return Value::from_small_numeric({read_integer(input), tag - kSmallNumericTag});
+std::string_view assign_general_value(std::string_view input, Value& value) {
+  if (ascii::consume_character(input, static_cast<char>(kLongStringTag))) {
+    value.assign_string(read_long_string(input));
+  } else {
+    value = read_other_value(input);
   }
+  return input;
 }
 
 std::string_view skip_general_value(std::string_view input) {
-  if (static_cast<std::uint8_t>(input.front()) == kLongStringTag) {
-    input.remove_prefix(1);
+  if (ascii::consume_character(input, static_cast<char>(kLongStringTag))) {
     read_long_string(input);
   } else {
-    read_general_value(input);
+    read_other_value(input);
   }
   return input;
 }

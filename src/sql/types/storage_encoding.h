@@ -18,8 +18,8 @@ inline constexpr std::uint8_t kIntegerTag = 0xC0;      // Plus the little-endian
 inline constexpr std::uint8_t kNullTag = 0xC8;
 
 void append_general_value(std::string& output, const Value& value);
-Value read_general_value(std::string_view& input);
-// Returns the rest of `input`.
+// These two return the rest of `input`.
+std::string_view assign_general_value(std::string_view input, Value& value);
 std::string_view skip_general_value(std::string_view input);
 
 // Returns the number of bytes after `tag`, which is from kShortStringTag to below kNullTag.
@@ -65,10 +65,7 @@ inline void append_stored_value(std::string& output, const Value& value) {
     input.remove_prefix(1);
     value.assign_null();
   } else {
-    // The copy lets the caller keep `input` in registers.
-    std::string_view remaining_input = input;
-    value = storage_detail::read_general_value(remaining_input);
-    input = remaining_input;
+    input = storage_detail::assign_general_value(input, value);
   }
 }
 

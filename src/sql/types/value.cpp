@@ -13,6 +13,9 @@ namespace {
 // Bounds the recursion of everything that traverses nested records and arrays.
 constexpr int kMaxListDepth = 32;
 
+// Rounding lets a column's next value reuse the allocation of the previous one.
+std::size_t get_string_capacity(std::size_t size) { return (size + 15) / 32 * 32 + 16; }
+
 }  // namespace
 
 struct Value::HeapList : HeapHeader {
@@ -31,10 +34,21 @@ void check_value_size(std::size_t size) {
 
 Value Value::from_long_string(std::string_view bytes) {
   check_value_size(bytes.size());
-  void* memory = ::operator new(sizeof(HeapHeader) + bytes.size());
+  void* memory = ::operator new(sizeof(HeapHeader) + get_string_capacity(bytes.size()));
   auto* header = new (memory) HeapHeader{.reference_count = 1, .size = bytes.size()};
   bytes.copy(reinterpret_cast<char*>(header + 1), bytes.size());
   return {Kind::kHeapString, HeapPointer{header}};
+}
+
+void Value::assign_long_string(std::string_view bytes) {
+  if (data_.kind != Kind::kHeapString || is_shared() ||
+      get_string_capacity(get_header()->size) != get_string_capacity(bytes.size())) {
+    *this = from_long_string(bytes);
+    return;
+  }
+  check_value_size(bytes.size());
+  get_header()->size = bytes.size();
+  std::memmove(get_header() + 1, bytes.data(), bytes.size());
 }
 
 Value Value::from_record(std::vector<Value> fields, std::vector<TypeId> field_types,

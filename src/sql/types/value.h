@@ -154,10 +154,7 @@ class Value {
   }
   // Precondition: `bytes` does not point into this value.
   [[gnu::always_inline]] void assign_string(std::string_view bytes) {
-    if (bytes.size() > kInlineCapacity) {
-      *this = from_long_string(bytes);
-      return;
-    }
+    if (bytes.size() > kInlineCapacity) return assign_long_string(bytes);
     release_payload();
     set_inline_string(bytes);
   }
@@ -183,6 +180,7 @@ class Value {
     data_.kind = kind;
   }
   static Value from_long_string(std::string_view bytes);
+  void assign_long_string(std::string_view bytes);
 
   template <typename Payload>
   [[nodiscard]] Payload load_payload() const {
