@@ -3,7 +3,6 @@
 
 #include "sql/functions/builtin_functions.h"
 #include "sql/regex/matcher.h"
-#include "sql/regex/transition_table.h"
 #include "sql/types/utf8.h"
 #include "sql/types/value_errors.h"
 
@@ -51,10 +50,7 @@ PatternPtr get_compiled_pattern(string_view pattern, regex::Options options) {
 template <Locale kLocale, bool kIgnoresCase>
 bool match_regex(string_view text, string_view pattern, const CallContext& context) {
   const PatternPtr compiled = get_compiled_pattern(pattern, {kLocale, kIgnoresCase});
-  if (text.size() < Value::kLargeSize) {
-    if (const auto is_match = compiled->transition_table.test_match(text)) return *is_match;
-  }
-  return regex::Matcher(compiled->automaton, text, context).has_match();
+  return regex::Matcher(compiled->automaton, compiled->transition_table, text, context).has_match();
 }
 
 // The last two accept the flag "g".
@@ -85,7 +81,7 @@ class MatchIterator {
             arguments[1].get_string(),
             parse_flags(arguments.size() > flags_index ? arguments[flags_index].get_string() : "",
                         locale))),
-        matcher_(pattern_->automaton, text_.get_string(), context_) {}
+        matcher_(pattern_->automaton, pattern_->transition_table, text_.get_string(), context_) {}
   MatchIterator(const MatchIterator&) = delete;
   MatchIterator& operator=(const MatchIterator&) = delete;
 

@@ -56,6 +56,10 @@ struct Automaton {
   Locale locale{};
   // The bytes at which a match can start, other than at either end of the text.
   std::bitset<256> start_bytes;
+
+  [[nodiscard]] const auto& get_transitions(StateId state, Direction direction) const {
+    return states[state][static_cast<std::size_t>(direction)];
+  }
 };
 
 // Throws like parse_pattern(), and 54000 if the pattern or its automaton is too large.

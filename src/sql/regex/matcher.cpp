@@ -10,14 +10,77 @@ namespace {
 using enum Direction;
 
 constexpr std::uint64_t kVisitsPerInterruptCheck = 1024;
+constexpr std::size_t kMaxFailedBytesPerByte = 16;
 constexpr char32_t kNoCharacter = 0xFFFFFFFF;
 
 }  // namespace
 
-bool Matcher::has_match() { return search_text(0, Preference::kNone).has_value(); }
+inline void Matcher::count_visit() {
+  if (++visit_count_ % kVisitsPerInterruptCheck == 0) context_.check_interrupts();
+}
+
+// Like visit_match_ends(). Returns false if the table has no row for some offset. Leaves that
+// offset, or else the last one that it has reached, in `offset`.
+template <typename Visitor>
+bool Matcher::run_table(const TransitionTable::Run& run, std::size_t& offset, std::size_t limit,
+                        Visitor&& visit) {
+  if (text_.empty()) return false;
+  const bool is_forward = run.direction == kForward;
+  const std::size_t last_offset = is_forward ? text_.size() : 0;
+  for (auto row = table_.get_first_row(run, offset == text_.size() - last_offset);
+       row != TransitionTable::kNoRow;
+       row = table_.get_next_row(row, text_[is_forward ? offset++ : --offset])) {
+    if (table_.is_match(row, offset == last_offset) && !visit(offset)) return true;
+    if (offset == limit || !table_.has_active_states(row)) return true;
+    count_visit();
+  }
+  return false;
+}
+
+bool Matcher::has_match() {
+  const Fragment root = automaton_.root.fragment;
+  bool is_found = false;
+  const auto stop_at_match = [&](std::size_t) {
+    is_found = true;
+    return false;
+  };
+  std::size_t offset = 0;
+  if (run_table({root.begin, root.end, kForward, true}, offset, text_.size(), stop_at_match))
+    return is_found;
+  return search_text(0, Preference::kNone).has_value();
+}
 
 std::optional<Span> Matcher::find_match(std::size_t offset) {
-  return search_text(offset, std::max(automaton_.root.preference, Preference::kLongest));
+  const Fragment root = automaton_.root.fragment;
+  const Preference preference = std::max(automaton_.root.preference, Preference::kLongest);
+  std::optional<Span> match;
+  const auto record_match = [&](std::size_t end) {
+    match = {offset, end};
+    return preference == Preference::kLongest;
+  };
+  // The table tries one start at a time, which takes quadratic time if many of them fail late.
+  const std::size_t first_offset = offset;
+  for (std::size_t failed_size = 0;
+       failed_size <= kMaxFailedBytesPerByte * (offset - first_offset + kMaxFailedBytesPerByte);
+       ++offset) {
+    offset = find_possible_start(offset);
+    if (offset > text_.size()) return std::nullopt;
+    std::size_t end = offset;
+    if (!run_table({root.begin, root.end, kForward, false}, end, text_.size(), record_match)) break;
+    if (match) return match;
+    failed_size += end - offset;
+  }
+  return search_text(offset, preference);
+}
+
+// Returns an offset past the text if no match can start from `offset` on.
+std::size_t Matcher::find_possible_start(std::size_t offset) const {
+  if (offset == 0) return 0;
+  if (automaton_.start_bytes.none()) return text_.size() + 1;
+  while (offset < text_.size() &&
+         !automaton_.start_bytes[static_cast<unsigned char>(text_[offset])])
+    ++offset;
+  return offset;
 }
 
 std::vector<std::optional<Span>> Matcher::find_groups(Span match) {
@@ -33,12 +96,8 @@ std::optional<Span> Matcher::search_text(std::size_t offset, Preference preferen
   std::optional<Span> match;
   Threads threads;
   while (offset <= text_.size() && (!match || !threads.empty())) {
-    if (threads.empty() && offset > 0) {
-      if (automaton_.start_bytes.none()) break;
-      while (offset < text_.size() &&
-             !automaton_.start_bytes[static_cast<unsigned char>(text_[offset])])
-        ++offset;
-    }
+    if (threads.empty()) offset = find_possible_start(offset);
+    if (offset > text_.size()) break;
     if (!match) threads.push_back({fragment.begin, offset});
     const std::size_t end = offset;
     const std::optional<std::size_t> start =
@@ -70,13 +129,12 @@ std::optional<std::size_t> Matcher::advance_threads(Threads& threads, std::size_
       const StateId state = pending_states_.back();
       pending_states_.pop_back();
       if (std::exchange(visit_marks_[state], step) == step) continue;
-      if (++visit_count_ % kVisitsPerInterruptCheck == 0) context_.check_interrupts();
+      count_visit();
       if (state == final_state) {
         match_start = start;
         continue;
       }
-      for (const Transition& transition :
-           automaton_.states[state][static_cast<std::size_t>(direction)]) {
+      for (const Transition& transition : automaton_.get_transitions(state, direction)) {
         if (transition.kind == Transition::Kind::kCharacter) {
           if (character != kNoCharacter && automaton_.sets[transition.index].contains(character)) {
             threads.push_back({transition.target, start});
@@ -99,9 +157,14 @@ void Matcher::visit_match_ends(Fragment fragment, std::size_t offset, std::size_
                                Direction direction, Visitor visit) {
   check_stack_depth();
   if (direction == kBackward) std::swap(fragment.begin, fragment.end);
+  std::size_t table_offset = offset;
+  if (run_table({fragment.begin, fragment.end, direction, false}, table_offset, limit, visit))
+    return;
   for (Threads threads = {{fragment.begin, offset}}; !threads.empty();) {
     const std::size_t end = offset;
-    if (advance_threads(threads, offset, fragment.end, direction) && !visit(end)) return;
+    const bool is_visited = direction == kForward ? end < table_offset : end > table_offset;
+    if (advance_threads(threads, offset, fragment.end, direction) && !is_visited && !visit(end))
+      return;
     if (end == limit) return;
   }
 }

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "sql/functions/function.h"
-#include "sql/regex/automaton.h"
+#include "sql/regex/transition_table.h"
 
 namespace holdfast::sql::regex {
 
@@ -17,9 +17,11 @@ struct Span {
 // backtracks. It checks for interrupts, and may therefore suspend or throw.
 class Matcher {
  public:
-  // The arguments must outlive the matcher.
-  Matcher(const Automaton& automaton, std::string_view text, const CallContext& context)
+  // The arguments must outlive the matcher. `table` belongs to `automaton`.
+  Matcher(const Automaton& automaton, TransitionTable& table, std::string_view text,
+          const CallContext& context)
       : automaton_(automaton),
+        table_(table),
         text_(text),
         context_(context),
         visit_marks_(automaton.states.size()) {}
@@ -46,6 +48,11 @@ class Matcher {
   template <typename Visitor>
   void visit_match_ends(Fragment fragment, std::size_t offset, std::size_t limit,
                         Direction direction, Visitor visit);
+  template <typename Visitor>
+  bool run_table(const TransitionTable::Run& run, std::size_t& offset, std::size_t limit,
+                 Visitor&& visit);
+  void count_visit();
+  [[nodiscard]] std::size_t find_possible_start(std::size_t offset) const;
   char32_t read_character(std::size_t& offset, Direction direction) const;
   bool test_constraint(const ConstraintTest& test, std::size_t offset);
 
@@ -57,6 +64,7 @@ class Matcher {
                             const OffsetSet& suffix_starts);
 
   const Automaton& automaton_;
+  TransitionTable& table_;
   std::string_view text_;
   const CallContext& context_;
   absl::InlinedVector<std::uint64_t, 64> visit_marks_;  // The last step that visited each state.

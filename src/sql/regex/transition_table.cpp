@@ -13,27 +13,25 @@ bool is_text_boundary(const ConstraintTest& test) {
 
 }  // namespace
 
-TransitionTable::TransitionTable(const Automaton& automaton) : automaton_(automaton) {
-  if (automaton.states.size() <= kMaxStateCount &&
-      std::ranges::all_of(automaton.constraints, is_text_boundary)) {
-    find_or_add_row(compute_closure({automaton.root.fragment.begin}, Constraint::kTextStart));
-  }
+TransitionTable::TransitionTable(const Automaton& automaton)
+    : automaton_(automaton),
+      is_usable_(automaton.states.size() <= kMaxStateCount &&
+                 std::ranges::all_of(automaton.constraints, is_text_boundary)) {}
+
+TransitionTable::RowIndex TransitionTable::get_first_row(const Run& run, bool is_at_text_edge) {
+  if (!is_usable_) return kNoRow;
+  const bool is_forward = run.direction == Direction::kForward;
+  const std::uint64_t key = (run.first_state * kMaxStateCount + run.final_state) * 8 +
+                            (is_forward ? 4 : 0) + (run.is_search ? 2 : 0) +
+                            (is_at_text_edge ? 1 : 0);
+  const auto [entry, is_new] = first_rows_.try_emplace(key, kNoRow);
+  if (!is_new) return entry->second;
+  std::optional<Constraint> satisfied;
+  if (is_at_text_edge) satisfied = is_forward ? Constraint::kTextStart : Constraint::kTextEnd;
+  return entry->second = find_or_add_row(run, compute_closure(run, {run.first_state}, satisfied));
 }
 
-std::optional<bool> TransitionTable::test_match(std::string_view text) {
-  if (rows_.empty() || text.empty()) return std::nullopt;
-  RowIndex row = 0;
-  for (const unsigned char character : text) {
-    if (rows_[row].is_match) return true;
-    if (character >= CharacterSet::kAsciiCount) return std::nullopt;
-    const RowIndex next_row = rows_[row].next_rows[character];
-    row = next_row == kNoRow ? add_transition(row, character) : next_row;
-    if (row == kNoRow) return std::nullopt;
-  }
-  return rows_[row].is_match_at_end;
-}
-
-std::vector<StateId> TransitionTable::compute_closure(std::vector<StateId> pending,
+std::vector<StateId> TransitionTable::compute_closure(const Run& run, std::vector<StateId> pending,
                                                       std::optional<Constraint> satisfied) const {
   std::bitset<kMaxStateCount> is_visited;
   std::vector<StateId> states;
@@ -43,7 +41,8 @@ std::vector<StateId> TransitionTable::compute_closure(std::vector<StateId> pendi
     if (is_visited.test(state)) continue;
     is_visited.set(state);
     states.push_back(state);
-    for (const Transition& transition : automaton_.states[state].front()) {
+    if (state == run.final_state) continue;
+    for (const Transition& transition : automaton_.get_transitions(state, run.direction)) {
       if (transition.kind == Transition::Kind::kEmpty ||
           (transition.kind == Transition::Kind::kConstraint &&
            automaton_.constraints[transition.index].constraint == satisfied)) {
@@ -55,30 +54,39 @@ std::vector<StateId> TransitionTable::compute_closure(std::vector<StateId> pendi
   return states;
 }
 
-TransitionTable::RowIndex TransitionTable::find_or_add_row(std::vector<StateId> states) {
-  const auto [entry, is_new] = rows_by_states_.try_emplace(states, rows_.size());
+TransitionTable::RowIndex TransitionTable::find_or_add_row(const Run& run,
+                                                           std::vector<StateId> states) {
+  if (rows_.size() == kNoRow) return kNoRow;
+  const auto [entry, is_new] = rows_by_key_.try_emplace({run, std::move(states)}, rows_.size());
   if (!is_new) return entry->second;
-  const StateId final_state = automaton_.root.fragment.end;
-  Row& row = rows_.emplace_back(Row{std::move(states)});
-  row.is_match = std::ranges::binary_search(row.states, final_state);
-  row.is_match_at_end =
-      std::ranges::binary_search(compute_closure(row.states, Constraint::kTextEnd), final_state);
-  row.next_rows.fill(kNoRow);
+  const std::vector<StateId>& active_states = entry->first.second;
+  const Constraint edge =
+      run.direction == Direction::kForward ? Constraint::kTextEnd : Constraint::kTextStart;
+  rows_.push_back({.key = &entry->first,
+                   .has_active_states = !active_states.empty(),
+                   .is_match = std::ranges::binary_search(active_states, run.final_state),
+                   .is_match_at_edge = std::ranges::binary_search(
+                       compute_closure(run, active_states, edge), run.final_state)});
+  rows_.back().next_rows.fill(kNoRow);
   return entry->second;
 }
 
 TransitionTable::RowIndex TransitionTable::add_transition(RowIndex row, unsigned char character) {
   if (rows_.size() == kNoRow) return kNoRow;
-  std::vector<StateId> targets = {automaton_.root.fragment.begin};  // A match may start anywhere.
-  for (const StateId state : rows_[row].states) {
-    for (const Transition& transition : automaton_.states[state].front()) {
+  const auto& [run, states] = *rows_[row].key;
+  std::vector<StateId> targets;
+  if (run.is_search) targets.push_back(run.first_state);
+  for (const StateId state : states) {
+    if (state == run.final_state) continue;
+    for (const Transition& transition : automaton_.get_transitions(state, run.direction)) {
       if (transition.kind == Transition::Kind::kCharacter &&
           automaton_.sets[transition.index].contains(character)) {
         targets.push_back(transition.target);
       }
     }
   }
-  const RowIndex next_row = find_or_add_row(compute_closure(std::move(targets), std::nullopt));
+  const RowIndex next_row =
+      find_or_add_row(run, compute_closure(run, std::move(targets), std::nullopt));
   return rows_[row].next_rows[character] = next_row;
 }
 
