@@ -97,10 +97,25 @@ class LiteralScanner {
         return peek_character() != '-';
       case '/':
         ++index_;
-        return peek_character() != '*';
+        return peek_character() != '*' || skip_block_comment();
       default:
         return false;
     }
+  }
+
+  // Frameworks put the id of a request into a comment, so the shape keeps only its delimiters.
+  bool skip_block_comment() {
+    const std::size_t begin = index_ + 1;
+    const std::size_t end = text_.find("*/", begin);
+    if (end == std::string_view::npos) return false;
+    const std::string_view content = text_.substr(begin, end + 1 - begin);
+    if (content.find("/*") != std::string_view::npos ||
+        content.find('\0') != std::string_view::npos)
+      return false;
+    result_.shape.append(text_.substr(copied_size_, begin - copied_size_));
+    copied_size_ = end;
+    index_ = end + 2;
+    return true;
   }
 
   bool scan_parameter() {

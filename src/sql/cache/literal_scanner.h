@@ -24,14 +24,15 @@ struct ScannedStatement {
   // The input without surrounding white space and final semicolons. Token offsets refer to it.
   std::string_view text;
   // `text` with each literal replaced by a marker of its class: string, int4, int8 or other number.
-  // Statements of equal shape differ only in the values of their literal tokens.
+  // Statements of equal shape differ only in the values of their literal tokens, and in comments.
   std::string shape;
   LiteralTokens literals;
   bool has_parameters = false;
 };
 
 // Overwrites `result`. Returns false for anything whose tokens only the real lexer should decide:
-// comments, dollar quotes, prefixed or continued strings, malformed numbers, several statements.
+// line comments, nested comments, dollar quotes, prefixed or continued strings, malformed numbers,
+// several statements.
 bool scan_literals(std::string_view script, ScannedStatement& result);
 
 // Returns the content of the string token `token`. The result may refer to `buffer`.

@@ -40,9 +40,9 @@ TEST(LiteralScannerTest, GivesEqualShapesOnlyToLiteralsOfOneClass) {
 
 TEST(LiteralScannerTest, DeclinesWhatOnlyTheLexerShouldDecide) {
   for (const std::string_view text :
-       {"", ";", "SELECT 1; SELECT 2", "SELECT 1 -- 2", "SELECT /* 1 */", "SELECT $$1$$",
-        "SELECT E'\\''", "SELECT U&'a'", "SELECT 'a'\n'b'", "SELECT 'a", "SELECT 1a", "SELECT 1e",
-        "SELECT 1..2", "SELECT 2147483648"}) {
+       {"", ";", "SELECT 1; SELECT 2", "SELECT 1 -- 2", "SELECT /* /* 1 */ */", "SELECT /* /*/ 1",
+        "SELECT /*/ 1", "SELECT $$1$$", "SELECT E'\\''", "SELECT U&'a'", "SELECT 'a'\n'b'",
+        "SELECT 'a", "SELECT 1a", "SELECT 1e", "SELECT 1..2", "SELECT 2147483648"}) {
     ScannedStatement scanned;
     EXPECT_FALSE(scan_literals(text, scanned)) << text;
   }
@@ -57,6 +57,21 @@ TEST_F(SqlProcessorTest, ParsesAndPlansOnceForAllLiteralsOfAStatement) {
   }
   EXPECT_EQ(get_statistics().parse_count, before.parse_count + 1);
   EXPECT_EQ(get_statistics().plan_count, before.plan_count + 1);
+}
+
+TEST_F(SqlProcessorTest, ParsesAndPlansOnceForAllCommentsOfAStatement) {
+  const CacheStatistics before = get_statistics();
+  for (int id = 1; id <= 20; ++id) {
+    EXPECT_EQ(
+        run_sql(fmt::format(
+            "/*{0}*/ SELECT n/**/*-/*'*/{0} FROM t WHERE id = {0} /* request='{0}'; **/", id)),
+        std::to_string(id * id));
+  }
+  EXPECT_EQ(get_statistics().parse_count, before.parse_count + 1);
+  for (int id = 1; id <= 20; ++id) run_sql(fmt::format("SELECT {0} /* {0} */", id));
+  const CacheStatistics after = get_statistics();
+  EXPECT_EQ(run_sql("SELECT 21 /* 22 */"), "21");
+  EXPECT_EQ(get_statistics().plan_count, after.plan_count);
 }
 
 TEST_F(SqlProcessorTest, SharesAPlanBetweenCursors) {
