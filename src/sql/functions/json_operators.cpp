@@ -44,7 +44,9 @@ OptionalJson find_field(string_view json, string_view key) {
   OptionalJson field;  // In json, the last of repeated keys counts.
   if (!is_object(json)) return field;
   for (JsonIterator iterator(json); const auto member = iterator.read_next();) {
-    if (decode_json_string(member->key) == key) field = member->value;
+    const string_view name = member->key.substr(1, member->key.size() - 2);
+    if (std::ranges::count(name, '\\') == 0 ? name == key : decode_json_string(member->key) == key)
+      field = member->value;
   }
   return field;
 }
@@ -92,7 +94,8 @@ std::string get_scalar_key(string_view json) {
 bool contains_nested(string_view outer, string_view inner, const CallContext& context) {
   check_stack_depth();
   if (get_json_kind(outer) != get_json_kind(inner)) return false;
-  if (!is_json_container(outer)) return get_scalar_key(outer) == get_scalar_key(inner);
+  if (!is_json_container(outer))
+    return outer == inner || get_scalar_key(outer) == get_scalar_key(inner);
   context.check_interrupts();
   if (is_object(outer)) {
     // Both objects have their keys in the same order.
@@ -130,7 +133,7 @@ std::string wrap_in_array(string_view json) {
 
 bool contains_document(string_view outer, string_view inner, const CallContext& context) {
   const bool is_element_test = is_array(outer) && !is_json_container(inner);
-  return contains_nested(outer, is_element_test ? wrap_in_array(inner) : std::string(inner),
+  return contains_nested(outer, is_element_test ? string_view(wrap_in_array(inner)) : inner,
                          context);
 }
 

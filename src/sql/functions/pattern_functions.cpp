@@ -19,6 +19,12 @@ string_view consume_utf8_character(string_view& text) {
   return character;
 }
 
+// Removes the leading characters of `text` at which the non-empty `pattern` cannot start to match.
+string_view skip_to_first_byte(string_view text, string_view pattern) {
+  if (pattern[0] == '%' || pattern[0] == '_' || pattern[0] == '\\') return text;
+  return text.substr(std::min(text.find(pattern[0]), text.size()));
+}
+
 // Backtracks only to the latest '%', so it needs no recursion.
 bool match_like(string_view text, string_view pattern, const CallContext& context) {
   std::optional<string_view> retry_pattern;
@@ -28,7 +34,7 @@ bool match_like(string_view text, string_view pattern, const CallContext& contex
     if (ascii::consume_character(pattern, '%')) {
       if (pattern.empty()) return true;
       retry_pattern = pattern;
-      retry_text = text;
+      text = retry_text = skip_to_first_byte(text, pattern);
       continue;
     }
     if (ascii::consume_character(pattern, '_')) {
@@ -46,8 +52,8 @@ bool match_like(string_view text, string_view pattern, const CallContext& contex
     }
     if (!retry_pattern) return false;
     consume_utf8_character(retry_text);
-    text = retry_text;
     pattern = *retry_pattern;
+    text = retry_text = skip_to_first_byte(retry_text, pattern);
   }
   return pattern.find_first_not_of('%') == string_view::npos;
 }

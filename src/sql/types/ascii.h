@@ -37,16 +37,25 @@ inline void append_hex(std::string& output, std::string_view bytes) {
   }
 }
 
-inline std::string convert_to_lower(std::string_view text) {
+template <char (*map_character)(char)>
+std::string map_characters(std::string_view text) {
+  constexpr std::size_t kVectorSize = 16;  // GCC vectorizes only loops of constant length.
   std::string result(text);
-  std::ranges::transform(result, result.begin(), to_lower);
+  char* bytes = result.data();
+  for (std::size_t count = text.size() / kVectorSize; count > 0; --count, bytes += kVectorSize) {
+    for (std::size_t index = 0; index < kVectorSize; ++index)
+      bytes[index] = map_character(bytes[index]);
+  }
+  for (std::size_t index = 0; index < text.size() % kVectorSize; ++index)
+    bytes[index] = map_character(bytes[index]);
   return result;
 }
 
+inline std::string convert_to_lower(std::string_view text) {
+  return map_characters<to_lower>(text);
+}
 inline std::string convert_to_upper(std::string_view text) {
-  std::string result(text);
-  std::ranges::transform(result, result.begin(), to_upper);
-  return result;
+  return map_characters<to_upper>(text);
 }
 
 inline bool equals_ignoring_case(std::string_view left, std::string_view right) {
@@ -55,8 +64,12 @@ inline bool equals_ignoring_case(std::string_view left, std::string_view right) 
 
 // Removes and returns the longest prefix of characters that satisfy `predicate`.
 template <typename Predicate>
-std::string_view consume_while(std::string_view& text, Predicate predicate) {
-  const auto prefix = text.substr(0, std::ranges::find_if_not(text, predicate) - text.begin());
+[[gnu::always_inline]] inline std::string_view consume_while(std::string_view& text,
+                                                             Predicate predicate) {
+  // An algorithm of the standard library would call a function pointer for each character.
+  std::size_t size = 0;
+  while (size < text.size() && predicate(text[size])) ++size;
+  const std::string_view prefix(text.data(), size);
   text.remove_prefix(prefix.size());
   return prefix;
 }

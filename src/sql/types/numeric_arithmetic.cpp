@@ -154,6 +154,15 @@ int compare_numerics(const Value& left, const Value& right) {
 Value negate_numeric(const Value& value) { return subtract_numerics(make_numeric(0), value); }
 
 Value add_numerics(const Value& left, const Value& right) {
+  // The values of a column usually have one scale, so this is the loop of sum() and avg().
+  if (left.get_kind() == Value::Kind::kSmallNumeric && right.get_kind() == left.get_kind()) {
+    SmallNumeric sum = left.get_small_numeric();
+    const SmallNumeric addend = right.get_small_numeric();
+    if (sum.scale == addend.scale &&
+        !__builtin_add_overflow(sum.coefficient, addend.coefficient, &sum.coefficient)) {
+      return Value::from_small_numeric(sum);
+    }
+  }
   if (!are_finite(left, right)) return combine_special(left, right, std::plus());
   return combine_at_common_scale(left, right, std::plus());
 }

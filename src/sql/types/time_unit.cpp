@@ -1,5 +1,8 @@
 #include "sql/types/time_unit.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_split.h>
+
 #include <array>
 #include <string>
 
@@ -9,41 +12,45 @@
 namespace holdfast::sql {
 namespace {
 
-// Indexed by TimeUnit. Each spelling is enclosed in spaces.
-constexpr auto kSpellings = std::to_array<std::string_view>({
-    " microsecond microseconds us usec usecs usecond useconds ",
-    " millisecond milliseconds ms msec msecs msecond mseconds ",
-    " second seconds s sec secs ",
-    " minute minutes m min mins ",
-    " hour hours h hr hrs ",
-    " day days d ",
-    " week weeks w ",
-    " month months mon mons ",
-    " quarter qtr ",
-    " year years y yr yrs ",
-    " decade decades dec decs ",
-    " century centuries c cent ",
-    " millennium millennia millenniums mil mils ",
-    " epoch ",
-    " dow ",
-    " isodow ",
-    " doy ",
-    " isoyear ",
-    " julian ",
-    " timezone ",
-    " timezone_hour ",
-    " timezone_minute ",
+// Indexed by TimeUnit.
+constexpr auto kSpellings = std::to_array<const char*>({
+    "microsecond microseconds us usec usecs usecond useconds",
+    "millisecond milliseconds ms msec msecs msecond mseconds",
+    "second seconds s sec secs",
+    "minute minutes m min mins",
+    "hour hours h hr hrs",
+    "day days d",
+    "week weeks w",
+    "month months mon mons",
+    "quarter qtr",
+    "year years y yr yrs",
+    "decade decades dec decs",
+    "century centuries c cent",
+    "millennium millennia millenniums mil mils",
+    "epoch",
+    "dow",
+    "isodow",
+    "doy",
+    "isoyear",
+    "julian",
+    "timezone",
+    "timezone_hour",
+    "timezone_minute",
 });
 
 }  // namespace
 
 std::optional<TimeUnit> find_time_unit(std::string_view name) {
-  if (name.find(' ') != std::string_view::npos) return std::nullopt;
-  const std::string word = " " + ascii::convert_to_lower(name) + " ";
-  for (std::size_t index = 0; index < kSpellings.size(); ++index) {
-    if (kSpellings[index].find(word) != std::string_view::npos) return static_cast<TimeUnit>(index);
-  }
-  return std::nullopt;
+  static const auto kUnitsBySpelling = [] {
+    absl::flat_hash_map<std::string, TimeUnit> units;
+    for (std::size_t index = 0; index < kSpellings.size(); ++index) {
+      for (const absl::string_view spelling : absl::StrSplit(kSpellings[index], ' '))
+        units.emplace(spelling, static_cast<TimeUnit>(index));
+    }
+    return units;
+  }();
+  const auto unit = kUnitsBySpelling.find(ascii::convert_to_lower(name));
+  return unit == kUnitsBySpelling.end() ? std::nullopt : std::optional(unit->second);
 }
 
 std::int64_t get_unit_microseconds(TimeUnit unit) {
