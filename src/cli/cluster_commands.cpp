@@ -46,8 +46,8 @@ struct ClusterCommand {
   bool is_json = false;
 };
 
-void print_uris(const ClusterLayout& layout) {
-  for (const PairLayout& pair : layout.get_pairs()) fmt::print("{}\n", layout.build_uri(pair.name));
+void print_uris(const std::vector<std::string>& uris) {
+  for (const std::string& uri : uris) fmt::print("{}\n", uri);
 }
 
 void print_cluster_status(const ClusterCommand& command) {

@@ -279,15 +279,15 @@ void initialize_directory(const ClusterLayout& layout,
   }
 }
 
-void wait_until_ready(const ClusterLayout& layout,
-                      const std::vector<ClusterProcess>& started_processes) {
+ClusterStatus wait_until_ready(const ClusterLayout& layout,
+                               const std::vector<ClusterProcess>& started_processes) {
   HttpClient client(layout.load_status_tls_context());
   const auto deadline = Clock::now() + kStartTimeout;
   auto progress_time = Clock::now() + kProgressInterval;
   for (;;) {
     check_processes_are_running(started_processes);
-    const ClusterStatus status = fetch_cluster_status(layout, client);
-    if (is_cluster_ready(status, started_processes)) return;
+    ClusterStatus status = fetch_cluster_status(layout, client);
+    if (is_cluster_ready(status, started_processes)) return status;
     if (Clock::now() > deadline) {
       throw std::runtime_error(fmt::format("the cluster is not ready after {} minutes:\n{}",
                                            kStartTimeout.count(),
@@ -303,12 +303,12 @@ void wait_until_ready(const ClusterLayout& layout,
 
 }  // namespace
 
-ClusterLayout start_cluster(const std::filesystem::path& directory,
-                            const ClusterStartFlags& flags) {
+std::vector<std::string> start_cluster(const std::filesystem::path& directory,
+                                       const ClusterStartFlags& flags) {
   create_private_directory(directory);
   const FileDescriptor lock = lock_cluster(directory);
   const std::optional<ClusterOptions> stored_options = ClusterLayout::read_options(directory);
-  ClusterLayout layout(directory, merge_options(stored_options, flags));
+  const ClusterLayout layout(directory, merge_options(stored_options, flags));
   replace_draining_gateways(layout);
   std::vector<const ProcessLayout*> down_processes = list_down_processes(layout);
   check_ports_are_free(layout, down_processes);
@@ -317,7 +317,6 @@ ClusterLayout start_cluster(const std::filesystem::path& directory,
   } else if (flags.buffer_pool_size) {
     layout.store_options();
   }
-  layout.write_service_file();
 
   std::vector<ClusterProcess> started_processes;
   auto stop_on_failure = absl::MakeCleanup([&] { stop_processes(started_processes); });
@@ -333,9 +332,18 @@ ClusterLayout start_cluster(const std::filesystem::path& directory,
   for (const ProcessLayout* process : down_processes) {
     started_processes.push_back({process, start_process(layout, *process)});
   }
-  wait_until_ready(layout, started_processes);
+  const ClusterStatus status = wait_until_ready(layout, started_processes);
+
+  // `holdfast pair` may have changed the pairs with which the cluster was created.
+  std::vector<std::string> pair_names;
+  std::vector<std::string> uris;
+  for (const PairStatus& pair : status.pairs) {
+    pair_names.push_back(pair.name);
+    uris.push_back(layout.build_uri(pair.name));
+  }
+  layout.write_service_file(pair_names);
   std::move(stop_on_failure).Cancel();
-  return layout;
+  return uris;
 }
 
 void stop_cluster(const std::filesystem::path& directory) {

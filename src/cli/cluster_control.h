@@ -21,10 +21,11 @@ struct ClusterStartFlags {
   std::vector<std::filesystem::path> backup_paths;  // Only for a new cluster.
 };
 
-// Creates the cluster if needed, starts the processes that are down, and returns when every pair is
-// in sync and the nodes that it started have caught up. On failure, it stops the processes that it
-// started and throws std::runtime_error.
-ClusterLayout start_cluster(const std::filesystem::path& directory, const ClusterStartFlags& flags);
+// Creates the cluster if needed, starts the processes that are down, and returns each pair's URI
+// when all are in sync and the nodes that it started have caught up. On failure, it stops the
+// processes that it started and throws std::runtime_error.
+std::vector<std::string> start_cluster(const std::filesystem::path& directory,
+                                       const ClusterStartFlags& flags);
 
 // Returns when every process of the cluster has exited.
 void stop_cluster(const std::filesystem::path& directory);

@@ -141,7 +141,7 @@ void ClusterLayout::store_options() const {
   write_private_file(directory_ / kOptionsFileName, document.dump(2) + '\n');
 }
 
-void ClusterLayout::write_service_file() const {
+void ClusterLayout::write_service_file(const std::vector<std::string>& pair_names) const {
   std::string parameters =
       fmt::format("host=127.0.0.1\nport={}\nuser={}\npassword={}\n", options_.port, kUser,
                   read_secret_file(directory_ / kPasswordPath, 1));
@@ -150,8 +150,8 @@ void ClusterLayout::write_service_file() const {
                               (directory_ / kCertificatesPath / kGatewayAuthorityPath).string());
   }
   std::string content;
-  for (const PairLayout& pair : pairs_)
-    content += fmt::format("[{0}]\ndbname={0}\n{1}", pair.name, parameters);
+  for (const std::string& name : pair_names)
+    content += fmt::format("[{0}]\ndbname={0}\n{1}", name, parameters);
   // A start must also succeed on a full disk.
   const std::filesystem::path path = directory_ / kServiceFilePath;
   if (!std::filesystem::exists(path) || read_text_file(path) != content)

@@ -63,7 +63,7 @@ class ClusterLayout {
   void create_files() const;
   void store_options() const;
   // Writes a libpq service for each pair, so that no command line needs the password.
-  void write_service_file() const;
+  void write_service_file(const std::vector<std::string>& pair_names) const;
 
   [[nodiscard]] const ProcessLayout& get_etcd() const { return etcd_; }
   // The pairs and the pool that the cluster is created with. Nodes may move between them later.

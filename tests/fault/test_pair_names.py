@@ -1,5 +1,6 @@
 """`holdfast pair delete` and `pair rename`."""
 
+import re
 import shutil
 
 import psycopg
@@ -64,6 +65,16 @@ def test_node_that_was_down_follows_a_rename(cluster):
     cluster.start_processes()
     assert (cluster.fetch_pair().name, len(cluster.fetch_pair().nodes)) == ("sales", 3)
     assert query_value(cluster.open_connection(dbname="sales"), "SELECT seat FROM seats") == 7
+
+
+def test_start_names_the_current_pairs(create_cluster):
+    cluster = create_cluster(spares=0, pool_nodes=2, buffer_pool="16MB")
+    run_command(cluster, "pair", "create", "archive", "--spares=0")
+    run_command(cluster, "pair", "rename", "pair1", "sales")
+    cluster.start_processes()
+    assert [uri.rpartition("/")[2] for uri in cluster.uris] == ["archive", "sales"]
+    services = (cluster.directory / "secrets/pg_service.conf").read_text()
+    assert re.findall(r"^\[(.*)]", services, re.MULTILINE) == ["archive", "sales"]
 
 
 def test_deletion_can_be_undone(create_cluster):
