@@ -21,6 +21,14 @@ std::size_t get_reserved_session_count(const EngineLimits& limits) {
   return std::min(kMaxReservedSessionCount, (limits.max_session_count + 2) / 4);
 }
 
+// The startup parameter "replication" is part of the protocol, and is no setting.
+void reject_replication_mode(const std::string& value) {
+  const std::optional<bool> is_requested =
+      value == "database" ? true : parse_boolean_setting(value);
+  if (!is_requested) throw_invalid_setting("replication", value);
+  if (*is_requested) throw_unsupported("a replication connection");
+}
+
 // Returns false if `name` is not a part of the application's address.
 bool set_address_part(SessionIdentity& identity, const std::string& name,
                       const std::string& value) {
@@ -95,8 +103,11 @@ void initialize_session(Session& session, ClientId client_id, const OpenRequest&
     settings.set_startup_value(options->first, options->second);
   }
   for (const auto& [name, value] : request.parameters) {
-    if (name == "options" || set_address_part(session.identity.edit(), name, value)) continue;
-    settings.set_startup_value(name, value);
+    if (name == "replication") {
+      reject_replication_mode(value);
+    } else if (name != "options" && !set_address_part(session.identity.edit(), name, value)) {
+      settings.set_startup_value(name, value);
+    }
   }
 }
 
