@@ -20,6 +20,16 @@ constexpr Duration kMaxAnswerLateness = std::chrono::seconds(5);
 constexpr int kMaxUnthrottledCount = 3;
 constexpr Duration kMinRepetitionInterval = std::chrono::milliseconds(750);
 
+void check_result(const HttpResult& result) {
+  constexpr unsigned kNotFoundStatus = 404;
+  if (result.status_code == kNotFoundStatus) {
+    // That is the default of etcd 3.4 with --config-file.
+    throw std::runtime_error(
+        "HTTP status 404: etcd's v3 JSON API is off; set enable-grpc-gateway to true");
+  }
+  if (!result.error.empty()) throw std::runtime_error(result.error);
+}
+
 // The gateway encodes 64-bit integers as strings.
 std::int64_t parse_integer(const json& field) { return std::stoll(field.get<std::string>()); }
 
@@ -130,7 +140,7 @@ std::optional<StoredValue> EtcdClient::call_etcd(const std::string& path, const 
          .headers = {{"Grpc-Metadata-Hasleader", "true"}},
          .timeout = remaining_time});
     try {
-      if (!result.error.empty()) throw std::runtime_error(result.error);
+      check_result(result);
       const json response = json::parse(result.body);
       check_raft_term(response);
       StoredValue stored = parse_response(response);

@@ -23,6 +23,7 @@ struct HttpRequest {
 struct HttpResult {
   std::string error;  // Empty if the server answered with status 200.
   std::string body;
+  unsigned status_code = 0;  // 0 without an answer.
 };
 
 // An HTTP/1.1 client with its own thread, which keeps connections alive between requests.
