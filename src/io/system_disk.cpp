@@ -134,6 +134,9 @@ std::unique_ptr<File> SystemDisk::open_file(const std::string& name) {
         FileDescriptor(check_result(openat(directory_descriptor_.get_value(), name.c_str(),
                                            O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR),
                                     "open", path));
+    // A failed sync of an earlier process leaves clean cached pages that the disk lacks. Some file
+    // systems would read them even with O_DIRECT.
+    posix_fadvise(descriptor.get_value(), 0, 0, POSIX_FADV_DONTNEED);
     // Durability rests on fdatasync, so buffered I/O is correct too; it only caches pages twice.
     if (fcntl(descriptor.get_value(), F_SETFL, O_DIRECT) != 0) {
       std::call_once(direct_io_warning_, [&] {

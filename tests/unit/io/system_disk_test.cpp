@@ -1,6 +1,10 @@
 #include "io/system_disk.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
 
 #include <atomic>
 #include <latch>
@@ -39,6 +43,24 @@ TEST_F(SystemDiskTest, ReadsWrittenBlocksAndZerosElsewhere) {
     file->sync_data();
     EXPECT_EQ(file->get_size(), kDiskBlockSize);
   });
+}
+
+TEST_F(SystemDiskTest, DropsThePagesThatAnEarlierProcessLeftInThePageCache) {
+  const FileDescriptor file(open((directory / "nested/data/pages").c_str(),
+                                 O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  struct statfs file_system{};
+  ASSERT_EQ(fstatfs(file.get_value(), &file_system), 0);
+  if (file_system.f_type == TMPFS_MAGIC) GTEST_SKIP() << "tmpfs stores files in the page cache";
+  ASSERT_EQ(write(file.get_value(), block->data(), kDiskBlockSize), std::ssize(*block));
+  ASSERT_EQ(fdatasync(file.get_value()), 0);
+
+  run_task([&] { disk.open_file("pages"); });
+
+  void* mapping = mmap(nullptr, kDiskBlockSize, PROT_READ, MAP_SHARED, file.get_value(), 0);
+  unsigned char residency = 0;
+  ASSERT_EQ(mincore(mapping, kDiskBlockSize, &residency), 0);
+  munmap(mapping, kDiskBlockSize);
+  EXPECT_EQ(residency & 1, 0);
 }
 
 TEST_F(SystemDiskTest, WritesEachRangeAtItsOffset) {
