@@ -52,6 +52,8 @@ def test_rejection_names_the_line_and_the_cause(load_file):
         (CSV_TEXT.replace("Wien,", ""), "csv header", 3, "The line has 3 fields, expected 4."),
         (CSV_TEXT, "csv", 1, "If this line is a header, specify HEADER."),
         ("Timetable\n" + CSV_TEXT, "csv header", 2, "Remove the lines above the header."),
+        ("# Timetable\n# 2024\n" + CSV_TEXT, "csv header", 2, "a title or a comment, remove it."),
+        (TAB_TEXT + "\t\t\t\n", "", 3, "The line has only empty fields."),
         (CSV_TEXT.replace("\n", "\r\n", 2), "csv header", 3, "ends with LF, but the first"),
         (CSV_TEXT.replace('",', ","), "csv header", 4, "The field starts in line 2."),
         (CSV_TEXT.encode("cp1252"), "csv header", 2, "Convert the input to UTF-8."),

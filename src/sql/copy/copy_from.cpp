@@ -154,7 +154,7 @@ class PieceLoader {
       row_[get_column_index(number)] = writer_.evaluate_default(number);
     }
     writer_.insert_row(row_);
-    warn_if_all_fields_are_empty(fields);
+    warn_if_all_fields_are_empty();
     ++state_.row_count;
   }
 
@@ -203,11 +203,14 @@ class PieceLoader {
   }
 
   // A spreadsheet saves its blank rows in this form.
-  void warn_if_all_fields_are_empty(std::span<const CopyField> fields) {
-    if (fields.size() < 2 || reader_.get_line().size() != fields.size() - 1 ||
-        std::exchange(state_.has_reported_empty_row, true)) {
-      return;
-    }
+  [[nodiscard]] bool has_only_delimiters() const {
+    const std::string_view line = reader_.get_line();
+    return !is_binary_format(options_) && !line.empty() &&
+           line.find_first_not_of(options_.delimiter) == std::string_view::npos;
+  }
+
+  void warn_if_all_fields_are_empty() {
+    if (!has_only_delimiters() || std::exchange(state_.has_reported_empty_row, true)) return;
     context_.session.send_notice(
         "WARNING", {.sqlstate = sqlstate::kWarning,
                     .message = fmt::format("line {} has only empty fields, and is loaded as a row",
@@ -235,6 +238,8 @@ class PieceLoader {
     if (error.sqlstate == sqlstate::kCharacterNotInRepertoire) {
       return "Convert the input to UTF-8. In a spreadsheet, save it as \"CSV UTF-8\".";
     }
+    if (has_only_delimiters())
+      return "The line has only empty fields. Remove such rows from the input.";
     if (!converted_field_index_) return "";
     return make_invalid_field_hint(options_, reader_.get_fields()[*converted_field_index_].bytes,
                                    targets_[*converted_field_index_].column->name);

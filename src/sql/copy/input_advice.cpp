@@ -32,6 +32,7 @@ std::string make_field_count_hint(const ast::CopyOptions& options, std::string_v
   if (!is_csv_format(options) && line.find('"') != std::string_view::npos) {
     return "If fields are quoted, specify FORMAT csv.";
   }
+  if (field_count == 1) return "If the line is a title or a comment, remove it.";
   return "List the input's columns after the table name, or correct the line.";
 }
 
