@@ -1,2 +1,5 @@
 add_executable(storage_benchmark storage_benchmark.cpp)
 target_link_libraries(storage_benchmark PRIVATE holdfast_storage holdfast_io)
+
+add_executable(reader_benchmark reader_benchmark.cpp)
+target_link_libraries(reader_benchmark PRIVATE holdfast_storage holdfast_io)
