@@ -40,8 +40,8 @@ BufferPool::BufferPool(Scheduler& scheduler, PageFile& file, PageMap& map, std::
       capacity_(capacity),
       max_load_count_(std::clamp<std::size_t>(capacity / 8, 1, kMaxLoadCount)),
       max_frame_count_(capacity + (max_load_count_ + 1) * (kMaxOperationPageCount + 2)),
-      // Frame 0 is unused. A read of a partly changed leaf may add three arbitrary 16-bit sizes.
-      page_memory_((max_frame_count_ + 1) * kPageSize + 3 * (std::size_t{1} << 16)),
+      // Frame 0 is unused.
+      page_memory_((max_frame_count_ + 1) * kPageSize),
       frame_memory_((max_frame_count_ + 1) * sizeof(FrameState)),
       frames_(reinterpret_cast<FrameState*>(frame_memory_.get_data())),
       miss_permits_(scheduler, max_load_count_),

@@ -9,7 +9,6 @@
 
 #include "common/scheduler.h"
 #include "storage/aligned_memory.h"
-#include "storage/leaf_version.h"
 #include "storage/page.h"
 #include "storage/page_file.h"
 #include "storage/page_map.h"
@@ -38,7 +37,7 @@ struct FrameState {
   PageId page_id;
   Generation dirty_generation;  // Zero if the page is clean.
   std::uint16_t pin_count;
-  LeafVersion leaf_latch;  // Guards the content of a leaf against a TreeReader.
+  Latch leaf_latch;  // Guards the content of a leaf against a TreeReader.
   std::uint8_t usage_count;
   bool is_loading;
   bool was_prefetched;

@@ -30,7 +30,6 @@ struct LeafPosition {
   bool has_entry = false;
   // A hint for prefetching: the frame of the following leaf, if the seek came across it.
   FrameIndex next_frame = kNoFrame;
-  std::uint32_t leaf_version = 0;  // For a TreeReader: the result of LeafVersion::begin_read().
 };
 
 // The result of a seek, valid until the task suspends or any tree changes.

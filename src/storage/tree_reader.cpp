@@ -36,8 +36,7 @@ TreeReader::Result TreeReader::visit_leaf(TreeId tree_id, const storage::SeekReq
   const bool is_resident = store_.trees.visit_latched_leaf(
       tree_id, request, hint, [&](const storage::LeafPosition& position) {
         hint = position.frame;
-        position_ = position;
-        result = Result::kAbsent;
+        next_frame_ = position.next_frame;
         ++accesses_.hit_count;
         if (!request.is_sequential && !store_.pool.is_hot(position.frame)) {
           accesses_.cold_frames.push_back(position.frame);
@@ -52,10 +51,7 @@ TreeReader::Result TreeReader::visit_leaf(TreeId tree_id, const storage::SeekReq
 std::optional<std::string_view> TreeReader::read_overflow_value(const storage::NodeEntry& entry) {
   constexpr std::size_t kMaxLatchedCopySize = std::size_t{128} << 10;
   const auto reference = storage::load_unaligned<storage::OverflowReference>(entry.value.data());
-  // Freeing the pages of a value needs the structure latch.
-  if (!store_.pool.get_frame(position_.frame).leaf_latch.is_unchanged(position_.leaf_version) ||
-      reference.value_size > kMaxLatchedCopySize)
-    return std::nullopt;
+  if (reference.value_size > kMaxLatchedCopySize) return std::nullopt;
   overflow_value_.resize(reference.value_size);
   if (!store_.overflow_store.copy_resident_value(reference, overflow_value_.data()))
     return std::nullopt;
@@ -63,7 +59,7 @@ std::optional<std::string_view> TreeReader::read_overflow_value(const storage::N
 }
 
 void TreeReader::prefetch_next_leaf(std::size_t entry_count) const {
-  store_.trees.get_node(position_.next_frame).prefetch_leaf(entry_count);
+  store_.trees.get_node(next_frame_).prefetch_leaf(entry_count);
 }
 
 void TreeReader::prefetch_entries(std::span<const TreeKey> keys) {

@@ -26,8 +26,7 @@ class TreeReader {
   TreeReader& operator=(const TreeReader&) = delete;
   ~TreeReader();
 
-  // If `request` finds an entry, calls `visit` with it. The leaf may be changing, so `visit` must
-  // tolerate any content. Only its last call counts, and only if the result is kFound.
+  // If `request` finds an entry, calls `visit` with it, while its leaf cannot change.
   Result visit_leaf(TreeId tree_id, const storage::SeekRequest& request, LeafVisitor visit);
   // For a LeafVisitor. Returns a copy of the entry's overflow value, which is valid until the next
   // call, or nothing if the value is not resident or too large to copy under the latch.
@@ -56,7 +55,7 @@ class TreeReader {
   storage::StoreComponents& store_;
   storage::StructureLatch::ReaderLatch& latch_;
   std::array<LeafHint, 64> leaf_hints_;
-  storage::LeafPosition position_;  // Of the current visit.
+  storage::FrameIndex next_frame_ = storage::kNoFrame;
   LeafAccesses accesses_;
   std::string overflow_value_;
 };

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <optional>
+#include <shared_mutex>
 #include <utility>
 
 #include "common/check.h"
@@ -167,28 +168,12 @@ MissingPage TreeSet::try_find_position(TreeId tree_id, const SeekRequest& reques
 
 bool TreeSet::visit_latched_leaf(TreeId tree_id, const SeekRequest& request, FrameIndex likely_leaf,
                                  absl::FunctionRef<void(const LeafPosition&)> visit) {
-  // Returns whether `search` has found the result in the leaf.
-  const auto read_leaf = [&](FrameIndex frame, const auto& search) {
-    const LeafVersion& version = pool_.get_frame(frame).leaf_latch;
-    while (true) {
-      const std::uint32_t number = version.begin_read();
-      LeafPosition position;
-      const bool is_found = search(position);
-      position.leaf_version = number;
-      try {
-        if (is_found) visit(position);
-      } catch (const std::exception&) {
-        if (version.is_unchanged(number)) throw;
-      }
-      if (version.is_unchanged(number)) return is_found;
-      if (is_found) visit({.frame = frame});  // Withdraws the result.
+  if (likely_leaf != kNoFrame && is_forward_mode(request.mode)) {
+    const std::shared_lock lock(pool_.get_frame(likely_leaf).leaf_latch);
+    if (LeafPosition position; try_leaf(likely_leaf, false, request, position)) {
+      visit(position);
+      return true;
     }
-  };
-  if (likely_leaf != kNoFrame && is_forward_mode(request.mode) &&
-      read_leaf(likely_leaf, [&](LeafPosition& position) {
-        return try_leaf(likely_leaf, false, request, position);
-      })) {
-    return true;
   }
   const auto tree = trees_.find(tree_id);
   if (tree == trees_.end()) return true;
@@ -198,12 +183,12 @@ bool TreeSet::visit_latched_leaf(TreeId tree_id, const SeekRequest& request, Fra
     if (extend_path<Caller::kReader>(tree->second, path, *subtree, request) != kNoPage)
       return false;
     const FrameIndex frame = path.steps[path.length - 1].frame;
-    const auto search = [&](LeafPosition& position) {
-      position = search_leaf(frame, request);
-      if (request.mode == SeekMode::kAtOrAfter) position.next_frame = guess_next_sibling(path);
-      return position.has_entry || request.mode == SeekMode::kExact;
-    };
-    if (read_leaf(frame, search)) break;
+    const std::shared_lock lock(pool_.get_frame(frame).leaf_latch);
+    LeafPosition position = search_leaf(frame, request);
+    if (!position.has_entry && request.mode != SeekMode::kExact) continue;
+    if (request.mode == SeekMode::kAtOrAfter) position.next_frame = guess_next_sibling(path);
+    visit(position);
+    break;
   }
   return true;
 }
@@ -212,6 +197,7 @@ void TreeSet::prefetch_latched_entries(std::span<const TreeKey> keys,
                                        absl::FunctionRef<void(const TreeKey&, FrameIndex)> visit) {
   descend_in_batches<Caller::kReader>(keys, [&](Tree&, const TreeKey& key, FrameIndex leaf) {
     visit(key, leaf);
+    const std::shared_lock lock(pool_.get_frame(leaf).leaf_latch);
     get_node(leaf).prefetch_cell_of_key(key.key);
   });
 }

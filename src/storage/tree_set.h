@@ -44,9 +44,9 @@ class TreeSet {
 
   // These three serve a TreeReader, which holds its structure latch.
 
-  // Calls `visit` with the leaf at which `request` ends, and again if that has changed, unless the
-  // tree has no further entry. Returns false if a page is not resident. `likely_leaf` is kNoFrame,
-  // or a leaf of the tree to try before a descent.
+  // Calls `visit` under the latch of the leaf at which `request` ends, unless the tree has no
+  // further entry. Returns false if a page is not resident. `likely_leaf` is kNoFrame, or a leaf of
+  // the tree to try before a descent.
   bool visit_latched_leaf(TreeId tree_id, const SeekRequest& request, FrameIndex likely_leaf,
                           absl::FunctionRef<void(const LeafPosition&)> visit);
   // Like prefetch_entries(). Calls `visit` with each key whose leaf is resident, and that leaf.

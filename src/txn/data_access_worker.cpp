@@ -1,9 +1,9 @@
 // The part of DataAccess and Scanner that runs on a worker thread.
 //
-// A worker resolves each version and copies the result before it validates its leaf. The
-// write set of a rolled-back version is forgotten only after its entries were restored, which
-// changes that leaf. So a missing write set means "visible" here too. Whatever needs a wait, a very
-// large value or a long version chain is read by the write thread instead.
+// A worker resolves each version while it holds the latch of its leaf, and copies the result. The
+// write set of a rolled-back version is forgotten only after its entries were restored, which needs
+// that latch. So a missing write set means "visible" here too. Whatever needs a wait, a very large
+// value or a long version chain is read by the write thread instead.
 
 #include <absl/cleanup/cleanup.h>
 
@@ -112,12 +112,12 @@ bool DataAccess::may_have_written_key(TreeId tree_id, std::string_view key,
   const TransactionSummary summary = thread_.handle->get_summary();
   if (!summary.has_writes || summary.next_write_id <= first_write_id) return false;
   bool is_older = false;
-  const TreeReader::Result result = thread_.handle->get_link().get_reader().visit_leaf(
+  thread_.handle->get_link().get_reader().visit_leaf(
       tree_id, {key, SeekMode::kExact}, [&](const storage::TreeNode& leaf, std::uint32_t index) {
         const storage::NodeEntry stored = leaf.get_entry(index);
         is_older = !stored.is_overflow && decode_version(stored.value).write_id < first_write_id;
       });
-  return result != TreeReader::Result::kFound || !is_older;
+  return !is_older;
 }
 
 [[gnu::always_inline]] inline bool DataAccess::copy_visible_version(
@@ -171,15 +171,10 @@ std::optional<Entry> DataAccess::copy_entry(TreeId tree_id, std::string_view key
           : thread_.handle->get_link().get_reader().visit_leaf(
                 tree_id, {key, SeekMode::kExact},
                 [&](const storage::TreeNode& leaf, std::uint32_t index) {
-                  point_buffer_.clear();
                   is_copied = copy_visible_version(tree_id, leaf.get_entry(index), mode, get_view(),
                                                    point_buffer_);
                 });
   check_snapshot(tree_id, mode);
-  if (result != TreeReader::Result::kFound) {
-    point_buffer_.clear();
-    is_copied = false;
-  }
   if (result != TreeReader::Result::kAbsent && !is_copied) {
     call_write_thread([&] {
       if (const std::optional<Entry> entry = read_entry(tree_id, key, mode))
@@ -212,24 +207,11 @@ bool Scanner::copy_from_leaf() {
     request.mode = SeekMode::kBefore;
   }
   bool is_complete = true;
-  const KeyRange range = range_;
-  const std::string key(request.key);
-  request.key = key;
-  bool has_result = false;
-  const auto discard_result = [&] {
-    if (!std::exchange(has_result, true)) return;
-    buffer_.clear();
-    range_ = range;
-    is_finished_ = false;
-    is_complete = true;
-  };
   const TreeReader::Result result = access_.thread_.handle->get_link().get_reader().visit_leaf(
       tree_id_, request, [&](const storage::TreeNode& leaf, std::uint32_t index) {
-        discard_result();
         is_complete = is_forward ? copy_entries<1>(leaf, index) : copy_entries<-1>(leaf, index);
       });
   access_.check_snapshot(tree_id_, mode_);
-  if (result != TreeReader::Result::kFound) discard_result();
   is_finished_ |= result == TreeReader::Result::kAbsent;
   return is_complete && result != TreeReader::Result::kNotResident;
 }

@@ -44,25 +44,19 @@ void check_random_read(TreeReader& reader, SeededRandom& random, ReadCounts& cou
 
   if (random.generate_bool(0.5))
     reader.prefetch_entries(std::array{TreeKey{kTree, lower_key}, TreeKey{kTree, key}});
-  storage::TreeNode leaf{};
-  std::uint32_t found_index = 0;
-  const TreeReader::Result result =
-      reader.visit_leaf(kTree, {key, mode, random.generate_bool(0.5)},
-                        [&](const storage::TreeNode& shared_leaf, std::uint32_t index) {
-                          leaf = shared_leaf;
-                          found_index = index;
-                        });
-  if (result == TreeReader::Result::kFound) {
-    EXPECT_GE(leaf.get_key(found_index), mode == SeekMode::kBefore ? lower_key : key);
-    EXPECT_LE(leaf.get_key(found_index),
-              mode == SeekMode::kBefore ? make_key(number - 1) : upper_key);
-    std::string_view previous_key;
-    for (std::uint32_t index = 0; index < leaf.get_entry_count(); ++index) {
-      const storage::NodeEntry entry = leaf.get_entry(index);
-      ASSERT_LT(std::exchange(previous_key, entry.key), entry.key);
-      ASSERT_EQ(entry.value, make_uniform_value(entry.value.size()));
-    }
-  }
+  const TreeReader::Result result = reader.visit_leaf(
+      kTree, {key, mode, random.generate_bool(0.5)},
+      [&](const storage::TreeNode& leaf, std::uint32_t found_index) {
+        EXPECT_GE(leaf.get_key(found_index), mode == SeekMode::kBefore ? lower_key : key);
+        EXPECT_LE(leaf.get_key(found_index),
+                  mode == SeekMode::kBefore ? make_key(number - 1) : upper_key);
+        std::string_view previous_key;
+        for (std::uint32_t index = 0; index < leaf.get_entry_count(); ++index) {
+          const storage::NodeEntry entry = leaf.get_entry(index);
+          ASSERT_LT(std::exchange(previous_key, entry.key), entry.key);
+          ASSERT_EQ(entry.value, make_uniform_value(entry.value.size()));
+        }
+      });
   EXPECT_NE(result, TreeReader::Result::kAbsent) << key;
   (result == TreeReader::Result::kFound ? counts.found_count : counts.miss_count)
       .fetch_add(1, std::memory_order_relaxed);
