@@ -1,6 +1,7 @@
 #include "common/large_strings.h"
 
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "common/scheduler.h"
@@ -14,6 +15,9 @@ void prefault_heap(Scheduler& scheduler, std::size_t size, std::size_t copy_coun
   // The allocator keeps the freed blocks for all threads; see allocator_options.cpp.
   scheduler.run_job(
       [block_size = size + kFragmentSize, copy_count](const auto& /*is_abandoned*/) {
+        // The blocks are outside the memory budget, so only one job has any.
+        static std::mutex mutex;
+        const std::lock_guard lock(mutex);
         std::vector<std::unique_ptr<char[]>> blocks(copy_count);
         for (std::unique_ptr<char[]>& block : blocks) {
           block = std::make_unique_for_overwrite<char[]>(block_size);

@@ -4,6 +4,7 @@
 // and records of other sessions. See journal/large-values.md.
 
 #include <cstddef>
+#include <string>
 
 namespace holdfast {
 
@@ -12,6 +13,12 @@ class Scheduler;
 inline constexpr std::size_t kFragmentSize = std::size_t{256} << 10;
 
 constexpr bool needs_fragments(std::size_t size) { return size > 2 * kFragmentSize; }
+
+// Precedes an append of `size` bytes, so that short appends after a large one do not copy it.
+inline void reserve_large_append(std::string& output, std::size_t size) {
+  if (needs_fragments(size)) [[unlikely]]
+    output.reserve(output.size() + size + kFragmentSize / 2);
+}
 
 // Suspends while another thread takes the page faults of the next `copy_count` allocations of
 // `size` bytes. In a virtual machine these faults take up to 50 times as long as a copy. Has no

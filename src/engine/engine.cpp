@@ -122,6 +122,7 @@ class Engine final : public ReplicatedState {
     if (is_recovery) mirror_.discard_state();
     transactions_.set_record_writer(host.get_record_writer());
     transactions_.wait_for_stream_capacity = [&host] { host.wait_for_stream_capacity(); };
+    transactions_.wait_for_short_backlog = [&host] { host.wait_for_short_backlog(); };
 
     if (kind == EpochKind::kTakeoverAfterSilence) count_stall(host.get_record_writer());
     transactions_.versions.start_epoch({published_lsn, is_recovery});
@@ -160,7 +161,7 @@ class Engine final : public ReplicatedState {
     earlier_statistics_ += server_->sum_statistics();
     server_.reset();
     transactions_.locks.get_state().drop_primary_state();
-    transactions_.wait_for_stream_capacity = [] {};
+    transactions_.wait_for_stream_capacity = transactions_.wait_for_short_backlog = [] {};
   }
 
   void handle_message(ClientId client_id, ClientMessage message) override {

@@ -36,6 +36,8 @@ class PrimaryHost {
   virtual void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) = 0;
   // Backpressure: suspends the calling task while the WAL or the standby is too far behind.
   virtual void wait_for_stream_capacity() = 0;
+  // Follows each fragment of a large string, so that other sessions' records wait for few of them.
+  virtual void wait_for_short_backlog() { wait_for_stream_capacity(); }
   [[nodiscard]] virtual bool has_stream_capacity() const = 0;
   // Returns whether another node has reported that it crashed in a task with `label`.
   [[nodiscard]] virtual bool has_crashed_peer(const TaskLabel& label) const = 0;

@@ -7,6 +7,7 @@
 
 #include "common/decimal_text.h"
 #include "common/ids.h"
+#include "common/large_strings.h"
 #include "common/short_copy.h"
 #include "protocol/postgres_fields.h"
 #include "protocol/session_messages.h"
@@ -62,7 +63,10 @@ class DataRowBuilder {
   }
   [[gnu::always_inline]] void append_bytes(std::string_view bytes) {
     if (bytes.size() > kShortFieldSize) {
-      append_field([bytes](std::string& field) { field.append(bytes); });
+      append_field([bytes](std::string& field) {
+        reserve_large_append(field, bytes.size());
+        field.append(bytes);
+      });
       return;
     }
     append_short_field([bytes](char* field) {

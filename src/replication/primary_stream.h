@@ -53,6 +53,7 @@ class PrimaryStream final : public PrimaryHost {
   RecordWriter& get_record_writer() override { return writer_; }
   void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) override;
   void wait_for_stream_capacity() override;
+  void wait_for_short_backlog() override;
   [[nodiscard]] bool has_stream_capacity() const override { return !is_throttled(); }
   [[nodiscard]] bool has_crashed_peer(const TaskLabel& label) const override;
 

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "request/row_storage.h"
+#include "request/string_staging.h"
 #include "request/transaction_block.h"
 #include "session/setting_definitions.h"
 
@@ -125,6 +126,7 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
   StoringSink sink(environment_, session_, consumer, scope->get_context(),
                    consumer.is_full() ? Pausing::kNever : Pausing::kWhenFull);
   sink.expect_columns_of(source);
+  if (position == nullptr) sink.stage_when_full(portal);
   sql::ExecutionResult execution;
   try {
     execution = environment_.sql.execute_statement(
@@ -228,6 +230,7 @@ void PortalRunner::store_started_portal(const std::string& name, Portal portal,
 }
 
 void PortalRunner::open_portal(const std::string& name, Portal portal) {
+  stage_portal(environment_, session_, portal);
   const StatementSource& source = *portal.source;
   const std::optional<sql::Statement>& statement = binder_.get_statement(source);
   std::optional<StatementScope> scope;

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include "protocol/data_row_builder.h"
+#include "request/string_staging.h"
 #include "sql/catalog/standard_functions.h"
+#include "sql/functions/large_values.h"
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
 #include "sql/types/type_info.h"
@@ -57,9 +59,11 @@ void append_result_description(std::string& output, const sql::StatementDescript
   postgres::append_row_description(output, fields);
 }
 
-ReplyWriter::ReplyWriter(ReplyBuffer& reply, const Execution& execution,
-                         std::span<const Format> formats)
-    : reply_(reply),
+ReplyWriter::ReplyWriter(SessionEnvironment& environment, Session& session, ReplyBuffer& reply,
+                         const Execution& execution, std::span<const Format> formats)
+    : environment_(environment),
+      session_(session),
+      reply_(reply),
       output_(reply.get_output()),
       earlier_size_(reply.get_accepted_bytes().size()),
       formats_(formats),
@@ -144,7 +148,8 @@ ReplyWriter::Encoding ReplyWriter::choose_encoding(sql::TypeId type, Format form
       builder.append_null();
     } else if (encoding == Encoding::kDecimal) {
       builder.append_decimal(value.get_integer());
-    } else if (encoding == Encoding::kString) {
+    } else if (encoding == Encoding::kString &&
+               value.get_string().size() < sql::Value::kLargeSize) {
       builder.append_bytes(value.get_string());
     } else if (encoding == Encoding::kDateTimeText) {
       builder.append_short_field([&](char* field) {
@@ -164,7 +169,12 @@ ReplyWriter::Encoding ReplyWriter::choose_encoding(sql::TypeId type, Format form
           [&](char* field) { return postgres::store_integer(field, value.get_integer()); });
     } else {
       builder.append_field([&](std::string& field) {
-        if (encoding == Encoding::kOtherBinary) {
+        if (sql::is_large_string(value)) {
+          sql::append_large_output(field, get_type(), value,
+                                   encoding == Encoding::kOtherBinary ? sql::InputFormat::kBinary
+                                                                      : sql::InputFormat::kText,
+                                   *context_);
+        } else if (encoding == Encoding::kOtherBinary) {
           sql::append_binary_value(field, get_type(), value);
         } else {
           sql::get_function_registry().append_output_text(field, get_type(), value, *context_);
@@ -175,20 +185,26 @@ ReplyWriter::Encoding ReplyWriter::choose_encoding(sql::TypeId type, Format form
   builder.finish();
 }
 
+void ReplyWriter::append_copy_data(std::span<const sql::Value> row) {
+  for (const sql::Value& content : row) {
+    if (content.is_null()) continue;
+    reserve_large_append(output_, content.get_string().size());
+    postgres::append_message(output_, postgres::BackendType::kCopyData, content.get_string());
+  }
+  if (!row.back().is_null()) ++row_count_;
+}
+
 bool ReplyWriter::add_row(std::span<const sql::Value> row) {
   has_added_row_ = true;
   if (description_->copy_format) {
-    for (const sql::Value& content : row) {
-      if (content.is_null()) continue;
-      postgres::append_message(output_, postgres::BackendType::kCopyData, content.get_string());
-    }
-    if (!row.back().is_null()) ++row_count_;
-    return !is_full();
+    append_copy_data(row);
+  } else {
+    ++row_count_;
+    append_data_row(row);
   }
-  ++row_count_;
-  append_data_row(row);
-  if (output_.size() > kChunkSize + MemoryBudget::kSmallConsumerSize) {
+  if (needs_fragments(output_.size())) [[unlikely]] {
     context_->access.get_memory_budget().check_growth("reply", output_.size());
+    stage_parts(environment_, session_, {reply_.get_accepted_bytes(), output_}, &context_->access);
   }
   return !is_full();
 }

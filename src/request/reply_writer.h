@@ -20,8 +20,8 @@ void append_result_description(std::string& output, const sql::StatementDescript
 // Writes the rows of an Execution into the session's reply, as DataRow or CopyData.
 class ReplyWriter final : public RowConsumer {
  public:
-  ReplyWriter(ReplyBuffer& reply, const Execution& execution,
-              std::span<const postgres::Format> formats);
+  ReplyWriter(SessionEnvironment& environment, Session& session, ReplyBuffer& reply,
+              const Execution& execution, std::span<const postgres::Format> formats);
 
   void start_result(const DescriptionPointer& description, sql::ExecutionContext& context) override;
   bool add_row(std::span<const sql::Value> row) override;
@@ -55,12 +55,15 @@ class ReplyWriter final : public RowConsumer {
   };
 
   static Encoding choose_encoding(sql::TypeId type, postgres::Format format);
+  void append_copy_data(std::span<const sql::Value> row);
   void append_data_row(std::span<const sql::Value> row);
   // Every step delivers a row, so that a request with a long reply before it still advances.
   [[nodiscard]] bool is_reply_full() const {
     return has_added_row_ && earlier_size_ + output_.size() >= kChunkSize;
   }
 
+  SessionEnvironment& environment_;
+  Session& session_;
   ReplyBuffer& reply_;
   std::string& output_;
   std::size_t earlier_size_;  // Of the reply before `output_`.

@@ -160,6 +160,7 @@ void RequestRunner::finish_step() {
   running_portal_name_.reset();
   command_text_ = {};
   session_.reply.accept_output();
+  session_.staged_strings.expire_strings();
   environment_.mark_changed(session_);
 }
 
@@ -199,7 +200,7 @@ void RequestRunner::handle_error(SqlError error) {
   session_.handle->get_interrupts().clear_error();
   restart_timeout();
   session_.discard_unfinished_chunks();
-  session_.copy_in.reset();
+  if (*session_.copy_in) end_copy_in();
   if (running_portal_name_) session_.close_portal(*running_portal_name_);
 
   RequestProgress& progress = session_.progress.edit();

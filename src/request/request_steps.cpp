@@ -7,7 +7,9 @@
 #include "request/reply_writer.h"
 #include "request/request_runner.h"
 #include "request/session_commands.h"
+#include "request/string_staging.h"
 #include "session/session_activity.h"
+#include "sql/copy/copy_reader.h"
 #include "sql/types/utf8.h"
 
 namespace holdfast {
@@ -15,6 +17,9 @@ namespace holdfast {
 using postgres::BackendType;
 using postgres::FrontendType;
 using Purpose = StatementScope::Purpose;
+
+// How many copies of a large parameter, text or COPY row exist at a time.
+constexpr std::size_t kInputCopyCount = 6;
 
 void RequestRunner::run_command() {
   const std::string_view input = get_unread_input();
@@ -30,8 +35,7 @@ void RequestRunner::run_command() {
   if (!is_sync) admit_work();
   if (command.size > MemoryBudget::kSmallConsumerSize) {
     environment_.memory_budget.check_growth("message", command.size);
-    // Receiving and mirroring the message has taken a long step already.
-    environment_.scheduler.yield_now();
+    prefault_heap(environment_.scheduler, command.size, kInputCopyCount);
   }
   dispatch_command(command);
 }
@@ -186,7 +190,7 @@ bool RequestRunner::is_sole_query(const Portal& portal) {
 ReplyWriter RequestRunner::make_writer(const Portal& portal, const Execution& execution) {
   const auto* fetch = find_command<sql::FetchCommand>(*binder_.get_statement(*portal.source));
   const bool uses_cursor_format = fetch != nullptr && session_.progress->query;
-  return {session_.reply, execution,
+  return {environment_, session_, session_.reply, execution,
           (uses_cursor_format ? binder_.get_portal(fetch->name) : portal).result_formats};
 }
 
@@ -236,7 +240,7 @@ void RequestRunner::start_copy_in(const StatementPointer& source) {
   postgres::append_copy_in_response(
       session_.reply.get_output(),
       format.is_binary ? postgres::Format::kBinary : postgres::Format::kText, format.column_count);
-  session_.copy_in.edit() = CopyInState{source};
+  session_.copy_in.edit() = CopyInState{source, session_.counters->row_chunk_count};
   if (session_.progress->query && session_.query_text->empty()) {
     session_.query_text.edit() = std::string(session_.get_query_text());
   }
@@ -249,6 +253,7 @@ void RequestRunner::load_copy_data() {
   bool is_last = false;
   std::string_view input = get_unread_input();
   const std::size_t input_size = command_size_ = input.size();
+  prefault_heap(environment_.scheduler, input_size, 1);
   while (!input.empty() && !is_last) {
     const postgres::FrontendMessage message = postgres::take_frontend_message(input);
     command_size_ = input_size - input.size();
@@ -271,18 +276,50 @@ void RequestRunner::load_copy_data() {
   session_.handle->get_interrupts().throw_if_raised();
 
   if (session_.progress->query) get_script();
-  CopyInState copy = **session_.copy_in;
-  const sql::Statement& statement = *binder_.get_statement(*copy.source);
+  if (!collect_copy_data(data, is_last)) return;
+  std::string loader_state = *session_.copy_loader_state;
+  const StatementPointer source = (*session_.copy_in)->source;
+  const sql::Statement& statement = *binder_.get_statement(*source);
   StatementScope scope(environment_, session_, Purpose::kQuery);
-  const std::uint64_t row_count = environment_.sql.load_copy_data(
-      statement, copy.loader_state, data, is_last, scope.get_context());
+  const std::uint64_t row_count =
+      environment_.sql.load_copy_data(statement, loader_state, data, is_last, scope.get_context());
+  stage_string(environment_, session_, loader_state);
   scope.finish_step();
-  if (is_last) {
-    session_.copy_in.reset();
-    complete_statement("COPY", row_count);
-  } else {
-    session_.copy_in.edit() = std::move(copy);
+  end_copy_in();
+  if (is_last) return complete_statement("COPY", row_count);
+  session_.copy_in.edit() = CopyInState{source, session_.counters->row_chunk_count};
+  session_.copy_loader_state.edit() = std::move(loader_state);
+}
+
+// The loader's state holds the incomplete row, which each step scans and mirrors again. Waiting
+// until a large one can double keeps the total cost linear.
+bool RequestRunner::collect_copy_data(std::string& data, bool is_last) {
+  const std::size_t state_size = session_.copy_loader_state->size();
+  if (!needs_fragments(state_size)) return true;
+  const std::size_t new_size = (*session_.copy_in)->deferred_size + data.size();
+  if (!is_last && new_size < state_size && state_size + new_size <= sql::CopyReader::kMaxRowSize) {
+    session_.memory_charge.check_growth("session");
+    stage_string(environment_, session_, data);
+    session_.copy_in.edit()->deferred_size = new_size;
+    session_.row_chunks.edit(session_.counters.edit().row_chunk_count++) = std::move(data);
+    return false;
   }
+  prefault_heap(environment_.scheduler, state_size + new_size, kInputCopyCount);
+  std::string joined_data;
+  joined_data.reserve(new_size);
+  for (std::uint64_t id = (*session_.copy_in)->first_chunk_id;
+       id < session_.counters->row_chunk_count; ++id) {
+    joined_data += *session_.row_chunks.find(id);
+    environment_.scheduler.yield_now();
+  }
+  data = std::move(joined_data += data);
+  return true;
+}
+
+void RequestRunner::end_copy_in() {
+  session_.row_chunks.erase_from((*session_.copy_in)->first_chunk_id);
+  session_.copy_in.reset();
+  session_.copy_loader_state.reset();
 }
 
 void RequestRunner::complete_statement(std::string_view tag,

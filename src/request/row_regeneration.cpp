@@ -16,7 +16,8 @@ bool regenerate_rows(SessionEnvironment& environment, Session& session) {
     const Portal& portal = binder.get_portal(recipe.read.portal_name);
     const sql::Statement& query = *binder.get_statement(*portal.source);
     StatementScope scope(environment, session, recipe.read.view);
-    ReplyWriter writer(rows, {.max_row_count = recipe.row_count}, recipe.formats);
+    ReplyWriter writer(environment, session, rows, {.max_row_count = recipe.row_count},
+                       recipe.formats);
     StoringSink sink(environment, session, writer, scope.get_context(),
                      StoringSink::Pausing::kWhenFull);
     environment.sql.repeat_query(query, portal.source->parameter_types,

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "request/statement_binding.h"
+#include "request/string_staging.h"
 #include "sql/types/storage_encoding.h"
 
 namespace holdfast {
@@ -19,6 +20,9 @@ bool StoringSink::write_row(std::span<const sql::Value> row) {
     store_row(row);
   } else {
     is_consumer_full_ = !consumer_.add_row(row);
+    if (is_consumer_full_ && unstaged_portal_ != nullptr) {
+      stage_portal(environment_, session_, *unstaged_portal_, &context_.access);
+    }
   }
   locked_rows_ = {};
   return pausing_ == Pausing::kNever || !is_consumer_full_;
@@ -29,6 +33,7 @@ bool StoringSink::write_row(std::span<const sql::Value> row) {
   append_varint(chunk_, row.size());
   for (const sql::Value& value : row) sql::append_stored_value(chunk_, value);
   if (chunk_.size() >= kChunkSize) {
+    stage_string(environment_, session_, chunk_, &context_.access);
     store_chunk();
     if (stored_size_ > environment_.statement_memory_limit) {
       throw SqlException(

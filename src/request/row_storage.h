@@ -24,6 +24,8 @@ class StoringSink final : public sql::DeferringRowSink {
 
   // The result must have the columns that `source` promised.
   void expect_columns_of(const StatementSource& source) { source_ = &source; }
+  // For a portal that the session will store if the consumer becomes full.
+  void stage_when_full(const Portal& portal) { unstaged_portal_ = &portal; }
 
   void start_result(const DescriptionPointer& description) override;
   void set_locked_rows(std::string_view locked_rows) override { locked_rows_ = locked_rows; }
@@ -48,6 +50,7 @@ class StoringSink final : public sql::DeferringRowSink {
   sql::ExecutionContext& context_;
   Pausing pausing_;
   const StatementSource* source_ = nullptr;
+  const Portal* unstaged_portal_ = nullptr;
   DescriptionPointer description_;
   bool is_consumer_full_ = false;
   std::string_view locked_rows_;  // Of the next row.

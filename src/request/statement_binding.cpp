@@ -5,6 +5,7 @@
 #include "common/fiber.h"
 #include "request/reply_writer.h"
 #include "request/statement_scope.h"
+#include "request/string_staging.h"
 #include "request/transaction_block.h"
 #include "session/setting_definitions.h"
 #include "sql/catalog/enums.h"
@@ -73,6 +74,7 @@ void StatementBinder::store_statement(const std::string& name, StatementSource s
       source.statement.value = std::move(resolved);
     }
   }
+  stage_string(environment_, session_, source.text);
   session_.statements.edit(name) = environment_.statement_pool.intern_source(std::move(source));
 }
 

@@ -18,6 +18,7 @@
 
 #include "common/encoding.h"
 #include "common/prefetch.h"
+#include "session/staged_strings.h"
 
 namespace holdfast {
 
@@ -43,8 +44,9 @@ class Mirrored {
   }
 
   [[nodiscard]] bool is_changed() const { return is_changed_; }
-  void append_changes(std::string& output) {
-    append_image(output);
+  void append_changes(std::string& output, StagedStrings& staged) {
+    append_encoded(output, is_default_);
+    if (!is_default_) staged.append_value(output, value_);
     is_changed_ = false;
     is_follower_default_ = is_default_;
   }
@@ -52,10 +54,10 @@ class Mirrored {
     append_encoded(output, is_default_);
     if (!is_default_) append_encoded(output, value_);
   }
-  void apply_changes(Decoder& decoder) {
+  void apply_changes(Decoder& decoder, StagedStrings& staged) {
     is_follower_default_ = decoder.read_value<bool>();
     reset();
-    if (!is_follower_default_) decoder.read_into(edit());
+    if (!is_follower_default_) staged.read_into(decoder, edit());
     is_changed_ = false;
   }
 
@@ -123,15 +125,16 @@ class MirroredMap {
   }
 
   [[nodiscard]] bool is_changed() const { return !changed_keys_.empty() || !erased_keys_.empty(); }
-  void append_changes(std::string& output) {
+  void append_changes(std::string& output, StagedStrings& staged) {
     append_encoded(output, erased_keys_);
     for (const Key& key : changed_keys_) {
       const auto slot = slots_.find(key);
       if (slot == slots_.end() || !std::exchange(slot->second.is_changed, false)) continue;
       slot->second.is_on_follower = true;
-      const std::size_t offset = output.size();
-      append_entry(output, key, slot->second.value);
-      record_size(slot->second, output.size() - offset);
+      const std::size_t offset = output.size() + staged.get_referenced_size();
+      append_key(output, key);
+      staged.append_value(output, slot->second.value);
+      record_size(slot->second, output.size() + staged.get_referenced_size() - offset);
     }
     append_encoded(output, false);
     erased_keys_.clear();
@@ -139,24 +142,29 @@ class MirroredMap {
   }
   void append_image(std::string& output) const {
     append_encoded(output, std::vector<Key>());
-    for (const Key& key : get_sorted_keys()) append_entry(output, key, *find(key));
+    for (const Key& key : get_sorted_keys()) {
+      append_key(output, key);
+      append_encoded(output, *find(key));
+    }
     append_encoded(output, false);
   }
-  void apply_changes(Decoder& decoder) {
-    apply_changes(decoder, [&](T& value) { decoder.read_into(value); });
+  void apply_changes(Decoder& decoder, StagedStrings& staged) {
+    apply_entries(decoder, staged, [&](T& value) { staged.read_into(decoder, value); });
   }
   // `read_value` takes the encoding of one value from `decoder`.
   template <typename ValueReader>
-  void apply_changes(Decoder& decoder, ValueReader read_value) {
+  void apply_entries(Decoder& decoder, const StagedStrings& staged, ValueReader read_value) {
     for (const Key& key : decoder.read_value<std::vector<Key>>()) {
       if (const auto erased = slots_.extract(key)) memory_size_ -= erased.mapped().memory_size;
     }
     while (decoder.read_value<bool>()) {
       const std::size_t remaining_size = decoder.get_remaining_bytes().size();
+      const std::size_t referenced_size = staged.get_referenced_size();
       Slot& slot = slots_[decoder.read_value<Key>()];
       read_value(slot.value);
       slot.is_on_follower = true;
-      record_size(slot, remaining_size - decoder.get_remaining_bytes().size());
+      record_size(slot, remaining_size - decoder.get_remaining_bytes().size() +
+                            staged.get_referenced_size() - referenced_size);
     }
   }
 
@@ -172,10 +180,9 @@ class MirroredMap {
     }
   }
 
-  static void append_entry(std::string& output, const Key& key, const T& value) {
+  static void append_key(std::string& output, const Key& key) {
     append_encoded(output, true);
     append_encoded(output, key);
-    append_encoded(output, value);
   }
 
   void record_size(Slot& slot, std::size_t encoded_size) {

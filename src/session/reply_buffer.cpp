@@ -72,7 +72,23 @@ void ReplyBuffer::append_from(std::string& output, std::size_t offset,
                  bytes.substr(omitted_rows_->offset + (lacks_rows_ ? 0 : omitted_rows_->size)));
 }
 
-void ReplyBuffer::apply_changes(Decoder& decoder, const RowDescriptionTable& descriptions) {
+// A reference to a staged string stands for the whole reply.
+void ReplyBuffer::append_changes(std::string& output, RowDescriptionTable& descriptions,
+                                 StagedStrings& staged) {
+  is_changed_ = false;
+  const std::size_t offset = std::exchange(sent_size_, bytes_.size());
+  std::string reference;
+  if (!needs_fragments(sent_size_ - offset) || !staged.append_reference(reference, bytes_)) {
+    return append_from(output, offset, &descriptions);
+  }
+  append_encoded(output, header_);
+  append_encoded(output, false);
+  output += reference;
+  append_encoded(output, false);
+}
+
+void ReplyBuffer::apply_changes(Decoder& decoder, const RowDescriptionTable& descriptions,
+                                StagedStrings& staged) {
   const auto header = decoder.read_value<Header>();
   if (header.sequence_number != header_.sequence_number) start_reply(header.sequence_number);
   header_ = header;
@@ -80,7 +96,9 @@ void ReplyBuffer::apply_changes(Decoder& decoder, const RowDescriptionTable& des
     bytes_ += decoder.read_value<std::string_view>();
     bytes_ += descriptions.get_message(*index);
   }
-  bytes_ += decoder.read_value<std::string_view>();
+  if (staged.is_empty() || !staged.read_reference(decoder, bytes_)) {
+    bytes_ += decoder.read_value<std::string_view>();
+  }
   if (decoder.read_value<bool>()) {
     auto rows = std::make_unique<OmittedRows>(decoder.read_value<OmittedRows>());
     if (rows->offset != bytes_.size()) throw DecodeError("omitted rows have an invalid offset");

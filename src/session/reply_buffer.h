@@ -6,6 +6,7 @@
 
 #include "common/encoding.h"
 #include "protocol/session_messages.h"
+#include "session/staged_strings.h"
 
 namespace holdfast {
 
@@ -32,7 +33,11 @@ class ReplyBuffer {
   [[nodiscard]] std::size_t get_size_with_output() const { return bytes_.size() + output_.size(); }
   void accept_output() {
     is_changed_ |= !output_.empty();
-    bytes_ += output_;
+    if (needs_fragments(output_.size())) [[unlikely]] {
+      bytes_ = std::move(output_.insert(0, bytes_));
+    } else {
+      bytes_ += output_;
+    }
     discard_output();
   }
   void discard_output() {
@@ -76,12 +81,11 @@ class ReplyBuffer {
   [[nodiscard]] std::string_view get_accepted_bytes() const { return bytes_; }
 
   [[nodiscard]] bool is_changed() const { return is_changed_; }
-  void append_changes(std::string& output, RowDescriptionTable& descriptions) {
-    append_from(output, std::exchange(sent_size_, bytes_.size()), &descriptions);
-    is_changed_ = false;
-  }
+  void append_changes(std::string& output, RowDescriptionTable& descriptions,
+                      StagedStrings& staged);
   void append_image(std::string& output) const { append_from(output, 0, nullptr); }
-  void apply_changes(Decoder& decoder, const RowDescriptionTable& descriptions);
+  void apply_changes(Decoder& decoder, const RowDescriptionTable& descriptions,
+                     StagedStrings& staged);
 
  private:
   struct Header {

@@ -80,6 +80,11 @@ struct Portal {
   std::vector<TreeId> read_object_ids;  // Of its StatementDescription.
 };
 
+template <>
+inline constexpr bool kHasLargeStrings<StatementSource> = true;
+template <>
+inline constexpr bool kHasLargeStrings<Portal> = true;
+
 // Rows that a portal has produced and not yet delivered, as chunks in SessionState::row_chunks.
 struct StoredRows {
   std::uint64_t first_chunk_id = 0;
@@ -204,7 +209,9 @@ struct RequestProgress {
 
 struct CopyInState {
   StatementPointer source;
-  std::string loader_state;
+  // The row chunks from this id on hold input that the loader has not seen.
+  std::uint64_t first_chunk_id = 0;
+  std::uint64_t deferred_size = 0;  // Of those chunks.
 };
 
 struct SessionState {
@@ -216,7 +223,8 @@ struct SessionState {
     visit(state.statements), visit(state.query_text), visit(state.counters);
     visit(state.row_chunks), visit(state.savepoints), visit(state.settings), visit(state.copy_in);
     visit(state.advisory_lock_counts), visit(state.attachment), visit(state.identity);
-    visit(state.sent_signals), visit(state.idle_statement);
+    visit(state.sent_signals), visit(state.idle_statement), visit(state.copy_loader_state);
+    visit(state.staged_strings);
   }
 
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
@@ -250,7 +258,9 @@ struct SessionState {
   Mirrored<std::string> query_text;  // Of a simple Query whose COPY spans requests.
   Mirrored<RequestProgress> progress;
   Mirrored<std::optional<CopyInState>> copy_in;
+  Mirrored<std::string> copy_loader_state;
   ReplyBuffer reply;
+  StagedStrings staged_strings;
 };
 
 }  // namespace holdfast

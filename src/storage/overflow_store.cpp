@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/large_strings.h"
+
 namespace holdfast::storage {
 namespace {
 
@@ -27,6 +29,9 @@ OverflowStore::Reader::~Reader() {
 }
 
 std::unique_ptr<char[]> OverflowStore::Reader::read_value() {
+  // The value is copied on to a worker, a column value, a row and a reply, or to the undo.
+  constexpr std::size_t kCopyCount = 5;
+  prefault_heap(store_.scheduler_, reference_.value_size, kCopyCount);
   BufferPool& pool = store_.pool_;
   std::vector<PageId> page_ids;
   pool.retry_until_resident([&] { return store_.try_list_pages(reference_, page_ids); });

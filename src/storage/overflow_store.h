@@ -35,7 +35,8 @@ class OverflowStore {
     OverflowReference reference_;
   };
 
-  OverflowStore(Scheduler& scheduler, BufferPool& pool) : pool_(pool), reader_closed_(scheduler) {}
+  OverflowStore(Scheduler& scheduler, BufferPool& pool)
+      : scheduler_(scheduler), pool_(pool), reader_closed_(scheduler) {}
 
   OverflowReference write_value(std::string_view value);
   // Fills `page_ids` with the pages of the value. An attempt for retry_until_resident.
@@ -54,6 +55,7 @@ class OverflowStore {
   void copy_page(OverflowReference reference, std::size_t page_index, FrameIndex frame,
                  char* target) const;
 
+  Scheduler& scheduler_;
   BufferPool& pool_;
   std::multiset<PageId> open_values_;
   Signal reader_closed_;

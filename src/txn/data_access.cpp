@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "common/large_strings.h"
 #include "storage/disk_space.h"
 
 namespace holdfast {
@@ -64,6 +65,18 @@ void check_disk_space(const DiskSpace& space, const WriteRecord& record, std::si
   } else if (record.tree_id == kCatalogTree && record.payload &&
              record.payload->size() > stored_size + kMaxCatalogGrowthSize) {
     space.check_level(SpaceLevel::kFull);
+  }
+}
+
+void write_fragments(TransactionManager& manager, Interrupts& interrupts,
+                     const WriteRecord& record) {
+  const auto size = static_cast<std::uint32_t>(record.payload->size());
+  for (std::uint32_t offset = 0; offset < size; offset += kFragmentSize) {
+    interrupts.throw_if_raised();
+    check_disk_space(manager.versions.get_pages().get_disk_space(), record, size);
+    manager.versions.write_fragment(
+        {record.write_id, size, offset, record.payload->substr(offset, kFragmentSize)});
+    manager.pace_fragments();
   }
 }
 
@@ -182,6 +195,8 @@ bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view ke
       tree_id, kind == WriteKind::kPut ? LockMode::kForNoKeyUpdate : LockMode::kForUpdate,
       LockScope::kTransaction, LockTarget::make_key(key), savepoint_number_};
   const TransactionTable& table = manager_.versions.get_table();
+  if (needs_fragments(value.size())) [[unlikely]]
+    write_fragments(manager_, *thread_.interrupts, record);
 
   // Nothing suspends between the construction of the slot and the write.
   for (bool is_locked = false;;) {

@@ -80,8 +80,25 @@ struct ExpireRecord {
   std::string_view key;
 };
 
-using DataRecord = std::variant<WriteSetRecord, WriteRecord, AllocateIdRecord, DropIdRecord,
-                                CounterRecord, RollbackRecord, CommitRecord, PublishRecord,
-                                PurgeRecord, EpochStartRecord, ExpireRecord, ReserveRecord>;
+// A part of the payload of a later AssembledWriteRecord. Offset 0 replaces the session's earlier
+// parts.
+struct WriteFragmentRecord {
+  WriteId write_id;
+  std::uint32_t payload_size;
+  std::uint32_t offset;
+  std::string_view bytes;
+};
+
+// A WriteRecord whose payload is that of the preceding fragments.
+struct AssembledWriteRecord {
+  WriteId write_id;
+  TreeId tree_id;
+  std::string_view key;
+};
+
+using DataRecord =
+    std::variant<WriteSetRecord, WriteRecord, AllocateIdRecord, DropIdRecord, CounterRecord,
+                 RollbackRecord, CommitRecord, PublishRecord, PurgeRecord, EpochStartRecord,
+                 ExpireRecord, ReserveRecord, WriteFragmentRecord, AssembledWriteRecord>;
 
 }  // namespace holdfast

@@ -49,6 +49,12 @@ struct TransactionManager {
     locks.wake_waiters(session_id, kTransactionLockSpace);
   }
 
+  // Suspends between two fragments of a large string.
+  void pace_fragments() const {
+    scheduler.yield_now();
+    wait_for_short_backlog();
+  }
+
   // Brings the budget up to date with the undo and the locks.
   void charge_memory() const {
     memory_charge.set_size(versions.get_table().get_memory_size() +
@@ -64,6 +70,7 @@ struct TransactionManager {
   std::size_t transaction_memory_limit = std::size_t{4} << 30;
   // Suspends a statement that produces records faster than the stream accepts them.
   std::function<void()> wait_for_stream_capacity = [] {};
+  std::function<void()> wait_for_short_backlog = [] {};  // See PrimaryHost.
 };
 
 // Lets other tasks and timers stop a running statement.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/large_strings.h"
 #include "common/overloaded.h"
 
 namespace holdfast {
@@ -23,41 +24,51 @@ VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages,
 }
 
 void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
-  std::visit(Overloaded{
-                 [&](const WriteSetRecord& opening) {
-                   table_.open_write_set(opening.write_id, opening.session_id,
-                                         opening.savepoint_number);
-                   state_.next_write_id = get_successor(opening.write_id);
-                 },
-                 [&](const WriteRecord& write) {
-                   TreeSlot slot(pages_, write.tree_id, write.key, get_max_entry_size(write));
-                   apply_write(slot, write);
-                 },
-                 [&](const AllocateIdRecord& allocation) {
-                   edit_write_set(allocation.write_id).allocated_ids.push_back(allocation.id);
-                   state_.next_id = get_successor(allocation.id);
-                 },
-                 [&](const DropIdRecord& drop) {
-                   edit_write_set(drop.write_id).dropped_ids.push_back(drop.id);
-                 },
-                 [&](const CounterRecord& counter) { apply_counter(counter); },
-                 [&](const RollbackRecord& rollback) { apply_rollback(rollback); },
-                 [&](const ReserveRecord& reservation) {
-                   table_.reserve_write_sets(reservation.session_id, reservation.first_write_id);
-                 },
-                 [&](const CommitRecord& commit) { table_.start_commit(commit.session_id, lsn); },
-                 [&](const PublishRecord& publication) { apply_publication(publication.lsn); },
-                 [&](const PurgeRecord& purge) { apply_purge(purge.lsn); },
-                 [&](const EpochStartRecord& start) { apply_epoch_start(start, lsn); },
-                 [&](const ExpireRecord& expiry) {
-                   TreeSlot slot(pages_, expiry.tree_id, expiry.key, 0);
-                   if (slot.get_value()) slot.erase_entry();
-                 },
-             },
-             record);
+  std::visit(
+      Overloaded{
+          [&](const WriteSetRecord& opening) {
+            table_.open_write_set(opening.write_id, opening.session_id, opening.savepoint_number);
+            state_.next_write_id = get_successor(opening.write_id);
+          },
+          [&](const WriteRecord& write) {
+            TreeSlot slot(pages_, write.tree_id, write.key, get_max_entry_size(write));
+            apply_write(slot, write);
+          },
+          [&](const WriteFragmentRecord& fragment) {
+            assembler_.apply_fragment(edit_write_set(fragment.write_id).session_id, fragment);
+          },
+          [&](const AssembledWriteRecord& write) {
+            TreeSlot slot(pages_, write.tree_id, write.key, kMaxValueSize);
+            apply_write(slot, write);
+          },
+          [&](const AllocateIdRecord& allocation) {
+            edit_write_set(allocation.write_id).allocated_ids.push_back(allocation.id);
+            state_.next_id = get_successor(allocation.id);
+          },
+          [&](const DropIdRecord& drop) {
+            edit_write_set(drop.write_id).dropped_ids.push_back(drop.id);
+          },
+          [&](const CounterRecord& counter) { apply_counter(counter); },
+          [&](const RollbackRecord& rollback) { apply_rollback(rollback); },
+          [&](const ReserveRecord& reservation) {
+            table_.reserve_write_sets(reservation.session_id, reservation.first_write_id);
+          },
+          [&](const CommitRecord& commit) {
+            assembler_.discard_entry(commit.session_id);
+            table_.start_commit(commit.session_id, lsn);
+          },
+          [&](const PublishRecord& publication) { apply_publication(publication.lsn); },
+          [&](const PurgeRecord& purge) { apply_purge(purge.lsn); },
+          [&](const EpochStartRecord& start) { apply_epoch_start(start, lsn); },
+          [&](const ExpireRecord& expiry) {
+            TreeSlot slot(pages_, expiry.tree_id, expiry.key, 0);
+            if (slot.get_value()) slot.erase_entry();
+          },
+      },
+      record);
 }
 
-void VersionStore::apply_write(TreeSlot& slot, const WriteRecord& record) {
+void VersionStore::remember_write(const TreeSlot& slot, const WriteRecord& record) {
   WriteSet& write_set = edit_write_set(record.write_id);
   const std::string_view previous_entry = table_.skip_rolled_back_versions(
       record.tree_id, record.key, slot.get_value().value_or(std::string_view()));
@@ -69,7 +80,15 @@ void VersionStore::apply_write(TreeSlot& slot, const WriteRecord& record) {
   }
   write_set.has_tombstones |= !record.payload;
   if (record.tree_id < kTableLockSpace) table_.mark_system_tree(write_set, record.tree_id);
+}
 
+void VersionStore::apply_write(TreeSlot& slot, const AssembledWriteRecord& record) {
+  remember_write(slot, {record.write_id, record.tree_id, record.key, ""});
+  slot.put_value(*assembler_.take_entry(edit_write_set(record.write_id).session_id));
+}
+
+void VersionStore::apply_write(TreeSlot& slot, const WriteRecord& record) {
+  remember_write(slot, record);
   entry_buffer_.clear();
   append_version(entry_buffer_,
                  {record.write_id, !record.payload, record.payload.value_or(std::string_view())});
@@ -85,6 +104,7 @@ void VersionStore::apply_counter(const CounterRecord& record) {
 }
 
 void VersionStore::apply_rollback(const RollbackRecord& record) {
+  assembler_.discard_entry(record.session_id);
   WriteSetList write_sets = table_.roll_back_write_sets(record.session_id, record.first_write_id);
   // Otherwise finish_frame() could log a counter that a follower's cleaner has already erased.
   for (const auto& write_set : write_sets) {
@@ -137,6 +157,11 @@ WriteSet& VersionStore::open_write_set(SessionId session_id, SavepointNumber sav
 }
 
 void VersionStore::write_entry(TreeSlot& slot, const WriteRecord& record) {
+  if (record.payload && needs_fragments(record.payload->size())) [[unlikely]] {
+    const AssembledWriteRecord assembled_record{record.write_id, record.tree_id, record.key};
+    writer_->append_record(RecordClass::kData, DataRecord(assembled_record));
+    return apply_write(slot, assembled_record);
+  }
   writer_->append_record(RecordClass::kData, DataRecord(record));
   apply_write(slot, record);
 }

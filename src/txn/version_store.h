@@ -13,6 +13,7 @@
 #include "storage/tree_access.h"
 #include "stream/record_writer.h"
 #include "txn/data_records.h"
+#include "txn/entry_assembler.h"
 #include "txn/snapshot.h"
 #include "txn/snapshot_expiry.h"
 #include "txn/system_trees.h"
@@ -29,7 +30,7 @@ class VersionStore {
   VersionStore(Scheduler& scheduler, PageStore& pages, const MemoryBudget& memory_budget,
                std::string_view checkpoint);
 
-  // Applies a record of the frame `lsn`. Only WriteRecord and ExpireRecord can suspend.
+  // Applies a record of the frame `lsn`. Only one that changes a tree can suspend.
   void apply_record(const DataRecord& record, Lsn lsn);
   // Has no effect if this node has the undo already.
   void apply_undo_image(const UndoImageRecord& image);
@@ -38,6 +39,8 @@ class VersionStore {
 
   void set_record_writer(RecordWriter& writer) { writer_ = &writer; }
   WriteSet& open_write_set(SessionId session_id, SavepointNumber savepoint_number);
+  void write_fragment(const WriteFragmentRecord& record) { emit_record(record); }
+  // Precondition: a payload that needs_fragments() was passed to write_fragment().
   void write_entry(TreeSlot& slot, const WriteRecord& record);
   void expire_entry(TreeSlot& slot, const ExpireRecord& record);
   TreeId allocate_id(WriteId write_id);
@@ -105,6 +108,9 @@ class VersionStore {
   void emit_record(const DataRecord& record);
   [[nodiscard]] Lsn choose_purge_horizon(SnapshotHorizon workers);
   void apply_write(TreeSlot& slot, const WriteRecord& record);
+  void apply_write(TreeSlot& slot, const AssembledWriteRecord& record);
+  // Precedes the change of `slot`. Does not read the payload's bytes.
+  void remember_write(const TreeSlot& slot, const WriteRecord& record);
   void apply_counter(const CounterRecord& record);
   void apply_rollback(const RollbackRecord& record);
   void apply_publication(Lsn lsn);
@@ -124,6 +130,7 @@ class VersionStore {
   SnapshotExpiry expiry_;
   TransactionTable table_;
   std::string entry_buffer_;
+  EntryAssembler assembler_;
   UndoCleaner cleaner_;
 };
 

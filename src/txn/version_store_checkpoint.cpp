@@ -5,12 +5,22 @@
 #include "txn/version_store.h"
 
 namespace holdfast {
+namespace {
+
+struct StoredFragment {
+  WriteId marker{};  // No write set has this id.
+  SessionId session_id;
+  WriteFragmentRecord record;
+};
+
+}  // namespace
 
 // Format: ScalarState, then for each write set its header, its record count and its undo records.
-// Those of a published write set only name the keys that may have a tombstone.
+// Those of a published write set only name the keys that may have a tombstone. Any StoredFragments
+// follow.
 std::function<std::string()> VersionStore::capture_checkpoint() {
   return [this, prefix = encode_value(state_), end_id = state_.next_write_id,
-          capture = table_.start_capture()] {
+          capture = table_.start_capture(), assembler = assembler_] {
     table_.visit_write_sets(end_id, [&](const std::shared_ptr<WriteSet>& write_set) {
       table_.capture_write_set(*write_set);
       scheduler_.yield_if_due();
@@ -21,6 +31,9 @@ std::function<std::string()> VersionStore::capture_checkpoint() {
       size_bound += sizeof(WriteSetHeader) + write_set.source->get_undo_log().get_memory_size();
       scheduler_.yield_if_due();
     }
+    assembler.visit_fragments([&](SessionId, const WriteFragmentRecord& record) {
+      size_bound += sizeof(StoredFragment) + record.bytes.size();
+    });
     output.reserve(size_bound);
     for (; !capture->empty(); capture->pop_front()) {
       const CapturedWriteSet& write_set = capture->front();
@@ -35,6 +48,10 @@ std::function<std::string()> VersionStore::capture_checkpoint() {
       }
       scheduler_.yield_if_due();
     }
+    assembler.visit_fragments([&](SessionId session_id, const WriteFragmentRecord& record) {
+      append_encoded(output, StoredFragment{.session_id = session_id, .record = record});
+      scheduler_.yield_now();
+    });
     return output;
   };
 }
@@ -49,6 +66,11 @@ void VersionStore::restore_checkpoint(std::string_view checkpoint) {
   restored_lsn_ = state_.published_lsn;
   WriteSetList write_sets;
   while (!decoder.is_at_end()) {
+    if (Decoder(decoder).read_value<WriteId>() == WriteId{}) {
+      const auto fragment = decoder.read_value<StoredFragment>();
+      assembler_.apply_fragment(fragment.session_id, fragment.record);
+      continue;
+    }
     auto write_set = std::make_shared<WriteSet>(decoder.read_value<WriteSetHeader>());
     for (auto count = decoder.read_value<std::size_t>(); count > 0; --count) {
       write_set->add_undo_record(decoder.read_value<UndoRecord>());

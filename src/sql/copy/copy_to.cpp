@@ -7,6 +7,7 @@
 
 #include "sql/catalog/standard_functions.h"
 #include "sql/copy/copy_reader.h"
+#include "sql/functions/large_values.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
 
@@ -121,7 +122,12 @@ void CopyToSink::append_binary_row(std::span<const Value> row) {
   append_integer<Int16>(message_, std::ssize(row));
   for (std::size_t index = 0; index < row.size(); ++index) {
     field_.clear();
-    if (!row[index].is_null()) append_binary_value(field_, columns_[index].type_id, row[index]);
+    if (is_large_string(row[index])) {
+      append_large_output(field_, columns_[index].type_id, row[index], InputFormat::kBinary,
+                          context_);
+    } else if (!row[index].is_null()) {
+      append_binary_value(field_, columns_[index].type_id, row[index]);
+    }
     append_integer<Int32>(message_, row[index].is_null() ? -1 : std::ssize(field_));
     message_ += field_;
   }
@@ -136,7 +142,9 @@ void CopyToSink::append_text_row(std::span<const Value> row) {
     }
     const std::size_t offset = message_.size();
     const TypeId type = columns_[index].type_id;
-    if (has_oid_alias_) {
+    if (is_large_string(row[index])) {
+      append_large_output(message_, type, row[index], InputFormat::kText, context_);
+    } else if (has_oid_alias_) {
       get_function_registry().append_output_text(message_, type, row[index], context_);
     } else {
       append_text_value(message_, type, row[index], context_.format_settings);

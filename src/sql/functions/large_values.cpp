@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/background_job.h"
+#include "common/large_strings.h"
 #include "sql/execution_context.h"
 #include "sql/types/format_settings.h"
 #include "sql/types/type_info.h"
@@ -72,6 +73,22 @@ Value parse_input_value(Scheduler& scheduler, TypeId type, std::string_view byte
                                [type, input = std::string(bytes), format, settings](const auto&) {
                                  return parse_bytes(type, input, format, settings);
                                });
+}
+
+void append_large_output(std::string& output, TypeId type, const Value& value, InputFormat format,
+                         const ExecutionContext& context) {
+  Scheduler& scheduler = context.access.get_scheduler();
+  const std::string bytes = compute_in_background(
+      scheduler, [type, value, format, settings = context.format_settings](const auto&) {
+        std::string result;
+        format == InputFormat::kBinary ? append_binary_value(result, type, value)
+                                       : append_text_value(result, type, value, settings);
+        return result;
+      });
+  // For `output`, a COPY message, a staged string and a reply.
+  prefault_heap(scheduler, bytes.size(), 4);
+  reserve_large_append(output, bytes.size());
+  output += bytes;
 }
 
 }  // namespace holdfast::sql

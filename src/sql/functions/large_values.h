@@ -30,4 +30,12 @@ enum class InputFormat : std::uint8_t { kText, kBinary };
 Value parse_input_value(Scheduler& scheduler, TypeId type, std::string_view bytes,
                         InputFormat format, const FormatSettings& settings);
 
+inline bool is_large_string(const Value& value) {
+  return value.get_kind() == Value::Kind::kHeapString && value.get_heap_size() >= Value::kLargeSize;
+}
+
+// Calls append_text_value() or append_binary_value(). Suspends. Precondition: is_large_string().
+void append_large_output(std::string& output, TypeId type, const Value& value, InputFormat format,
+                         const ExecutionContext& context);
+
 }  // namespace holdfast::sql

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "sql/types/ascii.h"
+#include "common/large_strings.h"
 
 namespace holdfast::sql::storage_detail {
 namespace {
@@ -95,6 +96,7 @@ void append_general_value(std::string& output, const Value& value) {
       if (bytes.size() < kIntegerTag - kShortStringTag) {
         append_tag(output, kShortStringTag + bytes.size());
       } else {
+        reserve_large_append(output, bytes.size());
         append_tag(output, kLongStringTag);
         append_integer(output, std::ssize(bytes));
       }

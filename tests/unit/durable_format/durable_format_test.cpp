@@ -74,6 +74,10 @@ TEST(DurableFormatTest, PinsWalRecords) {
       {"epoch_start", EpochStartRecord{.published_lsn = Lsn{1000}, .is_recovery = true}},
       {"expire", ExpireRecord{.tree_id = kTreeId, .key = "key"}},
       {"reserve", ReserveRecord{.session_id = kSessionId, .first_write_id = kWriteId}},
+      {"write_fragment",
+       WriteFragmentRecord{.write_id = kWriteId, .payload_size = 5, .offset = 2, .bytes = "row"}},
+      {"assembled_write",
+       AssembledWriteRecord{.write_id = kWriteId, .tree_id = kTreeId, .key = "key"}},
   };
   for (const auto& [name, record] : records) {
     expect_golden_encoding(fmt::format("wal/{}", name), record);

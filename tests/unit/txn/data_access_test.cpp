@@ -345,6 +345,23 @@ TEST_F(DataAccessTest, SerializesACheckpointAsOfItsCapture) {
   });
 }
 
+TEST_F(DataAccessTest, CheckpointKeepsTheFragmentsOfALargeWrite) {
+  run_task([&] {
+    std::string value;
+    while (value.size() < 1'000'000) value += std::to_string(value.size());
+    int restart_count = 0;
+    primary->manager->wait_for_short_backlog = [&] {
+      restart_follower_from_checkpoint();
+      ++restart_count;
+    };
+    start_statement(kFirst).put_entry(kTree, "a", value);
+    commit_transaction(kFirst);
+    EXPECT_EQ(restart_count, 4);
+    EXPECT_TRUE(scan_rows(start_statement(kSecond)) == (Rows{{"a", value}}));
+    EXPECT_EQ(follower->compute_digest(), primary->compute_digest());
+  });
+}
+
 // Writers with savepoints, old snapshots and a restarting follower, against maps of the rows.
 TEST_F(DataAccessTest, MatchesAModelUnderRandomOperations) {
   constexpr std::uint32_t kWriterCount = 3;
