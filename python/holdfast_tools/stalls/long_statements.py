@@ -76,9 +76,9 @@ SCENARIOS: dict[str, Scenario] = {
     ),
     "jsonb-key": partial(
         run_with_timeout,
-        "",
-        "SELECT count(DISTINCT (repeat('[', 250) || repeat('{\"seat\": 1, \"train\": 2}, ', 450000)"
-        " || '1' || repeat(']', 250))::jsonb)",
+        "CREATE TABLE subject AS SELECT (repeat('[', 250) || "
+        "repeat('{\"seat\": 1, \"train\": 2}, ', 450000) || '1' || repeat(']', 250))::jsonb body",
+        "SELECT count(DISTINCT body) FROM subject WHERE body > '[1]'",
     ),
     "not-in": partial(
         run_with_timeout,

@@ -109,7 +109,7 @@ class GroupedAggregate {
     key_.clear();
     append_stored_value(key_, Value::from_integer(static_cast<std::int64_t>(group_index)));
     for (std::size_t index = 0; index < arguments_.size(); ++index) {
-      append_key_value(key_, call_.call->argument_types[index], arguments_[index]);
+      evaluator_.append_key(key_, call_.call->argument_types[index], arguments_[index]);
     }
     return distinct_keys_.insert_key(key_).is_new;
   }
@@ -118,9 +118,9 @@ class GroupedAggregate {
   void buffer_arguments(std::size_t group_index) {
     key_.clear();
     for (const SortExpression& order : call_.order_by) {
-      append_key_value(key_, order.expression->type_id,
-                       evaluator_.evaluate_expression(*order.expression),
-                       {order.is_descending, order.is_nulls_first});
+      evaluator_.append_key(key_, order.expression->type_id,
+                            evaluator_.evaluate_expression(*order.expression),
+                            {order.is_descending, order.is_nulls_first});
     }
     row_.clear();
     append_stored_value(row_, Value::from_integer(static_cast<std::int64_t>(group_index)));
@@ -251,7 +251,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
     for (std::size_t index = 0; index < key_values_.size(); ++index) {
       const Expression& key = *node_.group_keys[index].value;
       key_values_[index] = evaluator_.evaluate_expression(key);
-      append_key_value(key_, key.type_id, key_values_[index]);
+      evaluator_.append_key(key_, key.type_id, key_values_[index]);
     }
     return true;
   }

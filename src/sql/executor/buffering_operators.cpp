@@ -91,8 +91,8 @@ class SortOperator final : public NodeOperator<SortNode> {
     while (input_.read_next()) {
       key_.clear();
       for (const SortKey& key : node_.keys) {
-        append_key_value(key_, key.type_id, slots_[key.slot],
-                         {key.is_descending, key.is_nulls_first});
+        evaluator_.append_key(key_, key.type_id, slots_[key.slot],
+                              {key.is_descending, key.is_nulls_first});
       }
       if (sorter_.is_past_limit(key_)) continue;
       row_.clear();

@@ -40,7 +40,7 @@ bool Evaluator::append_key_values(std::string& output, const ExpressionList& exp
   for (const ExpressionPtr& expression : expressions) {
     const Value& value = evaluate_expression(*expression, temporary);
     has_null |= value.is_null();
-    append_key_value(output, expression->type_id, value);
+    append_key(output, expression->type_id, value);
   }
   return !has_null;
 }
@@ -218,7 +218,7 @@ Value Evaluator::test_array_membership(const Expression& expression, const Value
   std::string key;
   const auto encode_key = [&](const Value& value) -> std::string_view {
     key.clear();
-    append_key_value(key, expression.argument_types[0], value);
+    append_key(key, expression.argument_types[0], value);
     return key;
   };
 

@@ -8,6 +8,7 @@
 #include "sql/binder/table_expressions.h"
 #include "sql/executor/buffers.h"
 #include "sql/executor/statement_runtime.h"
+#include "sql/functions/large_values.h"
 
 namespace holdfast::sql {
 
@@ -80,6 +81,12 @@ class Evaluator {
   }
   // Appends the storage encoding of each value.
   void append_stored_values(std::string& output, const ExpressionList& expressions);
+  // Like append_key_value(), but may suspend.
+  void append_key(std::string& output, TypeId type, const Value& value, KeyOrder order = {}) const {
+    if (is_large_string(value)) [[unlikely]]
+      return append_large_key_value(output, type, value, order, runtime_.get_context());
+    append_key_value(output, type, value, order);
+  }
   // Appends the key encoding of each value. Returns false if one of them is NULL.
   bool append_key_values(std::string& output, const ExpressionList& expressions);
 

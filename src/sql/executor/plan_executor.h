@@ -135,7 +135,7 @@ class NodeOperator : public Operator {
     for (const Slot slot : slots) slots_[slot] = Value();
   }
   void append_slot_keys(std::string& output, std::span<const TypedSlot> keys) const {
-    for (const TypedSlot& key : keys) append_key_value(output, key.type_id, slots_[key.slot]);
+    for (const TypedSlot& key : keys) evaluator_.append_key(output, key.type_id, slots_[key.slot]);
   }
 
   const Node& node_;

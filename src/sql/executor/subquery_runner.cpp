@@ -84,7 +84,7 @@ void SubqueryRunner::buffer_rows() {
       for (std::size_t index = 0; index < plan_.row_slots.size(); ++index) {
         const Value& value = slots[plan_.row_slots[index]];
         has_null |= value.is_null();
-        append_key_value(scratch_, plan_.source.outputs[index]->type_id, value);
+        evaluator_.append_key(scratch_, plan_.source.outputs[index]->type_id, value);
       }
       if (!keys_.insert_key(scratch_).is_new) continue;
     }
@@ -101,7 +101,7 @@ Value SubqueryRunner::test_hashed_rows() {
   for (std::size_t index = 0; index < plan_.operand_slots.size(); ++index) {
     const Value& operand = evaluator_.get_slots()[plan_.operand_slots[index]];
     if (operand.is_null()) return test_buffered_rows(rows_);
-    append_key_value(scratch_, plan_.source.outputs[index]->type_id, operand);
+    evaluator_.append_key(scratch_, plan_.source.outputs[index]->type_id, operand);
   }
   if (keys_.find_key(scratch_)) return Value::from_bool(true);
   return test_buffered_rows(rows_with_null_);

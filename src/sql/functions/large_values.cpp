@@ -31,6 +31,23 @@ bool prints_without_settings(const Function& function, const CallContext& contex
          std::ranges::none_of(context.argument_types, is_text_format_session_dependent);
 }
 
+template <typename Appender>
+void append_in_background(std::string& output, std::size_t copy_count,
+                          const ExecutionContext& context, Appender append_bytes) {
+  DataAccess& access = context.access;
+  const std::string bytes = compute_in_background(
+      access.get_scheduler(),
+      [append_bytes](const auto& /*is_abandoned*/) {
+        std::string result;
+        append_bytes(result);
+        return result;
+      },
+      [&access] { access.check_interrupts(); });
+  prefault_heap(access.get_scheduler(), bytes.size(), copy_count);
+  reserve_large_append(output, bytes.size());
+  output += bytes;
+}
+
 }  // namespace
 
 Value call_with_large_argument(const Function& function, Arguments arguments,
@@ -42,9 +59,11 @@ Value call_with_large_argument(const Function& function, Arguments arguments,
   const auto is_large_list = [&](const Value& value) {
     return is_large(value) && value.get_kind() == Value::Kind::kList;
   };
-  // A comparison mostly ends at the first bytes, and a job would need a copy of each list element.
+  // A comparison, except of jsonb, mostly ends at the first bytes, and a job would need a copy of
+  // each list element.
   const bool is_independent = function.volatility == Volatility::kImmutable &&
-                              function.comparison_kind == ComparisonKind::kNone &&
+                              (function.comparison_kind == ComparisonKind::kNone ||
+                               context.argument_types[0] == TypeId::kJsonb) &&
                               std::ranges::none_of(arguments, is_large_list);
   if (std::ranges::none_of(arguments, is_large) ||
       (!is_independent && !prints_without_settings(function, context))) {
@@ -77,18 +96,19 @@ Value parse_input_value(Scheduler& scheduler, TypeId type, std::string_view byte
 
 void append_large_output(std::string& output, TypeId type, const Value& value, InputFormat format,
                          const ExecutionContext& context) {
-  Scheduler& scheduler = context.access.get_scheduler();
-  const std::string bytes = compute_in_background(
-      scheduler, [type, value, format, settings = context.format_settings](const auto&) {
-        std::string result;
-        format == InputFormat::kBinary ? append_binary_value(result, type, value)
-                                       : append_text_value(result, type, value, settings);
-        return result;
-      });
   // For `output`, a COPY message, a staged string and a reply.
-  prefault_heap(scheduler, bytes.size(), 4);
-  reserve_large_append(output, bytes.size());
-  output += bytes;
+  append_in_background(
+      output, 4, context, [=, settings = context.format_settings](std::string& bytes) {
+        format == InputFormat::kBinary ? append_binary_value(bytes, type, value)
+                                       : append_text_value(bytes, type, value, settings);
+      });
+}
+
+void append_large_key_value(std::string& output, TypeId type, const Value& value, KeyOrder order,
+                            const ExecutionContext& context) {
+  // For `output` and a sort buffer or hash table, which also gets the value.
+  append_in_background(output, 3, context,
+                       [=](std::string& key) { append_key_value(key, type, value, order); });
 }
 
 }  // namespace holdfast::sql

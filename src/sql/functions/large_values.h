@@ -6,6 +6,7 @@
 
 #include "common/scheduler.h"
 #include "sql/functions/function.h"
+#include "sql/types/key_encoding.h"
 
 namespace holdfast::sql {
 
@@ -37,5 +38,9 @@ inline bool is_large_string(const Value& value) {
 // Calls append_text_value() or append_binary_value(). Suspends. Precondition: is_large_string().
 void append_large_output(std::string& output, TypeId type, const Value& value, InputFormat format,
                          const ExecutionContext& context);
+
+// Likewise for append_key_value().
+void append_large_key_value(std::string& output, TypeId type, const Value& value, KeyOrder order,
+                            const ExecutionContext& context);
 
 }  // namespace holdfast::sql

@@ -3,8 +3,8 @@
 #include <bit>
 
 #include "common/check.h"
-#include "sql/types/ascii.h"
 #include "common/large_strings.h"
+#include "sql/types/ascii.h"
 
 namespace holdfast::sql::storage_detail {
 namespace {
