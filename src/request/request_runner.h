@@ -6,6 +6,7 @@
 #include "request/command.h"
 #include "request/commit_coordinator.h"
 #include "request/statement_binding.h"
+#include "request/statement_scope.h"
 #include "request/transaction_block.h"
 #include "session/session.h"
 
@@ -73,7 +74,7 @@ class RequestRunner {
   void execute_new_portal(Portal portal, Execution execution);
   // Runs `portal` and returns true, unless its statement is one for PortalRunner.
   bool run_without_rows(const Portal& portal, const Execution& execution);
-  [[nodiscard]] bool is_sole_query(const Portal& portal);
+  [[nodiscard]] StatementScope::Purpose choose_purpose(const Portal& portal);
   [[nodiscard]] ReplyWriter make_writer(const Portal& portal, const Execution& execution);
   void finish_rows(const PortalPosition& position, std::optional<std::uint64_t> row_count,
                    ReplyWriter& writer, Execution execution);

@@ -119,8 +119,8 @@ void RequestRunner::execute_new_portal(Portal portal, Execution execution) {
   if (run_without_rows(portal, execution)) return;
   ReplyWriter writer = make_writer(portal, execution);
   PortalRunner runner(environment_, session_);
-  const PortalRunner::Result result = runner.run_portal(
-      portal, nullptr, writer, is_sole_query(portal) ? Purpose::kSoleQuery : Purpose::kQuery);
+  const PortalRunner::Result result =
+      runner.run_portal(portal, nullptr, writer, choose_purpose(portal));
   note_regenerable_rows(runner.take_repeatable_read(), writer, execution);
 
   const bool is_replaced = session_.progress->query || is_before_sync() ||
@@ -140,8 +140,8 @@ void RequestRunner::execute_stored_portal(Execution execution) {
   if (run_without_rows(portal, execution)) return;
   ReplyWriter writer = make_writer(portal, execution);
   PortalRunner runner(environment_, session_);
-  const PortalRunner::Result result = runner.advance_portal(
-      execution.portal_name, writer, is_sole_query(portal) ? Purpose::kSoleQuery : Purpose::kQuery);
+  const PortalRunner::Result result =
+      runner.advance_portal(execution.portal_name, writer, choose_purpose(portal));
   note_regenerable_rows(runner.take_repeatable_read(), writer, execution);
   finish_rows(result.position, result.row_count, writer, std::move(execution));
 }
@@ -179,12 +179,15 @@ bool RequestRunner::run_without_rows(const Portal& portal, const Execution& exec
   return true;
 }
 
-bool RequestRunner::is_sole_query(const Portal& portal) {
+Purpose RequestRunner::choose_purpose(const Portal& portal) {
   // An earlier statement of the implicit transaction would have fixed its mode.
-  return session_.transaction->block_state == BlockState::kImplicit &&
-         !session_.transaction->concurrency_mode &&
-         binder_.get_statement(*portal.source)->get_kind() == sql::StatementKind::kReadOnlyQuery &&
-         is_before_sync();
+  if (session_.transaction->block_state != BlockState::kImplicit ||
+      session_.transaction->concurrency_mode || !is_before_sync()) {
+    return Purpose::kQuery;
+  }
+  const sql::Statement& statement = *binder_.get_statement(*portal.source);
+  if (statement.get_kind() == sql::StatementKind::kReadOnlyQuery) return Purpose::kSoleQuery;
+  return statement.is_ddl() ? Purpose::kSoleDdl : Purpose::kQuery;
 }
 
 ReplyWriter RequestRunner::make_writer(const Portal& portal, const Execution& execution) {

@@ -56,6 +56,7 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
                       .lock_timeout = session.get_settings().lock_timeout,
                       .savepoint_number = choose_savepoint_number(session)}) {
   context_.is_sole_query = purpose == Purpose::kSoleQuery;
+  context_.is_sole_ddl = purpose == Purpose::kSoleDdl;
 }
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session,

@@ -16,6 +16,7 @@ class StatementScope final : private sql::SessionServices {
     kDescription,  // Resolves names only, and does not fix the transaction's snapshot.
     kQuery,
     kSoleQuery,  // A read-only query that is the whole of its transaction.
+    kSoleDdl,    // A DDL statement that is.
   };
 
   StatementScope(SessionEnvironment& environment, Session& session, Purpose purpose);

@@ -101,6 +101,7 @@ struct ExecutionContext {
   bool locks_read_tables = concurrency_mode == ConcurrencyMode::kTwoPhaseLocking;
   // The query is its whole transaction, so it needs table locks only to wait behind DDL.
   bool is_sole_query = false;
+  bool is_sole_ddl = false;  // The DDL statement is its whole transaction.
   WallTime transaction_time;
   WallTime statement_time;
   RoleId role_id;

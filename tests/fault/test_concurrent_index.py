@@ -27,19 +27,24 @@ def check_table(connection):
     return query_value(connection, "SELECT holdfast_check_table('seats')")
 
 
-def start_blocked_build(cluster, connection):
+def start_blocked_build(cluster, connection, isolation_level="serializable"):
     """Return an open writer of the table, and a build that cannot end before it."""
     writer = cluster.open_connection()
     writer.execute("BEGIN; UPDATE seats SET code = -1 WHERE id = 2")
-    build = start_call(cluster.open_connection().execute, BUILD_INDEX)
+    builder = cluster.open_connection()
+    builder.execute(f"SET default_transaction_isolation = '{isolation_level}'")
+    build = start_call(builder.execute, BUILD_INDEX)
     lock_query = "SELECT count(*) FROM pg_locks WHERE mode = 'ShareUpdateExclusiveLock'"
     wait_until(lambda: query_value(connection, lock_query) == 1)
     return writer, build
 
 
 @pytest.mark.parametrize("has_takeover", [False, True])
-def test_index_has_the_commits_made_during_its_build(cluster, connection, has_takeover):
-    writer, build = start_blocked_build(cluster, connection)
+@pytest.mark.parametrize("isolation_level", ["serializable", "repeatable read"])
+def test_index_has_the_commits_made_during_its_build(
+    cluster, connection, has_takeover, isolation_level
+):
+    writer, build = start_blocked_build(cluster, connection, isolation_level)
     connection.execute("DELETE FROM seats WHERE id BETWEEN 101 AND 300")
     if has_takeover:
         cluster.kill_node("primary")

@@ -175,6 +175,12 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
         sqlstate::kReadOnlySqlTransaction,
         fmt::format("cannot execute {} in a read-only transaction", result.command_tag));
   }
+  // No query of the transaction needs its snapshot, and the build must see later commits.
+  const auto* index = std::get_if<ast::CreateIndex>(&statement);
+  if (index != nullptr && index->is_concurrent && context.is_sole_ddl &&
+      context.concurrency_mode == ConcurrencyMode::kTransactionSnapshot) {
+    context.concurrency_mode = ConcurrencyMode::kStatementSnapshot;
+  }
   CatalogEditor editor(context);
   authorize_statement(editor, statement);
   const auto run_node = Overloaded{
