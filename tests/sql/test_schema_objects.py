@@ -146,3 +146,13 @@ def test_errors_name_the_enum_type(server_uris):
 def test_unsupported_feature_is_refused(server_uris, statement):
     with psycopg.connect(server_uris[1]) as connection, pytest.raises(errors.FeatureNotSupported):
         connection.execute(statement)
+
+
+def test_literal_that_resembles_a_stored_enum_reference_is_kept(cluster):
+    connection = cluster.open_connection()
+    connection.execute("CREATE TYPE class AS ENUM ('first'); CREATE TABLE notes (note text)")
+    table_id = query_value(connection, "SELECT 'notes'::regclass::oid")
+    text = " ".join(f"pg_enum_{type_id}.class" for type_id in range(16384, table_id))
+    connection.execute(f"ALTER TABLE notes ALTER note SET DEFAULT '{text}'")
+    assert text in query_value(connection, "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef")
+    connection.execute("DROP TYPE class")

@@ -4,6 +4,7 @@
 #include <ranges>
 #include "sql/parser/name_text.h"
 #include "sql/parser/sql_text.h"
+#include "sql/parser/tokens.h"
 #include "sql/types/ascii.h"
 #include "sql/types/type_info.h"
 #include "sql/types/value_errors.h"
@@ -50,6 +51,17 @@ std::vector<EnumReference> scan_references(std::string_view text) {
   return references;
 }
 
+// Omits the matches inside a literal, a comment or another identifier.
+std::vector<EnumReference> scan_sql_references(std::string_view sql_text) {
+  std::vector<EnumReference> references = scan_references(sql_text);
+  if (references.empty()) return references;
+  const std::vector<converter::Token> tokens = converter::scan_tokens(sql_text);
+  std::erase_if(references, [&](const EnumReference& reference) {
+    return !std::ranges::binary_search(tokens, reference.offset, {}, &converter::Token::offset);
+  });
+  return references;
+}
+
 EnumDefinition get_enum(TypeId type, CatalogReader& catalog) {
   if (auto definition = catalog.find_enum(get_enum_id(type))) return std::move(*definition);
   throw_sql_error(sqlstate::kUndefinedObject,
@@ -63,6 +75,18 @@ EnumDefinition get_latest_enum(TypeId type, const ExecutionContext& context) {
 
 bool is_enum_visible(const EnumDefinition& definition, CatalogReader& catalog) {
   return find_type("", definition.name, catalog) == make_enum_type(definition.id);
+}
+
+void replace_references(std::string& text, const std::vector<EnumReference>& references,
+                        CatalogReader& catalog) {
+  for (const EnumReference& reference : std::views::reverse(references)) {
+    const std::optional<EnumDefinition> definition = catalog.find_enum(reference.id);
+    if (!definition) continue;
+    text.replace(reference.offset, reference.size,
+                 is_enum_visible(*definition, catalog)
+                     ? format_identifier(definition->name)
+                     : format_qualified_name(definition->schema, definition->name));
+  }
 }
 
 Value resolve_label(const EnumDefinition& definition, const Value& label) {
@@ -168,7 +192,7 @@ ast::TypeName make_enum_reference(TypeId type, CatalogReader& catalog) {
 
 std::set<ObjectId> find_enum_references(std::string_view stored_text) {
   std::set<ObjectId> ids;
-  for (const EnumReference& reference : scan_references(stored_text)) ids.insert(reference.id);
+  for (const EnumReference& reference : scan_sql_references(stored_text)) ids.insert(reference.id);
   return ids;
 }
 
@@ -192,15 +216,7 @@ std::set<ObjectId> find_enum_references(const TableDefinition& table) {
 }
 
 std::string replace_enum_references(std::string text, CatalogReader& catalog) {
-  const std::vector<EnumReference> references = scan_references(text);
-  for (const EnumReference& reference : std::views::reverse(references)) {
-    const std::optional<EnumDefinition> definition = catalog.find_enum(reference.id);
-    if (!definition) continue;
-    text.replace(reference.offset, reference.size,
-                 is_enum_visible(*definition, catalog)
-                     ? format_identifier(definition->name)
-                     : format_qualified_name(definition->schema, definition->name));
-  }
+  replace_references(text, scan_sql_references(text), catalog);
   return text;
 }
 
@@ -216,7 +232,7 @@ void call_with_enum_names(const ExecutionContext& context, const std::function<v
   // A lookup may suspend, which an exception handler must not.
   CatalogReader catalog(context, ReadMode::kLatest);
   for (std::string* text : {&error->message, &error->detail, &error->hint}) {
-    *text = replace_enum_references(std::move(*text), catalog);
+    replace_references(*text, scan_references(*text), catalog);
   }
   throw SqlException(std::move(*error));
 }
