@@ -84,6 +84,12 @@ class ClusterLayout {
   [[nodiscard]] std::string build_uri(const std::string& pair_name) const;
 
  private:
+  static constexpr const char* kOptionsFileName = "cluster.json";
+  static constexpr const char* kPasswordPath = "secrets/password";
+  static constexpr const char* kCertificatesPath = "secrets/tls";
+  static constexpr const char* kCertificateName = "local";
+  static constexpr const char* kUser = "holdfast";
+
   [[nodiscard]] ProcessLayout make_process(ProcessKind kind, const std::string& name,
                                            std::vector<std::string> listen_addresses) const;
   [[nodiscard]] std::filesystem::path get_tls_directory(CertificateRole role) const;
