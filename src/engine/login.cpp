@@ -12,8 +12,6 @@
 namespace holdfast {
 namespace {
 
-// The parser truncates identifiers to this size.
-constexpr std::size_t kMaxRoleNameSize = 63;
 constexpr std::size_t kMaxReservedSessionCount = 10;
 
 // A quarter of a small limit, rounded to the nearest integer.
@@ -55,7 +53,7 @@ LoginRole read_login_role(const EngineOptions& options, TransactionManager& tran
             sql::read_login_settings(access, sql::kInitialRoleId)};
   }
   sql::RoleDefinition role;
-  if (user.size() <= kMaxRoleNameSize) {
+  if (user.size() <= sql::kMaxNameSize) {
     sql::CatalogReader catalog(access, ReadMode::kLatest);
     role = authorizer.find_role(catalog, user).value_or(role);
   }

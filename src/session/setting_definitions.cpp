@@ -15,6 +15,7 @@
 #include "common/sql_error.h"
 #include "sql/parser/name_text.h"
 #include "sql/types/format_settings.h"
+#include "sql/types/value.h"
 
 namespace holdfast {
 namespace {
@@ -71,8 +72,7 @@ OptionalText normalize_float_digits(std::string_view value) {
 }
 
 OptionalText normalize_application_name(std::string_view value) {
-  constexpr std::size_t kMaxNameSize = 63;
-  std::string name(value.substr(0, kMaxNameSize));
+  std::string name(value.substr(0, sql::kMaxNameSize));
   std::ranges::replace_if(name, [](unsigned char byte) { return !absl::ascii_isprint(byte); }, '?');
   return name;
 }

@@ -284,7 +284,7 @@ void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
   for (; scanner.read_next(); has_written = true) {
     if (scanner.is_newer_than_snapshot() &&
         runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot) {
-      throw_concurrent_change(false);
+      throw_concurrent_row_change(false);
     }
     if (deletes_rows) {
       writer.delete_row(scanner.get_row_key(), scanner.get_row());

@@ -88,7 +88,7 @@ bool lock_referenced_row(const TableDefinition& referenced_table,
     access.lock_key(referenced_table.tree_id, *row_key, LockMode::kForKeyShare);
     std::optional<std::string> latest_row_key = entry.read_row_key(access, ReadMode::kLatest);
     if (latest_row_key == row_key) return true;
-    if (has_fixed_snapshot) throw_concurrent_change(false);
+    if (has_fixed_snapshot) throw_concurrent_row_change(false);
     row_key = std::move(latest_row_key);
   }
 }

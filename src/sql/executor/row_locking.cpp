@@ -40,7 +40,7 @@ void throw_row_lock_unavailable(const TableDefinition& table) {
                   fmt::format("could not obtain lock on row in relation \"{}\"", table.name));
 }
 
-void throw_concurrent_change(bool is_deleted) {
+void throw_concurrent_row_change(bool is_deleted) {
   throw_sql_error(sqlstate::kSerializationFailure,
                   fmt::format("could not serialize access due to concurrent {}",
                               is_deleted ? "delete" : "update"));
@@ -67,7 +67,8 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string_v
       concurrency_mode == ConcurrencyMode::kTwoPhaseLocking) {
     return entry;
   }
-  if (concurrency_mode == ConcurrencyMode::kTransactionSnapshot) throw_concurrent_change(!entry);
+  if (concurrency_mode == ConcurrencyMode::kTransactionSnapshot)
+    throw_concurrent_row_change(!entry);
   if (is_key_required || lock.wait_action == WaitAction::kSkipLocked) return entry;
   if (access.has_changed_since_snapshot(kMovedRowTree, make_marker_key(table.tree_id, key))) {
     SqlError error{sqlstate::kSerializationFailure,

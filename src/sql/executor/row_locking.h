@@ -24,7 +24,7 @@ inline WaitPolicy get_wait_policy(const RowLock& lock) {
 // Throws the 55P03 of NOWAIT.
 [[noreturn]] void throw_row_lock_unavailable(const TableDefinition& table);
 // Throws the 40001 of a row that changed after the transaction's snapshot.
-[[noreturn]] void throw_concurrent_change(bool is_deleted);
+[[noreturn]] void throw_concurrent_row_change(bool is_deleted);
 
 // Locks the row `key`, which an earlier read found, and returns its latest version. Returns nothing
 // if the row no longer exists or SKIP LOCKED skips it. Under a transaction snapshot, throws 40001

@@ -146,7 +146,7 @@ class InsertOperator final : public WriteOperator<InsertNode> {
       if (!existing_row) continue;
       if (existing_row->is_newer_than_snapshot &&
           runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot) {
-        throw_concurrent_change(false);
+        throw_concurrent_row_change(false);
       }
       return action.is_update && update_conflicting_row(*existing_row, row, action);
     }

@@ -27,14 +27,6 @@ void generate_pg_database(VirtualScan& scan) {
                  {"datctype", "C.UTF-8"}});
 }
 
-Value make_setting_array(const SettingValues& values) {
-  std::vector<Value> items;
-  for (const auto& [name, value] : values) {
-    items.push_back(Value::from_string(fmt::format("{}={}", name, value)));
-  }
-  return Value::from_array(std::move(items));
-}
-
 std::vector<SessionDefaults> list_visible_defaults(const VirtualScan& scan) {
   return list_session_defaults(scan.context.access,
                                get_catalog_read_mode(scan.context.concurrency_mode));
@@ -45,7 +37,7 @@ std::map<RoleId, Value> read_role_settings(const VirtualScan& scan) {
   std::map<RoleId, Value> settings_by_role;
   for (const SessionDefaults& defaults : list_visible_defaults(scan)) {
     if (defaults.is_in_database) continue;
-    settings_by_role[defaults.role_id] = make_setting_array(defaults.values);
+    settings_by_role[defaults.role_id] = make_option_array(defaults.values);
   }
   return settings_by_role;
 }
@@ -54,7 +46,7 @@ void generate_pg_db_role_setting(VirtualScan& scan) {
   for (const SessionDefaults& defaults : list_visible_defaults(scan)) {
     scan.emit_row({{"setdatabase", defaults.is_in_database ? kDatabaseOid : 0},
                    {"setrole", defaults.role_id},
-                   {"setconfig", make_setting_array(defaults.values)}});
+                   {"setconfig", make_option_array(defaults.values)}});
   }
 }
 

@@ -11,13 +11,6 @@
 namespace holdfast::sql {
 namespace {
 
-Value make_option_array(const StorageParameters& parameters) {
-  std::vector<Value> items;
-  for (const auto& [name, value] : parameters)
-    items.push_back(Value::from_string(fmt::format("{}={}", name, value)));
-  return items.empty() ? Value() : Value::from_array(std::move(items));
-}
-
 std::size_t count_user_columns(const TableDefinition& table) {
   return static_cast<std::size_t>(std::ranges::count_if(
       table.columns,

@@ -1,5 +1,7 @@
 #include "sql/system_catalog/virtual_scan.h"
+#include <fmt/format.h>
 #include <algorithm>
+
 #include "common/check.h"
 #include "sql/catalog/authorizer.h"
 #include "sql/system_catalog/acl_text.h"
@@ -75,6 +77,13 @@ Value VirtualScan::make_object_acl(std::string_view kind_code, ObjectId id) {
 
 Value make_nullable_text(std::string_view text) {
   return text.empty() ? Value() : Value::from_string(text);
+}
+
+Value make_option_array(const std::map<std::string, std::string>& options) {
+  std::vector<Value> items;
+  for (const auto& [name, value] : options)
+    items.push_back(Value::from_string(fmt::format("{}={}", name, value)));
+  return items.empty() ? Value() : Value::from_array(std::move(items));
 }
 
 std::vector<ColumnNumber> get_key_columns(const IndexDefinition& index) {

@@ -87,6 +87,8 @@ VirtualTableSources get_statistics_sources();
 VirtualTableSources get_type_sources();
 
 Value make_nullable_text(std::string_view text);
+// Returns an array of "name=value", or NULL without `options`.
+Value make_option_array(const std::map<std::string, std::string>& options);
 std::vector<ColumnNumber> get_key_columns(const IndexDefinition& index);
 // Returns the key columns, then the included ones.
 std::vector<ColumnNumber> get_index_columns(const IndexDefinition& index);
