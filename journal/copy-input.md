@@ -31,3 +31,9 @@ is still read in the session's order without a message.
 
 The header warning did not appear when the first row then failed, which is when it helps most: the
 session discarded all output of a failed step, notices included. It now keeps the notices.
+
+The first files went into a table without constraints. With a primary key (73 and 61 variants), a line
+of only delimiters failed NOT NULL before it could be warned about, and a second comment line got the
+advice to list the columns. Both now have their own hint. What still reads differently without a
+message is data to PostgreSQL too: spaces, no-break spaces, and `""` instead of NULL. All 26 variants of
+a node's TOML file, and 11 of a password file, were accepted or rejected with their cause.
