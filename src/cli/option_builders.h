@@ -32,7 +32,7 @@ OptionDefinition define_scalar(const std::string& key, const std::string& value_
   return {.key = key,
           .value_name = value_name,
           .description = description,
-          .apply_value = [&target, parse_value](const std::string& text) {
+          .apply_value = [&target, parse_value = std::move(parse_value)](const std::string& text) {
             target = parse_value(text);
           }};
 }
@@ -46,7 +46,7 @@ OptionDefinition define_list(const std::string& key, const std::string& value_na
           .value_name = value_name,
           .description = description,
           .kind = OptionKind::kList,
-          .apply_value = [&target, parse_value](const std::string& text) {
+          .apply_value = [&target, parse_value = std::move(parse_value)](const std::string& text) {
             target.emplace_back(parse_value(text));
           }};
 }

@@ -81,6 +81,7 @@ Value make_nullable_text(std::string_view text) {
 
 Value make_option_array(const std::map<std::string, std::string>& options) {
   std::vector<Value> items;
+  items.reserve(options.size());
   for (const auto& [name, value] : options)
     items.push_back(Value::from_string(fmt::format("{}={}", name, value)));
   return items.empty() ? Value() : Value::from_array(std::move(items));
