@@ -83,54 +83,100 @@ inline constexpr bool kIsString =
 
 }  // namespace encoding_detail
 
-inline void append_varint(std::string& output, std::uint64_t value) {
-  for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
-  output.push_back(static_cast<char>(value));
-}
+// Appends encoded values to a string. It collects short fields in a buffer, because each call of a
+// std::string function costs several times as much as encoding a field.
+class Encoder {
+ public:
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only written bytes are read.
+  explicit Encoder(std::string& output) : output_(output) {}
+
+  // Must follow the last write.
+  void flush_buffer() { output_.append(buffer_.data(), std::exchange(size_, 0)); }
+
+  template <typename T>
+  void write_value(const T& value) {
+    using encoding_detail::kIsInstanceOf;
+    if constexpr (std::is_enum_v<T>) {
+      write_value(static_cast<std::underlying_type_t<T>>(value));
+    } else if constexpr (std::is_integral_v<T> && sizeof(T) == 1) {
+      *reserve_bytes(1) = static_cast<char>(value);
+      ++size_;
+    } else if constexpr (std::is_unsigned_v<T>) {
+      write_varint(value);
+    } else if constexpr (std::is_integral_v<T>) {
+      const std::int64_t wide = value;
+      write_varint((static_cast<std::uint64_t>(wide) << 1) ^
+                   static_cast<std::uint64_t>(wide >> 63));
+    } else if constexpr (kIsInstanceOf<T, std::chrono::duration>) {
+      write_value(value.count());
+    } else if constexpr (kIsInstanceOf<T, std::chrono::time_point>) {
+      write_value(value.time_since_epoch());
+    } else if constexpr (encoding_detail::kIsString<T>) {
+      write_varint(value.size());
+      write_bytes(value);
+    } else if constexpr (encoding_detail::kIsByteArray<T>) {
+      write_bytes({reinterpret_cast<const char*>(value.data()), value.size()});
+    } else if constexpr (encoding_detail::kIsArray<T>) {
+      for (const auto& element : value) write_value(element);
+    } else if constexpr (kIsInstanceOf<T, std::vector> || kIsInstanceOf<T, std::map>) {
+      write_varint(value.size());
+      for (const auto& element : value) write_value(element);
+    } else if constexpr (kIsInstanceOf<T, std::optional>) {
+      write_value(value.has_value());
+      if (value) write_value(*value);
+    } else if constexpr (kIsInstanceOf<T, std::variant>) {
+      write_varint(value.index());
+      std::visit([this](const auto& alternative) { this->write_value(alternative); }, value);
+    } else if constexpr (kIsInstanceOf<T, std::pair>) {
+      write_value(value.first);
+      write_value(value.second);
+    } else if constexpr (kIsInstanceOf<T, std::shared_ptr>) {
+      write_value(*value);
+    } else if constexpr (kIsInstanceOf<T, Trailing>) {
+      if (value.value != T{}.value) write_value(value.value);
+    } else if constexpr (!std::is_empty_v<T> && !kIsInstanceOf<T, Transient>) {
+      boost::pfr::for_each_field(value, [this](const auto& field) { this->write_value(field); });
+    }
+  }
+
+ private:
+  static constexpr std::size_t kMaxVarintSize = 10;
+
+  char* reserve_bytes(std::size_t size) {
+    if (size > buffer_.size() - size_) flush_buffer();
+    return buffer_.data() + size_;
+  }
+
+  void write_varint(std::uint64_t value) {
+    char* end = reserve_bytes(kMaxVarintSize);
+    for (; value >= 0x80; value >>= 7) *end++ = static_cast<char>(value | 0x80);
+    *end++ = static_cast<char>(value);
+    size_ = end - buffer_.data();
+  }
+
+  void write_bytes(std::string_view bytes) {
+    if (bytes.size() <= buffer_.size() - size_) {
+      size_ += bytes.copy(buffer_.data() + size_, bytes.size());
+    } else {
+      flush_buffer();
+      output_.append(bytes);
+    }
+  }
+
+  std::string& output_;
+  std::size_t size_ = 0;
+  std::array<char, 256> buffer_;
+};
 
 template <typename T>
 void append_encoded(std::string& output, const T& value) {
-  using encoding_detail::kIsInstanceOf;
-  if constexpr (std::is_enum_v<T>) {
-    append_encoded(output, static_cast<std::underlying_type_t<T>>(value));
-  } else if constexpr (std::is_integral_v<T> && sizeof(T) == 1) {
-    output.push_back(static_cast<char>(value));
-  } else if constexpr (std::is_unsigned_v<T>) {
-    append_varint(output, value);
-  } else if constexpr (std::is_integral_v<T>) {
-    const std::int64_t wide = value;
-    append_varint(output,
-                  (static_cast<std::uint64_t>(wide) << 1) ^ static_cast<std::uint64_t>(wide >> 63));
-  } else if constexpr (kIsInstanceOf<T, std::chrono::duration>) {
-    append_encoded(output, value.count());
-  } else if constexpr (kIsInstanceOf<T, std::chrono::time_point>) {
-    append_encoded(output, value.time_since_epoch());
-  } else if constexpr (encoding_detail::kIsString<T>) {
-    append_varint(output, value.size());
-    output.append(value);
-  } else if constexpr (encoding_detail::kIsByteArray<T>) {
-    output.append(reinterpret_cast<const char*>(value.data()), value.size());
-  } else if constexpr (encoding_detail::kIsArray<T>) {
-    for (const auto& element : value) append_encoded(output, element);
-  } else if constexpr (kIsInstanceOf<T, std::vector> || kIsInstanceOf<T, std::map>) {
-    append_varint(output, value.size());
-    for (const auto& element : value) append_encoded(output, element);
-  } else if constexpr (kIsInstanceOf<T, std::optional>) {
-    append_encoded(output, value.has_value());
-    if (value) append_encoded(output, *value);
-  } else if constexpr (kIsInstanceOf<T, std::variant>) {
-    append_varint(output, value.index());
-    std::visit([&](const auto& alternative) { append_encoded(output, alternative); }, value);
-  } else if constexpr (kIsInstanceOf<T, std::pair>) {
-    append_encoded(output, value.first);
-    append_encoded(output, value.second);
-  } else if constexpr (kIsInstanceOf<T, std::shared_ptr>) {
-    append_encoded(output, *value);
-  } else if constexpr (kIsInstanceOf<T, Trailing>) {
-    if (value.value != T{}.value) append_encoded(output, value.value);
-  } else if constexpr (!std::is_empty_v<T> && !kIsInstanceOf<T, Transient>) {
-    boost::pfr::for_each_field(value, [&](const auto& field) { append_encoded(output, field); });
-  }
+  Encoder encoder(output);
+  encoder.write_value(value);
+  encoder.flush_buffer();
+}
+
+inline void append_varint(std::string& output, std::uint64_t value) {
+  append_encoded(output, value);
 }
 
 template <typename T>
