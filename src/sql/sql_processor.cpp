@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+
 #include "common/encoding.h"
 #include "sql/cache/plan_cache.h"
 #include "sql/cache/statement_cache.h"
@@ -117,29 +118,42 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
   return false;
 }
 
-// A worker pays a round trip for each write and each lock request.
+// A worker pays a round trip for each write and each lock request. Reading one row costs the write
+// thread less than separate requests for the locks of the table and the row.
 bool belongs_on_write_thread(const StatementPlan& plan, ConcurrencyMode mode) {
   const PlanEffects& effects = plan.effects;
   if (effects.uses_shared_state || plan.command != CommandKind::kSelect || has_nested_write(plan))
     return true;
-  return mode == ConcurrencyMode::kTwoPhaseLocking ? effects.may_read_many_ranges
-                                                   : effects.locks_rows;
+  return mode == ConcurrencyMode::kTwoPhaseLocking
+             ? effects.may_read_many_ranges || !effects.scans_range
+             : effects.locks_rows;
 }
 
 }  // namespace
 
-// A plan with an executor whose literal parameters are set.
+// A plan with the values of its parameters.
 struct SqlProcessor::BoundPlan {
   PreparedPlanPtr plan;
-  std::unique_ptr<PlanExecutor> executor;
+  LiteralValues literals;
+  std::span<const Value> parameters;
 
-  void set_parameters(std::span<const Value> parameters) const {
+  void set_parameters(std::span<const Value> values) {
     const std::size_t count = plan->get_plan().parameter_types.size();
-    if (parameters.size() < count) {
+    if (values.size() < count) {
       throw_sql_error(sqlstate::kUndefinedParameter,
                       fmt::format("there is no parameter ${}", count));
     }
-    std::ranges::copy(parameters.first(count), executor->get_parameters().begin());
+    parameters = values.first(count);
+  }
+
+  // See PlanExecutor::execute_plan().
+  std::uint64_t execute_plan(ExecutionContext& context, RowSink& sink,
+                             std::optional<ResumePosition>* position) const {
+    std::uint64_t row_count = 0;
+    plan->use_executor(parameters, literals, context, [&](PlanExecutor& executor) {
+      row_count = executor.execute_plan(context, sink, position);
+    });
+    return row_count;
   }
 };
 
@@ -204,9 +218,9 @@ SqlProcessor::BoundPlan SqlProcessor::bind_plan(const StatementData& statement,
                                                 ExecutionContext& context) {
   BoundPlan bound{plans_->get_plan(statement, parameter_types, context)};
   const ScanNode* scan = bound.plan->get_plan().resumable_scan;
-  if (!resumed_tree_id || (scan != nullptr && get_scanned_tree(*scan) == resumed_tree_id)) {
-    bound.executor = bound.plan->acquire_executor(statement, context);
-    if (bound.executor) return bound;
+  if ((!resumed_tree_id || (scan != nullptr && get_scanned_tree(*scan) == resumed_tree_id)) &&
+      bound.plan->parse_literals(statement, context.format_settings, bound.literals)) {
+    return bound;
   }
   // Either the cached plan scans another index, or the binder must report an invalid literal.
   ++statistics_.plan_count;
@@ -214,7 +228,7 @@ SqlProcessor::BoundPlan SqlProcessor::bind_plan(const StatementData& statement,
       statement,
       PreparedPlan::Options{.parameter_types = parameter_types, .resumed_tree_id = resumed_tree_id},
       context);
-  bound.executor = bound.plan->acquire_executor(statement, context);
+  bound.literals.clear();
   return bound;
 }
 
@@ -230,8 +244,7 @@ std::shared_ptr<const StatementDescription> SqlProcessor::describe_statement(
     return describe_utility(parameter_types);
   }
 
-  BoundPlan bound = bind_plan(*statement.data_, parameter_types, std::nullopt, context);
-  bound.plan->release_executor(std::move(bound.executor));
+  const BoundPlan bound = bind_plan(*statement.data_, parameter_types, std::nullopt, context);
   const StatementPlan& plan = bound.plan->get_plan();
   if (std::holds_alternative<ast::Explain>(node)) return describe_explain(plan);
   if (const auto* copy = std::get_if<ast::CopyTo>(&node)) {
@@ -302,6 +315,9 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
         bind_plan(*data, parameter_types,
                   position ? std::optional(position->tree_id) : std::nullopt, context);
     bound.set_parameters(parameters);
+    // No other plan can have columns either, so the write thread need not use the sink.
+    if (!bound.plan->get_plan().columns && std::holds_alternative<ast::QueryPtr>(syntax.node))
+      sink.start_result(bound.plan->get_description());
     ExecutionResult result;
     const auto lock_and_run = [&] {
       if (is_executed && !lock_tables(*bound.plan, syntax, position.has_value(), context))
@@ -314,12 +330,11 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
                              : lock_and_run();
     if (!has_run) continue;
     if (position) result.resume_position = encode_value(*position);
-    bound.plan->release_executor(std::move(bound.executor));
     return result;
   }
 }
 
-ExecutionResult SqlProcessor::run_plan(BoundPlan& bound, const ast::Statement& syntax,
+ExecutionResult SqlProcessor::run_plan(const BoundPlan& bound, const ast::Statement& syntax,
                                        std::optional<ResumePosition>& position,
                                        ExecutionContext& context, RowSink& sink) {
   const StatementPlan& plan = bound.plan->get_plan();
@@ -331,12 +346,12 @@ ExecutionResult SqlProcessor::run_plan(BoundPlan& bound, const ast::Statement& s
     if (!plan.columns) throw_unsupported("COPY of a statement without a RETURNING clause");
     CopyToSink copy_sink(copy->options, context, sink, position.has_value());
     copy_sink.start_result(bound.plan->get_description());
-    result = {"COPY", bound.executor->execute_plan(context, copy_sink, &position)};
+    result = {"COPY", bound.execute_plan(context, copy_sink, &position)};
     if (!position) copy_sink.finish_copy();
   } else {
-    sink.start_result(bound.plan->get_description());
-    result = {get_command_names(plan.command).tag,
-              bound.executor->execute_plan(context, sink, &position)};
+    if (plan.columns || !std::holds_alternative<ast::QueryPtr>(syntax.node))
+      sink.start_result(bound.plan->get_description());
+    result = {get_command_names(plan.command).tag, bound.execute_plan(context, sink, &position)};
     if (plan.is_repeatable) result.repeatable_tree_id = get_scanned_tree(*plan.resumable_scan);
   }
   return result;
@@ -350,17 +365,18 @@ void SqlProcessor::repeat_query(const Statement& query, std::span<const TypeId> 
   BoundPlan bound = bind_plan(*data, parameter_types, tree_id, context);
   bound.set_parameters(parameters);
   sink.start_result(bound.plan->get_description());
-  bound.executor->repeat_plan(context, sink, decode_position(resume_position));
-  bound.plan->release_executor(std::move(bound.executor));
+  bound.plan->use_executor(bound.parameters, bound.literals, context, [&](PlanExecutor& executor) {
+    executor.repeat_plan(context, sink, decode_position(resume_position));
+  });
 }
 
-ExecutionResult SqlProcessor::run_explain(BoundPlan& bound, bool is_analyze,
+ExecutionResult SqlProcessor::run_explain(const BoundPlan& bound, bool is_analyze,
                                           std::vector<std::string> lines, ExecutionContext& context,
                                           RowSink& sink) {
   if (is_analyze) {
     const TimePoint start_time = context.loop.get_time();
     DiscardingSink discarding_sink;
-    const std::uint64_t row_count = bound.executor->execute_plan(context, discarding_sink, nullptr);
+    const std::uint64_t row_count = bound.execute_plan(context, discarding_sink, nullptr);
     const std::chrono::duration<double, std::milli> duration = context.loop.get_time() - start_time;
     lines.push_back(fmt::format("Actual Rows: {}", row_count));
     lines.push_back(fmt::format("Execution Time: {:.3f} ms", duration.count()));

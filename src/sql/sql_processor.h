@@ -145,10 +145,10 @@ class SqlProcessor {
 
   BoundPlan bind_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
                       std::optional<TreeId> resumed_tree_id, ExecutionContext& context);
-  static ExecutionResult run_plan(BoundPlan& bound, const ast::Statement& syntax,
+  static ExecutionResult run_plan(const BoundPlan& bound, const ast::Statement& syntax,
                                   std::optional<ResumePosition>& position,
                                   ExecutionContext& context, RowSink& sink);
-  static ExecutionResult run_explain(BoundPlan& bound, bool is_analyze,
+  static ExecutionResult run_explain(const BoundPlan& bound, bool is_analyze,
                                      std::vector<std::string> lines, ExecutionContext& context,
                                      RowSink& sink);
 

@@ -16,7 +16,7 @@ namespace holdfast::sql {
 namespace {
 
 constexpr std::size_t kMaxPlansPerShape = 8;
-// A statement keeps its executor while it waits for the write thread. More are built on demand.
+// A statement keeps its executor while it waits for a lock. More are built on demand.
 constexpr std::size_t kMaxIdleExecutorCount = 64;
 
 std::string_view get_shape_key(const StatementData& statement) {
@@ -165,34 +165,40 @@ bool PreparedPlan::has_session_dependent_literal(const StatementData& statement)
   return !resolved_literals_.empty();
 }
 
-std::unique_ptr<PlanExecutor> PreparedPlan::acquire_executor(const StatementData& statement,
-                                                             ExecutionContext& context) {
-  std::unique_ptr<PlanExecutor> executor;
-  if (idle_executors_.empty()) {
-    executor = std::make_unique<PlanExecutor>(plan_, context);
-  } else {
-    executor = std::move(idle_executors_.back());
-    idle_executors_.pop_back();
-  }
+bool PreparedPlan::parse_literals(const StatementData& statement, const FormatSettings& settings,
+                                  LiteralValues& values) const {
   std::string buffer;
   try {
     for (std::size_t index = 0; index < literal_bindings_.size(); ++index) {
       const LiteralBinding& binding = literal_bindings_[index];
       if (binding.type == TypeId::kUnspecified) continue;
       const std::string_view token = get_token_text(statement, index, binding.includes_sign);
-      executor->get_parameters()[binding.parameter_index] = parse_text_value(
+      values.push_back(parse_text_value(
           binding.type, token.front() == '\'' ? unquote_string_token(token, buffer) : token,
-          context.format_settings);
+          settings));
     }
   } catch (const SqlException&) {
-    return nullptr;
+    return false;
   }
-  return executor;
+  return true;
 }
 
-void PreparedPlan::release_executor(std::unique_ptr<PlanExecutor> executor) {
-  if (idle_executors_.size() < kMaxIdleExecutorCount)
-    idle_executors_.push_back(std::move(executor));
+void PreparedPlan::use_executor(std::span<const Value> parameters, std::span<const Value> literals,
+                                ExecutionContext& context,
+                                absl::FunctionRef<void(PlanExecutor&)> execute) {
+  ExecutorPool& pool =
+      context.access.is_on_write_thread() ? write_thread_executors_ : worker_executors_;
+  if (pool.empty()) pool.push_back(std::make_unique<PlanExecutor>(plan_, context));
+  // An executor that throws is not reused.
+  std::unique_ptr<PlanExecutor> executor = std::move(pool.back());
+  pool.pop_back();
+  const std::span<Value> values = executor->get_parameters();
+  std::ranges::copy(parameters, values.begin());
+  for (auto literal = literals.begin(); const LiteralBinding& binding : literal_bindings_) {
+    if (binding.type != TypeId::kUnspecified) values[binding.parameter_index] = *literal++;
+  }
+  execute(*executor);
+  if (pool.size() < kMaxIdleExecutorCount) pool.push_back(std::move(executor));
 }
 
 PreparedPlanPtr PlanCache::get_plan(const StatementData& statement,

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <optional>
 #include <span>
@@ -11,6 +14,8 @@
 #include "sql/executor/plan_executor.h"
 
 namespace holdfast::sql {
+
+using LiteralValues = absl::InlinedVector<Value, 4>;
 
 // A plan, the conditions under which it may be reused, and executors that are ready to run it.
 class PreparedPlan {
@@ -47,12 +52,13 @@ class PreparedPlan {
   [[nodiscard]] bool matches_statement(const StatementData& statement,
                                        std::span<const TypeId> parameter_types) const;
 
-  // Returns an executor whose literal parameters are those of `statement`, or null if one of them
-  // is not valid input for its type.
-  std::unique_ptr<PlanExecutor> acquire_executor(const StatementData& statement,
-                                                 ExecutionContext& context);
-  // Precondition: `executor` did not throw.
-  void release_executor(std::unique_ptr<PlanExecutor> executor);
+  // Appends the values of the literals of `statement` that the plan binds as parameters. Returns
+  // false if one is not valid input for its type.
+  [[nodiscard]] bool parse_literals(const StatementData& statement, const FormatSettings& settings,
+                                    LiteralValues& values) const;
+  // Calls `execute` with an executor that has these values.
+  void use_executor(std::span<const Value> parameters, std::span<const Value> literals,
+                    ExecutionContext& context, absl::FunctionRef<void(PlanExecutor&)> execute);
 
  private:
   // How the plan uses one LiteralToken.
@@ -63,16 +69,21 @@ class PreparedPlan {
     std::string constant_token;
   };
 
+  using ExecutorPool = std::vector<std::unique_ptr<PlanExecutor>>;
+
   void bind_literals(const StatementData& statement);
 
-  StatementPlanPtr plan_;
+  // The write thread reads it while the worker changes the reference count before it.
+  alignas(kFalseSharingSize) StatementPlanPtr plan_;
   CatalogReadSet read_set_;
   std::shared_ptr<const StatementDescription> description_;
   std::vector<TypeId> requested_types_;
   std::vector<ObjectId> outdated_table_ids_;
   std::map<ast::Location, std::string> resolved_literals_;
   std::vector<LiteralBinding> literal_bindings_;
-  std::vector<std::unique_ptr<PlanExecutor>> idle_executors_;
+  // Each thread keeps its idle executors in its own CPU cache.
+  ExecutorPool worker_executors_;
+  alignas(kFalseSharingSize) ExecutorPool write_thread_executors_;
 };
 
 using PreparedPlanPtr = std::shared_ptr<PreparedPlan>;

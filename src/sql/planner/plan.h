@@ -409,6 +409,7 @@ struct PlanEffects {
   bool locks_rows = false;
   // False if two-phase locking makes at most one request for a key or a range.
   bool may_read_many_ranges = false;
+  bool scans_range = false;  // False if every scan is a lookup of unique keys.
 };
 
 struct StatementPlan {

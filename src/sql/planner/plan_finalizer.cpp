@@ -209,6 +209,7 @@ class Finalizer {
     const bool skips_locked =
         node.lock && node.lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked;
     plan_.effects.locks_rows |= node.lock.has_value();
+    plan_.effects.scans_range |= !node.is_unique_lookup;
     plan_.effects.may_read_many_ranges |= std::exchange(has_scan_or_loop_, true) ||
                                           !plan_.subqueries.empty() || !plan_.ctes.empty() ||
                                           is_secondary_scan(node) || node.is_limited ||
