@@ -44,6 +44,10 @@ constexpr std::chrono::milliseconds kUnmapInterval{5};
 // Under RLIMIT_AS or strict overcommit, stacks leave this much address space to the heap.
 constexpr std::size_t kHeapHeadroomSize = std::size_t{256} << 20;
 
+// A check locks the address space twice, so it covers several stacks while the limit is far away.
+constexpr std::size_t kStackCountPerCheck = 16;
+constexpr std::size_t kAmpleHeadroomSize = 16 * kStackCountPerCheck * kStackSize;
+
 std::atomic<std::size_t> process_stack_count = 0;
 // Counts the failures to map a stack. Each makes the other threads unmap their surplus.
 std::atomic<std::uint64_t> shortage_count = 0;
@@ -53,9 +57,9 @@ void* map_memory(std::size_t size) {
               MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
 }
 
-bool has_heap_headroom() {
-  void* const address = map_memory(kHeapHeadroomSize);
-  return address != MAP_FAILED && munmap(address, kHeapHeadroomSize) == 0;
+bool can_map_memory(std::size_t size) {
+  void* const address = map_memory(size);
+  return address != MAP_FAILED && munmap(address, size) == 0;
 }
 
 // Reuses stacks in LIFO order, so that a short request runs on memory that is in the CPU cache.
@@ -98,6 +102,15 @@ class StackPool {
   }
 
  private:
+  // Returns whether one more stack leaves kHeapHeadroomSize.
+  bool has_heap_headroom() {
+    if (unchecked_stack_count_ == 0 && can_map_memory(kAmpleHeadroomSize))
+      unchecked_stack_count_ = kStackCountPerCheck;
+    if (unchecked_stack_count_ == 0) return can_map_memory(kHeapHeadroomSize);
+    --unchecked_stack_count_;
+    return true;
+  }
+
   std::byte* map_stack(std::size_t size) {
     void* const stack = map_memory(size);
     if (stack == MAP_FAILED) return nullptr;
@@ -120,6 +133,7 @@ class StackPool {
 
   std::vector<std::byte*> idle_stacks_;
   std::size_t stack_count_ = 0;
+  std::size_t unchecked_stack_count_ = 0;  // That may still be mapped without a check.
   std::uint64_t observed_shortage_count_ = shortage_count;
   std::chrono::steady_clock::time_point next_unmap_time_;
 };
