@@ -7,7 +7,7 @@ namespace holdfast {
 void IdleStatementMirror::check_sessions() {
   constexpr Duration kMinIdleTime = std::chrono::milliseconds(500);
   // Bounds the duration of a call, and the bytes that it adds to the stream.
-  constexpr std::size_t kMaxCheckedCount = 256;
+  constexpr std::size_t kMaxCheckedCount = 32;
 
   const TimePoint now = loop_.get_time();
   SessionList recently_active_sessions;

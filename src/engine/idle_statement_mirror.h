@@ -24,7 +24,7 @@ class IdleStatementMirror {
   void stop_timer() { timer_.cancel(); }
 
  private:
-  static constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
+  static constexpr Duration kCheckInterval = std::chrono::milliseconds(20);
 
   using SessionList = boost::intrusive::list<
       Session,
