@@ -10,10 +10,12 @@
 namespace holdfast {
 namespace {
 
-// The thread wakes at 4,000 calls a second.
+// The thread wakes at 2,000 calls a second.
 constexpr int kCallsPerSample = 100;
-constexpr auto kMaxSampleDuration = std::chrono::milliseconds(25);
+constexpr auto kMaxSampleDuration = std::chrono::milliseconds(50);
 constexpr auto kMaxPollTime = std::chrono::milliseconds(2);
+
+constexpr auto kMaxCallTime = std::chrono::microseconds(60);
 
 }  // namespace
 
@@ -35,9 +37,14 @@ bool SendThread::Slot::try_run_call() {
   return true;
 }
 
+bool SendThread::Slot::is_overdue() const { return Clock::now() - start_time_ > kMaxCallTime; }
+
+void SendThread::Slot::expedite_call() {
+  if (!try_run_call()) sched_yield();
+}
+
 std::size_t SendThread::Slot::finish_call() {
-  try_run_call();
-  while (!is_finished()) sched_yield();
+  while (!is_finished()) expedite_call();
   state_.store(State::kFree, std::memory_order_relaxed);
   return written_size_;
 }
@@ -57,6 +64,7 @@ SendThread::Slot* SendThread::start_call(const SendCall& call) {
   for (Slot& slot : slots_) {
     if (slot.state_ != Slot::State::kFree) continue;
     slot.call_ = call;
+    slot.start_time_ = Clock::now();
     slot.state_ = Slot::State::kQueued;
     // The thread's last search follows its change of `state_`, so one of the two sees this call.
     if (state_ != State::kPolling) slot.try_run_call();

@@ -38,7 +38,11 @@ class SendThread {
   class alignas(64) Slot {
    public:
     [[nodiscard]] bool is_finished() const { return state_ == State::kFinished; }
-    // Returns the result and frees the slot. Makes the call itself if the thread has not begun it.
+    // Returns whether the call has taken so long that the thread has probably lost its core.
+    [[nodiscard]] bool is_overdue() const;
+    // Makes the call if the thread has not begun it, and otherwise offers that thread the core.
+    void expedite_call();
+    // Waits for the result, and frees the slot.
     std::size_t finish_call();
 
    private:
@@ -50,6 +54,7 @@ class SendThread {
     std::atomic<State> state_ = State::kFree;
     SendCall call_;
     std::size_t written_size_ = 0;
+    std::chrono::steady_clock::time_point start_time_;
   };
 
  private:

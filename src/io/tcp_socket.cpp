@@ -28,6 +28,14 @@ SharedBuffers& get_shared_buffers() {
   return buffers;
 }
 
+void recycle_buffer(std::string buffer) {
+  buffer.clear();
+  auto& spare_outputs = get_shared_buffers().spare_outputs;
+  if (spare_outputs.size() < kMaxSpareBufferCount && buffer.capacity() <= kMaxSpareBufferSize) {
+    spare_outputs.push_back(std::move(buffer));
+  }
+}
+
 CloseReason get_close_reason(int error_number) {
   if (error_number == ECONNREFUSED) return CloseReason::kRefused;
   if (error_number == ECONNRESET || error_number == EPIPE) return CloseReason::kClosed;
@@ -86,7 +94,7 @@ void TcpSocket::set_handlers(SocketHandlers handlers) {
 void TcpSocket::send_bytes(std::string_view bytes) {
   if (!is_open() || bytes.empty()) return;
   if (deferred_size_ > 0) return send_large_bytes(std::string(bytes));
-  finish_delegated_write();
+
   if (get_unsent_size() == 0 && !is_connecting_) request_flush();
   queue_bytes(bytes);
 }
@@ -132,7 +140,6 @@ void TcpSocket::start_tls(const TlsContext& context, std::string_view input) {
 }
 
 std::string_view TcpSocket::decrypt_input(std::string_view ciphertext) {
-  finish_delegated_write();
   const std::string_view plaintext = tls_->decrypt_input(ciphertext);
   if (tls_->get_state() == TlsStream::State::kFailed) {
     log_tls_failure(*tls_, get_descriptor());
@@ -197,10 +204,10 @@ void TcpSocket::handle_events(std::uint32_t events) {
 }
 
 void TcpSocket::flush_output() {
-  if (delegated_write_ != nullptr && !delegated_write_->is_finished() &&
-      get_loop().has_due_work()) {
-    request_flush();
-    return;
+  if (delegated_write_ != nullptr && !delegated_write_->is_finished()) {
+    if (!get_loop().has_due_work() && delegated_write_->is_overdue())
+      delegated_write_->expedite_call();
+    if (!delegated_write_->is_finished()) return request_flush();
   }
   finish_delegated_write();
   if (pending_closure_) {
@@ -208,16 +215,12 @@ void TcpSocket::flush_output() {
     report_closure(*pending_closure_);
     return;
   }
+  // Continuous output must not starve the input.
+  if (has_postponed_input_ && !is_reading_paused_) return request_flush();
   if (deferred_size_ > 0 && get_output_size() == 0) queue_deferred_fragment();
   if (tls_ && tls_->get_queued_size() > 0) tls_->flush_plaintext();
   if (get_output_size() == 0) return;
-  if (send_thread_ != nullptr && get_loop().has_due_work() && !is_send_buffer_full_) {
-    delegated_write_ = send_thread_->start_call(start_send_call());
-    if (delegated_write_ != nullptr) {
-      request_flush();
-      return;
-    }
-  }
+  if (try_delegate_write()) return request_flush();
   write_output();
   update_polled_events();
   if (get_unsent_size() == 0 && handlers_->on_drained) std::shared_ptr(handlers_)->on_drained();
@@ -260,6 +263,9 @@ void TcpSocket::finish_connecting() {
 
 // Reads once: polling is level-triggered, so remaining input is reported again.
 void TcpSocket::read_input() {
+  // recv() would sleep on the socket's lock, which the send thread holds during its call.
+  has_postponed_input_ = is_delegated_write_prompt();
+  if (has_postponed_input_) return;
   std::vector<char>& buffer = get_shared_buffers().input;
   const ssize_t size = recv(get_descriptor(), buffer.data(), buffer.size(), 0);
   if (size > 0) {
@@ -273,13 +279,30 @@ void TcpSocket::read_input() {
   }
 }
 
-SendCall TcpSocket::start_send_call() {
-  return {get_descriptor(), std::string_view(output_).substr(sent_size_)};
+void TcpSocket::write_output() {
+  record_write(SendCall{get_descriptor(), std::string_view(output_).substr(sent_size_)}.run_call());
+}
+
+bool TcpSocket::is_delegated_write_prompt() const {
+  return delegated_write_ != nullptr && !delegated_write_->is_finished() &&
+         !delegated_write_->is_overdue();
+}
+
+bool TcpSocket::try_delegate_write() {
+  if (send_thread_ == nullptr || is_send_buffer_full_ || !later_outputs_.empty()) return false;
+
+  delegated_output_.swap(output_);
+  delegated_write_ = send_thread_->start_call({get_descriptor(), delegated_output_});
+  if (delegated_write_ == nullptr) delegated_output_.swap(output_);
+  return delegated_write_ != nullptr;
 }
 
 void TcpSocket::finish_delegated_write() {
   if (delegated_write_ == nullptr) return;
-  record_write(std::exchange(delegated_write_, nullptr)->finish_call());
+  const std::size_t size = std::exchange(delegated_write_, nullptr)->finish_call();
+  is_send_buffer_full_ = size < delegated_output_.size();
+  if (is_send_buffer_full_) output_.insert(0, delegated_output_, size);
+  recycle_buffer(std::exchange(delegated_output_, {}));
   update_polled_events();
 }
 
@@ -301,13 +324,7 @@ void TcpSocket::release_output() {
   sent_size_ = 0;
   later_outputs_.clear();
   later_output_size_ = 0;
-  std::string buffer;
-  buffer.swap(output_);
-  buffer.clear();
-  auto& spare_outputs = get_shared_buffers().spare_outputs;
-  if (spare_outputs.size() < kMaxSpareBufferCount && buffer.capacity() <= kMaxSpareBufferSize) {
-    spare_outputs.push_back(std::move(buffer));
-  }
+  recycle_buffer(std::exchange(output_, {}));
 }
 
 void TcpSocket::update_polled_events() {

@@ -74,7 +74,7 @@ class TcpSocket final : private PolledDescriptor {
   // set_handlers() may be called in between.
   void leave_loop();
   void join_loop(SystemEventLoop& loop);
-  // Lets `thread`, which must outlive the socket, write while the loop has other work.
+  // Lets `thread`, which must outlive the socket, make its writes.
   // Precondition: there is no on_drained handler.
   void set_send_thread(SendThread& thread) { send_thread_ = &thread; }
 
@@ -91,12 +91,14 @@ class TcpSocket final : private PolledDescriptor {
   void queue_deferred_fragment();
   void append_output(std::string_view bytes);
   [[nodiscard]] std::size_t get_output_size() const {
-    return output_.size() - sent_size_ + later_output_size_;
+    return delegated_output_.size() + output_.size() - sent_size_ + later_output_size_;
   }
-  [[nodiscard]] SendCall start_send_call();
-  void write_output() { record_write(start_send_call().run_call()); }
+  void write_output();
   void record_write(std::size_t size);
-  // Precedes every use of the output or the TLS stream.
+  // Returns whether the send thread has a write of this socket, and should finish it soon.
+  [[nodiscard]] bool is_delegated_write_prompt() const;
+  bool try_delegate_write();
+  // Precedes every other write.
   void finish_delegated_write();
   void release_output();
   void update_polled_events();
@@ -117,8 +119,10 @@ class TcpSocket final : private PolledDescriptor {
   std::unique_ptr<TlsStream> tls_;
   SendThread* send_thread_ = nullptr;
   SendThread::Slot* delegated_write_ = nullptr;
+  std::string delegated_output_;  // The bytes of `delegated_write_`, which precede `output_`.
   bool is_connecting_ = false;
   bool is_reading_paused_ = false;
+  bool has_postponed_input_ = false;
   bool is_send_buffer_full_ = false;
 };
 
