@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <mutex>
 
+#include "common/prefetch.h"
+
 namespace holdfast {
 
 MessageQueue::MessageQueue(Poster post_callback)
-    : post_callback_(std::move(post_callback)), inbox_(std::make_shared<Inbox>()) {}
+    : post_callback_(std::move(post_callback)), inbox_(new Inbox) {}
 
 void MessageQueue::send_batch() {
   if (open_batch_.empty()) return;
@@ -28,6 +30,9 @@ void MessageQueue::Inbox::run_messages() {
     const std::lock_guard lock(latch);
     batch.swap(messages);
   }
+  // The processor's own prefetching takes over after the first few.
+  constexpr std::size_t kMaxPrefetchedCount = 16;
+  prefetch_memory(batch.data(), std::min(batch.size(), kMaxPrefetchedCount) * sizeof(Message));
   for (Message& message : batch) message();
   batch.clear();
   spare_batch = std::move(batch);

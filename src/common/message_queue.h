@@ -2,10 +2,12 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <functional>
-#include <memory>
 #include <vector>
 
+#include "common/inline_function.h"
 #include "common/latch.h"
 
 namespace holdfast {
@@ -14,8 +16,8 @@ namespace holdfast {
 // batch in one callback of its event loop, so no task and no timer runs between its messages.
 class MessageQueue {
  public:
-  using Message = absl::AnyInvocable<void()>;
-  using Poster = std::function<void(std::function<void()>)>;
+  using Message = InlineFunction;
+  using Poster = std::function<void(absl::AnyInvocable<void()>)>;
 
   // `post_callback` runs a callback on the receiver's event loop.
   explicit MessageQueue(Poster post_callback);
@@ -23,10 +25,7 @@ class MessageQueue {
 
   // Sender.
 
-  void append_message(Message message) { open_batch_.push_back(std::move(message)); }
-  void prepend_message(Message message) {
-    open_batch_.insert(open_batch_.begin(), std::move(message));
-  }
+  void append_message(Message&& message) { open_batch_.push_back(std::move(message)); }
   void send_batch();
 
   // Receiver.
@@ -37,8 +36,8 @@ class MessageQueue {
   void close() { inbox_->is_closed = true; }
 
  private:
-  // Outlives the queue while a callback is posted.
-  struct alignas(kFalseSharingSize) Inbox {
+  // Outlives the queue while a callback is posted. The count shares the latch's cache line.
+  struct alignas(kFalseSharingSize) Inbox : boost::intrusive_ref_counter<Inbox> {
     void run_messages();
 
     Latch latch;
@@ -49,7 +48,7 @@ class MessageQueue {
 
   Poster post_callback_;
   std::vector<Message> open_batch_;
-  std::shared_ptr<Inbox> inbox_;
+  boost::intrusive_ptr<Inbox> inbox_;
 };
 
 }  // namespace holdfast

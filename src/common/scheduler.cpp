@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <limits>
+#include <span>
 #include <utility>
 
 #include "common/check.h"
+
 #include "common/sql_error.h"
 
 namespace holdfast {
@@ -15,10 +17,7 @@ namespace {
 // An ordinary statement ends within its first slice.
 constexpr Duration kReadySliceBudget{200};
 constexpr Duration kMinSliceBudget{50};
-// Replies wait for the end of a round, and each round costs system calls. So the budget is small
-// at first, and grows while a backlog lasts.
-constexpr Duration kMinRoundBudget{200};
-constexpr Duration kMaxRoundBudget{1000};
+constexpr Duration kMaxSliceBudget{500};
 constexpr int kCallsPerClockCheck = 32;
 constexpr int kOpenTransactionTurnCount = 15;
 // Idle stacks that are kept for the time when no more can be mapped. Requests may take half.
@@ -30,6 +29,7 @@ constexpr Duration kJobInterruptInterval = std::chrono::milliseconds(10);
 struct TaskCancellation {};
 
 thread_local const TaskLabel* running_task_label = nullptr;
+
 thread_local const Scheduler* running_scheduler = nullptr;
 
 const TaskLabel* get_pointer(const std::optional<TaskLabel>& label) {
@@ -70,8 +70,10 @@ TaskState::~TaskState() {
 
 }  // namespace scheduler_detail
 
-Scheduler::Scheduler(EventLoop& loop, std::function<void(std::exception_ptr)> on_failure)
+Scheduler::Scheduler(EventLoop& loop, std::function<void(std::exception_ptr)> on_failure,
+                     Duration max_round_budget)
     : loop_(loop),
+      max_round_budget_(max_round_budget),
       on_failure_(std::move(on_failure)),
       round_timer_(loop, [this] { run_round(); }),
       stack_retry_timer_(
@@ -137,6 +139,10 @@ void Scheduler::run_job(std::function<void(const std::atomic<bool>&)> job,
   if (state->failure) std::rethrow_exception(std::exchange(state->failure, nullptr));
 }
 
+void Scheduler::set_requests_paused(bool is_paused) {
+  if (std::exchange(are_requests_paused_, is_paused) && !is_paused) round_timer_.start_soon();
+}
+
 void Scheduler::assert_own_thread() const {
   HOLDFAST_CHECK(running_scheduler == nullptr || running_scheduler == this);
 }
@@ -185,7 +191,8 @@ Scheduler::TaskList* Scheduler::select_ready_list(bool is_maintenance_first) {
   TaskList& maintenance_tasks = get_ready_list(TaskClass::kMaintenance);
   TaskList& open_requests = get_ready_list(TaskClass::kOpenTransaction);
   TaskList& new_requests = get_ready_list(TaskClass::kNewTransaction);
-  const bool has_request = !open_requests.empty() || !new_requests.empty();
+  const bool has_request =
+      !are_requests_paused_ && (!open_requests.empty() || !new_requests.empty());
   if (!maintenance_tasks.empty() && (is_maintenance_first || !has_request))
     return &maintenance_tasks;
   if (!has_request) return nullptr;
@@ -197,7 +204,9 @@ Scheduler::TaskList* Scheduler::select_ready_list(bool is_maintenance_first) {
 }
 
 bool Scheduler::has_ready_task() const {
-  return !high_priority_tasks_.empty() || !std::ranges::all_of(ready_tasks_, &TaskList::empty);
+  static_assert(TaskClass::kMaintenance == TaskClass{});
+  const auto lists = std::span(ready_tasks_).first(are_requests_paused_ ? 1 : ready_tasks_.size());
+  return !high_priority_tasks_.empty() || !std::ranges::all_of(lists, &TaskList::empty);
 }
 
 void Scheduler::run_round() {
@@ -205,7 +214,7 @@ void Scheduler::run_round() {
     // Yielded tasks get a third of a saturated thread, and delay a lightly loaded one little.
     const Duration share =
         std::exchange(is_slice_next_, false) ? ready_round_time_ / 2 : Duration{};
-    run_first_task(select_yielded_list(), std::clamp(share, kMinSliceBudget, kMaxRoundBudget / 2));
+    run_first_task(select_yielded_list(), std::clamp(share, kMinSliceBudget, kMaxSliceBudget));
   } else {
     run_ready_tasks();
   }
@@ -215,7 +224,8 @@ void Scheduler::run_round() {
 }
 
 void Scheduler::run_ready_tasks() {
-  const Duration budget = std::clamp(ready_round_time_ * 5 / 4, kMinRoundBudget, kMaxRoundBudget);
+  const Duration budget =
+      std::clamp(ready_round_time_ * 5 / 4, max_round_budget_ / 5, max_round_budget_);
   const TimePoint start_time = loop_.get_time();
   // High-priority tasks may use up a round, so the share of maintenance counts from its first task.
   std::optional<TimePoint> maintenance_start_time;

@@ -89,7 +89,11 @@ class Scheduler {
  public:
   // `on_failure` receives an exception that escapes from a task. It runs on the event loop, before
   // any other task, and may destroy tasks but not the scheduler.
-  Scheduler(EventLoop& loop, std::function<void(std::exception_ptr)> on_failure);
+  //
+  // Output waits for the end of a round, and each round has a fixed cost. So a round gets a fifth
+  // of `max_round_budget` at first, and more while a backlog lasts.
+  Scheduler(EventLoop& loop, std::function<void(std::exception_ptr)> on_failure,
+            Duration max_round_budget = std::chrono::milliseconds(1));
   Scheduler(const Scheduler&) = delete;
   Scheduler& operator=(const Scheduler&) = delete;
 
@@ -129,6 +133,9 @@ class Scheduler {
   void run_job(std::function<void(const std::atomic<bool>& is_abandoned)> job,
                const std::function<void()>& check_interrupts);
 
+  // While requests are paused, those that are ready run only if they have a high priority.
+  void set_requests_paused(bool is_paused);
+
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
   // Aborts if the caller is a task of another scheduler, and so may be on another thread.
   void assert_own_thread() const;
@@ -161,6 +168,7 @@ class Scheduler {
   void resume_task(TaskState& task);
 
   EventLoop& loop_;
+  Duration max_round_budget_;
   std::function<void(std::exception_ptr)> on_failure_;
   TaskList high_priority_tasks_;
   // Both are indexed by TaskClass.
@@ -175,6 +183,7 @@ class Scheduler {
   // and the catch-up of a follower half of those slices.
   TaskList yielded_requests_;
   TaskList yielded_tasks_;
+  bool are_requests_paused_ = false;
   bool is_request_slice_next_ = false;
   bool is_slice_next_ = false;
   Duration ready_round_time_{};  // Of the last round that ran the ready tasks.

@@ -1,8 +1,7 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
 #include <absl/functional/function_ref.h>
-
-#include <functional>
 
 #include "common/scheduler.h"
 
@@ -14,8 +13,8 @@ class WorkerThread {
   virtual ~WorkerThread() = default;
 
   [[nodiscard]] virtual Scheduler& get_scheduler() = 0;
-  virtual void post_to_worker(std::function<void()> callback) = 0;
-  virtual void post_to_write_thread(std::function<void()> callback) = 0;
+  virtual void post_to_worker(absl::AnyInvocable<void()> callback) = 0;
+  virtual void post_to_write_thread(absl::AnyInvocable<void()> callback) = 0;
   // Runs `function` on the worker, outside any task, and blocks the write thread meanwhile.
   virtual void run_blocking(absl::FunctionRef<void()> function) = 0;
 };

@@ -10,8 +10,8 @@
 namespace holdfast {
 namespace {
 
-// Restarts of this many waiters take about a third of a saturated round.
-constexpr std::size_t kWaiterCountPerRound = 16;
+// For each worker. A restart maps two stacks, so this many take a quarter of a saturated thread.
+constexpr std::size_t kWaiterCountPerRound = 2;
 
 }  // namespace
 
@@ -28,7 +28,9 @@ SessionServer::SessionServer(const Resources& resources)
       purge_blocker_(transactions_.versions.restore_snapshot(Lsn{})),
       client_disconnected_(scheduler_),
       abandonment_task_(scheduler_.start_task([this] { close_abandoned_sessions(); })),
-      resumption_task_(scheduler_.start_task([this] { resume_sessions(); })) {
+      // After each wait, it queues behind the calls of the restarted waiters and of new requests.
+      resumption_task_(
+          scheduler_.start_task([this] { resume_sessions(); }, TaskClass::kOpenTransaction)) {
   for (std::size_t index = 0; index < resources.processors.size(); ++index) {
     workers_.add_worker(
         {.index = index,

@@ -49,6 +49,15 @@ SessionWorker::SessionWorker(const Resources& resources)
                    .directory = resources.directory,
                    .logger = resources.options.logger.get()} {}
 
+template <typename Message>
+void SessionWorker::send_message(ClientId client_id, Message message, bool is_implied_by_commit) {
+  outgoing_messages_.emplace_back(
+      [this, client_id, message = std::move(message), is_implied_by_commit]() mutable {
+        pass_to_host(client_id, std::move(message), is_implied_by_commit);
+      });
+  link_.request_batch();
+}
+
 // An unfinished step changes its session while it unwinds. So such a session is rebuilt from its
 // image, as a follower would build it.
 void SessionWorker::stop_serving(const std::vector<Session*>& sessions) {
@@ -257,12 +266,6 @@ void SessionWorker::reject_request(ClientId client_id, const Session& session,
   send_message(client_id, std::move(reply));
 }
 
-void SessionWorker::send_message(ClientId client_id, EngineMessage message,
-                                 bool is_implied_by_commit) {
-  outgoing_messages_.push_back({client_id, std::move(message), is_implied_by_commit});
-  link_.request_batch();
-}
-
 void SessionWorker::send_end_notice(const Session& session, const SqlError& error) {
   send_message(session.attachment->client_id,
                SessionEndNotice{session.identity->token, make_fatal_payload(error)});
@@ -319,30 +322,29 @@ void SessionWorker::end_session(Session& session) {
 void SessionWorker::finish_batch() {
   encoder_.append_marked_changes();
   if (!batch_records_.is_pending() && outgoing_messages_.empty()) return;
-  auto output = std::make_unique<Output>(std::string(batch_records_.get_records()),
-                                         std::vector(std::move_iterator(outgoing_messages_.begin()),
-                                                     std::move_iterator(outgoing_messages_.end())),
-                                         environment_.statistics);
-  batch_records_.start_frame({});
-  outgoing_messages_.clear();
   link_.post_to_write_thread(
-      [this, output = std::move(output)]() mutable { receive_output(std::move(output)); });
+      [this, records = std::string(batch_records_.get_records()),
+       statistics = std::make_unique<RequestStatistics>(environment_.statistics)]() mutable {
+        if (!records.empty()) resources_.host.get_record_writer().append_records(records);
+        received_statistics_ = std::move(statistics);
+      });
+  batch_records_.start_frame({});
+  for (WorkerLink::Message& message : outgoing_messages_)
+    link_.post_to_write_thread(std::move(message));
+  outgoing_messages_.clear();
 }
 
-void SessionWorker::receive_output(std::unique_ptr<Output> output) {
-  RecordWriter& writer = resources_.host.get_record_writer();
-  if (!output->records.empty()) writer.append_records(std::exchange(output->records, {}));
-  const Lsn published_lsn = resources_.transactions.versions.get_published_lsn();
-  for (OutgoingMessage& outgoing : output->messages) {
-    // The payload is in the worker's CPU cache, and is copied after the standby's round trip.
-    if (const auto* reply = std::get_if<Reply>(&outgoing.message)) {
-      prefetch_memory(reply->payload.data(),
-                      std::min(reply->payload.size(), kMaxPrefetchedReplySize));
-    }
-    resources_.host.send_message(outgoing.client_id, std::move(outgoing.message),
-                                 outgoing.is_implied_by_commit ? published_lsn : writer.get_lsn());
+void SessionWorker::pass_to_host(ClientId client_id, EngineMessage message,
+                                 bool is_implied_by_commit) {
+  // The payload is in the worker's CPU cache, and is copied after the standby's round trip.
+  if (const auto* reply = std::get_if<Reply>(&message)) {
+    prefetch_memory(reply->payload.data(),
+                    std::min(reply->payload.size(), kMaxPrefetchedReplySize));
   }
-  received_output_ = std::move(output);
+  resources_.host.send_message(client_id, std::move(message),
+                               is_implied_by_commit
+                                   ? resources_.transactions.versions.get_published_lsn()
+                                   : resources_.host.get_record_writer().get_lsn());
 }
 
 }  // namespace holdfast

@@ -50,9 +50,7 @@ class SessionWorker {
   // Cancels all execution, and leaves `sessions` as a follower has them after the last batch.
   void stop_serving(const std::vector<Session*>& sessions);
   // As of the last batch.
-  [[nodiscard]] const RequestStatistics& get_statistics() const {
-    return received_output_->statistics;
-  }
+  [[nodiscard]] const RequestStatistics& get_statistics() const { return *received_statistics_; }
 
   // Worker, in messages of the link.
 
@@ -72,18 +70,6 @@ class SessionWorker {
   [[nodiscard]] SessionEncoder& get_encoder() { return encoder_; }
 
  private:
-  struct OutgoingMessage {
-    ClientId client_id;
-    EngineMessage message;
-    bool is_implied_by_commit;
-  };
-  // The last message of a batch.
-  struct Output {
-    std::string records;
-    std::vector<OutgoingMessage> messages;
-    RequestStatistics statistics;
-  };
-
   void start_session_task(Session& session);
   void run_requests(Session& session);
   void run_request(Session& session);
@@ -91,15 +77,18 @@ class SessionWorker {
   void send_reply(const Session& session, bool is_implied_by_commit = false);
   void reject_request(ClientId client_id, const Session& session, SequenceNumber sequence_number);
   // Sends `message` once followers have everything that has happened so far.
-  void send_message(ClientId client_id, EngineMessage message, bool is_implied_by_commit = false);
+  template <typename Message>
+  void send_message(ClientId client_id, Message message, bool is_implied_by_commit = false);
   void send_end_notice(const Session& session, const SqlError& error);
   void start_idle_timer(Session& session);
   void end_session(Session& session);
   void finish_batch();
-  void receive_output(std::unique_ptr<Output> output);
+  // Write thread.
+  void pass_to_host(ClientId client_id, EngineMessage message, bool is_implied_by_commit);
 
   const Resources resources_;
-  std::unique_ptr<Output> received_output_ = std::make_unique<Output>();
+  alignas(kFalseSharingSize) std::unique_ptr<RequestStatistics> received_statistics_ =
+      std::make_unique<RequestStatistics>();
   WorkerLink link_;
   Scheduler& scheduler_;
   EventLoop& loop_;
@@ -107,7 +96,7 @@ class SessionWorker {
   SessionEncoder encoder_;
   IdleStatementMirror idle_statements_{loop_, encoder_};
   SessionEnvironment environment_;
-  std::vector<OutgoingMessage> outgoing_messages_;
+  std::vector<WorkerLink::Message> outgoing_messages_;  // They follow the records of their batch.
   SessionPrefetcher prefetcher_;
   // The latest session task that returned. The next one frees it while it is in the CPU cache.
   Task finished_task_;

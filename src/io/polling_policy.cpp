@@ -14,8 +14,10 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMinCoreCount = 4;
 // The number of recent waits that dominate the mean.
 constexpr int kMeanWaitCount = 16;
-// A poll that takes longer was interrupted by another thread.
-constexpr Duration kMaxUndisturbedPollTime = 20us;
+constexpr int kPollTimePerWorkTime = 8;
+// A poll that takes longer has lost a whole time slice to a thread that does not block. Shorter
+// interruptions come from the servers' own threads, and cost less than wake-ups would.
+constexpr Duration kMaxUndisturbedPollTime = 700us;
 // Long enough for the kernel to move a competing thread to an idle core, if there is one.
 constexpr Duration kSampleTime = 10ms;
 constexpr Duration kMinSuspensionTime = 2ms;
@@ -34,11 +36,22 @@ PollingMode choose_polling_mode() {
 
 bool PollingPolicy::should_poll(TimePoint now) const {
   return mode_ == PollingMode::kAdaptive && now >= resume_time_ &&
-         mean_wait_time_ < kMaxPollTime / 2;
+         mean_wait_time_ < get_max_poll_time() / 2;
+}
+
+// Under heavy load, work arrives in large batches with long gaps. Blocking in those would make the
+// busiest thread wake all the others.
+Duration PollingPolicy::get_max_poll_time() const {
+  return std::max(kBasePollTime, kPollTimePerWorkTime * mean_work_time_);
+}
+
+void PollingPolicy::record_work(Duration work_time) {
+  mean_work_time_ += (std::min(work_time, kBasePollTime) - mean_work_time_) / kMeanWaitCount;
 }
 
 void PollingPolicy::record_wait(Duration wait_time) {
-  mean_wait_time_ += (std::min(wait_time, 2 * kMaxPollTime) - mean_wait_time_) / kMeanWaitCount;
+  mean_wait_time_ +=
+      (std::min(wait_time, 2 * get_max_poll_time()) - mean_wait_time_) / kMeanWaitCount;
 }
 
 void PollingPolicy::record_polling(TimePoint now, Duration poll_time, Duration displaced_time) {
@@ -59,7 +72,7 @@ void poll_then_block(PollingPolicy& policy, absl::FunctionRef<bool()> poll_once,
                      absl::FunctionRef<void()> block) {
   const TimePoint start_time = read_clock();
   const TimePoint deadline =
-      policy.should_poll(start_time) ? start_time + PollingPolicy::kMaxPollTime : start_time;
+      policy.should_poll(start_time) ? start_time + policy.get_max_poll_time() : start_time;
   TimePoint now = start_time;
   Duration displaced_time{};
   bool is_ready = false;

@@ -17,17 +17,19 @@ PollingMode choose_polling_mode();
 // Decides whether a thread polls for its next event before it blocks. Waking a blocked thread costs
 // the waker an interrupt and the event tens of microseconds; see journal/busy-polling.md.
 //
-// A thread polls only while its recent waits were short, so an idle or lightly loaded process does
-// not poll. It stops for a while if other threads need its core.
+// A thread polls only while its recent waits were short, or not much longer than the work between
+// them. So an idle or lightly loaded process does not poll. It stops for a while if other threads
+// need its core.
 class PollingPolicy {
  public:
-  static constexpr Duration kMaxPollTime{500};
-
   explicit PollingPolicy(PollingMode mode) : mode_(mode) {}
 
   [[nodiscard]] PollingMode get_mode() const { return mode_; }
-  // Returns whether a wait that starts at `now` polls, for up to kMaxPollTime.
+  // Returns whether a wait that starts at `now` polls, for up to get_max_poll_time().
   [[nodiscard]] bool should_poll(TimePoint now) const;
+  [[nodiscard]] Duration get_max_poll_time() const;
+  // Records the computation between two waits.
+  void record_work(Duration work_time);
   // Records a whole wait, whether it polled or blocked.
   void record_wait(Duration wait_time);
   // Records that the thread polled for `poll_time`, during which other threads had its core for
@@ -35,8 +37,11 @@ class PollingPolicy {
   void record_polling(TimePoint now, Duration poll_time, Duration displaced_time);
 
  private:
+  static constexpr Duration kBasePollTime{500};
+
   PollingMode mode_;
-  Duration mean_wait_time_ = kMaxPollTime;
+  Duration mean_wait_time_ = kBasePollTime;
+  Duration mean_work_time_{};
   // The totals of the current sample.
   Duration poll_time_{};
   Duration displaced_time_{};

@@ -110,7 +110,7 @@ class SystemEventLoop::CallbackQueue final : public PolledDescriptor {
     start_polling(std::move(descriptor), EPOLLIN | EPOLLET);
   }
 
-  void push_callback(std::function<void()> callback) {
+  void push_callback(absl::AnyInvocable<void()> callback) {
     {
       const std::lock_guard lock(latch_);
       callbacks_.push_back(std::move(callback));
@@ -131,12 +131,12 @@ class SystemEventLoop::CallbackQueue final : public PolledDescriptor {
   void run_callbacks() {
     if (!has_callbacks()) return;
     state_ = State::kEmpty;
-    std::vector<std::function<void()>> callbacks = std::move(spare_callbacks_);
+    std::vector<absl::AnyInvocable<void()>> callbacks = std::move(spare_callbacks_);
     {
       const std::lock_guard lock(latch_);
       callbacks.swap(callbacks_);
     }
-    for (const auto& callback : callbacks) callback();
+    for (auto& callback : callbacks) callback();
     callbacks.clear();
     spare_callbacks_ = std::move(callbacks);
   }
@@ -146,10 +146,10 @@ class SystemEventLoop::CallbackQueue final : public PolledDescriptor {
 
   void handle_events(std::uint32_t /*events*/) override {}
 
-  std::vector<std::function<void()>> spare_callbacks_;
+  std::vector<absl::AnyInvocable<void()>> spare_callbacks_;
   alignas(kFalseSharingSize) std::atomic<State> state_ = State::kEmpty;
   Latch latch_;
-  std::vector<std::function<void()>> callbacks_;
+  std::vector<absl::AnyInvocable<void()>> callbacks_;
 };
 
 struct SystemEventLoop::JobThreads {
@@ -179,7 +179,7 @@ void SystemEventLoop::request_stop() {
   post_callback([this] { is_stopping_ = true; });
 }
 
-void SystemEventLoop::post_callback(std::function<void()> callback) {
+void SystemEventLoop::post_callback(absl::AnyInvocable<void()> callback) {
   callback_queue_->push_callback(std::move(callback));
 }
 
@@ -231,7 +231,11 @@ void SystemEventLoop::run_iteration() {
   const TimePoint now = get_time();
   if (sweep_event_count_ == 0) sweep_start_time_ = now;
   busy_time_.store(get_busy_time() + (now - wake_time_), std::memory_order_relaxed);
-  const int event_count = wait_for_events(get_poll_timeout_ms(now));
+  const int timeout_ms = get_poll_timeout_ms(now);
+  if (timeout_ms != 0)
+    polling_policy_.record_work(get_busy_time() -
+                                std::exchange(busy_time_at_wait_, get_busy_time()));
+  const int event_count = wait_for_events(timeout_ms);
   wake_time_ = get_time();
   if (event_count < 0) {
     if (errno == EINTR) return;  // Such as after SIGCONT.

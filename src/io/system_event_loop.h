@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/any_invocable.h>
 #include <sys/epoll.h>
 
 #include <array>
@@ -93,7 +94,7 @@ class SystemEventLoop final : public EventLoop {
   void run_until_stopped();
   void request_stop();
   // Runs `callback` on the loop's thread.
-  void post_callback(std::function<void()> callback);
+  void post_callback(absl::AnyInvocable<void()> callback);
   [[nodiscard]] PollingMode get_polling_mode() const { return polling_policy_.get_mode(); }
   // Returns whether a timer is due, so that the loop will not wait for events.
   [[nodiscard]] bool has_due_work() const { return !due_timers_.empty(); }
@@ -157,6 +158,7 @@ class SystemEventLoop final : public EventLoop {
   bool is_stopping_ = false;
   std::unique_ptr<BackgroundSet> background_set_;
   TimePoint wake_time_;
+  Duration busy_time_at_wait_{};  // When the loop last had nothing to do.
   std::atomic<Duration> busy_time_{};
   std::atomic<std::uint64_t> iteration_count_ = 0;
   alignas(kFalseSharingSize) std::unique_ptr<CallbackQueue> callback_queue_;

@@ -5,6 +5,12 @@
 #include "io/crash_handler.h"
 
 namespace holdfast {
+namespace {
+
+// Unlike a round of the write thread, that of a worker needs no system call.
+constexpr Duration kMaxRoundBudget{100};
+
+}  // namespace
 
 SystemWorkerThread::SystemWorkerThread(SystemEventLoop& write_loop, std::string name,
                                        Duration watchdog_interval, Duration max_step_cpu_time)
@@ -12,7 +18,9 @@ SystemWorkerThread::SystemWorkerThread(SystemEventLoop& write_loop, std::string 
       name_(std::move(name)),
       loop_(write_loop.get_polling_mode()),
       // Storage failures occur only on the write thread.
-      scheduler_(loop_, [](const std::exception_ptr& failure) { std::rethrow_exception(failure); }),
+      scheduler_(
+          loop_, [](const std::exception_ptr& failure) { std::rethrow_exception(failure); },
+          kMaxRoundBudget),
       thread_([=, this] {
         pthread_setname_np(pthread_self(), name_.c_str());
         install_signal_stack();

@@ -26,10 +26,10 @@ class SystemWorkerThread final : public WorkerThread {
   [[nodiscard]] Duration get_busy_time() const { return loop_.get_busy_time(); }
 
   [[nodiscard]] Scheduler& get_scheduler() override { return scheduler_; }
-  void post_to_worker(std::function<void()> callback) override {
+  void post_to_worker(absl::AnyInvocable<void()> callback) override {
     loop_.post_callback(std::move(callback));
   }
-  void post_to_write_thread(std::function<void()> callback) override {
+  void post_to_write_thread(absl::AnyInvocable<void()> callback) override {
     write_loop_.post_callback(std::move(callback));
   }
   void run_blocking(absl::FunctionRef<void()> function) override;

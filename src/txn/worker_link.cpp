@@ -1,6 +1,7 @@
 #include "txn/worker_link.h"
 
 #include "common/check.h"
+
 #include "common/prefetch.h"
 #include "txn/unexpected_exception.h"
 
@@ -9,6 +10,10 @@ namespace {
 
 // An idle worker delays the purge by this much, instead of waking for every commit.
 constexpr Duration kHorizonDelay = std::chrono::milliseconds(1);
+
+// A worker starts no request while this many of its calls have not started. A backlog then consists
+// of requests, which have no stack and follow the priority of their TaskClass.
+constexpr std::uint64_t kMaxQueuedCallCount = 64;
 
 // The frames above a Call hold the context of its statement, in the CPU cache of the worker.
 constexpr std::size_t kCallerFramesSize = 2560;
@@ -31,13 +36,13 @@ WorkerLink::WorkerLink(TransactionManager& manager, WorkerThread* thread,
     : manager_(manager),
       thread_(thread),
       scheduler_(has_thread() ? thread->get_scheduler() : manager.scheduler),
-      to_worker_([this](std::function<void()> callback) {
+      to_worker_([this](absl::AnyInvocable<void()> callback) {
         has_thread() ? thread_->post_to_worker(std::move(callback)) : callback();
       }),
       write_batch_timer_(manager.scheduler.get_loop(), [this] { send_to_worker(); }),
       horizon_timer_(manager.scheduler.get_loop(), [this] { request_horizon(); }),
       barrier_passed_(manager.scheduler),
-      to_write_thread_([this](std::function<void()> callback) {
+      to_write_thread_([this](absl::AnyInvocable<void()> callback) {
         has_thread() ? thread_->post_to_write_thread(std::move(callback)) : callback();
       }),
       finish_batch_(std::move(finish_batch)),
@@ -56,10 +61,11 @@ WriteThreadView WorkerLink::make_view() const {
           .next_write_id = versions.get_next_write_id(),
           .stable_catalog_version = versions.get_table().get_stable_catalog_version(),
           .applied_effect_count = applied_effect_count_,
+          .started_call_count = started_call_count_,
           .has_exclusive_table_request = manager_.locks.get_state().has_exclusive_table_request()};
 }
 
-void WorkerLink::post_to_worker(Message message) {
+void WorkerLink::post_to_worker(Message&& message) {
   manager_.scheduler.assert_own_thread();
   to_worker_.append_message(std::move(message));
   if (!is_stopped_) write_batch_timer_.start_soon();
@@ -68,7 +74,12 @@ void WorkerLink::post_to_worker(Message message) {
 // Messages only start or wake tasks, so the view precedes every read that the batch causes.
 void WorkerLink::send_to_worker() {
   manager_.charge_memory();
-  if (has_thread()) to_worker_.append_message([this, view = make_view()] { view_ = view; });
+  if (has_thread()) {
+    to_worker_.append_message([this, view = make_view()] {
+      view_ = view;
+      limit_queued_calls();
+    });
+  }
   to_worker_.send_batch();
 }
 
@@ -132,7 +143,7 @@ void WorkerLink::run_blocking(absl::FunctionRef<void()> function) {
   has_thread() ? thread_->run_blocking(function) : function();
 }
 
-void WorkerLink::post_to_write_thread(Message message) {
+void WorkerLink::post_to_write_thread(Message&& message) {
   to_write_thread_.append_message(std::move(message));
   request_batch();
 }
@@ -156,13 +167,6 @@ void WorkerLink::send_to_write_thread() {
   HOLDFAST_CHECK(!has_open_effects_);
   finish_batch_();
   if (has_thread()) {
-    if (!batch_calls_.empty()) {
-      to_write_thread_.prepend_message([calls = batch_calls_] {
-        for (const Call* call : calls) prefetch_memory(call, sizeof(Call));
-        prefetch_memory(calls.front(), kCallerFramesSize);
-      });
-      batch_calls_.clear();
-    }
     // A snapshot ends for the write thread together with the session record that ends its use.
     const Lsn oldest_lsn = snapshots_.find_oldest_lsn(manager_.versions.get_purged_lsn())
                                .value_or(view_.published_lsn);
@@ -184,17 +188,25 @@ void WorkerLink::start_call(Call& call) {
   call.slot_index = free_slot_indexes_.back();
   free_slot_indexes_.pop_back();
   if (const TaskLabel* label = get_running_task_label()) call.label = *label;
-  batch_calls_.push_back(&call);
-  post_to_write_thread([this, &call] {
+
+  ++posted_call_count_;
+  limit_queued_calls();
+  post_to_write_thread([this, &call, index = call.slot_index] {
     if (is_stopped_) return;
-    if (call.slot_index == call_slots_.size()) call_slots_.emplace_back(manager_.scheduler);
-    CallSlot& slot = call_slots_[call.slot_index];
+    if (queued_calls_.empty()) prefetch_memory(&call, kCallerFramesSize);
+    if (index == call_slots_.size()) call_slots_.emplace_back(manager_.scheduler);
+    CallSlot& slot = call_slots_[index];
     slot.interrupts.clear_error();
     queued_calls_.push_back(&call);
     slot.task = manager_.scheduler.start_task(
         [this, &call] { run_call(call, call_slots_[call.slot_index].interrupts); },
         TaskClass::kOpenTransaction);
   });
+}
+
+void WorkerLink::limit_queued_calls() {
+  scheduler_.set_requests_paused(posted_call_count_ - view_.started_call_count >=
+                                 kMaxQueuedCallCount);
 }
 
 // If the call has finished meanwhile, the next call in its slot clears the error.
@@ -207,6 +219,8 @@ void WorkerLink::interrupt_call(const Call& call, SqlError error) {
 // A DiskError or a CorruptionError goes to the scheduler, and the caller stays suspended.
 void WorkerLink::run_call(Call& call, Interrupts& interrupts) {
   queued_calls_.pop_front();
+  // A paused worker needs a new view, even if all of its calls wait.
+  if (++started_call_count_ % (kMaxQueuedCallCount / 2) == 0) write_batch_timer_.start_soon();
   if (!queued_calls_.empty()) prefetch_memory(queued_calls_.front(), kCallerFramesSize);
   manager_.scheduler.set_task_label(call.label);
   try {

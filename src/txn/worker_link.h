@@ -20,6 +20,7 @@ struct WriteThreadView {
   WriteId next_write_id{};
   std::optional<std::uint64_t> stable_catalog_version;
   std::uint64_t applied_effect_count = 0;
+  std::uint64_t started_call_count = 0;
   bool has_exclusive_table_request = false;
 };
 
@@ -62,7 +63,7 @@ class WorkerLink {
   WorkerLink(TransactionManager& manager, WorkerThread* thread, std::function<void()> finish_batch);
   ~WorkerLink() { to_write_thread_.close(); }
 
-  void post_to_worker(Message message);
+  void post_to_worker(Message&& message);
   [[nodiscard]] std::uint64_t post_barrier();
   // Suspends until the worker has run the messages before that barrier, and their output has
   // arrived.
@@ -79,7 +80,7 @@ class WorkerLink {
 
   // Worker.
 
-  void post_to_write_thread(Message message);
+  void post_to_write_thread(Message&& message);
   // Posts a change that a restart cannot undo, and returns its number. The caller must not suspend
   // before end_effects(), so that the batch also holds the session record that accounts for it.
   std::uint64_t post_effect(Message effect);
@@ -112,6 +113,7 @@ class WorkerLink {
   void send_to_worker();
   void request_horizon();
   void run_call(Call& call, Interrupts& interrupts);
+  void limit_queued_calls();
   void send_to_write_thread();
   void run_blocking(absl::FunctionRef<void()> function);
 
@@ -125,6 +127,7 @@ class WorkerLink {
   Timer horizon_timer_;
   SnapshotHorizon horizon_;
   std::uint64_t applied_effect_count_ = 0;
+  std::uint64_t started_call_count_ = 0;
   std::uint64_t posted_barrier_count_ = 0;
   std::uint64_t passed_barrier_count_ = 0;
   Signal barrier_passed_;
@@ -141,8 +144,9 @@ class WorkerLink {
   std::optional<TreeReader> reader_;
   std::vector<std::uint32_t> free_slot_indexes_;
   std::uint32_t slot_count_ = 0;
-  std::vector<const Call*> batch_calls_;
+
   std::uint64_t posted_effect_count_ = 0;
+  std::uint64_t posted_call_count_ = 0;
   bool has_open_effects_ = false;
 };
 

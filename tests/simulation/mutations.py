@@ -260,8 +260,8 @@ MUTATIONS = {
         (
             LINK,
             "post_to_write_thread(std::move(effect));",
-            "const auto shared = std::make_shared<Message>(std::move(effect));"
-            "const auto run = [shared] { if (*shared) std::exchange(*shared, nullptr)(); };"
+            "const auto shared = std::make_shared<std::optional<Message>>(std::move(effect));"
+            "const auto run = [shared] { if (*shared) (*std::exchange(*shared, std::nullopt))(); };"
             "auto timer = std::make_unique<Timer>(manager_.scheduler.get_loop(), run);"
             "timer->start_soon();"
             "post_to_write_thread([run, timer = std::move(timer)] { run(); });",
@@ -281,14 +281,14 @@ MUTATIONS = {
         (SERVER, "purge_blocker_(transactions_.versions.restore_snapshot(Lsn{})),", "")
     ],
     "threads 6: a reply waits for the frame of its session record": [
-        (WORKER, "outgoing.is_implied_by_commit ?", "link_.has_thread() ?")
+        (WORKER, "is_implied_by_commit ?", "link_.has_thread() ?")
     ],
     "threads 7: only the write thread releases a reply": [
         (
             WORKER,
-            "outgoing_messages_.push_back({client_id, std::move(message), is_implied_by_commit});",
-            "resources_.host.send_message(client_id, std::move(message), "
-            "resources_.host.get_record_writer().get_lsn());",
+            "link_.request_batch(); } // An",
+            "outgoing_messages_.back()(); outgoing_messages_.pop_back();"
+            "link_.request_batch(); } // An",
         )
     ],
     "threads 8: a session has one owner": [
@@ -317,8 +317,8 @@ MUTATIONS = {
     "threads 12: every batch carries the latest publication": [
         (
             LINK,
-            "if (has_thread()) to_worker_.append_message",
-            "if (has_thread() && !horizon_timer_.is_pending()) to_worker_.append_message",
+            "if (has_thread()) { to_worker_.append_message",
+            "if (has_thread() && !horizon_timer_.is_pending()) { to_worker_.append_message",
         )
     ],
     "threads 13: only forgotten write sets are settled": [

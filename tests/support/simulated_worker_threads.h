@@ -32,21 +32,22 @@ class SimulatedWorkerThreads {
           }) {}
 
     Scheduler& get_scheduler() override { return scheduler_; }
-    void post_to_worker(std::function<void()> callback) override {
+    void post_to_worker(absl::AnyInvocable<void()> callback) override {
       post_callback(worker_arrival_time_, std::move(callback));
     }
-    void post_to_write_thread(std::function<void()> callback) override {
+    void post_to_write_thread(absl::AnyInvocable<void()> callback) override {
       post_callback(write_arrival_time_, std::move(callback));
     }
     void run_blocking(absl::FunctionRef<void()> function) override { function(); }
 
    private:
     // Mostly a few microseconds, and sometimes as long as a descheduled thread or a commit takes.
-    void post_callback(TimePoint& last_arrival_time, std::function<void()> callback) {
+    void post_callback(TimePoint& last_arrival_time, absl::AnyInvocable<void()> callback) {
       EventLoop& loop = scheduler_.get_loop();
       const Duration delay(random_.generate_below(random_.generate_bool(0.05) ? 3000 : 40));
       last_arrival_time = std::max(last_arrival_time, loop.get_time() + delay);
-      loop.start_timer(last_arrival_time, std::move(callback));
+      const auto shared = std::make_shared<decltype(callback)>(std::move(callback));
+      loop.start_timer(last_arrival_time, [shared] { (*shared)(); });
     }
 
     SeededRandom& random_;

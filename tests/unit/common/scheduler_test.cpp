@@ -45,6 +45,22 @@ TEST_F(SchedulerTest, GivesMaintenanceHalfOfTheSlicesBesideManyLongRequests) {
   EXPECT_NEAR(concurrent_slice_count, kMaintenanceSliceCount, 1);
 }
 
+TEST_F(SchedulerTest, PausesOnlyRequestsOfNormalPriority) {
+  std::string order;
+  run_task([&] {
+    scheduler.set_requests_paused(true);
+    const Task request = scheduler.start_task([&] { order += 'r'; }, TaskClass::kNewTransaction);
+    const Task maintenance = scheduler.start_task([&] { order += 'm'; });
+    const Task urgent_request = scheduler.start_task(
+        [&] { order += 'u'; }, TaskClass::kOpenTransaction, TaskPriority::kHigh);
+    scheduler.sleep_for(1s);
+    EXPECT_EQ(order, "um");
+    scheduler.set_requests_paused(false);
+    scheduler.sleep_for(1ms);
+    EXPECT_EQ(order, "umr");
+  });
+}
+
 TEST_F(SchedulerTest, RunsWokenMaintenanceBeforeABacklogOfRequests) {
   constexpr int kRequestCount = 2000;
   constexpr int kWaitCount = 20;

@@ -46,6 +46,18 @@ TEST(PollingPolicyTest, DoesNotPollForAThousandRoundTripsPerSecond) {
   }
 }
 
+TEST(PollingPolicyTest, PollsThroughLongerWaitsOnlyBetweenLongWork) {
+  PollingPolicy policy(PollingMode::kAdaptive);
+  for (const Duration work_time : {400us, 20us}) {
+    for (int index = 0; index < 100; ++index) {
+      policy.record_work(work_time);
+      policy.record_wait(1ms);
+    }
+    EXPECT_EQ(policy.should_poll({}), work_time == 400us);
+    EXPECT_EQ(policy.get_max_poll_time() > 1ms, work_time == 400us);
+  }
+}
+
 TEST(PollingPolicyTest, NeverPollsWhenOff) {
   EXPECT_FALSE(make_loaded_policy(PollingMode::kOff).should_poll({}));
 }
