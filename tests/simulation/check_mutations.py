@@ -32,6 +32,8 @@ UNIT_TESTS = (
     "tests/unit/engine/engine_test",
     "tests/unit/storage/storage_test",
 )
+# The simulator runs the seeds of these suites.
+SCRIPTED_TEST_FILTER = "--gtest_filter=-SimulationTest.*:CoverageTest.*"
 TEST_TIMEOUT_S = 900
 # Concurrent clusters would miss their time bounds, which would count as catching a mutant.
 CLUSTER_LOCK = threading.Lock()
@@ -46,18 +48,20 @@ def run_program(*command, **options):
 def run_build_step(*command):
     result = run_program(*command, cwd=BUILD_DIRECTORY)
     if result.returncode != 0:
-        sys.exit(result.stdout)
+        raise RuntimeError(result.stdout)
     return result.stdout
 
 
 @cache
 def list_build_commands(program):
-    """Return the compiler's and the linker's arguments for `program`, by output file."""
+    """Return the commands that build `program`, in their order, by output file."""
     commands = {}
     for line in run_build_step("ninja", "-t", "commands", program).splitlines():
         for arguments in map(shlex.split, line.split(" && ")):
             if "-o" in arguments:
                 commands[arguments[arguments.index("-o") + 1]] = arguments
+            elif arguments[1:2] == ["qc"]:  # The options of ar.
+                commands[arguments[2]] = arguments
     return commands
 
 
@@ -73,45 +77,33 @@ def list_dependencies():
     return dependencies
 
 
-def replace_option(arguments, option, value):
-    index = arguments.index(option) + 1
-    return [*arguments[:index], value, *arguments[index:][1:]]
-
-
 class Mutant:
     """The sources with `edits` applied, and the programs built from them, in `directory`."""
 
     def __init__(self, directory, edits):
         self.directory = directory
         self.edited_paths = {str(REPOSITORY / "src" / name) for name, _, _ in edits}
+        self.rebuilt_names = set()
         shutil.copytree(REPOSITORY / "src", directory / "src")
         for path, content in mutate_sources(directory, edits).items():
             path.write_text(content)
 
-    def compile_object(self, name, arguments):
-        path = self.directory / name.replace("/", "_")
-        if not path.exists():
-            arguments = [
-                argument.replace(str(REPOSITORY / "src"), str(self.directory / "src"))
-                for argument in arguments
-            ]
-            arguments = replace_option(arguments, "-MF", path.with_suffix(".d"))
-            run_build_step(*replace_option(arguments, "-o", path), "-w", "-O1", "-g0")
-        return path
+    def redirect_argument(self, argument):
+        if argument.removesuffix(".d") in self.rebuilt_names:
+            return self.directory / argument
+        return argument.replace(str(REPOSITORY / "src"), str(self.directory / "src"))
 
     def build_program(self, program):
-        path = self.directory / Path(program).name
-        if not path.exists():
-            commands = list_build_commands(program)
-            objects = {
-                name: self.compile_object(name, arguments)
-                for name, arguments in commands.items()
-                if self.edited_paths & list_dependencies().get(name, set())
-            }
-            linker, *arguments = [name for name in commands[program] if name not in objects]
-            # The linker skips a library's member if earlier objects have defined its symbols.
-            run_build_step(linker, *objects.values(), *replace_option(arguments, "-o", path))
-        return path
+        """Repeat each step whose inputs the edits affect, and return the program's path."""
+        for name, arguments in list_build_commands(program).items():
+            has_edited_source = self.edited_paths & list_dependencies().get(name, set())
+            has_rebuilt_input = self.rebuilt_names.intersection(arguments)
+            if name not in self.rebuilt_names and (has_edited_source or has_rebuilt_input):
+                self.rebuilt_names.add(name)
+                (self.directory / name).parent.mkdir(parents=True, exist_ok=True)
+                options = ["-w", "-O1", "-g0"] if has_edited_source else []
+                run_build_step(*map(self.redirect_argument, arguments), *options)
+        return (self.directory if program in self.rebuilt_names else BUILD_DIRECTORY) / program
 
 
 def find_simulation_failure(scenario, seeds, mutant):
@@ -129,7 +121,12 @@ def find_simulation_failure(scenario, seeds, mutant):
 
 
 def find_unit_test_failure(test, mutant):
-    result = run_program(mutant.build_program(test), "--gtest_fail_fast", timeout=TEST_TIMEOUT_S)
+    result = run_program(
+        mutant.build_program(test),
+        "--gtest_fail_fast",
+        SCRIPTED_TEST_FILTER,
+        timeout=TEST_TIMEOUT_S,
+    )
     if result.returncode == 0:
         return None
     names = re.findall(r"\[  FAILED  \] (\S+\.[\w/]+)", result.stdout)
@@ -147,7 +144,7 @@ def find_thread_test_failure(mutant):
         return None
     name = re.search(r"^(?:FAILED|ERROR) \S+::(\S+)", result.stdout, re.M)
     if not name:
-        sys.exit(result.stdout)
+        raise RuntimeError(result.stdout)
     return name.group(1)
 
 
@@ -156,6 +153,10 @@ CHECKS = {
     "overlapping": partial(find_simulation_failure, "overlapping", range(1, 61)),
     "no-standby": partial(find_simulation_failure, "no-standby", range(1, 21)),
     **{Path(test).name: partial(find_unit_test_failure, test) for test in UNIT_TESTS},
+    **{
+        scenario: partial(find_simulation_failure, scenario, range(1, 21))
+        for scenario in ("switchover", "single", "stepwise", "primary-crash", "restores")
+    },
     "test_workers.py": find_thread_test_failure,
     **{
         f"overlapping from {seed}": partial(
@@ -214,7 +215,11 @@ def main():
     def check_rule(rule):
         start_time = time.monotonic()
         check_names = sorted(CHECKS, key=lambda name: name != checks_by_rule.get(rule))
-        failure = find_failure(work_directory, MUTATIONS[rule], check_names)
+        try:
+            failure = find_failure(work_directory, MUTATIONS[rule], check_names)
+        except RuntimeError as error:
+            print(f"| {rule} | NOT CHECKED |\n{error}", flush=True)
+            return False
         outcome = ", ".join(failure) if failure else "NOT CAUGHT"
         print(f"| {rule} | {outcome} | {time.monotonic() - start_time:.0f} s |", flush=True)
         checks_by_rule[rule] = failure and failure[0]
