@@ -6,6 +6,7 @@
 #include "engine/session_server.h"
 #include "request/commit_coordinator.h"
 #include "sql/catalog/locked_relations.h"
+#include "txn/record_prefetcher.h"
 
 namespace holdfast {
 namespace {
@@ -80,7 +81,10 @@ class Engine final : public ReplicatedState {
 
   void apply_frame(const Frame& frame) override {
     if (frame.header.is_durable_only) mirror_.discard_state();
-    for (Decoder decoder(frame.records); !decoder.is_at_end();) {
+    std::size_t prefetched_count = 0;
+    for (Decoder decoder(frame.records); !decoder.is_at_end(); --prefetched_count) {
+      if (prefetched_count == 0)
+        prefetched_count = prefetch_for_records(transactions_, decoder.get_remaining_bytes());
       const auto record = decoder.read_value<Record>();
       if (record.record_class == RecordClass::kData) {
         apply_data_record(decode_value<DataRecord>(record.body), frame.header.position.lsn);

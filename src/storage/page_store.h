@@ -65,6 +65,12 @@ struct LeafAccesses {
   std::vector<std::uint32_t> cold_frames;  // Their usage count is below the maximum.
 };
 
+// Keys that differ only in their last byte are mostly in one leaf.
+inline bool are_keys_close(std::string_view left, std::string_view right) {
+  return !left.empty() && left.size() == right.size() &&
+         right.starts_with(left.substr(0, left.size() - 1));
+}
+
 struct TreeKey {
   TreeId tree_id;
   std::string_view key;

@@ -92,6 +92,7 @@ class LockState {
   [[nodiscard]] SessionLocks* find_session(SessionId session_id) const {
     return sessions_.find_value(session_id);
   }
+  void prefetch_session(SessionId session_id) const { sessions_.prefetch_value(session_id); }
   [[nodiscard]] Waiter* find_waiter(SessionId session_id) const;
   // Returns whether the session holds the target of `request` in its scope, in at least its mode
   // and for at least as long.

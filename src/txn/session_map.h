@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/ids.h"
+#include "common/prefetch.h"
 
 namespace holdfast {
 
@@ -49,6 +50,11 @@ class SessionMap {
   void erase_value(SessionId session_id) {
     find_slot(get_slot_number(session_id))->value.reset();
     --size_;
+  }
+
+  void prefetch_value(SessionId session_id) const {
+    if (const Slot* slot = find_slot(get_slot_number(session_id)))
+      prefetch_memory(slot, sizeof(Slot));
   }
 
   [[nodiscard]] bool is_slot_used(std::uint32_t slot_number) const {

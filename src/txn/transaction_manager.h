@@ -55,6 +55,11 @@ struct TransactionManager {
     wait_for_short_backlog();
   }
 
+  void prefetch_session(SessionId session_id) const {
+    versions.get_table().prefetch_transaction(session_id);
+    locks.get_state().prefetch_session(session_id);
+  }
+
   // Brings the budget up to date with the undo and the locks.
   void charge_memory() const {
     memory_charge.set_size(versions.get_table().get_memory_size() +

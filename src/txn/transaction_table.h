@@ -65,6 +65,9 @@ class TransactionTable {
   [[nodiscard]] const Transaction* find_transaction(SessionId session_id) const {
     return transactions_.find_value(session_id);
   }
+  void prefetch_transaction(SessionId session_id) const {
+    transactions_.prefetch_value(session_id);
+  }
 
   // Follows `entry` to the newest version that is not rolled back. Returns an empty view if there
   // is none, or if it is a tombstone that everyone sees.

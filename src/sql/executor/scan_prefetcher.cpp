@@ -10,12 +10,6 @@ namespace {
 // A smaller tree stays in the CPU's caches if it is used often.
 constexpr std::uint64_t kMinPrefetchedEntryCount = 10'000;
 
-// Keys that differ only in their last byte are mostly in one leaf.
-bool are_keys_close(std::string_view left, std::string_view right) {
-  return !left.empty() && left.size() == right.size() &&
-         right.starts_with(left.substr(0, left.size() - 1));
-}
-
 }  // namespace
 
 ScanPrefetcher::ScanPrefetcher(const ScanNode& scan, Evaluator& evaluator)
