@@ -158,3 +158,12 @@ check now repeats a failed comparison if the epoch changed during it, at most tw
 That SELECT had taken 14 s, which looked like a stuck request. It came from a read probe that is connected to one node only, and
 that node was not the primary for those 14 s. But nothing checked that such a probe is ever answered, so a run now ends by waiting for
 the primary's probe.
+
+## Mutations with session workers
+
+The script first copied and built the whole project, and then ran one rule at a time. A mutant now repeats only the build steps that its edits
+affect, stops at the first failing seed, and runs beside the others. Linking the mutated objects ahead of the unchanged archives was simpler,
+but failed for test programs that lack those objects' dependencies.
+
+Of 72 rules, one had lost its check: that a follower reads etcd when it loses its primary. The fence for forced promotions reads the record
+every second anyway, and the test allowed 2 s. It now also requires the follower to know of its admission within `failure_timeout`.

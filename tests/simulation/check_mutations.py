@@ -34,7 +34,7 @@ UNIT_TESTS = (
 )
 # The simulator runs the seeds of these suites.
 SCRIPTED_TEST_FILTER = "--gtest_filter=-SimulationTest.*:CoverageTest.*"
-TEST_TIMEOUT_S = 900
+TEST_TIMEOUT_S = 180  # A mutant may never end.
 # Concurrent clusters would miss their time bounds, which would count as catching a mutant.
 CLUSTER_LOCK = threading.Lock()
 

@@ -108,7 +108,11 @@ TEST(ReplicaTest, FollowerTakesOverWithoutHavingHeardOfItsAdmission) {
       [&] { return pair.find_node(Role::kStandby) == &follower; }, seconds(5)));
   ASSERT_EQ(follower.get_status()->role, Role::kSpare);
   pair.find_node(Role::kPrimary)->cut_power();
-  cluster.world.clock.run_for(seconds(2));
+  const Epoch admission_epoch = cluster.world.etcd.get_configuration()->epoch;
+  // failure_timeout ends before the next of the reads of etcd that each node makes once a second.
+  cluster.world.clock.run_for(milliseconds(250));
+  EXPECT_EQ(follower.get_status()->epoch, admission_epoch);
+  cluster.world.clock.run_for(milliseconds(1750));
   EXPECT_EQ(follower.get_status()->role, Role::kPrimary);
 }
 
