@@ -122,8 +122,6 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
 // thread less than separate requests for the locks of the table and the row.
 bool belongs_on_write_thread(const StatementPlan& plan, ConcurrencyMode mode) {
   const PlanEffects& effects = plan.effects;
-  if (plan.command == CommandKind::kUpdate && !effects.uses_shared_state && plan.ctes.empty())
-    return false;
   if (effects.uses_shared_state || plan.command != CommandKind::kSelect || has_nested_write(plan))
     return true;
   return mode == ConcurrencyMode::kTwoPhaseLocking

@@ -187,8 +187,6 @@ void DataAccess::erase_entry(TreeId tree_id, std::string_view key) {
 
 bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view key,
                              std::string_view value) {
-  if (!is_on_write_thread())
-    return run_on_write_thread([&] { return write_entry(kind, tree_id, key, value); });
   check_entry_size(key, value);
   account_for_record(key.size() + value.size());
   const WriteRecord record{get_current_write_id(), tree_id, key,
