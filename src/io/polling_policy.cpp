@@ -15,9 +15,6 @@ constexpr std::size_t kMinCoreCount = 4;
 // The number of recent waits that dominate the mean.
 constexpr int kMeanWaitCount = 16;
 constexpr int kPollTimePerWorkTime = 8;
-// A poll that takes longer has lost a whole time slice to a thread that does not block. Shorter
-// interruptions come from the servers' own threads, and cost less than wake-ups would.
-constexpr Duration kMaxUndisturbedPollTime = 700us;
 // Long enough for the kernel to move a competing thread to an idle core, if there is one.
 constexpr Duration kSampleTime = 10ms;
 constexpr Duration kMinSuspensionTime = 2ms;
@@ -82,7 +79,7 @@ void poll_then_block(PollingPolicy& policy, absl::FunctionRef<bool()> poll_once,
     // The event may depend on a thread that is waiting for this core.
     sched_yield();
     const Duration step_time = read_clock() - now;
-    if (step_time > kMaxUndisturbedPollTime) displaced_time += step_time;
+    if (step_time > policy.get_tolerated_time()) displaced_time += step_time;
     now += step_time;
   }
   policy.record_polling(now, now - start_time, displaced_time);

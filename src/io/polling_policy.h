@@ -22,9 +22,12 @@ PollingMode choose_polling_mode();
 // need its core.
 class PollingPolicy {
  public:
-  explicit PollingPolicy(PollingMode mode) : mode_(mode) {}
+  // Another thread may take the core for `tolerated_time` at once without counting as contention.
+  explicit PollingPolicy(PollingMode mode, Duration tolerated_time = Duration(20))
+      : mode_(mode), tolerated_time_(tolerated_time) {}
 
   [[nodiscard]] PollingMode get_mode() const { return mode_; }
+  [[nodiscard]] Duration get_tolerated_time() const { return tolerated_time_; }
   // Returns whether a wait that starts at `now` polls, for up to get_max_poll_time().
   [[nodiscard]] bool should_poll(TimePoint now) const;
   [[nodiscard]] Duration get_max_poll_time() const;
@@ -40,6 +43,7 @@ class PollingPolicy {
   static constexpr Duration kBasePollTime{500};
 
   PollingMode mode_;
+  Duration tolerated_time_;
   Duration mean_wait_time_ = kBasePollTime;
   Duration mean_work_time_{};
   // The totals of the current sample.

@@ -12,6 +12,13 @@
 #include "io/crash_handler.h"
 
 namespace holdfast {
+namespace {
+
+// A longer one is a whole time slice of a thread that does not block. Shorter ones come from the
+// servers' own threads, and cost a polling loop less than wake-ups would.
+constexpr Duration kToleratedInterruption{700};
+
+}  // namespace
 
 // A nested poll set, which the loop's own set holds as one descriptor.
 class SystemEventLoop::BackgroundSet final : public PolledDescriptor {
@@ -159,7 +166,8 @@ struct SystemEventLoop::JobThreads {
 };
 
 SystemEventLoop::SystemEventLoop(PollingMode polling_mode)
-    : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)), polling_policy_(polling_mode) {
+    : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
+      polling_policy_(polling_mode, kToleratedInterruption) {
   if (!epoll_descriptor_.is_valid()) throw_system_error("cannot create an epoll instance");
   background_set_ = std::make_unique<BackgroundSet>(*this);
   callback_queue_ = std::make_unique<CallbackQueue>(*this);
