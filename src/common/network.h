@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -38,6 +39,12 @@ class Connection {
   virtual void set_max_message_size(std::size_t size) = 0;
   // Queues `message`, also while connecting. The messages of one loop iteration share a write.
   virtual void send_message(std::string_view message) = 0;
+  // Sends the concatenation of `parts` as one message. A socket copies them only once.
+  virtual void send_message_parts(std::span<const std::string_view> parts) {
+    std::string message;
+    for (const std::string_view part : parts) message += part;
+    send_message(message);
+  }
   // Returns the bytes queued and not yet accepted by the operating system.
   [[nodiscard]] virtual std::size_t get_unsent_size() const = 0;
   // Returns when bytes last arrived, including part of a large message.

@@ -26,9 +26,18 @@ std::size_t read_size_prefix(std::string_view bytes) {
   return prefix.value();
 }
 
-std::string add_size_prefix(std::string_view message) {
-  const SizePrefix prefix(static_cast<std::uint32_t>(message.size()));
-  return std::string(reinterpret_cast<const char*>(prefix.data()), kPrefixSize).append(message);
+std::string encode_size_prefix(std::span<const std::string_view> parts) {
+  std::size_t size = 0;
+  for (const std::string_view part : parts) size += part.size();
+  HOLDFAST_CHECK(size <= std::numeric_limits<std::uint32_t>::max());
+  const SizePrefix prefix(static_cast<std::uint32_t>(size));
+  return {reinterpret_cast<const char*>(prefix.data()), kPrefixSize};
+}
+
+std::string add_size_prefix(std::span<const std::string_view> parts) {
+  std::string bytes = encode_size_prefix(parts);
+  for (const std::string_view part : parts) bytes += part;
+  return bytes;
 }
 
 class TcpConnection final : public Connection {
@@ -48,13 +57,13 @@ class TcpConnection final : public Connection {
 
   void set_max_message_size(std::size_t size) override { max_message_size_ = size; }
 
-  void send_message(std::string_view message) override {
-    HOLDFAST_CHECK(message.size() <= std::numeric_limits<std::uint32_t>::max());
-    if (notice_socket_) notice_socket_->send_bytes(add_size_prefix(message));
+  void send_message(std::string_view message) override { send_message_parts({&message, 1}); }
+
+  void send_message_parts(std::span<const std::string_view> parts) override {
+    if (notice_socket_) notice_socket_->send_bytes(add_size_prefix(parts));
     if (!socket_) return;
-    const SizePrefix prefix(static_cast<std::uint32_t>(message.size()));
-    socket_->send_bytes({reinterpret_cast<const char*>(prefix.data()), kPrefixSize});
-    socket_->send_bytes(message);
+    socket_->send_bytes(encode_size_prefix(parts));
+    for (const std::string_view part : parts) socket_->send_bytes(part);
   }
 
   [[nodiscard]] std::size_t get_unsent_size() const override {
@@ -170,7 +179,7 @@ std::unique_ptr<Listener> TcpNetwork::listen_on(
 }
 
 std::string encode_notice(const NoticeOrMessage<std::monostate>& notice) {
-  return add_size_prefix(encode_value(notice));
+  return add_size_prefix(std::array<std::string_view, 1>{encode_value(notice)});
 }
 
 }  // namespace holdfast

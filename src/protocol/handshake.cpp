@@ -116,6 +116,11 @@ class AuthenticatedConnection final : public Connection {
     }
   }
 
+  void send_message_parts(std::span<const std::string_view> parts) override {
+    if (handshake_ || !transport_) return Connection::send_message_parts(parts);
+    transport_->send_message_parts(parts);
+  }
+
   [[nodiscard]] std::size_t get_unsent_size() const override {
     return (transport_ ? transport_->get_unsent_size() : 0) +
            (handshake_ ? handshake_->held_size : 0);

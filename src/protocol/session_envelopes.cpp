@@ -9,10 +9,19 @@ void append_client_envelope(std::string& output, const ClientMessageView& messag
   append_encoded(output, message);
 }
 
-void append_node_envelope(std::string& output, Epoch epoch, const EngineMessage& message) {
-  append_varint(output, mp_find<NodeEnvelope, StampedMessage>::value);
-  append_encoded(output, epoch);
-  append_encoded(output, message);
+std::string_view start_node_envelope(std::string& output, Epoch epoch,
+                                     const EngineMessage& message) {
+  append_encoded(output, std::pair(mp_find<NodeEnvelope, StampedMessage>::value, epoch));
+  const auto* reply = std::get_if<Reply>(&message);
+  if (reply == nullptr) {
+    append_encoded(output, message);
+    return {};
+  }
+  // The payload is the last field, so its size replaces that of an empty one.
+  append_encoded(output, EngineMessage{Reply{reply->token, reply->sequence_number, reply->status}});
+  output.pop_back();
+  append_varint(output, reply->payload.size());
+  return reply->payload;
 }
 
 }  // namespace holdfast

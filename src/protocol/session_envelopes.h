@@ -112,9 +112,12 @@ using ClientEnvelope = std::variant<ClientMessage, ClientHello, ClientHeartbeat,
 using NodeEnvelope = std::variant<StampedMessage, NodeStatus, HeartbeatInterval, CommitNotice,
                                   PromotionNotice, PayloadFragment, FragmentAcknowledgement>;
 
-// Append the encoding of the ClientEnvelope or NodeEnvelope that would hold `message`.
+// Appends the encoding of the ClientEnvelope that would hold `message`.
 void append_client_envelope(std::string& output, const ClientMessageView& message);
-void append_node_envelope(std::string& output, Epoch epoch, const EngineMessage& message);
+// Appends the start of a NodeEnvelope's encoding, and returns the rest, which points into
+// `message`.
+[[nodiscard]] std::string_view start_node_envelope(std::string& output, Epoch epoch,
+                                                   const EngineMessage& message);
 
 // Empties a reused buffer, and frees it if an unusually large message has grown it.
 inline void clear_encode_buffer(std::string& buffer) {

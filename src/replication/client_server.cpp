@@ -74,8 +74,8 @@ void ClientServer::send_whole_message(Peer& peer, Epoch epoch, const EngineMessa
     peer.connection->send_message(encode_buffer_);
     encode_buffer_.clear();
   }
-  append_node_envelope(encode_buffer_, epoch, message);
-  peer.connection->send_message(encode_buffer_);
+  const std::string_view rest = start_node_envelope(encode_buffer_, epoch, message);
+  peer.connection->send_message_parts(std::array<std::string_view, 2>{encode_buffer_, rest});
   clear_encode_buffer(encode_buffer_);
 }
 

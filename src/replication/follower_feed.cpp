@@ -1,5 +1,7 @@
 #include "replication/follower_feed.h"
 
+#include <absl/container/fixed_array.h>
+#include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 
 #include "storage/storage_error.h"
@@ -10,9 +12,6 @@ namespace {
 constexpr std::size_t kBatchSize = std::size_t{256} << 10;
 // Bytes sent and not yet acknowledged.
 constexpr std::uint64_t kWindowSize = std::uint64_t{4} << 20;
-// Exceeds the encoded size of a batch without frames.
-constexpr std::size_t kMaxBatchHeaderSize = 64;
-constexpr std::size_t kMaxSizePrefixSize = 5;
 
 std::string encode_durable_only_frame(Position position, std::string_view records,
                                       bool is_wal_entry) {
@@ -160,15 +159,19 @@ void FollowerFeed::read_wal_entries() {
 void FollowerFeed::send_batch(std::vector<std::string_view> frames) {
   // The connection may have closed during a read of the WAL.
   if (!is_open()) return;
-  std::size_t size = 0;
-  for (const std::string_view frame : frames) size += frame.size();
-  std::string message;
-  message.reserve(size + frames.size() * kMaxSizePrefixSize + kMaxBatchHeaderSize);
-  append_encoded(
-      message, SourceMessage{FrameBatch{context_.loop.get_time(), data_.get_stable_lsn(),
-                                        is_mirror(), channel_->get_silence(), std::move(frames)}});
-  channel_->send_message(message);
-  sent_byte_count_ += size;
+  // The frames are the last field, so they replace its count of zero without being copied.
+  std::string header = encode_value(SourceMessage{FrameBatch{
+      context_.loop.get_time(), data_.get_stable_lsn(), is_mirror(), channel_->get_silence()}});
+  header.pop_back();
+  append_varint(header, frames.size());
+  absl::FixedArray<std::string> sizes(frames.size());
+  absl::InlinedVector<std::string_view, 3> parts{header};
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    append_varint(sizes[index], frames[index].size());
+    parts.insert(parts.end(), {sizes[index], frames[index]});
+    sent_byte_count_ += frames[index].size();
+  }
+  channel_->send_message_parts(parts);
   has_sent_since_tick_ = true;
 }
 

@@ -28,6 +28,9 @@ class PeerChannel {
   void send_message(std::string_view message) {
     if (connection_) connection_->send_message(message);
   }
+  void send_message_parts(std::span<const std::string_view> parts) {
+    if (connection_) connection_->send_message_parts(parts);
+  }
   void close_connection() { connection_.reset(); }
 
   [[nodiscard]] bool is_open() const { return connection_ != nullptr; }

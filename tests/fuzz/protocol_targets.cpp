@@ -174,8 +174,11 @@ Strings make_envelope_seeds() {
                 encode_value(ClientEnvelope{ClientMessage{open_request}}),
                 encode_value(ClientEnvelope{ClientMessage{CancelRequest{}}}),
                 encode_value(NodeEnvelope{NodeStatus{ServingState::kServing, Epoch{3}}})};
-  append_node_envelope(seeds.emplace_back(), Epoch{1}, Reply{.payload = "payload"});
-  append_node_envelope(seeds.emplace_back(), Epoch{1}, OpenReply{.token = SessionToken{}});
+  for (const EngineMessage& message : {EngineMessage{Reply{.payload = "payload"}},
+                                       EngineMessage{OpenReply{.token = SessionToken{}}}}) {
+    std::string& seed = seeds.emplace_back();
+    seed += start_node_envelope(seed, Epoch{1}, message);
+  }
   return seeds;
 }
 

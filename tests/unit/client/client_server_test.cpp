@@ -81,7 +81,7 @@ TEST_F(ClientServerTest, SendsFragmentsOnlyToAClientThatAcceptsThem) {
   pair.nodes[0]->send_message(ClientId{7}, reply);
   loop.run_for(50ms);
   std::string expected_envelope;
-  append_node_envelope(expected_envelope, pair.epoch, reply);
+  expected_envelope += start_node_envelope(expected_envelope, pair.epoch, reply);
   EXPECT_TRUE(clients[0].messages.back() == expected_envelope);
 }
 

@@ -59,7 +59,7 @@ TEST(SessionEnvelopesTest, NodeMessagesHaveTheDocumentedEncoding) {
   };
   for (const auto& [message, hex] : test_cases) {
     std::string bytes;
-    append_node_envelope(bytes, Epoch{9}, message);
+    bytes += start_node_envelope(bytes, Epoch{9}, message);
     expect_encoding<NodeEnvelope>(bytes, "00 09 " + hex);
   }
   const std::pair<ServingState, std::string> states[] = {{ServingState::kNotPrimary, "01 00 09"},
