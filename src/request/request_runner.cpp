@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "request/statement_log.h"
+#include "request/string_staging.h"
 #include "session/sent_signals.h"
 #include "session/session_activity.h"
 #include "session/stall_limit.h"
@@ -52,7 +53,19 @@ RequestRunner::~RequestRunner() {
   }
 }
 
+// The request counts as queued meanwhile, so that a repetition, a cancel or a closure finds it.
+void RequestRunner::stage_request(Request& request) {
+  session_.staged_strings.expire_strings();  // An earlier primary may have left some.
+  stage_string(environment_, session_, session_.queued_request.emplace(std::move(request)).payload);
+  request = *std::exchange(session_.queued_request, std::nullopt);
+  if (request.sequence_number == session_.attachment->cancelled_number) {
+    session_.progress.edit().is_cancel_requested = true;
+  }
+}
+
 void RequestRunner::start_request(Request request) {
+  if (needs_fragments(request.payload.size())) [[unlikely]]
+    stage_request(request);
   if (session_.reply.get_status() != ReplyStatus::kPartial) {
     session_.request.edit() = std::move(request.payload);
     RequestProgress& progress = session_.progress.edit();
@@ -86,6 +99,7 @@ void RequestRunner::undo_step() {
   });
   session_.reply.discard_output();
   session_.discard_unfinished_chunks();
+  session_.staged_strings.expire_strings();
   session_.has_unsettled_advisory_locks = true;
   start_repeating_signals(session_);
   environment_.mark_changed(session_);

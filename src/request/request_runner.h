@@ -23,6 +23,7 @@ class RequestRunner {
   ~RequestRunner();
 
   // Makes `request` the request in progress. After a partial reply it continues the previous one.
+  // Suspends if it is large.
   void start_request(Request request);
   // Prepares to continue the request that an earlier primary was running.
   void inherit_request();
@@ -44,6 +45,7 @@ class RequestRunner {
     std::string recipe;
   };
 
+  void stage_request(Request& request);
   void run_step();
   void undo_step();
   void finish_step();
