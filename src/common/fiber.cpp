@@ -4,6 +4,7 @@
 #include <sanitizer/tsan_interface.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <exception>
@@ -25,17 +26,21 @@
 namespace holdfast {
 namespace {
 
+constexpr std::size_t kGuardSize = std::size_t{64} << 10;
 // Planning takes about 6 KB for each of the 1,024 query levels that a statement may have. Only the
-// touched pages take memory.
+// touched pages take memory. The size is no multiple of 2 MiB, so that a guard shares its page
+// table with the top of the stack below it.
 #ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
 constexpr std::size_t kStackSize = std::size_t{64} << 20;
 #else
-constexpr std::size_t kStackSize = std::size_t{8} << 20;
+constexpr std::size_t kStackSize = (std::size_t{8} << 20) + kGuardSize;
 #endif
 // Room for library calls and exception unwinding below the last check_stack_depth().
 constexpr std::size_t kStackReserve = kStackSize / 16;
-constexpr std::size_t kGuardSize = std::size_t{64} << 10;
-// A guarded stack takes two of the process's 65,530 memory mappings; unguarded ones merge.
+// MADV_GUARD_INSTALL, from Linux 6.13. Unlike mprotect, it neither splits a mapping nor stops the
+// other threads' calls.
+constexpr int kInstallGuardAdvice = 102;
+// With mprotect, a stack takes two of the process's 65,530 memory mappings; unguarded ones merge.
 constexpr std::size_t kMaxGuardedStackCount = 16384;
 // Idle stacks beyond this count are unmapped, but only one in each interval: munmap interrupts the
 // other threads' cores, and a backlog soon needs the stack again (journal/separate-machines.md).
@@ -43,10 +48,8 @@ constexpr std::size_t kRetainedStackCount = 1024;
 constexpr std::chrono::milliseconds kUnmapInterval{5};
 // Under RLIMIT_AS or strict overcommit, stacks leave this much address space to the heap.
 constexpr std::size_t kHeapHeadroomSize = std::size_t{256} << 20;
-
-// A check locks the address space twice, so it covers several stacks while the limit is far away.
-constexpr std::size_t kStackCountPerCheck = 16;
-constexpr std::size_t kAmpleHeadroomSize = 16 * kStackCountPerCheck * kStackSize;
+// Each mmap locks the address space against all threads (journal/lock-queues.md).
+constexpr std::size_t kMaxStackCountPerMapping = 64;
 
 std::atomic<std::size_t> process_stack_count = 0;
 // Counts the failures to map a stack. Each makes the other threads unmap their surplus.
@@ -57,7 +60,8 @@ void* map_memory(std::size_t size) {
               MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_STACK, -1, 0);
 }
 
-bool can_map_memory(std::size_t size) {
+bool has_heap_headroom(std::size_t new_stack_count) {
+  const std::size_t size = kHeapHeadroomSize + new_stack_count * kStackSize;
   void* const address = map_memory(size);
   return address != MAP_FAILED && munmap(address, size) == 0;
 }
@@ -73,7 +77,7 @@ class StackPool {
       idle_stacks_.pop_back();
       return stack;
     }
-    std::byte* const stack = map_stack(size);
+    std::byte* const stack = map_stacks(size, 1);
     if (stack == nullptr) throw std::bad_alloc();
     return stack;
   }
@@ -81,10 +85,11 @@ class StackPool {
   std::size_t prepare_idle_stacks(std::size_t min_count) {
     const std::uint64_t count = shortage_count.load(std::memory_order_relaxed);
     if (std::exchange(observed_shortage_count_, count) != count) trim_idle_stacks(min_count);
-    while (idle_stacks_.size() < min_count && (stack_count_ < min_count || has_heap_headroom())) {
-      std::byte* const stack = map_stack(kStackSize);
-      if (stack == nullptr) break;
-      idle_stacks_.push_back(stack);
+    while (idle_stacks_.size() < min_count) {
+      const auto batch_count =
+          std::clamp<std::size_t>(stack_count_ / 4, 1, kMaxStackCountPerMapping);
+      if (has_heap_headroom(batch_count) && add_idle_stacks(batch_count)) continue;
+      if ((stack_count_ >= min_count && !has_heap_headroom(0)) || !add_idle_stacks(1)) break;
     }
     if (idle_stacks_.size() < min_count) ++shortage_count;
     return idle_stacks_.size();
@@ -102,22 +107,25 @@ class StackPool {
   }
 
  private:
-  // Returns whether one more stack leaves kHeapHeadroomSize.
-  bool has_heap_headroom() {
-    if (unchecked_stack_count_ == 0 && can_map_memory(kAmpleHeadroomSize))
-      unchecked_stack_count_ = kStackCountPerCheck;
-    if (unchecked_stack_count_ == 0) return can_map_memory(kHeapHeadroomSize);
-    --unchecked_stack_count_;
-    return true;
+  bool add_idle_stacks(std::size_t count) {
+    std::byte* const stacks = map_stacks(kStackSize, count);
+    for (std::size_t index = 0; stacks != nullptr && index < count; ++index)
+      idle_stacks_.push_back(stacks + index * kStackSize);
+    return stacks != nullptr;
   }
 
-  std::byte* map_stack(std::size_t size) {
-    void* const stack = map_memory(size);
-    if (stack == MAP_FAILED) return nullptr;
-    madvise(stack, size, MADV_NOHUGEPAGE);
-    ++stack_count_;
-    if (++process_stack_count <= kMaxGuardedStackCount) mprotect(stack, kGuardSize, PROT_NONE);
-    return static_cast<std::byte*>(stack);
+  std::byte* map_stacks(std::size_t size, std::size_t count) {
+    void* const mapping = map_memory(size * count);
+    if (mapping == MAP_FAILED) return nullptr;
+    madvise(mapping, size * count, MADV_NOHUGEPAGE);
+    auto* const stacks = static_cast<std::byte*>(mapping);
+    for (std::byte* stack = stacks; stack != stacks + size * count; stack += size) {
+      ++stack_count_;
+      const bool can_split_mapping = ++process_stack_count <= kMaxGuardedStackCount;
+      if (madvise(stack, kGuardSize, kInstallGuardAdvice) != 0 && can_split_mapping)
+        mprotect(stack, kGuardSize, PROT_NONE);
+    }
+    return stacks;
   }
 
   void unmap_stack(std::byte* stack, std::size_t size) {
@@ -133,7 +141,6 @@ class StackPool {
 
   std::vector<std::byte*> idle_stacks_;
   std::size_t stack_count_ = 0;
-  std::size_t unchecked_stack_count_ = 0;  // That may still be mapped without a check.
   std::uint64_t observed_shortage_count_ = shortage_count;
   std::chrono::steady_clock::time_point next_unmap_time_;
 };
