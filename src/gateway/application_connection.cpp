@@ -65,6 +65,8 @@ ApplicationConnection::ApplicationConnection(ConnectionSet& owner,
             process_events();
           },
       .on_drained = [this] { process_events(); },
+      // Closing a TLS socket takes about 50 microseconds, and thousands may close at once.
+      .can_defer_closure = [this] { return is_idle(); },
   });
 }
 

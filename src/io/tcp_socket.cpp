@@ -195,6 +195,10 @@ void TcpSocket::handle_events(std::uint32_t events) {
     finish_connecting();
     return;
   }
+  if ((events & EPOLLRDHUP) != 0 && !std::exchange(has_seen_hangup_, true) &&
+      handlers_->can_defer_closure && handlers_->can_defer_closure()) {
+    return set_priority(PollPriority::kBackground);
+  }
   if ((events & EPOLLOUT) != 0) request_flush();
   if (!is_reading_paused_) {
     if ((events & ~EPOLLOUT) != 0) read_input();
@@ -229,7 +233,7 @@ void TcpSocket::flush_output() {
 void TcpSocket::adopt_descriptor(FileDescriptor descriptor) {
   const int enabled = 1;
   setsockopt(descriptor.get_value(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
-  start_polling(std::move(descriptor), EPOLLIN);
+  start_polling(std::move(descriptor), EPOLLIN | EPOLLRDHUP);
 }
 
 void TcpSocket::start_connecting(const SocketAddress& address, const std::string& source_host) {
@@ -328,7 +332,7 @@ void TcpSocket::release_output() {
 }
 
 void TcpSocket::update_polled_events() {
-  std::uint32_t events = is_reading_paused_ ? EPOLLRDHUP : EPOLLIN;
+  std::uint32_t events = is_reading_paused_ ? EPOLLRDHUP : EPOLLIN | EPOLLRDHUP;
   if (is_connecting_ || is_send_buffer_full_) events |= EPOLLOUT;
   set_polled_events(events);
 }

@@ -25,6 +25,9 @@ struct SocketHandlers {
   std::function<void(CloseReason reason)> on_closed;
   // Optional. Called whenever a write reduces get_unsent_size() to 0.
   std::function<void()> on_drained;
+  // Optional. Returns whether the remaining input and the closure of a socket that the peer has
+  // closed may wait at PollPriority::kBackground.
+  std::function<bool()> can_defer_closure;
 };
 
 // A byte stream: TCP with TCP_NODELAY, or a Unix socket. A request and its reply cost one recv and
@@ -121,6 +124,7 @@ class TcpSocket final : private PolledDescriptor {
   SendThread::Slot* delegated_write_ = nullptr;
   std::string delegated_output_;  // The bytes of `delegated_write_`, which precede `output_`.
   bool is_connecting_ = false;
+  bool has_seen_hangup_ = false;
   bool is_reading_paused_ = false;
   bool has_postponed_input_ = false;
   bool is_send_buffer_full_ = false;
