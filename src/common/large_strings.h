@@ -24,5 +24,7 @@ inline void reserve_large_append(std::string& output, std::size_t size) {
 // `size` bytes. In a virtual machine these faults take up to 50 times as long as a copy. Has no
 // effect for a small `size`.
 void prefault_heap(Scheduler& scheduler, std::size_t size, std::size_t copy_count);
+// Returns whether a task of the calling thread is suspended in prefault_heap().
+bool is_prefaulting_heap();
 
 }  // namespace holdfast

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/large_strings.h"
 #include "replication/superseded_data.h"
 
 namespace holdfast {
@@ -191,7 +192,8 @@ bool LocalData::is_congested() const {
   if (log_->is_congested() || apply_queue_size_ > kMaxApplyQueueSize) return true;
   if (checkpoints_->is_checkpoint_running() && get_space_level() == SpaceLevel::kExhausted)
     return true;
-  return !apply_queue_.empty() &&
+  // Throttling the primary would not shorten the page faults for a large row.
+  return !apply_queue_.empty() && !is_prefaulting_heap() &&
          context_.loop.get_time() - apply_queue_.front().receive_time > kMaxApplyDelay;
 }
 

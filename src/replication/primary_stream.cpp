@@ -203,11 +203,14 @@ void PrimaryStream::wait_for_stream_capacity() {
 void PrimaryStream::wait_for_short_backlog() {
   constexpr std::uint64_t kMaxBacklogSize = std::uint64_t{1} << 20;
   // Bulk writers may keep the backlog longer than that.
-  constexpr int kMaxPollCount = 10;
+  constexpr int kMaxPollCount = 20;
   for (int poll_count = 0; poll_count < kMaxPollCount && !is_stopped_; ++poll_count) {
-    const std::uint64_t unreceived_size =
-        mirror_ ? log_.get_frames().get_size_after(mirror_->progress.received_lsn) : 0;
-    if (std::max(unreceived_size, log_.get_wal().get_unwritten_size()) <= kMaxBacklogSize) break;
+    const FrameBuffer& frames = log_.get_frames();
+    // The applied LSN is reported late, so it gets a higher limit.
+    const bool is_mirror_behind =
+        mirror_ && (frames.get_size_after(mirror_->progress.received_lsn) > kMaxBacklogSize ||
+                    frames.get_size_after(mirror_->progress.applied_lsn) > 2 * kMaxBacklogSize);
+    if (!is_mirror_behind && log_.get_wal().get_unwritten_size() <= kMaxBacklogSize) break;
     context_.scheduler.sleep_for(kThrottlePollInterval);
   }
   wait_for_stream_capacity();

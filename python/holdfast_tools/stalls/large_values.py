@@ -28,6 +28,10 @@ def insert_row(session: Connection, value: str) -> None:
     check_equal(session.execute("INSERT INTO subject VALUES (%s)", [value]).rowcount, 1)
 
 
+def update_row(session: Connection, value: str) -> None:
+    check_equal(session.execute("UPDATE subject SET body = %s", [value]).rowcount, 1)
+
+
 def select_row(session: Connection, value: str) -> None:
     check_equal(session.execute("SELECT body FROM subject").fetchall(), [(value,)])
 
@@ -62,5 +66,6 @@ SCENARIOS: dict[str, Scenario] = {
     "large-result": partial(run_transfers, select_row),
     "large-copy-out": partial(run_transfers, copy_row_out),
     "large-insert": partial(run_transfers, insert_row),
+    "large-update": partial(run_transfers, update_row),
     "large-copy-in": partial(run_transfers, copy_row_in),
 }
