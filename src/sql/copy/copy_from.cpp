@@ -14,6 +14,7 @@
 #include "sql/ddl/index_rebuild.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/table_writer.h"
+#include "sql/functions/large_values.h"
 #include "sql/types/interval.h"
 #include "sql/types/type_modifier.h"
 #include "sql/types/utf8.h"
@@ -170,12 +171,16 @@ class PieceLoader {
   }
 
   [[nodiscard]] Value parse_field(std::string_view bytes, const ColumnDefinition& column) const {
+    const InputFormat format =
+        is_binary_format(options_) ? InputFormat::kBinary : InputFormat::kText;
     if (is_user_type(column.type_id)) {
-      return parse_enum_input(
-          column.type_id, bytes,
-          is_binary_format(options_) ? InputFormat::kBinary : InputFormat::kText, context_);
+      return parse_enum_input(column.type_id, bytes, format, context_);
     }
-    if (is_binary_format(options_)) return parse_binary_value(column.type_id, bytes);
+    if (bytes.size() >= Value::kLargeSize && column.type_id != TypeId::kInterval) {
+      return parse_input_value(context_.access.get_scheduler(), column.type_id, bytes, format,
+                               context_.format_settings);
+    }
+    if (format == InputFormat::kBinary) return parse_binary_value(column.type_id, bytes);
     // The modifier gives a bare number its unit.
     if (column.type_id == TypeId::kInterval) {
       return Value::from_interval(parse_interval(bytes, column.type_modifier));
@@ -311,7 +316,8 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
   foreign_keys.defer_self_references();
   TableWriter writer(open_table(statement, context), runtime, &foreign_keys);
   copy_state.schema = writer.get_table().get_schema_name();
-  CopyReader reader(statement.options, copy_state.reader, data, is_last);
+  CopyReader reader(statement.options, copy_state.reader, data, is_last,
+                    [&] { context.access.check_interrupts(); });
   PieceLoader(statement, copy_state, reader, writer, context).load_rows();
   foreign_keys.finish_statement();
   if (is_last) check_self_references(writer.get_table(), context);

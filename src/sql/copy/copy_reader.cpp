@@ -8,6 +8,7 @@
 #include <charconv>
 #include <cstring>
 
+#include "common/large_strings.h"
 #include "common/sql_error.h"
 #include "sql/types/utf8.h"
 
@@ -96,12 +97,19 @@ char read_escape_sequence(std::string_view& text) {
 }  // namespace
 
 CopyReader::CopyReader(const ast::CopyOptions& options, CopyReaderState& state,
-                       std::string_view data, bool is_last)
+                       std::string_view data, bool is_last, std::function<void()> check_interrupts)
     : options_(options),
       state_(state),
       is_last_(is_last),
+      check_interrupts_(std::move(check_interrupts)),
       joined_input_(std::exchange(state.incomplete_row, {})),
       input_(joined_input_.empty() ? data : joined_input_.append(data)) {}
+
+inline void CopyReader::count_step(std::size_t size) const {
+  constexpr std::size_t kStepCountPerCheck = 4096;
+  if (size > kStepCountPerCheck && ++step_count_ % kStepCountPerCheck == 0) [[unlikely]]
+    check_interrupts_();
+}
 
 bool CopyReader::read_row() {
   line_ = {};
@@ -136,6 +144,7 @@ bool CopyReader::read_text_row() {
   if (ending != state_.line_ending) check_line_ending(ending);
   validate_utf8(line);
   line_ = line;
+  if (needs_fragments(line.size())) check_interrupts_();
   unescaped_bytes_.clear();
   unescaped_bytes_.reserve(line.size());
   if (options_.format == Format::kCsv) {
@@ -156,6 +165,7 @@ std::optional<std::size_t> CopyReader::find_line_end(std::uint64_t& embedded_lin
   };
   for (std::size_t index = 0; (index = find_byte(input_, index, is_significant)) < input_.size();
        ++index) {
+    count_step(index);
     const char character = input_[index];
     if (character == '\n' || character == '\r') {
       if (is_in_quotes) {
@@ -200,6 +210,7 @@ void CopyReader::split_text_line() {
            line_[end] != delimiter) {
       has_escape = true;
       end += 2;
+      count_step(end);
     }
     const std::string_view text = line_.substr(start, end - start);
     const bool is_null = text == options_.null_text;
@@ -216,6 +227,7 @@ std::string_view CopyReader::unescape_text_field(std::string_view text) {
   while (!text.empty()) {
     const char character = text.front();
     text.remove_prefix(1);
+    count_step(unescaped_bytes_.size());
     if (character != '\\') {
       unescaped_bytes_ += character;
     } else if (!text.empty()) {
@@ -244,6 +256,7 @@ void CopyReader::split_csv_line() {
     unescaped_bytes_ += plain_text;
     bool is_in_quotes = false;
     for (; end < line_.size() && (is_in_quotes || line_[end] != delimiter); ++end) {
+      count_step(end);
       if (is_in_quotes && line_[end] == escape && end + 1 < line_.size() &&
           (line_[end + 1] == escape || line_[end + 1] == quote)) {
         unescaped_bytes_ += line_[++end];

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -35,8 +36,10 @@ class CopyReader {
  public:
   static constexpr std::size_t kMaxRowSize = std::size_t{64} << 20;
 
-  CopyReader(const ast::CopyOptions& options, CopyReaderState& state, std::string_view data,
-             bool is_last);
+  // `check_interrupts` is called periodically within a long row, and may suspend.
+  CopyReader(
+      const ast::CopyOptions& options, CopyReaderState& state, std::string_view data, bool is_last,
+      std::function<void()> check_interrupts = [] {});
 
   // Returns false if no complete row remains; the rest of the input is then in the state.
   bool read_row();
@@ -52,6 +55,8 @@ class CopyReader {
   bool read_binary_header();
   // Returns the size of the first line without its ending, or nothing if it is incomplete.
   std::optional<std::size_t> find_line_end(std::uint64_t& embedded_line_count) const;
+  // Follows each step of a loop over a row, whose first `size` bytes it has read.
+  void count_step(std::size_t size) const;
   void check_line_ending(std::string_view ending);
   void split_text_line();
   void split_csv_line();
@@ -60,6 +65,8 @@ class CopyReader {
   const ast::CopyOptions& options_;
   CopyReaderState& state_;
   bool is_last_;
+  std::function<void()> check_interrupts_;
+  mutable std::size_t step_count_ = 0;
   std::string joined_input_;
   std::string_view input_;
   std::string_view line_;

@@ -140,10 +140,12 @@ constexpr bool test_comparison_mask(unsigned mask, int order) {
   return (mask >> (1 + static_cast<int>(order > 0) - static_cast<int>(order < 0)) & 1U) != 0;
 }
 
-// Returns whether `expression` is a call that compare_values can replace.
+// Returns whether `expression` is a call that compare_values can replace. One of jsonb may need a
+// background job.
 inline bool is_direct_comparison(const Expression& expression) {
   return expression.kind == ExpressionKind::kCall && expression.function->has_shared_key_encoding &&
-         expression.function->comparison_kind != ComparisonKind::kNone;
+         expression.function->comparison_kind != ComparisonKind::kNone &&
+         expression.argument_types[0] != TypeId::kJsonb;
 }
 
 }  // namespace holdfast::sql
