@@ -20,6 +20,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Switchover](switchover.md)
 - [The stall of a takeover at peak](takeover-stall.md)
 - [Long steps, crashing requests and the memory budget](long-steps.md)
+- [Large values beside other sessions](large-values.md)
 - [Telling a stalled disk from a busy one](disk-stalls.md)
 - [A reserve of disk space](disk-reserve.md)
 - [Finding and repairing damaged data](damaged-data.md)

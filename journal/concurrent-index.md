@@ -25,3 +25,9 @@ Four clients updated random rows of 5 million, on a machine with a load average 
 | A concurrent build | 4.2, 3.6, 3.8 | 81, 63, 22 |
 | The same with a SIGKILL of the primary | 6.2 | 37 |
 | Raising a `numeric`'s precision, which changes only the catalog | 0.017 | 16 |
+
+At REPEATABLE READ the build stayed a plain one, since later queries on that snapshot would find rows in the index that the table
+lacks. That also blocked writers, for 6 s, where the level was only the session's default. A build that is its whole transaction
+has no later query, so it now uses statement snapshots.
+
+A profile of three later builds, which stalled writers for 10 to 27 ms, showed no long step. The 81 ms above were probably the machine's load.

@@ -21,6 +21,10 @@ pending, heartbeats were so late that the primary dropped the gateway and rolled
 
 Beside 40,000 TLS and SCRAM logins through three gateways, bookings had no error and a longest stall of 97 and 100 ms in two runs.
 
+A timeline later showed the worst stall at the end, when all of those sessions closed: a TLS alert, `SSL_free` and `close` take about
+50 µs a socket. The hangup of an idle session now moves its socket to the background set. With 24,000 at once, the stall fell from
+315 and 321 ms to 60 ms. A session in a transaction keeps its priority, because others may wait for its locks.
+
 ## Memory
 
 A request existed up to four times: as input, as the copy for resending, encoded, and as output to the node. A limit that only
@@ -39,7 +43,7 @@ whose holder waits for admission. And the size of a reply is unknown until it ar
 
 I expected admission to remove the stall. A profile showed that the primary needs about 300 ms for one such request, over half
 of it in copies and their page faults, so back-to-back requests left it no time. The pause doubles the time of the 50 requests.
-The remaining stall is that of the primary's long steps.
+[large-values.md](large-values.md) removed the remaining stall.
 
 ## Restarts
 

@@ -83,3 +83,13 @@ bounded search cannot exclude that.
 
 The first model test passed without ever suspending a background pass, because its graphs fit into one
 slice. Its sessions now hold 40 unrelated locks each, and it checks that passes did overlap other changes.
+
+## Bursts
+
+When 10,000 waiters arrived within 130 ms, other sessions still waited 360 to 450 ms. I suspected the lock table, but a second burst
+on the same node stalled them for only 35 ms. Each waiter needs a stack on its worker and one on the write thread, and each new stack
+took five calls that lock the address space, from seven threads. Stacks are now mapped up to 64 at a time, and guarded with
+`MADV_GUARD_INSTALL` where the kernel has it. That gave 98 ms for a read, in one run on a loaded machine whose burst took 350 ms.
+
+The rest is the page faults of the new stacks. Keeping touched stacks for every session would take about a gigabyte at
+40,000 sessions, and serving the newest request first would strand one that arrives inside the burst.

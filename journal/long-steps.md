@@ -117,8 +117,7 @@ A token is charged 400 bytes. The 8 MiB `IN` list (1.2 million tokens, charged 0
 
 ## What still stalls
 
-- A large value is copied about ten times, and its frame is sealed and sent whole. Frames that can
-  end inside a record would remove that.
+- A large value was copied and mirrored whole, until [large-values.md](large-values.md).
 - The planner's passes over a long `AND` or `OR` chain (508 ms for 2 MiB of `AND`, one run).
 - Results of aggregates, functions of large arrays, stable functions such as `concat`, and the
   output of a large array. `repeat()` of 60 MB takes one step of about 130 ms.
@@ -137,7 +136,7 @@ and take turns.
 Single runs on a loaded machine. Adding two numerics of 32,000 digits took 19 ms with Boost's `cpp_int`, and takes 3 ms with GMP;
 a sum of 200,000 numerics of 26 digits went from 0.32 to 0.40 s. Comparisons now read the digits without converting them. The key
 of a `jsonb` value rescanned each container at every level, which stalled a node for 9 s on 11 MB nested 250 deep; it now takes two
-passes, which still do not yield.
+passes, which run in a background job for sorting, grouping, joins and comparisons (203 to 12 ms).
 
 ## Delays of other sessions on a shared machine
 

@@ -33,7 +33,7 @@ bool prints_without_settings(const Function& function, const CallContext& contex
 
 template <typename Appender>
 void append_in_background(std::string& output, std::size_t copy_count,
-                          const ExecutionContext& context, Appender append_bytes) {
+                          const ExecutionContext& context, const Appender& append_bytes) {
   DataAccess& access = context.access;
   const std::string bytes = compute_in_background(
       access.get_scheduler(),
