@@ -114,6 +114,13 @@ def fetch_stream_byte_count(cluster: Cluster) -> int:
     return int(cluster.find_node("primary").fetch_status()["stream"]["byte_count"])
 
 
+def fetch_primary_heap_mib(cluster: Cluster) -> int:
+    """Return the primary's resident memory without the pages in its buffer pool."""
+    status = cluster.find_node("primary").fetch_status()
+    pool_size = status["buffer_pool"]["resident_page_count"] * PAGE_SIZE
+    return int(status["resident_memory_size"] - pool_size) >> 20
+
+
 class PeakRun:
     def __init__(self, arguments: argparse.Namespace, cluster: Cluster) -> None:
         self.arguments = arguments
@@ -126,6 +133,7 @@ class PeakRun:
         gateways = [] if "cut" in arguments.fault else cluster.fetch_status()["gateways"]
         self.gateway_pids = {gateway["name"]: gateway["pid"] for gateway in gateways}
         self.memory_samples: dict[str, list[int | None]] = {}
+        self.primary_heap_sizes_mib: list[int] = []
         self.open_transaction_counts: list[int] = []
         self.locked_row_counts: list[int] = []
         self.warmup_s = arguments.warmup_s
@@ -181,6 +189,8 @@ class PeakRun:
         self.locked_row_counts.append(row_count)
         self.sample_memory()
         kinds = self.arguments.fault
+        if not kinds and (elapsed_s - self.warmup_s) // 60 == len(self.primary_heap_sizes_mib):
+            self.primary_heap_sizes_mib.append(fetch_primary_heap_mib(self.cluster))
         # Each fault starts after a fifth of its share of the duration.
         share_count = (elapsed_s - self.warmup_s) * len(kinds) / self.arguments.duration_s
         if len(self.faults) < len(kinds) and share_count >= len(self.faults) + 0.2:
@@ -203,6 +213,8 @@ class PeakRun:
             f" epoch {self.initial_pair.epoch} to {self.cluster.fetch_pair().epoch}",
             f"resident MiB, loaded/warm/end: {self.describe_memory(list(self.node_pids))}",
             f"  {self.describe_memory(list(self.gateway_pids)) or 'gateways not sampled'}",
+            "  the primary without cached pages, each minute: "
+            + (", ".join(map(str, self.primary_heap_sizes_mib)) or "not sampled"),
         ]
 
 
