@@ -191,13 +191,13 @@ void WorkerLink::start_call(Call& call) {
 
   ++posted_call_count_;
   limit_queued_calls();
-  post_to_write_thread([this, &call, index = call.slot_index] {
+  post_to_write_thread([this, &call, index = call.slot_index, session_id = call.session_id] {
     if (is_stopped_) return;
-    if (queued_calls_.empty()) prefetch_memory(&call, kCallerFramesSize);
     if (index == call_slots_.size()) call_slots_.emplace_back(manager_.scheduler);
     CallSlot& slot = call_slots_[index];
     slot.interrupts.clear_error();
-    queued_calls_.push_back(&call);
+    queued_calls_.push_back({&call, session_id});
+    if (queued_calls_.size() == 1) prefetch_first_call();
     slot.task = manager_.scheduler.start_task(
         [this, &call] { run_call(call, call_slots_[call.slot_index].interrupts); },
         TaskClass::kOpenTransaction);
@@ -216,12 +216,17 @@ void WorkerLink::interrupt_call(const Call& call, SqlError error) {
   });
 }
 
+void WorkerLink::prefetch_first_call() const {
+  prefetch_memory(queued_calls_.front().call, kCallerFramesSize);
+  manager_.prefetch_session(queued_calls_.front().session_id);
+}
+
 // A DiskError or a CorruptionError goes to the scheduler, and the caller stays suspended.
 void WorkerLink::run_call(Call& call, Interrupts& interrupts) {
   queued_calls_.pop_front();
   // A paused worker needs a new view, even if all of its calls wait.
   if (++started_call_count_ % (kMaxQueuedCallCount / 2) == 0) write_batch_timer_.start_soon();
-  if (!queued_calls_.empty()) prefetch_memory(queued_calls_.front(), kCallerFramesSize);
+  if (!queued_calls_.empty()) prefetch_first_call();
   manager_.scheduler.set_task_label(call.label);
   try {
     call.function(interrupts);

@@ -109,9 +109,15 @@ class WorkerLink {
     Task task;
   };
 
+  struct QueuedCall {
+    const Call* call;
+    SessionId session_id;
+  };
+
   [[nodiscard]] WriteThreadView make_view() const;
   void send_to_worker();
   void request_horizon();
+  void prefetch_first_call() const;
   void run_call(Call& call, Interrupts& interrupts);
   void limit_queued_calls();
   void send_to_write_thread();
@@ -133,7 +139,7 @@ class WorkerLink {
   Signal barrier_passed_;
   bool is_stopped_ = false;
   std::deque<CallSlot> call_slots_;
-  std::deque<const Call*> queued_calls_;  // Their tasks have not started.
+  std::deque<QueuedCall> queued_calls_;  // Their tasks have not started.
 
   // The worker's.
   alignas(kFalseSharingSize) MessageQueue to_write_thread_;
