@@ -33,6 +33,7 @@ from holdfast_tools.workload import (
 )
 
 MIN_SECONDS_PER_FAULT = {"kill": 10, "pause": 10, "cut": 18, "join": 18}
+PAGE_SIZE = 8192
 PROGRESS_PATTERN = re.compile(r"(\d+) s: .* (\d+) open transactions, (\d+) locked rows")
 
 
