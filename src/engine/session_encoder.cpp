@@ -27,10 +27,8 @@ void SessionEncoder::append_marked_changes() {
 void SessionEncoder::append_changes(Session& session, TimePoint time) {
   if (!session.is_changed()) return;
   buffer_.clear();
-  session.append_changes(buffer_, descriptions_);
-  if (const auto entry = descriptions_.take_new_entry()) {
-    writer_.append_record(RecordClass::kSession, SessionRecord(*entry));
-  }
+  session.append_changes(buffer_, dictionary_);
+  append_dictionary_entries();
   session.update_measurements();
   writer_.append_record(RecordClass::kSession,
                         SessionRecord(SessionChangeRecord{make_content(session, time)}));
@@ -40,9 +38,16 @@ void SessionEncoder::append_image(Session& session) {
   // Later changes are relative to the image, so earlier ones must precede it.
   append_changes(session, loop_.get_time());
   buffer_.clear();
-  session.append_image(buffer_);
+  session.append_image(buffer_, &dictionary_);
+  append_dictionary_entries();
   writer_.append_record(RecordClass::kSession,
                         SessionRecord(SessionImageRecord{make_content(session, loop_.get_time())}));
+}
+
+void SessionEncoder::append_dictionary_entries() {
+  dictionary_.flush_new_entries([this](const StreamDictionary::Entry& entry) {
+    writer_.append_record(RecordClass::kSession, SessionRecord(entry));
+  });
 }
 
 SessionContent SessionEncoder::make_content(const Session& session, TimePoint time) const {

@@ -13,7 +13,7 @@ namespace holdfast {
 class SessionEncoder {
  public:
   SessionEncoder(EventLoop& loop, RecordWriter& writer, std::size_t worker_index)
-      : loop_(loop), writer_(writer), descriptions_(worker_index) {}
+      : loop_(loop), writer_(writer), dictionary_(worker_index) {}
 
   void mark_changed(Session& session);
   // Appends the changes of `session` now, while it is in the CPU cache, if it was marked last.
@@ -22,16 +22,17 @@ class SessionEncoder {
   void append_marked_changes();
   void append_image(Session& session);
   // For followers that lack the earlier records.
-  void forget_sent_descriptions() { descriptions_.forget_sent_entries(); }
+  void forget_sent_strings() { dictionary_.forget_sent_entries(); }
 
  private:
   void append_changes(Session& session, TimePoint time);
+  void append_dictionary_entries();
   [[nodiscard]] SessionContent make_content(const Session& session, TimePoint time) const;
 
   EventLoop& loop_;
   RecordWriter& writer_;
   std::vector<Session*> marked_sessions_;
-  RowDescriptionTable descriptions_;
+  StreamDictionary dictionary_;
   std::string buffer_;
 };
 

@@ -9,7 +9,7 @@ void SessionMirror::apply_content(Session& session, const SessionContent& conten
   prefetch_memory(&session, sizeof(SessionState));
   session.apply_changes(content.state,
                         statement_pools_[get_worker_index(session.id, statement_pools_.size())],
-                        descriptions_);
+                        dictionary_);
   session.update_measurements();
   session.last_record_time = transactions_.scheduler.get_loop().get_time();
   session.request_start_time = session.last_record_time - content.elapsed_time;
@@ -59,7 +59,7 @@ void SessionMirror::apply_session_record(std::string_view body) {
                      sessions_.erase_session(end.session_id);
                    }
                  },
-                 [&](const RowDescriptionTable::Entry& entry) { descriptions_.apply_entry(entry); },
+                 [&](const StreamDictionary::Entry& entry) { dictionary_.apply_entry(entry); },
                  [&](const RoundStartRecord&) {
                    completeness_ = std::max(completeness_, Completeness::kRoundStarted);
                  },

@@ -37,7 +37,7 @@ class SessionMirror {
   TransactionManager& transactions_;
   SessionTable& sessions_;
   std::span<StatementPool> statement_pools_;
-  RowDescriptionTable descriptions_;
+  StreamDictionary dictionary_;
   Completeness completeness_ = Completeness::kNothing;
 };
 

@@ -7,7 +7,7 @@
 #include <variant>
 
 #include "common/ids.h"
-#include "session/row_description_table.h"
+#include "session/stream_dictionary.h"
 
 namespace holdfast {
 
@@ -32,6 +32,6 @@ struct RoundStartRecord {};
 struct RoundEndRecord {};
 
 using SessionRecord = std::variant<SessionChangeRecord, SessionImageRecord, SessionEndRecord,
-                                   RoundStartRecord, RoundEndRecord, RowDescriptionTable::Entry>;
+                                   RoundStartRecord, RoundEndRecord, StreamDictionary::Entry>;
 
 }  // namespace holdfast

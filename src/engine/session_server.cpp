@@ -203,12 +203,11 @@ void SessionServer::start_image_round(std::function<void()> pause_round) {
 
 void SessionServer::run_image_round(const std::function<void()>& pause_round) {
   RecordWriter& writer = host_.get_record_writer();
-  // An image of an abandoned round would let a follower apply changes that use old descriptions.
+  // An image of an abandoned round would let a follower use dictionary entries that it lacks.
   workers_.wait_for_workers();
   writer.append_record(RecordClass::kSession, SessionRecord(RoundStartRecord{}));
   for (SessionWorker& worker : workers_.get_workers()) {
-    worker.get_link().post_to_worker(
-        [&worker] { worker.get_encoder().forget_sent_descriptions(); });
+    worker.get_link().post_to_worker([&worker] { worker.get_encoder().forget_sent_strings(); });
   }
   workers_.visit_in_slices(
       [&](Session& session) {

@@ -72,7 +72,7 @@ void SessionWorker::stop_serving(const std::vector<Session*>& sessions) {
       session->drop_primary_state();
       if (image.empty()) continue;
       SessionState mirrored_state;
-      mirrored_state.apply_changes(image, resources_.statement_pool, RowDescriptionTable());
+      mirrored_state.apply_changes(image, resources_.statement_pool, StreamDictionary());
       static_cast<SessionState&>(*session) = std::move(mirrored_state);
     }
     idle_statements_.stop_timer();

@@ -5,6 +5,7 @@
 //   append_changes()   encodes it, and considers it sent
 //   append_image()     encodes the whole content in the same format
 //   apply_changes()    applies either encoding
+// Their `codec` is a PartEncoder or a PartDecoder; see part_encoding.h.
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
@@ -18,7 +19,6 @@
 
 #include "common/encoding.h"
 #include "common/prefetch.h"
-#include "session/staged_strings.h"
 
 namespace holdfast {
 
@@ -44,20 +44,20 @@ class Mirrored {
   }
 
   [[nodiscard]] bool is_changed() const { return is_changed_; }
-  void append_changes(std::string& output, StagedStrings& staged) {
+  void append_changes(std::string& output, auto& codec) {
     append_encoded(output, is_default_);
-    if (!is_default_) staged.append_value(output, value_);
+    if (!is_default_) codec.append_value(output, value_);
     is_changed_ = false;
     is_follower_default_ = is_default_;
   }
-  void append_image(std::string& output) const {
+  void append_image(std::string& output, auto& codec) const {
     append_encoded(output, is_default_);
-    if (!is_default_) append_encoded(output, value_);
+    if (!is_default_) codec.append_value(output, value_);
   }
-  void apply_changes(Decoder& decoder, StagedStrings& staged) {
+  void apply_changes(Decoder& decoder, auto& codec) {
     is_follower_default_ = decoder.read_value<bool>();
     reset();
-    if (!is_follower_default_) staged.read_into(decoder, edit());
+    if (!is_follower_default_) codec.read_into(decoder, edit());
     is_changed_ = false;
   }
 
@@ -125,46 +125,41 @@ class MirroredMap {
   }
 
   [[nodiscard]] bool is_changed() const { return !changed_keys_.empty() || !erased_keys_.empty(); }
-  void append_changes(std::string& output, StagedStrings& staged) {
+  void append_changes(std::string& output, auto& codec) {
     append_encoded(output, erased_keys_);
     for (const Key& key : changed_keys_) {
       const auto slot = slots_.find(key);
       if (slot == slots_.end() || !std::exchange(slot->second.is_changed, false)) continue;
       slot->second.is_on_follower = true;
-      const std::size_t offset = output.size() + staged.get_referenced_size();
+      const std::size_t offset = output.size() + codec.get_referenced_size();
       append_key(output, key);
-      staged.append_value(output, slot->second.value);
-      record_size(slot->second, output.size() + staged.get_referenced_size() - offset);
+      codec.append_value(output, slot->second.value);
+      record_size(slot->second, output.size() + codec.get_referenced_size() - offset);
     }
     append_encoded(output, false);
     erased_keys_.clear();
     changed_keys_.clear();
   }
-  void append_image(std::string& output) const {
+  void append_image(std::string& output, auto& codec) const {
     append_encoded(output, std::vector<Key>());
     for (const Key& key : get_sorted_keys()) {
       append_key(output, key);
-      append_encoded(output, *find(key));
+      codec.append_value(output, *find(key));
     }
     append_encoded(output, false);
   }
-  void apply_changes(Decoder& decoder, StagedStrings& staged) {
-    apply_entries(decoder, staged, [&](T& value) { staged.read_into(decoder, value); });
-  }
-  // `read_value` takes the encoding of one value from `decoder`.
-  template <typename ValueReader>
-  void apply_entries(Decoder& decoder, const StagedStrings& staged, ValueReader read_value) {
+  void apply_changes(Decoder& decoder, auto& codec) {
     for (const Key& key : decoder.read_value<std::vector<Key>>()) {
       if (const auto erased = slots_.extract(key)) memory_size_ -= erased.mapped().memory_size;
     }
     while (decoder.read_value<bool>()) {
       const std::size_t remaining_size = decoder.get_remaining_bytes().size();
-      const std::size_t referenced_size = staged.get_referenced_size();
+      const std::size_t referenced_size = codec.get_referenced_size();
       Slot& slot = slots_[decoder.read_value<Key>()];
-      read_value(slot.value);
+      codec.read_into(decoder, slot.value);
       slot.is_on_follower = true;
       record_size(slot, remaining_size - decoder.get_remaining_bytes().size() +
-                            staged.get_referenced_size() - referenced_size);
+                            codec.get_referenced_size() - referenced_size);
     }
   }
 

@@ -5,7 +5,8 @@
 #include <boost/endian/conversion.hpp>
 
 #include "protocol/postgres_messages.h"
-#include "session/row_description_table.h"
+#include "session/message_packing.h"
+#include "session/stream_dictionary.h"
 
 namespace holdfast {
 namespace {
@@ -48,38 +49,38 @@ bool ReplyBuffer::restore_rows(std::string_view rows) {
 // The encoding is the header; optionally the index of a RowDescription and the bytes before it; the
 // bytes up to the omitted rows or the end; and optionally OmittedRows and the bytes after them.
 void ReplyBuffer::append_from(std::string& output, std::size_t offset,
-                              RowDescriptionTable* descriptions) const {
+                              StreamDictionary* dictionary) const {
   const std::string_view bytes = get_accepted_bytes();
   const bool has_omitted_rows = omitted_rows_ && omitted_rows_->offset >= offset;
   std::string_view head =
       bytes.substr(0, has_omitted_rows ? omitted_rows_->offset : bytes.size()).substr(offset);
-  const std::string_view description = descriptions != nullptr ? find_row_description(head) : "";
+  const std::string_view description = dictionary != nullptr ? find_row_description(head) : "";
   const std::optional<std::uint32_t> index =
-      description.empty() ? std::nullopt : descriptions->intern_message(description);
+      description.empty() ? std::nullopt : dictionary->intern_string(description);
 
   append_encoded(output, header_);
   append_encoded(output, index);
   if (index) {
     const auto prefix_size = static_cast<std::size_t>(description.data() - head.data());
-    append_encoded(output, head.substr(0, prefix_size));
+    append_packed_messages(output, head.substr(0, prefix_size));
     head.remove_prefix(prefix_size + description.size());
   }
-  append_encoded(output, head);
+  append_packed_messages(output, head);
   append_encoded(output, has_omitted_rows);
   if (!has_omitted_rows) return;
   append_encoded(output, *omitted_rows_);
-  append_encoded(output,
-                 bytes.substr(omitted_rows_->offset + (lacks_rows_ ? 0 : omitted_rows_->size)));
+  append_packed_messages(
+      output, bytes.substr(omitted_rows_->offset + (lacks_rows_ ? 0 : omitted_rows_->size)));
 }
 
 // A reference to a staged string stands for the whole reply.
-void ReplyBuffer::append_changes(std::string& output, RowDescriptionTable& descriptions,
+void ReplyBuffer::append_changes(std::string& output, StreamDictionary& dictionary,
                                  StagedStrings& staged) {
   is_changed_ = false;
   const std::size_t offset = std::exchange(sent_size_, bytes_.size());
   std::string reference;
   if (!needs_fragments(sent_size_ - offset) || !staged.append_reference(reference, bytes_)) {
-    return append_from(output, offset, &descriptions);
+    return append_from(output, offset, &dictionary);
   }
   append_encoded(output, header_);
   append_encoded(output, false);
@@ -87,24 +88,24 @@ void ReplyBuffer::append_changes(std::string& output, RowDescriptionTable& descr
   append_encoded(output, false);
 }
 
-void ReplyBuffer::apply_changes(Decoder& decoder, const RowDescriptionTable& descriptions,
+void ReplyBuffer::apply_changes(Decoder& decoder, const StreamDictionary& dictionary,
                                 StagedStrings& staged) {
   const auto header = decoder.read_value<Header>();
   if (header.sequence_number != header_.sequence_number) start_reply(header.sequence_number);
   header_ = header;
   if (const auto index = decoder.read_value<std::optional<std::uint32_t>>()) {
-    bytes_ += decoder.read_value<std::string_view>();
-    bytes_ += descriptions.get_message(*index);
+    append_unpacked_messages(bytes_, decoder);
+    bytes_ += dictionary.get_string(*index);
   }
   if (staged.is_empty() || !staged.read_reference(decoder, bytes_)) {
-    bytes_ += decoder.read_value<std::string_view>();
+    append_unpacked_messages(bytes_, decoder);
   }
   if (decoder.read_value<bool>()) {
     auto rows = std::make_unique<OmittedRows>(decoder.read_value<OmittedRows>());
     if (rows->offset != bytes_.size()) throw DecodeError("omitted rows have an invalid offset");
     omitted_rows_ = std::move(rows);
     lacks_rows_ = true;
-    bytes_ += decoder.read_value<std::string_view>();
+    append_unpacked_messages(bytes_, decoder);
   }
   sent_size_ = bytes_.size();
   is_changed_ = false;

@@ -10,7 +10,7 @@
 
 namespace holdfast {
 
-class RowDescriptionTable;
+class StreamDictionary;
 
 // The reply to a session's latest request, finished or not. It has the interface of the containers
 // in mirrored.h, and sends each byte at most once.
@@ -81,11 +81,11 @@ class ReplyBuffer {
   [[nodiscard]] std::string_view get_accepted_bytes() const { return bytes_; }
 
   [[nodiscard]] bool is_changed() const { return is_changed_; }
-  void append_changes(std::string& output, RowDescriptionTable& descriptions,
-                      StagedStrings& staged);
-  void append_image(std::string& output) const { append_from(output, 0, nullptr); }
-  void apply_changes(Decoder& decoder, const RowDescriptionTable& descriptions,
-                     StagedStrings& staged);
+  void append_changes(std::string& output, StreamDictionary& dictionary, StagedStrings& staged);
+  void append_image(std::string& output, StreamDictionary* dictionary) const {
+    append_from(output, 0, dictionary);
+  }
+  void apply_changes(Decoder& decoder, const StreamDictionary& dictionary, StagedStrings& staged);
 
  private:
   struct Header {
@@ -100,8 +100,7 @@ class ReplyBuffer {
     std::string recipe;
   };
 
-  void append_from(std::string& output, std::size_t offset,
-                   RowDescriptionTable* descriptions) const;
+  void append_from(std::string& output, std::size_t offset, StreamDictionary* dictionary) const;
 
   Header header_;
   std::string bytes_;

@@ -1,6 +1,7 @@
 #include "session/session_state.h"
 
 #include "common/overloaded.h"
+#include "session/part_encoding.h"
 
 namespace holdfast {
 namespace {
@@ -19,6 +20,16 @@ std::uint64_t make_change_mask(const SessionState& state) {
   return make_mask(state, [](const auto& part) { return part.is_changed(); });
 }
 
+auto make_image_appender(std::string& output, StreamDictionary* dictionary) {
+  return Overloaded{
+      [&output, dictionary](const ReplyBuffer& part) { part.append_image(output, dictionary); },
+      [&output](const StagedStrings& part) { part.append_image(output); },
+      [&output, dictionary](const auto& part) {
+        PartEncoder codec(dictionary, nullptr);
+        part.append_image(output, codec);
+      }};
+}
+
 }  // namespace
 
 std::size_t SessionState::get_memory_size() const {
@@ -31,46 +42,41 @@ std::size_t SessionState::get_memory_size() const {
 
 bool SessionState::is_changed() const { return make_change_mask(*this) != 0; }
 
-void SessionState::append_changes(std::string& output, RowDescriptionTable& descriptions) {
+void SessionState::append_changes(std::string& output, StreamDictionary& dictionary) {
   append_varint(output, make_change_mask(*this));
+  PartEncoder codec(&dictionary, &staged_strings);
   const Overloaded append_part{
-      [&](ReplyBuffer& part) { part.append_changes(output, descriptions, staged_strings); },
+      [&](ReplyBuffer& part) { part.append_changes(output, dictionary, staged_strings); },
       [&](StagedStrings& part) { part.append_changes(output); },
-      [&](auto& part) { part.append_changes(output, staged_strings); }};
+      [&](auto& part) { part.append_changes(output, codec); }};
   visit_parts(*this, [&](auto& part) {
     if (part.is_changed()) append_part(part);
   });
 }
 
-void SessionState::append_image(std::string& output) const {
+void SessionState::append_image(std::string& output, StreamDictionary* dictionary) const {
   append_varint(output, make_mask(*this, [](const auto&) { return true; }));
-  visit_parts(*this, [&](const auto& part) { part.append_image(output); });
+  visit_parts(*this, make_image_appender(output, dictionary));
 }
 
 void SessionState::append_digest_input(std::string& output) const {
   visit_parts(*this, Overloaded{[](const decltype(idle_statement)&) {},
-                                [&](const auto& part) { part.append_image(output); }});
+                                make_image_appender(output, nullptr)});
 }
 
 void SessionState::apply_changes(std::string_view changes, StatementPool& statement_pool,
-                                 const RowDescriptionTable& descriptions) {
+                                 const StreamDictionary& dictionary) {
   Decoder decoder(changes);
+  PartDecoder codec(dictionary, staged_strings, statement_pool);
   const Overloaded apply_part{
-      [&](decltype(statements)& part) {
-        part.apply_entries(decoder, staged_strings, [&](StatementPointer& pointer) {
-          StatementSource source;
-          staged_strings.read_into(decoder, source);
-          pointer = statement_pool.intern_source(std::move(source));
-        });
-      },
-      [&](ReplyBuffer& part) { part.apply_changes(decoder, descriptions, staged_strings); },
+      [&](ReplyBuffer& part) { part.apply_changes(decoder, dictionary, staged_strings); },
       [&](StagedStrings& part) { part.apply_changes(decoder); },
       // Sessions are indexed by their identity.
       [&](decltype(identity)& part) {
         if (part->token != SessionToken{}) throw DecodeError("record changes a session's identity");
-        part.apply_changes(decoder, staged_strings);
+        part.apply_changes(decoder, codec);
       },
-      [&](auto& part) { part.apply_changes(decoder, staged_strings); }};
+      [&](auto& part) { part.apply_changes(decoder, codec); }};
   std::uint64_t mask = decoder.read_varint();
   visit_parts(*this, [&](auto& part) {
     if ((mask & 1) != 0) apply_part(part);

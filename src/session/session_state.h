@@ -82,8 +82,6 @@ struct Portal {
 
 template <>
 inline constexpr bool kHasLargeStrings<StatementSource> = true;
-template <>
-inline constexpr bool kHasLargeStrings<Portal> = true;
 
 // Rows that a portal has produced and not yet delivered, as chunks in SessionState::row_chunks.
 struct StoredRows {
@@ -175,18 +173,24 @@ struct Execution {
   DescriptionKind description = DescriptionKind::kNone;
   std::uint64_t delivered_row_count = 0;
   bool has_started = false;
+
+  friend bool operator==(const Execution&, const Execution&) = default;
 };
 
 struct QueryProgress {
   std::uint64_t message_offset = 0;   // Of the Query in the request.
   std::uint64_t statement_index = 0;  // Of the first unfinished statement.
   std::uint64_t statement_count = 0;
+
+  friend bool operator==(const QueryProgress&, const QueryProgress&) = default;
 };
 
 struct CommitState {
   bool is_implicit = false;  // At Sync or the end of a Query, not by a COMMIT statement.
   bool is_chained = false;
   std::string pending_output;  // The CommandComplete that is sent only if the commit succeeds.
+
+  friend bool operator==(const CommitState&, const CommitState&) = default;
 };
 
 struct RequestProgress {
@@ -230,12 +234,13 @@ struct SessionState {
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
   [[nodiscard]] std::size_t get_memory_size() const;
   [[nodiscard]] bool is_changed() const;
-  void append_changes(std::string& output, RowDescriptionTable& descriptions);
-  void append_image(std::string& output) const;
+  void append_changes(std::string& output, StreamDictionary& dictionary);
+  // Without `dictionary`, the image is self-contained.
+  void append_image(std::string& output, StreamDictionary* dictionary = nullptr) const;
   // Omits `idle_statement`, which a timer sets while the nodes of an idle pair are compared.
   void append_digest_input(std::string& output) const;
   void apply_changes(std::string_view changes, StatementPool& statement_pool,
-                     const RowDescriptionTable& descriptions);
+                     const StreamDictionary& dictionary);
 
   Mirrored<SessionIdentity> identity;
   Mirrored<Attachment> attachment;

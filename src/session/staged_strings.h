@@ -44,8 +44,6 @@ class StagedStrings {
     if constexpr (std::is_same_v<T, std::string>) {
       if (!needs_fragments(value.size()) || !append_reference(output, value))
         append_encoded(output, value);
-    } else if constexpr (encoding_detail::kIsInstanceOf<T, std::shared_ptr>) {
-      append_value(output, *value);
     } else if constexpr (kHasLargeStrings<T>) {
       boost::pfr::for_each_field(value, [&](const auto& field) { append_value(output, field); });
     } else {
@@ -56,10 +54,6 @@ class StagedStrings {
   void read_into(Decoder& decoder, T& value) {
     if constexpr (std::is_same_v<T, std::string>) {
       if (strings_.empty() || !read_reference(decoder, value)) decoder.read_into(value);
-    } else if constexpr (encoding_detail::kIsInstanceOf<T, std::shared_ptr>) {
-      auto element = std::make_shared<std::remove_const_t<typename T::element_type>>();
-      read_into(decoder, *element);
-      value = std::move(element);
     } else if constexpr (kHasLargeStrings<T>) {
       boost::pfr::for_each_field(value, [&](auto& field) { read_into(decoder, field); });
     } else {

@@ -7,7 +7,7 @@
 #include "engine/session_mirror.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/fuzzed_database.h"
-#include "session/row_description_table.h"
+#include "session/stream_dictionary.h"
 #include "unit/storage/storage_process.h"
 
 namespace holdfast::fuzz {
@@ -61,7 +61,7 @@ void check_image(const Session& session, StatementPool& statement_pool) {
   std::string image;
   session.append_image(image);
   SessionState copy;
-  copy.apply_changes(image, statement_pool, RowDescriptionTable());
+  copy.apply_changes(image, statement_pool, StreamDictionary());
   std::string copied_image;
   copy.append_image(copied_image);
   check_equal(copied_image, image, "an image reproduces the session");

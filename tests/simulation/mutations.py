@@ -232,7 +232,7 @@ MUTATIONS = {
     ],
     "omitted rows are regenerated": [(WORKER, "if (!session.reply.lacks_rows())", "if (true)")],
     "a joining follower gets every row description": [
-        ("engine/session_encoder.h", "descriptions_.forget_sent_entries();", "")
+        ("engine/session_encoder.h", "dictionary_.forget_sent_entries();", "")
     ],
     "timeouts continue across a takeover": [
         ("engine/session_mirror.cpp", "- content.elapsed_time", "+ std::chrono::hours(1)")
@@ -306,7 +306,7 @@ MUTATIONS = {
         (POOL, "finish(session_id);", "finish(session_id); wait_for_workers();"),
     ],
     "threads 10: row description indexes are per worker": [
-        ("session/row_description_table.cpp", "worker_index_ * kMaxEntryCount +", "")
+        ("session/stream_dictionary.cpp", "worker_index_ * kMaxEntryCount +", "")
     ],
     "threads 11: a switchover drains the queues": [
         (SERVER, "worker.get_link().run_remaining_messages();", ";")
