@@ -40,14 +40,14 @@ class StatelessSession final : public SessionServices {
   void send_notice(std::string_view, const SqlError&) override {}
 };
 
-struct LastValueSink final : RowSink {
+struct LastIntegerSink final : RowSink {
   void start_result(const std::shared_ptr<const StatementDescription>&) override {}
   bool write_row(std::span<const Value> row) override {
-    last_value = row.back();
+    if (row.back().get_kind() == Value::Kind::kInteger) last_integer = row.back().get_integer();
     return true;
   }
 
-  Value last_value;
+  std::int64_t last_integer = 0;
 };
 
 class SqlBenchmark {
@@ -178,7 +178,7 @@ class SqlBenchmark {
       // The queries of check.sql count violations.
       HOLDFAST_CHECK(!name.ends_with("check.sql") ||
                      statement.get_kind() != StatementKind::kReadOnlyQuery ||
-                     sink_.last_value.get_integer() == 0);
+                     sink_.last_integer == 0);
     }
     const std::chrono::duration<double> duration = scheduler_.get_loop().get_time() - start_time;
     fmt::print("{:<24} {:7.2f} s\n", name, duration.count());
@@ -228,7 +228,7 @@ class SqlBenchmark {
   StatelessSession session_;
   SystemRandom random_;
   FormatSettings format_settings_;
-  LastValueSink sink_;
+  LastIntegerSink sink_;
   std::mt19937_64 generator_{std::random_device{}()};
 };
 
