@@ -94,7 +94,8 @@ class PageStore {
 
   // Defined in storage/tree_access.h:
   //   TreeSlot(PageStore&, TreeId, key, max_value_size)   read and then change one entry
-  //   TreeCursor(PageStore&, TreeId)                      point reads and scans
+  //   TreeLookup                                          point reads
+  //   TreeCursor(PageStore&, TreeId)                      scans
 
   // Brings what seeks for `keys` will read into the CPU's caches. The descents overlap, so a batch
   // waits for memory about as long as one seek. Seeks are fastest in the order of `keys`, and
@@ -149,6 +150,7 @@ class PageStore {
  private:
   friend class CheckpointExporter;
   friend class TreeCursor;
+  friend class TreeLookup;
   friend class TreeReader;
   friend class TreeSlot;
 

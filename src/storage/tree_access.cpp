@@ -42,6 +42,13 @@ void TreeSlot::consume_position() {
   layout_version_ = 0;
 }
 
+std::optional<std::string_view> TreeLookup::find_value(PageStore& store, TreeId tree_id,
+                                                       std::string_view key) {
+  if (key.size() > kMaxKeySize) return std::nullopt;
+  store.components_->trees.find_entry(tree_id, {key, SeekMode::kExact}, entry_);
+  return entry_.position.has_entry ? std::optional(entry_.value) : std::nullopt;
+}
+
 TreeCursor::TreeCursor(PageStore& store, TreeId tree_id)
     : store_(store.components_.get()), tree_id_(tree_id) {}
 

@@ -41,6 +41,18 @@ class TreeSlot {
   std::uint64_t leaf_version_;
 };
 
+// Reads single entries. Unlike a TreeCursor, it is small and copies no key.
+class TreeLookup {
+ public:
+  // Suspends on a page miss. The result is valid until the next call, and until the task suspends
+  // or any tree changes.
+  std::optional<std::string_view> find_value(PageStore& store, TreeId tree_id,
+                                             std::string_view key);
+
+ private:
+  storage::FoundEntry entry_;
+};
+
 // Reads a tree in key order. Movement suspends on a page miss and returns whether the cursor is on
 // an entry. The key and the value are valid until the task suspends or any tree changes. The cursor
 // itself stays valid: it pins nothing, and moves relative to the key that it last returned.

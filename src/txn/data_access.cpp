@@ -122,21 +122,19 @@ std::string_view DataAccess::resume_chain(TreeId tree_id, std::string_view store
 std::optional<Entry> DataAccess::read_entry(TreeId tree_id, std::string_view key, ReadMode mode) {
   if (!is_on_write_thread()) return copy_entry(tree_id, key, mode);
   Entry entry{.key = key};
-  point_cursor_ = std::make_unique<TreeCursor>(manager_.versions.get_pages(), tree_id);
-  return find_entry(*point_cursor_, tree_id, mode, entry) ? std::optional(entry) : std::nullopt;
+  return find_entry(point_lookup_, tree_id, mode, entry) ? std::optional(entry) : std::nullopt;
 }
 
 // Completes `entry`, whose key is set, and returns whether it is visible.
-bool DataAccess::find_entry(TreeCursor& cursor, TreeId tree_id, ReadMode mode, Entry& entry) {
+bool DataAccess::find_entry(TreeLookup& lookup, TreeId tree_id, ReadMode mode, Entry& entry) {
   const std::string_view key = entry.key;
   std::unique_ptr<ChainPosition> position;
   while (true) {
     check_interrupts();
-    const bool has_entry = key.size() <= kMaxKeySize && cursor.seek_exact(key);
+    const auto stored_entry = lookup.find_value(manager_.versions.get_pages(), tree_id, key);
     check_snapshot(tree_id, mode);
-    if (!has_entry) return false;
-    const Resolution resolution =
-        resolve_version(tree_id, cursor.get_value(), mode, entry, position);
+    if (!stored_entry) return false;
+    const Resolution resolution = resolve_version(tree_id, *stored_entry, mode, entry, position);
     if (resolution.kind == Resolution::Kind::kVisible) return true;
     if (resolution.kind == Resolution::Kind::kAbsent) return false;
     if (resolution.kind == Resolution::Kind::kPaused) continue;
@@ -150,9 +148,9 @@ bool DataAccess::find_entry(TreeCursor& cursor, TreeId tree_id, ReadMode mode, E
 
 bool DataAccess::has_changed_since_snapshot(TreeId tree_id, std::string_view key) {
   HOLDFAST_CHECK(is_on_write_thread());
-  TreeCursor cursor(manager_.versions.get_pages(), tree_id);
+  TreeLookup lookup;
   Entry entry{.key = key};
-  find_entry(cursor, tree_id, ReadMode::kLatest, entry);
+  find_entry(lookup, tree_id, ReadMode::kLatest, entry);
   check_snapshot(tree_id, ReadMode::kSnapshot);
   return entry.is_newer_than_snapshot;
 }

@@ -259,7 +259,7 @@ class DataAccess {
   [[nodiscard]] std::string_view resume_chain(TreeId tree_id, std::string_view stored_entry,
                                               ReadMode mode, std::string_view key,
                                               const ChainPosition& position) const;
-  bool find_entry(TreeCursor& cursor, TreeId tree_id, ReadMode mode, Entry& entry);
+  bool find_entry(TreeLookup& lookup, TreeId tree_id, ReadMode mode, Entry& entry);
   // Must follow the last suspension of a read, because a purge also removes keys and trees.
   void check_snapshot(TreeId tree_id, ReadMode mode) const {
     if (manager_.versions.is_snapshot_expired(snapshot_lsn_) &&
@@ -294,7 +294,7 @@ class DataAccess {
   std::size_t unchecked_record_size_ = 0;
   // One of these owns the bytes of the last read_entry() result.
   EntryBuffer point_buffer_;
-  std::unique_ptr<TreeCursor> point_cursor_;
+  TreeLookup point_lookup_;
 };
 
 // Iterates over the visible entries of a range.

@@ -94,7 +94,7 @@ void DataAccess::call_write_thread(absl::FunctionRef<void()> function) {
         std::exchange(thread_, {nullptr, &manager_.scheduler, &interrupts, &snapshot});
     const absl::Cleanup restore_thread = [&] {
       thread_ = worker;
-      point_cursor_.reset();
+      point_lookup_ = {};
     };
     function();
   });

@@ -43,7 +43,7 @@ Value TableWriter::evaluate_default(ColumnNumber column_number) {
 
 void TableWriter::insert_row(std::span<Value> row) {
   complete_row(row);
-  encode_new_entries({}, row);
+  encode_new_entries(row);
   for (std::size_t tree_index = 0; tree_index < tree_ids_.size(); ++tree_index) {
     insert_new_entry(tree_index, row);
   }
@@ -54,7 +54,7 @@ void TableWriter::insert_row(std::span<Value> row) {
 std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
     std::span<Value> row, std::span<const std::size_t> arbiter_indexes) {
   complete_row(row);
-  encode_new_entries({}, row);
+  encode_new_entries(row);
   // The insertion is the atomic test. The read before it waits for no lock on an existing row.
   do {
     if (std::optional<Conflict> conflict = find_conflict(arbiter_indexes)) return conflict;
@@ -110,7 +110,7 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
                              std::span<Value> new_row) {
   DataAccess& access = runtime_.get_access();
   complete_row(new_row);
-  encode_new_entries(key, new_row);
+  encode_new_entries(new_row, key, old_row);
   const IndexEntry& row_entry = new_entries_[0];
   // Foreign key checks rely on kForUpdate for the removal of any unique key.
   const auto lock_for_key_change = [&] {
@@ -126,9 +126,10 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
   }
 
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
+    const IndexEntry& new_entry = new_entries_[tree_index];
+    if (new_entry.is_unchanged) continue;
     load_row_if_needed(old_row);
     encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entry_);
-    const IndexEntry& new_entry = new_entries_[tree_index];
     if (old_entry_.is_present) {
       if (new_entry.is_present && old_entry_.key == new_entry.key &&
           old_entry_.value == new_entry.value) {
@@ -238,7 +239,9 @@ void TableWriter::load_row_if_needed(std::span<const Value> row) {
   if (has_index_expressions_) evaluator_.load_table_row(row);
 }
 
-void TableWriter::encode_new_entries(std::string_view key, std::span<const Value> row) {
+// `key` and `old_row` are those of the version that `row` replaces, if any.
+void TableWriter::encode_new_entries(std::span<const Value> row, std::string_view key,
+                                     std::span<const Value> old_row) {
   IndexEntry& row_entry = new_entries_[0];
   row_entry.key.clear();
   if (format_.has_primary_key()) {
@@ -254,9 +257,18 @@ void TableWriter::encode_new_entries(std::string_view key, std::span<const Value
   row_entry.value.clear();
   format_.append_value(row_entry.value, row);
 
+  const bool can_keep_entries = !old_row.empty() && !has_index_expressions_ && row_entry.key == key;
+  const auto is_unchanged = [&](const IndexKey& index_key) {
+    const std::size_t column_index = get_column_index(index_key.column_number);
+    return row[column_index].is_copy_of(old_row[column_index]);
+  };
   load_row_if_needed(row);
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
-    encode_index_entry(get_index_of_tree(tree_index), row_entry.key, row, new_entries_[tree_index]);
+    const std::size_t index = get_index_of_tree(tree_index);
+    IndexEntry& entry = new_entries_[tree_index];
+    entry.is_unchanged =
+        can_keep_entries && std::ranges::all_of(get_table().indexes[index].keys, is_unchanged);
+    if (!entry.is_unchanged) encode_index_entry(index, row_entry.key, row, entry);
   }
 }
 

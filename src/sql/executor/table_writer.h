@@ -40,6 +40,7 @@ class TableWriter {
     bool is_unique = false;
     std::string key;
     std::string value;
+    bool is_unchanged = false;  // By an update. The other fields are then not set.
   };
 
   // Without `foreign_keys`, as in a table rewrite, foreign keys are not enforced.
@@ -76,7 +77,8 @@ class TableWriter {
  private:
   void check_constraints(std::span<const Value> row);
   // Fills `new_entries_`. `key` is the row's current key, or empty for a new row.
-  void encode_new_entries(std::string_view key, std::span<const Value> row);
+  void encode_new_entries(std::span<const Value> row, std::string_view key = {},
+                          std::span<const Value> old_row = {});
   void encode_index_entry(std::size_t index, std::string_view row_key, std::span<const Value> row,
                           IndexEntry& entry);
   void load_row_if_needed(std::span<const Value> row);

@@ -139,6 +139,10 @@ class Value {
   // The bytes that this value references beyond sizeof(Value), for memory accounting.
   [[nodiscard]] std::size_t get_heap_size() const { return is_on_heap() ? get_header()->size : 0; }
 
+  // True if one value was assigned from the other. May be false for other equal values.
+  [[nodiscard]] bool is_copy_of(const Value& other) const {
+    return std::memcmp(&data_, &other.data_, sizeof(data_)) == 0;
+  }
   // Returns whether another Value has the same payload. Precondition: get_heap_size() > 0.
   [[nodiscard]] bool is_shared() const;
 
