@@ -34,6 +34,11 @@ void TreeSlot::erase_entry() {
   store_.trees.erase_entry(tree_id_, key_, entry_.position);
 }
 
+std::size_t TreeSlot::append_entries(storage::EntrySource read_entry) {
+  consume_position();
+  return store_.trees.append_entries(tree_id_, entry_.position.frame, read_entry);
+}
+
 // Aborts if the slot is stale or was used before, instead of damaging the tree.
 void TreeSlot::consume_position() {
   HOLDFAST_CHECK(layout_version_ ==

@@ -29,6 +29,9 @@ class TreeSlot {
   // At most one of these may be called, once.
   void put_value(std::string_view value);
   void erase_entry();
+  // Inserts the entries that `read_entry` returns for as long as they fit into the key's leaf and
+  // follow every key of the tree, and returns their number. The first has the slot's key.
+  std::size_t append_entries(storage::EntrySource read_entry);
 
  private:
   void consume_position();

@@ -244,8 +244,8 @@ void TreeNode::erase_child(std::size_t child_index) {
 }
 
 // Appends get_source_entry(index) for each index from `begin` to `end`. The entries must fit.
-template <typename EntrySource>
-void TreeNode::append_entries(std::size_t begin, std::size_t end, EntrySource get_source_entry) {
+template <typename Getter>
+void TreeNode::append_entries(std::size_t begin, std::size_t end, Getter get_source_entry) {
   for (std::size_t index = begin; index < end; ++index) {
     const NodeEntry entry = get_source_entry(index);
     if (get_stored_size(entry) > get_gap_size()) [[unlikely]] {

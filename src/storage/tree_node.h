@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -17,6 +20,9 @@ struct NodeEntry {
   std::string_view value;
   bool is_overflow = false;
 };
+
+// Returns the entry with the given index, or nothing at the end.
+using EntrySource = absl::FunctionRef<std::optional<NodeEntry>(std::size_t)>;
 
 // The index of the first entry whose key is >= the search key, and whether it is equal.
 struct SearchResult {
@@ -178,8 +184,8 @@ class TreeNode {
   [[nodiscard]] NodeEntry get_entry_after_insert(std::size_t index, std::size_t new_index,
                                                  const NodeEntry& new_entry) const;
   [[nodiscard]] std::size_t choose_split_index(std::size_t index, const NodeEntry& entry) const;
-  template <typename EntrySource>
-  void append_entries(std::size_t begin, std::size_t end, EntrySource get_source_entry);
+  template <typename Getter>
+  void append_entries(std::size_t begin, std::size_t end, Getter get_source_entry);
   void add_entry(std::size_t index, const NodeEntry& entry);
   void fit_prefix_to_key(std::string_view key);
   void update_samples();

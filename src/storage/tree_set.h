@@ -59,6 +59,8 @@ class TreeSet {
   void put_entry(TreeId tree_id, std::string_view key, LeafPosition position,
                  std::string_view value);
   void erase_entry(TreeId tree_id, std::string_view key, LeafPosition position);
+  // See TreeSlot::append_entries().
+  std::size_t append_entries(TreeId tree_id, FrameIndex frame, EntrySource read_entry);
   void drop_tree(TreeId tree_id);
 
   void add_tree(const TreeDescriptor& descriptor);

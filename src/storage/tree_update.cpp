@@ -60,6 +60,25 @@ void TreeSet::store_entry(Tree& tree, LeafPosition position, const NodeEntry& en
   if (!leaf.try_insert_entry(position.index, entry)) split_path(tree, position.index, entry);
 }
 
+std::size_t TreeSet::append_entries(TreeId tree_id, FrameIndex frame, EntrySource read_entry) {
+  if (frame == kNoFrame) return 0;
+  Tree& tree = trees_.at(tree_id);
+  if (frame != tree.cached_leaf || !tree.is_cached_leaf_last) return 0;
+  TreeNode& leaf = modify_node(frame);
+  const std::lock_guard leaf_lock(pool_.get_frame(frame).leaf_latch);
+  std::size_t count = 0;
+  for (; const std::optional<NodeEntry> entry = read_entry(count); ++count) {
+    const std::size_t index = leaf.get_entry_count();
+    if (entry->key.size() > kMaxKeySize ||
+        entry->key.size() + entry->value.size() > TreeNode::kMaxEntrySize ||
+        entry->key <= leaf.get_key(index - 1) || !leaf.try_insert_entry(index, *entry)) {
+      break;
+    }
+  }
+  set_entry_count(tree, tree.entry_count + count);
+  return count;
+}
+
 void TreeSet::set_entry_count(Tree& tree, std::uint64_t entry_count) {
   tree.entry_count = entry_count;
   const auto [low_count, high_count] = std::minmax(entry_count, tree.estimated_entry_count);

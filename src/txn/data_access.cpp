@@ -175,6 +175,24 @@ bool DataAccess::insert_entry(TreeId tree_id, std::string_view key, std::string_
   return write_entry(WriteKind::kInsert, tree_id, key, value);
 }
 
+std::size_t DataAccess::append_entries(TreeId tree_id, std::span<const KeyValue> entries) {
+  HOLDFAST_CHECK(tree_id >= kFirstUserTree);
+  if (entries.empty()) return 0;
+  check_entry_size(entries.front().key, entries.front().value);
+  account_for_record(storage::kPageSize);
+  const WriteId write_id = get_current_write_id();
+  check_interrupts();
+  PageStore& pages = manager_.versions.get_pages();
+  TreeSlot slot(pages, tree_id, entries.front().key, 0);
+  const LockRequest request{tree_id,
+                            LockMode::kForUpdate,
+                            LockScope::kTransaction,
+                            {LockTarget::Kind::kUnboundedRange, entries.front().key, {}}};
+  if (manager_.locks.is_contended(session_id_, request)) return 0;
+  pages.get_disk_space().check_level(SpaceLevel::kFull);
+  return manager_.versions.append_entries(slot, write_id, tree_id, entries);
+}
+
 void DataAccess::put_entry(TreeId tree_id, std::string_view key, std::string_view value) {
   write_entry(WriteKind::kPut, tree_id, key, value);
 }

@@ -95,6 +95,9 @@ class DataAccess {
 
   // Returns false, and writes nothing, if a kCurrent read would find the key. Mode kForUpdate.
   [[nodiscard]] bool insert_entry(TreeId tree_id, std::string_view key, std::string_view value);
+  // Like insert_entry() for some of the leading `entries`, if they ascend from the end of the user
+  // tree, but several times faster. Returns their number, which may be 0.
+  std::size_t append_entries(TreeId tree_id, std::span<const KeyValue> entries);
   // Inserts or overwrites. Mode kForNoKeyUpdate.
   void put_entry(TreeId tree_id, std::string_view key, std::string_view value);
   // Mode kForUpdate. Has no effect if the key is absent.

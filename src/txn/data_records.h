@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "common/ids.h"
 #include "txn/write_set.h"
@@ -96,9 +97,21 @@ struct AssembledWriteRecord {
   std::string_view key;
 };
 
-using DataRecord =
-    std::variant<WriteSetRecord, WriteRecord, AllocateIdRecord, DropIdRecord, CounterRecord,
-                 RollbackRecord, CommitRecord, PublishRecord, PurgeRecord, EpochStartRecord,
-                 ExpireRecord, ReserveRecord, WriteFragmentRecord, AssembledWriteRecord>;
+struct KeyValue {
+  std::string_view key;
+  std::string_view value;
+};
+
+// Stands for a WriteRecord of each entry. The keys ascend, and are absent from the user tree.
+struct AppendRecord {
+  WriteId write_id;
+  TreeId tree_id;
+  std::vector<KeyValue> entries;
+};
+
+using DataRecord = std::variant<WriteSetRecord, WriteRecord, AllocateIdRecord, DropIdRecord,
+                                CounterRecord, RollbackRecord, CommitRecord, PublishRecord,
+                                PurgeRecord, EpochStartRecord, ExpireRecord, ReserveRecord,
+                                WriteFragmentRecord, AssembledWriteRecord, AppendRecord>;
 
 }  // namespace holdfast

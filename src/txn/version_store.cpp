@@ -41,6 +41,7 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
             TreeSlot slot(pages_, write.tree_id, write.key, kMaxValueSize);
             apply_write(slot, write);
           },
+          [&](const AppendRecord& append) { apply_append(append); },
           [&](const AllocateIdRecord& allocation) {
             edit_write_set(allocation.write_id).allocated_ids.push_back(allocation.id);
             state_.next_id = get_successor(allocation.id);
@@ -93,6 +94,38 @@ void VersionStore::apply_write(TreeSlot& slot, const WriteRecord& record) {
   append_version(entry_buffer_,
                  {record.write_id, !record.payload, record.payload.value_or(std::string_view())});
   slot.put_value(entry_buffer_);
+}
+
+// This node's leaves may be filled differently from the primary's.
+void VersionStore::apply_append(const AppendRecord& record) {
+  for (std::span entries = record.entries; !entries.empty();) {
+    TreeSlot last_slot(pages_, record.tree_id, entries.front().key, 0);
+    entries = entries.subspan(append_to_leaf(last_slot, record.write_id, record.tree_id, entries));
+    if (entries.empty()) break;
+    apply_record(
+        WriteRecord{record.write_id, record.tree_id, entries.front().key, entries.front().value},
+        {});
+    entries = entries.subspan(1);
+  }
+}
+
+std::size_t VersionStore::append_to_leaf(TreeSlot& slot, WriteId write_id, TreeId tree_id,
+                                         std::span<const KeyValue> entries) {
+  entry_buffer_.clear();
+  append_version(entry_buffer_, {write_id, false, {}});
+  const std::size_t tag_size = entry_buffer_.size();
+  const std::size_t count =
+      slot.append_entries([&](std::size_t index) -> std::optional<storage::NodeEntry> {
+        if (index == entries.size()) return std::nullopt;
+        return storage::NodeEntry{entries[index].key,
+                                  entry_buffer_.erase(tag_size).append(entries[index].value)};
+      });
+  if (count == 0) return 0;
+  WriteSet& write_set = edit_write_set(write_id);
+  include_key(write_set.inserted_ranges, tree_id, entries.front().key);
+  include_key(write_set.inserted_ranges, tree_id, entries[count - 1].key);
+  table_.mark_key_change(write_set, tree_id);
+  return count;
 }
 
 void VersionStore::apply_counter(const CounterRecord& record) {
@@ -164,6 +197,17 @@ void VersionStore::write_entry(TreeSlot& slot, const WriteRecord& record) {
   }
   writer_->append_record(RecordClass::kData, DataRecord(record));
   apply_write(slot, record);
+}
+
+std::size_t VersionStore::append_entries(TreeSlot& slot, WriteId write_id, TreeId tree_id,
+                                         std::span<const KeyValue> entries) {
+  entries = entries.first(append_to_leaf(slot, write_id, tree_id, entries));
+  if (!entries.empty()) {
+    writer_->append_record(
+        RecordClass::kData,
+        DataRecord(AppendRecord{write_id, tree_id, {entries.begin(), entries.end()}}));
+  }
+  return entries.size();
 }
 
 void VersionStore::expire_entry(TreeSlot& slot, const ExpireRecord& record) {

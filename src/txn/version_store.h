@@ -42,6 +42,9 @@ class VersionStore {
   void write_fragment(const WriteFragmentRecord& record) { emit_record(record); }
   // Precondition: a payload that needs_fragments() was passed to write_fragment().
   void write_entry(TreeSlot& slot, const WriteRecord& record);
+  // Inserts the leading entries that TreeSlot::append_entries() accepts, and returns their number.
+  std::size_t append_entries(TreeSlot& slot, WriteId write_id, TreeId tree_id,
+                             std::span<const KeyValue> entries);
   void expire_entry(TreeSlot& slot, const ExpireRecord& record);
   TreeId allocate_id(WriteId write_id);
   void drop_id(WriteId write_id, TreeId id);
@@ -111,6 +114,9 @@ class VersionStore {
   void apply_write(TreeSlot& slot, const AssembledWriteRecord& record);
   // Precedes the change of `slot`. Does not read the payload's bytes.
   void remember_write(const TreeSlot& slot, const WriteRecord& record);
+  void apply_append(const AppendRecord& record);
+  std::size_t append_to_leaf(TreeSlot& slot, WriteId write_id, TreeId tree_id,
+                             std::span<const KeyValue> entries);
   void apply_counter(const CounterRecord& record);
   void apply_rollback(const RollbackRecord& record);
   void apply_publication(Lsn lsn);

@@ -56,7 +56,7 @@ class SortedFeed {
 
  private:
   static constexpr std::size_t kRecordOverhead = 32;
-  static constexpr std::size_t kPrefetchDistance = 8;
+  static constexpr std::size_t kPrefetchDistance = 32;
   static constexpr std::size_t kMinAscendingCount = 100;
 
   RowSorter sorter_;
@@ -145,14 +145,23 @@ class IndexBuilder {
 
   // `visit_rows` calls its argument with each row.
   void add_all_rows(absl::FunctionRef<void(ChangeFeed::Visitor)> visit_rows) {
+    ByteArena arena(runtime_);
+    std::vector<KeyValue> entries;
     SortedFeed feed(runtime_, [&](std::string_view key, std::string_view value) {
-      writer_.insert_index_entry(position_, key, value);
+      const std::string_view bytes = arena.copy_bytes(key, value);
+      entries.push_back({bytes.substr(0, key.size()), bytes.substr(key.size())});
+      // An oversized key fails before more of them are copied.
+      if (entries.size() < kInsertBatchSize && key.size() <= kMaxKeySize) return;
+      insert_entries(entries);
+      entries.clear();
+      arena.clear();
     });
     visit_rows([&](const Entry& row_entry) {
       const TableWriter::IndexEntry& entry = make_entry(row_entry);
       if (entry.is_present) feed.add_entry(entry.key, entry.value);
     });
     feed.flush_entries();
+    insert_entries(entries);
   }
 
   void add_row(const Entry& row_entry) {
@@ -166,6 +175,18 @@ class IndexBuilder {
   }
 
  private:
+  static constexpr std::size_t kInsertBatchSize = 128;
+
+  // An ordinary insertion splits a full leaf, and reports a duplicate key.
+  void insert_entries(std::span<const KeyValue> entries) {
+    for (std::size_t appended_count = 1; !entries.empty();
+         entries = entries.subspan(1 + appended_count)) {
+      writer_.insert_index_entry(position_, entries.front().key, entries.front().value);
+      if (appended_count > 0)
+        appended_count = runtime_.get_access().append_entries(tree_id_, entries.subspan(1));
+    }
+  }
+
   static std::vector<RowDecoder::Target> list_targets(const IndexDefinition& index) {
     std::vector<RowDecoder::Target> targets;
     targets.reserve(index.referenced_columns.size());

@@ -76,6 +76,9 @@ TEST(DurableFormatTest, PinsWalRecords) {
       {"reserve", ReserveRecord{.session_id = kSessionId, .first_write_id = kWriteId}},
       {"write_fragment",
        WriteFragmentRecord{.write_id = kWriteId, .payload_size = 5, .offset = 2, .bytes = "row"}},
+      {"append",
+       AppendRecord{
+           .write_id = kWriteId, .tree_id = kTreeId, .entries = {{.key = "key", .value = "row"}}}},
       {"assembled_write",
        AssembledWriteRecord{.write_id = kWriteId, .tree_id = kTreeId, .key = "key"}},
   };

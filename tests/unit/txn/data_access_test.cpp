@@ -258,6 +258,46 @@ TEST_F(DataAccessTest, RollsBackABulkInsertThatHasNoUndoRecords) {
   });
 }
 
+TEST_F(DataAccessTest, AppendsOnlyAscendingUnlockedKeysAtTheEndOfATree) {
+  run_task([&] {
+    const auto append_entries = [&](const std::vector<KeyValue>& entries) {
+      return start_statement(kFirst).append_entries(kTree, entries);
+    };
+    start_statement(kFirst).put_entry(kTree, "b", "1");
+    commit_transaction(kFirst);
+    EXPECT_EQ(append_entries({{"a", "2"}, {"c", "2"}}), 0U);
+    EXPECT_EQ(append_entries({{"b", "2"}}), 0U);
+    EXPECT_EQ(append_entries({{"c", "22"}, {"d", ""}, {"d", "2"}, {"e", "2"}}), 2U);
+    EXPECT_EQ(scan_rows(start_statement(kSecond)), (Rows{{"b", "1"}}));
+    start_statement(kSecond).lock_range(kTree, {"f", "g"}, LockMode::kForShare);
+    EXPECT_EQ(append_entries({{"e", "3"}, {"f", "3"}}), 0U);
+    commit_transaction(kFirst);
+    EXPECT_EQ(scan_rows(start_statement(kSecond)), (Rows{{"b", "1"}, {"c", "22"}, {"d", ""}}));
+    EXPECT_EQ(primary->compute_digest(), follower->compute_digest());
+  });
+}
+
+TEST_F(DataAccessTest, AppliesAndRollsBackAnAppendThatSpansLeaves) {
+  run_task([&] {
+    const WriteId write_id = get_versions().get_next_write_id();
+    start_statement(kFirst).put_entry(kTree, "2000 other", "");
+    std::deque<std::string> keys;
+    AppendRecord record{write_id, kTree, {}};
+    while (keys.size() < 4000) {
+      record.entries.push_back({keys.emplace_back(fmt::format("{:04}", keys.size())), "value"});
+    }
+    get_versions().apply_record(record, {});
+    EXPECT_EQ(scan_rows(start_statement(kFirst)).size(), 4001U);
+    for (const std::string& key : keys) {
+      ASSERT_TRUE(start_statement(kFirst).read_entry(kTree, key, ReadMode::kLatest)) << key;
+    }
+    primary->manager->roll_back_transaction(kFirst);
+    seal_frame();
+    EXPECT_EQ(primary->compute_digest(), follower->compute_digest());
+    EXPECT_EQ(primary->pages->get_entry_count(kTree), 0U);
+  });
+}
+
 TEST_F(DataAccessTest, CountsReservedWritesTowardTheTransactionMemoryLimit) {
   const auto write_row = [&] {
     start_statement(kFirst).put_entry(kTree, "a", std::string(100'000, 'v'));
