@@ -189,9 +189,11 @@ void RowSorter::partition_range(RecordRange range, std::vector<RecordRange>& uns
     bucket = {begin, begin + bucket.end};
     begin = bucket.end;
   }
-  for (std::size_t digit = 0; digit < kRadix; ++digit) {
-    for (RecordRange& bucket = buckets[digit]; bucket.begin < bucket.end;) {
-      Record& record = records_[bucket.begin];
+  for (const RecordRange& bucket : buckets) {
+    // Each swap puts one record into its bucket. Moving on makes the next swap independent of it.
+    for (std::size_t source_index = bucket.begin; bucket.begin < bucket.end; ++source_index) {
+      if (source_index == bucket.end) source_index = bucket.begin;
+      Record& record = records_[source_index];
       const std::size_t index = buckets[get_digit(record)].begin++;
       if (index % kRecordsPerCheck == 0) runtime_.check_interrupts();
       __builtin_prefetch(&records_[std::min(index + kSwapPrefetchDistance, range.end - 1)]);
