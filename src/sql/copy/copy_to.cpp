@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/endian/buffers.hpp>
 
+#include "common/large_strings.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/copy/copy_reader.h"
 #include "sql/functions/large_values.h"
@@ -36,14 +37,12 @@ void append_escaped_text(std::string& output, std::string_view text, char delimi
   }
 }
 
-void append_quoted_text(std::string& output, std::string_view text,
-                        const ast::CopyOptions& options) {
-  output += options.quote;
+void append_csv_escaped_text(std::string& output, std::string_view text,
+                             const ast::CopyOptions& options) {
   for (const char character : text) {
     if (character == options.quote || character == options.escape) output += options.escape;
     output += character;
   }
-  output += options.quote;
 }
 
 }  // namespace
@@ -165,11 +164,15 @@ void CopyToSink::finish_text_field(std::size_t offset, bool is_quote_forced) {
   }
   field_ = text;
   message_.resize(offset);
-  if (is_csv) {
-    append_quoted_text(message_, field_, options_);
-  } else {
-    append_escaped_text(message_, field_, options_.delimiter);
+  reserve_large_append(message_, 2 * field_.size());
+  if (is_csv) message_ += options_.quote;
+  for (std::size_t start = 0; start < field_.size(); start += kFragmentSize) {
+    if (start > 0) context_.access.check_interrupts();
+    const std::string_view part = std::string_view(field_).substr(start, kFragmentSize);
+    is_csv ? append_csv_escaped_text(message_, part, options_)
+           : append_escaped_text(message_, part, options_.delimiter);
   }
+  if (is_csv) message_ += options_.quote;
 }
 
 Value CopyToSink::take_message() {
