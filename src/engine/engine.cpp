@@ -96,14 +96,13 @@ class Engine final : public ReplicatedState {
     transactions_.charge_memory();
   }
 
-  void preload_pages(std::string_view records) override {
+  void visit_written_keys(std::string_view records, const KeyVisitor& visit) override {
     for (Decoder decoder(records); !decoder.is_at_end(); transactions_.scheduler.yield_if_due()) {
       const auto record = decoder.read_value<Record>();
       if (record.record_class != RecordClass::kData) continue;
       const auto data_record = decode_value<DataRecord>(record.body);
       if (const auto* write = std::get_if<WriteRecord>(&data_record)) {
-        transactions_.versions.get_pages().apply_residency_hint(
-            {ResidencyHint::Kind::kLoaded, write->tree_id, write->key});
+        visit(write->tree_id, write->key);
       }
     }
   }

@@ -59,6 +59,8 @@ struct EngineStatistics {
 // from inside a call to PrimaryHost.
 class ReplicatedState {
  public:
+  using KeyVisitor = std::function<void(TreeId, std::string_view key)>;
+
   virtual ~ReplicatedState() = default;
 
   // Any role.
@@ -80,8 +82,8 @@ class ReplicatedState {
 
   // Suspends on page misses and yields. A durable-only frame discards the volatile state.
   virtual void apply_frame(const Frame& frame) = 0;
-  // Starts loading the pages that applying `records` will change. Yields.
-  virtual void preload_pages(std::string_view records) = 0;
+  // Visits the keys that applying `records` will write. Yields.
+  virtual void visit_written_keys(std::string_view records, const KeyVisitor& visit) = 0;
   // Returns true once a whole image round has been applied with no durable-only frame or recovery
   // epoch after its start. Only then may the node be admitted.
   [[nodiscard]] virtual bool has_volatile_state() const = 0;

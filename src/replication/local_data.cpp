@@ -6,6 +6,7 @@
 
 #include "common/large_strings.h"
 #include "replication/superseded_data.h"
+#include "storage/leaf_preloader.h"
 
 namespace holdfast {
 namespace {
@@ -22,6 +23,24 @@ std::unique_ptr<PageStore> open_store(NodeContext& context) {
       PageStoreOptions{.buffer_pool_size = context.options.buffer_pool_size,
                        .prefault_memory = context.options.prefault_memory,
                        .disk_reserve_size = context.options.disk_reserve_size});
+}
+
+// Loads the leaves that the next entries of `reader` change. Returns the LSN of the last such
+// entry.
+Lsn preload_entries(Scheduler& scheduler, WalReader& reader, ReplicatedState& state,
+                    LeafPreloader& preloader) {
+  Lsn lsn{};
+  while (!preloader.is_full()) {
+    const std::optional<WalEntry> entry = reader.read_entry();
+    if (!entry) break;
+    lsn = entry->position.lsn;
+    state.visit_written_keys(entry->payload, [&](TreeId tree_id, std::string_view key) {
+      preloader.add_key(tree_id, key);
+    });
+    scheduler.yield_if_due();
+  }
+  preloader.load_leaves();
+  return lsn;
 }
 
 }  // namespace
@@ -82,16 +101,11 @@ void LocalData::load_state(const ReplicatedStateFactory& create_state) {
   state_ = create_state(*store_, decode_checkpoint_metadata(metadata).state);
   WalReader reader(log_->get_wal(), checkpoint_position.lsn);
   WalReader preload_reader(log_->get_wal(), checkpoint_position.lsn);
-  std::size_t applied_size = 0;
-  std::size_t preloaded_size = 0;
+  LeafPreloader preloader(*store_);
+  Lsn preloaded_lsn{};
   while (const std::optional<WalEntry> entry = reader.read_entry()) {
-    while (preloaded_size < applied_size + kPreloadSize) {
-      const std::optional<WalEntry> later_entry = preload_reader.read_entry();
-      if (!later_entry) break;
-      state_->preload_pages(later_entry->payload);
-      preloaded_size += later_entry->payload.size();
-    }
-    applied_size += entry->payload.size();
+    if (entry->position.lsn > preloaded_lsn)
+      preloaded_lsn = preload_entries(context_.scheduler, preload_reader, *state_, preloader);
     state_->apply_frame({{.position = entry->position, .is_durable_only = true}, entry->payload});
     applied_position_ = entry->position;
     checkpoints_->count_entry(entry->payload.size());
@@ -162,7 +176,10 @@ void LocalData::preload_queued_frames() {
     QueuedFrame& queued = apply_queue_[index];
     const std::string_view records = queued.frame->get_frame().records;
     size += queued.frame->get_bytes().size();
-    if (!std::exchange(queued.is_preloaded, true)) state_->preload_pages(records);
+    if (std::exchange(queued.is_preloaded, true)) continue;
+    state_->visit_written_keys(records, [this](TreeId tree_id, std::string_view key) {
+      store_->apply_residency_hint({ResidencyHint::Kind::kLoaded, tree_id, key});
+    });
   }
 }
 

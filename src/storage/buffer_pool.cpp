@@ -196,6 +196,20 @@ void BufferPool::prefetch_page(PageId page_id, PageKind kind) {
   }
 }
 
+void BufferPool::start_node_load(absl::FunctionRef<PageId()> find_node) {
+  file_.wait_for_capacity();
+  // Only loads that start together can share a read.
+  if (load_count_ >= max_load_count_)
+    load_slot_freed_.wait_until([this] { return load_count_ <= max_load_count_ / 2; });
+  const PageId page_id = find_node();
+  if (page_id != kNoPage && map_.get_frame_index(page_id) == kNoFrame)
+    start_load(page_id, PageKind::kTreeNode);
+}
+
+void BufferPool::wait_for_loads() {
+  load_slot_freed_.wait_until([this] { return load_count_ == 0; });
+}
+
 FrameIndex BufferPool::start_load(PageId page_id, PageKind kind) {
   const std::lock_guard lock(structure_latch_);
   const FrameIndex index = assign_frame(page_id, kind);

@@ -47,7 +47,7 @@ struct FrameState {
 // Caches pages in a fixed number of frames, with generalized clock replacement.
 //
 // Allocating a frame never suspends: a dirty victim is staged in the PageFile, whose backlog
-// provides the backpressure. Only allocate_page, prefetch_page and retry_until_resident evict.
+// provides the backpressure. Only allocate_page and the functions that load pages evict.
 class BufferPool {
  public:
   using NodeObserver = std::function<void(ResidencyHint::Kind, FrameIndex)>;
@@ -156,6 +156,10 @@ class BufferPool {
   // Starts loading the page, unless it is present or too many loads are in progress. Must be called
   // only by an attempt that goes on to return a missing page.
   void prefetch_page(PageId page_id, PageKind kind);
+  // Suspends while too many loads are in progress. Then starts loading the tree node that
+  // `find_node` returns, unless that is kNoPage or present.
+  void start_node_load(absl::FunctionRef<PageId()> find_node);
+  void wait_for_loads();
 
   // Stages the pages that are dirty from before the current generation. Then stages at most as many
   // clean pages of sparse extents, so that the next checkpoint finds empty ones. Suspends and

@@ -149,6 +149,7 @@ class PageStore {
 
  private:
   friend class CheckpointExporter;
+  friend class LeafPreloader;
   friend class TreeCursor;
   friend class TreeLookup;
   friend class TreeReader;

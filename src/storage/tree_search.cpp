@@ -70,6 +70,15 @@ FrameIndex TreeSet::load_leaf(TreeId tree_id, std::string_view key) {
   return position.frame;
 }
 
+MissingNode TreeSet::find_missing_node(TreeId tree_id, std::string_view key) {
+  const auto tree = trees_.find(tree_id);
+  if (tree == trees_.end()) return {};
+  Path path;
+  const PageId page_id =
+      extend_path(tree->second, path, tree->second.root, {key, SeekMode::kExact});
+  return {page_id, path.length > 0 && get_node(path.steps[path.length - 1].frame).get_level() == 1};
+}
+
 FrameIndex TreeSet::find_resident_leaf(TreeId tree_id, std::string_view key) {
   LeafPosition position;
   const MissingPage missing = try_find_position(tree_id, {key, SeekMode::kExact}, position);

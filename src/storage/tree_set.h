@@ -22,6 +22,11 @@ struct TreeDescriptor {
   bool may_have_overflow = false;
 };
 
+struct MissingNode {
+  PageId page_id = kNoPage;
+  bool is_leaf = false;  // False for a root.
+};
+
 // The B+trees of a store. tree_search.cpp reads them and tree_update.cpp changes them.
 //
 // Invariant: no leaf is empty. Nodes have no sibling or parent links, so a split or a merge dirties
@@ -39,6 +44,8 @@ class TreeSet {
   FrameIndex load_leaf(TreeId tree_id, std::string_view key);
   // Returns the frame of the leaf that covers `key`, or kNoFrame if its path is not resident.
   FrameIndex find_resident_leaf(TreeId tree_id, std::string_view key);
+  // Returns the first node on the path to `key` that is not resident, or kNoPage.
+  MissingNode find_missing_node(TreeId tree_id, std::string_view key);
   // See PageStore::prefetch_entries.
   void prefetch_entries(std::span<const TreeKey> keys);
 

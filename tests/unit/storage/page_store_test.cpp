@@ -2,6 +2,7 @@
 
 #include "common/encoding.h"
 #include "storage/checkpoint_copy.h"
+#include "storage/leaf_preloader.h"
 #include "storage/storage_error.h"
 #include "storage_process.h"
 
@@ -294,6 +295,29 @@ TEST_F(PageStoreTest, RejectsDamagedMissingAndReorderedChunks) {
   restart_process();
   expect_entries(expected);
   EXPECT_EQ(content_.list_files(), std::vector<std::string>{"data"});
+}
+
+TEST_F(PageStoreTest, PreloadsTheLeavesOfUnorderedKeysWithFewReads) {
+  constexpr std::size_t kRowCount = 50000;
+  const TreeModel expected = store_rows(kRowCount, 100);
+  const auto preload_leaves = [](PageStore& store) {
+    LeafPreloader preloader(store);
+    preloader.add_key(TreeId{99}, "key of an absent tree");
+    for (std::size_t index = 0; index < kRowCount; ++index) {
+      preloader.add_key(kTree, make_key(index * 7919 % kRowCount));
+      if (preloader.is_full()) preloader.load_leaves();
+    }
+    preloader.load_leaves();
+  };
+  restart_process(4 * kLargePoolSize);
+  run_task(preload_leaves);
+  EXPECT_LT(process_->disk.read_count, process_->store->get_statistics().resident_page_count / 5);
+  expect_entries(expected);
+  EXPECT_EQ(process_->store->get_statistics().miss_count, 0U);
+
+  restart_process();
+  run_task(preload_leaves);
+  expect_entries(expected);
 }
 
 TEST_F(PageStoreTest, HintsMakeTheSameLeavesResidentInAnotherStore) {
