@@ -34,7 +34,7 @@ void SessionEncoder::append_changes(Session& session, TimePoint time) {
                         SessionRecord(SessionChangeRecord{make_content(session, time)}));
 }
 
-void SessionEncoder::append_image(Session& session) {
+std::size_t SessionEncoder::append_image(Session& session) {
   // Later changes are relative to the image, so earlier ones must precede it.
   append_changes(session, loop_.get_time());
   buffer_.clear();
@@ -42,6 +42,7 @@ void SessionEncoder::append_image(Session& session) {
   append_dictionary_entries();
   writer_.append_record(RecordClass::kSession,
                         SessionRecord(SessionImageRecord{make_content(session, loop_.get_time())}));
+  return buffer_.size();
 }
 
 void SessionEncoder::append_dictionary_entries() {

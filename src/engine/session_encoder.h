@@ -20,7 +20,8 @@ class SessionEncoder {
   void append_marked_changes(Session& session);
   // Appends the changes of every marked session.
   void append_marked_changes();
-  void append_image(Session& session);
+  // Returns the size of the image.
+  std::size_t append_image(Session& session);
   // For followers that lack the earlier records.
   void forget_sent_strings() { dictionary_.forget_sent_entries(); }
 

@@ -1,11 +1,13 @@
 #include "engine/session_server.h"
 
 #include <absl/container/btree_set.h>
+#include <spdlog/logger.h>
 
 #include <algorithm>
 #include <ranges>
 
 #include "common/overloaded.h"
+#include "engine/image_round.h"
 
 namespace holdfast {
 namespace {
@@ -19,6 +21,7 @@ SessionServer::SessionServer(const Resources& resources)
     : host_(resources.host),
       options_(resources.options),
       transactions_(resources.transactions),
+      commits_(resources.commits),
       sessions_(resources.sessions),
       scheduler_(transactions_.scheduler),
       ended_sessions_(host_, options_, transactions_, sessions_),
@@ -197,34 +200,14 @@ void SessionServer::close_abandoned_sessions() {
 }
 
 void SessionServer::start_image_round(std::function<void()> pause_round) {
-  image_task_ =
-      scheduler_.start_task([this, pause = std::move(pause_round)] { run_image_round(pause); });
-}
-
-void SessionServer::run_image_round(const std::function<void()>& pause_round) {
-  RecordWriter& writer = host_.get_record_writer();
-  // An image of an abandoned round would let a follower use dictionary entries that it lacks.
-  workers_.wait_for_workers();
-  writer.append_record(RecordClass::kSession, SessionRecord(RoundStartRecord{}));
-  for (SessionWorker& worker : workers_.get_workers()) {
-    worker.get_link().post_to_worker([&worker] { worker.get_encoder().forget_sent_strings(); });
-  }
-  workers_.visit_in_slices(
-      [&](Session& session) {
-        workers_.post_to_owner(session.id, [&session](SessionWorker& worker) {
-          if (!session.has_ended) worker.get_encoder().append_image(session);
-        });
-      },
-      // The lock records between a session's image and this one are applied twice, with one effect.
-      [&](SessionId session_id) {
-        transactions_.locks.get_state().produce_image(session_id, [&](const LockRecord& record) {
-          writer.append_record(RecordClass::kLock, record);
-          pause_round();
-        });
-        pause_round();
-      });
-  transactions_.versions.append_undo_images(pause_round);
-  writer.append_record(RecordClass::kSession, SessionRecord(RoundEndRecord{}));
+  image_task_ = scheduler_.start_task([this, pause = std::move(pause_round)] {
+    const TimePoint start_time = scheduler_.get_loop().get_time();
+    ImageRound({host_.get_record_writer(), transactions_, commits_, sessions_, workers_, pause})
+        .run_round();
+    if (!options_.logger) return;
+    options_.logger->info("sent the images of {} sessions in {} ms", sessions_.get_session_count(),
+                          (scheduler_.get_loop().get_time() - start_time).count() / 1000);
+  });
 }
 
 }  // namespace holdfast

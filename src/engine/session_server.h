@@ -49,11 +49,11 @@ class SessionServer {
   [[nodiscard]] Session* find_by_key(SessionId session_id, std::uint32_t secret_key) const;
   void resume_sessions();
   void close_abandoned_sessions();
-  void run_image_round(const std::function<void()>& pause_round);
 
   PrimaryHost& host_;
   const EngineOptions& options_;
   TransactionManager& transactions_;
+  const CommitCoordinator& commits_;
   SessionTable& sessions_;
   Scheduler& scheduler_;
   EndedSessions ended_sessions_;

@@ -55,7 +55,7 @@ Session* SessionTable::find_by_open_call(std::pair<ClientId, CallId> open_call) 
 }
 
 Session* SessionTable::find_next(SessionId session_id) const {
-  const std::optional<SessionId> next_id = sessions_.find_next_id(get_slot_number(session_id) + 1);
+  const std::optional<SessionId> next_id = find_next_id(session_id);
   return next_id ? find_by_id(*next_id) : nullptr;
 }
 

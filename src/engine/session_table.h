@@ -45,6 +45,9 @@ class SessionTable {
   // Returns the session that follows `session_id` in slot order, or the first one for the id 0.
   // `session_id` may have ended, so an iteration may suspend.
   [[nodiscard]] Session* find_next(SessionId session_id) const;
+  [[nodiscard]] std::optional<SessionId> find_next_id(SessionId session_id) const {
+    return sessions_.find_next_id(get_slot_number(session_id) + 1);
+  }
   [[nodiscard]] std::vector<Session*> list_sessions() const;
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.get_size(); }
 

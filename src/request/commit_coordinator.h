@@ -16,6 +16,7 @@ class CommitCoordinator {
   CommitCoordinator(TransactionManager& transactions, Duration standby_wait_timeout);
 
   void set_commits_enabled(bool is_enabled);
+  [[nodiscard]] bool are_commits_enabled() const { return is_enabled_; }
 
   // Write thread. Calls `prepare` unless the transaction is prepared, and ends the transaction.
   // Returns whether it had writes.

@@ -12,7 +12,7 @@ RECOVERY = "failover/recovery.cpp"
 RECOVERY_STEPS = "failover/role_controller_recovery.cpp"
 WORKER = "engine/session_worker.cpp"
 SERVER = "engine/session_server.cpp"
-POOL = "engine/worker_pool.cpp"
+ROUND = "engine/image_round.cpp"
 LINK = "txn/worker_link.cpp"
 HANDLE = "txn/transaction_handle.cpp"
 COMMITS = "request/commit_coordinator.cpp"
@@ -231,7 +231,7 @@ MUTATIONS = {
         ("session/session_state.h", "visit(state.portal_positions),", "")
     ],
     "omitted rows are regenerated": [(WORKER, "if (!session.reply.lacks_rows())", "if (true)")],
-    "a joining follower gets every row description": [
+    "a joining follower gets every dictionary entry": [
         ("engine/session_encoder.h", "dictionary_.forget_sent_entries();", "")
     ],
     "timeouts continue across a takeover": [
@@ -302,10 +302,10 @@ MUTATIONS = {
         (HANDLE, "if (call.failure)", "interrupts_.throw_if_raised(); if (call.failure)")
     ],
     "threads 10: a lock image follows its session's image": [
-        (POOL, "wait_for_workers(); for", "if (get_running_task_label()) wait_for_workers(); for"),
-        (POOL, "finish(session_id);", "finish(session_id); wait_for_workers();"),
+        (ROUND, "append_lock_image(session_id);", "(void)session_id;"),
+        (ROUND, "last_queued_id_ = *id;", "last_queued_id_ = *id; append_lock_image(*id);"),
     ],
-    "threads 10: row description indexes are per worker": [
+    "threads 10: dictionary indexes are per worker": [
         ("session/stream_dictionary.cpp", "worker_index_ * kMaxEntryCount +", "")
     ],
     "threads 11: a switchover drains the queues": [
