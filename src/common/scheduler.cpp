@@ -197,7 +197,9 @@ Scheduler::TaskList* Scheduler::select_ready_list(bool is_maintenance_first) {
     return &maintenance_tasks;
   if (!has_request) return nullptr;
   if (new_requests.empty()) return &open_requests;
-  if (!open_requests.empty() && ++open_transaction_turn_count_ <= kOpenTransactionTurnCount)
+  const int max_turn_count =
+      slice_start_time_ < equal_shares_end_time_ ? 1 : kOpenTransactionTurnCount;
+  if (!open_requests.empty() && ++open_transaction_turn_count_ <= max_turn_count)
     return &open_requests;
   open_transaction_turn_count_ = 0;
   return &new_requests;

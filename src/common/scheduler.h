@@ -135,6 +135,10 @@ class Scheduler {
 
   // While requests are paused, those that are ready run only if they have a high priority.
   void set_requests_paused(bool is_paused);
+  // Gives the two classes of requests equal shares for `duration`.
+  void equalize_request_shares(Duration duration) {
+    equal_shares_end_time_ = loop_.get_time() + duration;
+  }
 
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
   // Aborts if the caller is a task of another scheduler, and so may be on another thread.
@@ -183,6 +187,7 @@ class Scheduler {
   // and the catch-up of a follower half of those slices.
   TaskList yielded_requests_;
   TaskList yielded_tasks_;
+  TimePoint equal_shares_end_time_ = TimePoint::min();
   bool are_requests_paused_ = false;
   bool is_request_slice_next_ = false;
   bool is_slice_next_ = false;

@@ -14,6 +14,7 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxPrefetchedReplySize = 4096;
+constexpr Duration kMaxTakeoverBacklogTime = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -47,7 +48,10 @@ SessionWorker::SessionWorker(const Resources& resources)
                          encoder_.mark_changed(session);
                        },
                    .directory = resources.directory,
-                   .logger = resources.options.logger.get()} {}
+                   .logger = resources.options.logger.get()} {
+  // The backlog of a takeover is no overload, and its new transactions have waited just as long.
+  link_.post_to_worker([this] { scheduler_.equalize_request_shares(kMaxTakeoverBacklogTime); });
+}
 
 template <typename Message>
 void SessionWorker::send_message(ClientId client_id, Message message, bool is_implied_by_commit) {

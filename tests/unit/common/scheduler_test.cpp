@@ -61,6 +61,24 @@ TEST_F(SchedulerTest, PausesOnlyRequestsOfNormalPriority) {
   });
 }
 
+TEST_F(SchedulerTest, AlternatesBetweenRequestClassesOnlyWhileTheirSharesAreEqual) {
+  const auto run_requests = [&] {
+    std::string order;
+    std::vector<Task> requests;
+    for (int index = 0; index < 3; ++index) {
+      requests.push_back(scheduler.start_task([&] { order += 'n'; }, TaskClass::kNewTransaction));
+      requests.push_back(scheduler.start_task([&] { order += 'o'; }, TaskClass::kOpenTransaction));
+    }
+    scheduler.sleep_for(2s);
+    return order;
+  };
+  run_task([&] {
+    scheduler.equalize_request_shares(1s);
+    EXPECT_EQ(run_requests(), "ononon");
+    EXPECT_EQ(run_requests(), "ooonnn");
+  });
+}
+
 TEST_F(SchedulerTest, RunsWokenMaintenanceBeforeABacklogOfRequests) {
   constexpr int kRequestCount = 2000;
   constexpr int kWaitCount = 20;
