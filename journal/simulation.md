@@ -167,3 +167,7 @@ but failed for test programs that lack those objects' dependencies.
 
 Of 72 rules, one had lost its check: that a follower reads etcd when it loses its primary. The fence for forced promotions reads the record
 every second anyway, and the test allowed 2 s. It now also requires the follower to know of its admission within `failure_timeout`.
+
+Another, that a handover drops unfinished steps, was caught only while one seed's switchover happened to fall inside a statement that had taken
+an advisory lock. A change of the frame boundaries ended that, so the schedule now has a scripted test. A first version with row locks and cursors
+caught nothing, because an unwinding statement changes only its session's advisory lock counts and sequence values.

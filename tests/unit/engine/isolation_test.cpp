@@ -60,6 +60,25 @@ INSTANTIATE_TEST_SUITE_P(Transcripts, IsolationTest,
                          ::testing::ValuesIn(list_transcripts({"unit/engine/scripts"})),
                          kNameTranscriptTest);
 
+// The former primary unwinds the waiting statement, which must leave no trace in its session.
+TEST(SwitchoverTest, CountsTheAdvisoryLockOfARestartedStatementOnce) {
+  EnginePair pair;
+  TestSession holder(pair);
+  TestSession waiter(pair);
+  holder.run_query("SELECT pg_advisory_lock(2)");
+  ASSERT_EQ(waiter.run_query("SELECT pg_advisory_lock(1), pg_advisory_lock(2)"), "(waiting)");
+  for (int count = 0; count < 2; ++count) {
+    pair.switch_over();
+    EXPECT_TRUE(pair.are_digests_equal());
+  }
+  holder.run_query("SELECT pg_advisory_unlock(2)");
+  ASSERT_TRUE(waiter.repeat_request().ends_with("C:SELECT 1|Z:I"));
+  const std::string unlock_query = "SELECT pg_advisory_unlock(1) AS was_held";
+  EXPECT_EQ(waiter.run_query(unlock_query), "T:was_held|D:t|C:SELECT 1|Z:I");
+  EXPECT_EQ(holder.run_query("SELECT pg_try_advisory_lock(1) AS is_granted"),
+            "T:is_granted|D:t|C:SELECT 1|Z:I");
+}
+
 class ProcessFunctionTest : public ::testing::Test {
  protected:
   ProcessFunctionTest() {
