@@ -95,7 +95,7 @@ void CopyToSink::prepare_header() {
       finish_text_field(message_.size() - column.name.size(), /*is_quote_forced=*/false);
     }
     message_ += '\n';
-    header_ = take_message();
+    move_message_to(output_row_.front());
   }
 }
 
@@ -105,16 +105,19 @@ bool CopyToSink::write_row(std::span<const Value> row) {
   } else {
     append_text_row(row);
   }
-  return output_.write_row(std::array{std::exchange(header_, {}), take_message()});
+  move_message_to(output_row_.back());
+  const bool accepts_more_rows = output_.write_row(output_row_);
+  output_row_.front().assign_null();
+  return accepts_more_rows;
 }
 
 void CopyToSink::finish_copy() {
   if (options_.format == Format::kBinary) {
     append_integer<Int16>(message_, -1);
-    output_.write_row(std::array{take_message(), Value()});
-  } else if (!header_.is_null()) {
-    output_.write_row(std::array{header_, Value()});
+    move_message_to(output_row_.front());
   }
+  output_row_.back().assign_null();
+  if (!output_row_.front().is_null()) output_.write_row(output_row_);
 }
 
 void CopyToSink::append_binary_row(std::span<const Value> row) {
@@ -175,10 +178,9 @@ void CopyToSink::finish_text_field(std::size_t offset, bool is_quote_forced) {
   if (is_csv) message_ += options_.quote;
 }
 
-Value CopyToSink::take_message() {
-  Value content = Value::from_string(message_);
+void CopyToSink::move_message_to(Value& value) {
+  value.assign_string(message_);
   message_.clear();
-  return content;
 }
 
 }  // namespace holdfast::sql

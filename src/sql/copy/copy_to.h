@@ -30,7 +30,7 @@ class CopyToSink final : public RowSink {
   void append_text_row(std::span<const Value> row);
   // Escapes or quotes, if necessary, the field at the end of `message_` that starts at `offset`.
   void finish_text_field(std::size_t offset, bool is_quote_forced);
-  Value take_message();
+  void move_message_to(Value& value);
 
   const ast::CopyOptions& options_;
   ExecutionContext& context_;
@@ -40,7 +40,7 @@ class CopyToSink final : public RowSink {
   std::vector<ResultColumn> columns_;
   std::vector<bool> force_quote_flags_;
   bool has_oid_alias_ = false;
-  Value header_;
+  std::array<Value, 2> output_row_;  // The header until it is written, and the last data row.
   std::string message_;
   std::string field_;
 };

@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <charconv>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
+
+#include "common/decimal_text.h"
 
 // Locale-independent character classes, and scanning of a string_view from its front.
 namespace holdfast::sql::ascii {
@@ -104,6 +107,11 @@ inline std::string_view trim_spaces(std::string_view text) {
 
 // Removes the padding of a char(n) value.
 inline std::string_view trim_padding(std::string_view text) {
+  constexpr std::string_view kSpaces = "        ";
+  while (text.size() >= kSpaces.size() &&
+         std::memcmp(text.end() - kSpaces.size(), kSpaces.data(), kSpaces.size()) == 0) {
+    text.remove_suffix(kSpaces.size());
+  }
   return text.substr(0, text.find_last_not_of(' ') + 1);
 }
 
@@ -118,8 +126,8 @@ std::optional<T> parse_number(std::string_view text) {
 
 // Appends `number` in decimal, with leading zeros up to `min_width` characters.
 inline void append_integer(std::string& output, std::int64_t number, int min_width = 0) {
-  char buffer[20];
-  const auto size = std::to_chars(buffer, buffer + sizeof(buffer), number).ptr - buffer;
+  char buffer[kMaxDecimalSize];
+  const auto size = write_decimal(buffer, number) - buffer;
   if (size < min_width) output.append(min_width - size, '0');
   output.append(buffer, size);
 }
