@@ -20,6 +20,8 @@ class Operator {
   virtual void start_rows() = 0;
   // Returns false at the end, and is then not called again before start_rows().
   virtual bool read_next() = 0;
+  // Like read_next(), but the slots need not receive the row.
+  virtual bool skip_row() { return read_next(); }
   // Releases the operator's own scanners and buffers at the end of an execution.
   virtual void finish_execution() {}
   // Appends the table rows that were locked for the current row, unless an operator has buffered

@@ -98,6 +98,15 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     }
   }
 
+  // A snapshot that has an index entry also has its row.
+  bool skip_row() override {
+    if (scanner_ && read_mode_ == ReadMode::kSnapshot && !node_.filter && !node_.lock) {
+      prefetcher_.start_range();
+      if (scanner_->read_next() != nullptr) return true;
+    }
+    return read_next();
+  }
+
   void append_locked_rows(std::string& locked_rows) const override {
     if (node_.lock) append_locked_row(locked_rows, table_.tree_id, row_key_, runtime_.get_access());
   }

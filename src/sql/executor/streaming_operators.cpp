@@ -180,7 +180,7 @@ class LimitOperator final : public NodeOperator<LimitNode> {
   bool read_next() override {
     if (remaining_row_count_ == 0) return false;
     for (; skipped_row_count_ > 0; --skipped_row_count_) {
-      if (!input_.read_next()) return false;
+      if (!input_.skip_row()) return false;
     }
     if (remaining_row_count_) --*remaining_row_count_;
     return input_.read_next();
