@@ -50,7 +50,8 @@ def test_report_merges_the_commits_of_two_load_machines_across_a_takeover(direct
     flags += [f"--start-time={start_time}", "--duration=2s", "--workers=1"]
     result_paths = [directory / f"result{index}.json" for index in range(2)]
     runs = [
-        start_call(run_fleet, directory, "run", *flags, f"--result={path}") for path in result_paths
+        start_call(run_fleet, directory, "run", *flags, f"--result={path}", f"--sslmode={sslmode}")
+        for path, sslmode in zip(result_paths, ["disable", "require"])
     ]
     fault_flags = f"--logs={directory}", "--targets=pair2:primary", f"--time={start_time + 1}"
     assert re.fullmatch(r"\S+ SIGKILL \S+\n", run_fleet(directory, "fault", *fault_flags))

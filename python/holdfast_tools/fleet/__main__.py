@@ -62,6 +62,7 @@ def create_parser() -> argparse.ArgumentParser:
     add_flag("run", "--skew", type=float, default=0.5, help="pairN has the weight 1 / N^SKEW")
     add_flag("run", "--think-ms", type=int, help="by default, the one that locks 3 million rows")
     add_flag("run", "--seed", type=int, help="random by default; each machine needs its own")
+    add_flag("run", "--sslmode", default="disable", help="require encrypts the loopback hop too")
     add_flag("run", "--only", metavar="PAIR", help="offer only this pair's share")
     add_flag("report", "results", type=Path, nargs="+", help="one file of each load machine")
     return parser

@@ -90,7 +90,7 @@ def run_load(settings: FleetSettings, arguments: argparse.Namespace) -> bool:
         [
             str(HOLDFAST_PROGRAM),
             "bench",
-            f"--uri={settings.format_uri(pair_names[0])}",
+            f"--uri={settings.format_uri(pair_names[0])}?sslmode={arguments.sslmode}",
             "--databases",
             *(f"{name}={weights[name]}" for name in pair_names),
             f"--sessions={round(share * arguments.sessions)}",
