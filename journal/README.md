@@ -19,6 +19,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [One pair on separate machines](separate-machines.md)
 - [Switchover](switchover.md)
 - [The stall of a takeover at peak](takeover-stall.md)
+- [Rejoining at the peak, and the size of the stream](rejoin-and-stream-size.md)
 - [Long steps, crashing requests and the memory budget](long-steps.md)
 - [Large values beside other sessions](large-values.md)
 - [Telling a stalled disk from a busy one](disk-stalls.md)

@@ -82,7 +82,7 @@ So **the target of 2 s is met only when the last checkpoint is recent**. In the 
 s case, the round took 1.1 s, limited by the primary at about 12 us a session. The replay of up to
 30 s of WAL into an empty pool took 0.95 s, a quarter of it in waking threads for single page reads;
 after a recent checkpoint it took 0.1 s. A lower `checkpoint_interval` bounds the replay, for more
-page writes. Sending each statement text once per round, instead of once per session, was not built.
+page writes. Sending each statement text once per round, instead of once per session, [came later](rejoin-and-stream-size.md).
 
 ## An empty node joins
 

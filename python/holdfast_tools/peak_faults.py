@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass, field
+from datetime import datetime
 from pathlib import Path
 from typing import Any, cast
 
@@ -32,7 +33,8 @@ class FaultRecord:
     kind: str
     start_s: float = 0
     return_s: float = 0  # The node is started, resumed or reconnected.
-    ready_s: float = 0  # It has caught up, and the pair is in sync.
+    admission_s: float | None = None  # Without a spare: it is the standby, so commits resume.
+    ready_s: float = 0  # It has caught up and warmed its cache, and the pair is in sync.
     is_waiter_order_kept: bool = False
     copy_bytes_per_s: float = 0
 
@@ -116,6 +118,7 @@ class FaultInjector:
     def __init__(self, cluster: Cluster, spare_count: int, get_time_s: Callable[[], float]) -> None:
         self.cluster = cluster
         self.outage_s = OUTAGE_S_BY_SPARE_COUNT[spare_count]
+        self.has_spare = spare_count > 0
         self.get_time_s = get_time_s
         with cluster.open_connection() as connection:
             connection.execute("CREATE TABLE waiter_probe (id int PRIMARY KEY, arrivals text)")
@@ -132,6 +135,8 @@ class FaultInjector:
                 record.return_s = self.get_time_s()
             wait_until(lambda: self.has_caught_up(node))
             record.ready_s = self.get_time_s()
+        if not self.has_spare:
+            record.admission_s = self.read_admission_time(node)
         if kind == "join":
             record.copy_bytes_per_s = self.read_copy_bandwidth(node)
         return record
@@ -158,6 +163,11 @@ class FaultInjector:
         status = node.fetch_status()
         return bool(status["ready"] and status["standby"] and status["role"] != "primary")
 
+    def read_admission_time(self, node: Node) -> float:
+        log = self.cluster.get_log_path(node).read_text()
+        time_text = re.findall(r"^(\S+) .* role standby in epoch", log, re.MULTILINE)[-1]
+        return self.get_time_s() - (time.time() - datetime.fromisoformat(time_text).timestamp())
+
     def read_copy_bandwidth(self, node: Node) -> float:
         log = self.cluster.get_log_path(node).read_text()
         size_mib = re.findall(r"received (\d+) MiB", log)[-1]
@@ -176,6 +186,8 @@ def describe_fault(record: FaultRecord, timeline: Timeline, bandwidth_limit: flo
         f" caught up {record.ready_s - record.return_s:.2f} s after its return,"
         f" longest stall meanwhile {find_stall_ms(record.return_s, record.ready_s + 1):.0f} ms;"
     )
+    if record.admission_s is not None:
+        text += f" in sync after {record.admission_s - record.return_s:.2f} s;"
     if record.kind == "join":
         start_s = int(record.start_s)
         before_ms = statistics.median(timeline.list_values("second_p99_ms", start_s - 3, start_s))
