@@ -62,3 +62,19 @@ checkpoint's serialized undo was copied into its metadata in a single step.
   were 11% of the profile. The remaining stalls were not traced. The repeated serialization also grows
   with the square of the size; 10 times the rows took about 14 times as long. Undo in pages that
   checkpoints write once would remove both.
+
+## Appending a leaf at a time
+
+CREATE INDEX later got the record that appends a sorted batch. It holds what fitted into the primary's last leaf, so nothing suspends
+between the change and its record; an ordinary insert makes each split. A follower's leaves may differ, so it splits where it must.
+
+In one run each of 10 million rows, that lowered the primary's CPU time from 5.9 to 4.2 s, and the followers' from 3.5 and 2.7 to 1.4 and
+1.2 s. Independent swaps in the radix sort, and a reused row buffer in COPY out, were not measured alone. With all three, in alternating
+runs at a load average of 35, in ms:
+
+| Operation | 1 million | PostgreSQL | 10 million | PostgreSQL |
+|---|---|---|---|---|
+| CREATE INDEX | 310, 388, 279 | 588, 385, 422 | 4271, 4272, 3480 | 3867, 4363, 3166 |
+| COPY out | 466, 523, 494 | 423, 393, 513 | 5793, 6197, 4311 | 4219, 4308, 3901 |
+
+COPY out still misses. In an earlier run of 4.5 s, its worker was busy for only 2.7 s, which fits the wait after each chunk.

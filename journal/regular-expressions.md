@@ -30,3 +30,4 @@ Single runs on a loaded machine, for 200,000 addresses of 22 bytes, of which gen
 | `regexp_match` with two groups | 0.11 s | 1.57 s | not used |
 
 Extracting groups is the cost of this design. Skipping the backward pass for a part with one possible end came after these figures.
+[The table now finds groups too](statement-costs.md).

@@ -11,7 +11,7 @@ cores. Only 1.3 to 3.2 µs of that changes locks, versions or trees ([roofline](
 | Who owns connections and held replies | The write thread | Workers. A gateway multiplexes thousands of sessions on one connection, so it would have to route by worker, and the reply rule would exist on every thread. Not built. This costs two queue hops a statement, and is now the limit |
 | A session's owner | Slot number modulo the worker count | A stored owner: a takeover between different worker counts would visit every session |
 | Where a writing statement runs | Whole on the write thread | Its reads on the worker. Not built |
-| How a worker reads | Under a leaf latch and its own structure latch; write sets have sharded latches | Optimistic reads with quiescent points. Not built. Versions are resolved under the leaf latch, so nothing needs deferred reclamation |
+| How a worker reads | Under a leaf latch and its own structure latch; write sets have sharded latches | Optimistic reads [gained nothing](leaf-latches.md). Versions are resolved under the leaf latch, so nothing needs deferred reclamation |
 | How a worker learns of commits | A view in each batch | Shared atomics: they would be outside the simulator's queue order |
 
 A worker's own heartbeat check was left out too. The write thread blocks when a worker's loop has not iterated for a report
