@@ -39,6 +39,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Which keys a serializable list query locks, and in which order](key-lists-and-lock-order.md)
 - [Undo that old snapshots retain](retained-undo.md)
 - [Session workers around one write thread](session-workers.md)
+- [Leaf latches, or optimistic reads](leaf-latches.md)
 - [A statement as the unit of execution and restart](commands.md)
 - [How a statement waits](suspending-statements.md)
 - [Task classes, time-bounded slices and reserve stacks](task-classes.md)
@@ -78,6 +79,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [The fixed cost of a request](request-costs.md)
 - [Cost per scanned and per returned row](row-costs.md)
 - [The SQL cost of short statements](scan-and-output-costs.md)
+- [The CPU time of ordinary statements](statement-costs.md)
 - [The engine with 40,000 sessions and 20,000 transactions](cold-sessions-and-locks.md)
 - [Tree descents and page writes](descents-and-page-writes.md)
 - [Tree descents, the allocator and link-time optimization](tree-and-build-costs.md)
