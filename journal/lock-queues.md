@@ -91,5 +91,5 @@ on the same node stalled them for only 35 ms. Each waiter needs a stack on its w
 took five calls that lock the address space, from seven threads. Stacks are now mapped up to 64 at a time, and guarded with
 `MADV_GUARD_INSTALL` where the kernel has it. That gave 98 ms for a read, in one run on a loaded machine whose burst took 350 ms.
 
-The rest is the page faults of the new stacks. Keeping touched stacks for every session would take about a gigabyte at
+An idle machine then gave 116 to 230 ms, which misses the target of 50 ms. The rest is probably the page faults of the new stacks. Keeping touched stacks for every session would take about a gigabyte at
 40,000 sessions, and serving the newest request first would strand one that arrives inside the burst.

@@ -29,7 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--logins", type=int, default=40_000, help="with TLS and SCRAM; all stay open")
     add("--parameters", type=int, default=50, help="concurrent requests with one large parameter")
     add("--parameter-size", type=int, default=30, help="in MB")
-    add("--duration", type=int, default=45, help="of the bookings, in seconds")
+    add("--duration", type=int, default=70, help="of the bookings, in seconds")
     add("--port", type=int, default=17632, help="first of the cluster's 12 ports")
     return parser.parse_args()
 
