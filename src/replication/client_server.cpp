@@ -57,10 +57,13 @@ void ClientServer::send_message(ClientId client_id, EngineMessage&& message) {
   if (entry == peers_by_client_id_.end() || status_.state == ServingState::kNotPrimary) return;
   Peer& peer = *entry->second;
   auto* reply = std::get_if<Reply>(&message);
-  if (reply == nullptr || !needs_fragments(reply->payload.size()) || !peer.accepts_fragments) {
+  std::shared_ptr<const std::string> payload;
+  if (reply != nullptr && needs_fragments(reply->payload.size()) && peer.accepts_fragments) {
+    payload = std::make_shared<const std::string>(std::exchange(reply->payload, {}));
+  } else if (!std::holds_alternative<SessionEndNotice>(message)) {
     return send_whole_message(peer, status_.epoch, message);
   }
-  auto payload = std::make_shared<const std::string>(std::exchange(reply->payload, {}));
+  // A client would ignore a SessionEndNotice that overtook the session's reply.
   peer.fragments->send_payload(std::move(payload),
                                [this, &peer, epoch = status_.epoch, message = std::move(message)] {
                                  send_whole_message(peer, epoch, message);

@@ -341,6 +341,20 @@ TEST_F(PairClientTest, ReportsTheEndOfAnIdleSession) {
   EXPECT_FALSE(session.is_open());
 }
 
+TEST_F(PairClientTest, ReportsTheEndOfASessionAfterItsLongReply) {
+  const SessionToken token = session.get_handle().token;
+  session.send_request(make_long_payload());
+  while (pair.sessions.at(token).executed_payloads.empty()) loop.run_for(10us);
+  std::string payload;
+  postgres::append_error(payload, {.sqlstate = sqlstate::kAdminShutdown});
+  pair.nodes[0]->send_message(client.get_client_id(), SessionEndNotice{token, payload});
+  loop.run_for(1s);
+  ASSERT_EQ(events.size(), 2U);
+  EXPECT_TRUE(events.front() == make_long_payload());
+  EXPECT_EQ(events.back(), "57P01");
+  EXPECT_FALSE(session.is_open());
+}
+
 void inject_fault(ClientScenario& scenario) {
   const int index = static_cast<int>(scenario.random.generate_below(2));
   const std::string host = FakePair::get_host(index);
