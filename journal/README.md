@@ -39,6 +39,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [Which keys a serializable list query locks, and in which order](key-lists-and-lock-order.md)
 - [Undo that old snapshots retain](retained-undo.md)
 - [Session workers around one write thread](session-workers.md)
+- [What the write thread paid for talking to other threads](write-thread-hand-offs.md)
 - [Leaf latches, or optimistic reads](leaf-latches.md)
 - [A statement as the unit of execution and restart](commands.md)
 - [How a statement waits](suspending-statements.md)

@@ -48,8 +48,8 @@ script or a large text, whose syntax trees it should not retain. The options for
 | A timer for each session | A timer operation for each statement of a transaction |
 | Chosen: one list and one timer for each worker | A takeover in the first 600 ms of idleness loses the text. |
 
-The text is mirrored with its request's number, so the next request outdates it without sending anything. A worker checks 256 sessions
-each 100 ms, which bounds the cost at 2.6 MB/s; with more open transactions than that, the delay grows.
+The text is mirrored with its request's number, so the next request outdates it without sending anything. A worker checks 32 sessions
+each 20 ms, which bounds the cost at 1.6 MB/s; with more open transactions than that, the delay grows.
 The timer made six engine tests and the simulator report unequal digests: it changed the primary while idle nodes were being compared.
 So the digest omits this one part, on which no statement's execution depends.
 

@@ -8,9 +8,9 @@ cores. Only 1.3 to 3.2 µs of that changes locks, versions or trees ([roofline](
 | question | chosen | alternative, and why not |
 |---|---|---|
 | Who changes shared state | One write thread | Several writers with latches: a cache line's round trip costs as much as a record, and the simulator would miss the interleavings |
-| Who owns connections and held replies | The write thread | Workers. A gateway multiplexes thousands of sessions on one connection, so it would have to route by worker, and the reply rule would exist on every thread. Not built. This costs two queue hops a statement, and is now the limit |
+| Who owns connections and held replies | The write thread | Workers. A gateway multiplexes thousands of sessions on one connection, so it would have to route by worker, and the reply rule would exist on every thread. Not built. This costs two queue hops a statement |
 | A session's owner | Slot number modulo the worker count | A stored owner: a takeover between different worker counts would visit every session |
-| Where a writing statement runs | Whole on the write thread | Its reads on the worker. Not built |
+| Where a writing statement runs | Whole on the write thread | Its reads on the worker: [no faster](write-thread-hand-offs.md) |
 | How a worker reads | Under a leaf latch and its own structure latch; write sets have sharded latches | Optimistic reads [gained nothing](leaf-latches.md). Versions are resolved under the leaf latch, so nothing needs deferred reclamation |
 | How a worker learns of commits | A view in each batch | Shared atomics: they would be outside the simulator's queue order |
 
@@ -43,7 +43,9 @@ A third worker seemed to help on separate 8-core machines too, but that run had 
 and a local cluster's gateways do not poll below 16 cores. The limit of 6 workers comes from the profile
 below, not from a sweep.
 
-## Limits
+## Limits of the first version
+
+[write-thread-hand-offs.md](write-thread-hand-offs.md) has the causes and the fixes.
 
 With 40,000 sessions the write thread saturates at about 9 µs a statement, against an estimate of 4 to 6. Its profile is led by
 cache misses on replies and calls that another core wrote, and by `eventfd` writes that wake workers. Moving connections and held
