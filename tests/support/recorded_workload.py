@@ -238,8 +238,8 @@ class Client:
         self.get_session().run_statement(StatementKind.COMMIT, text)
         self.sleep_think_time()
 
-    def start_waiter(self, waiter, observer):
-        """Return the Future of the waiter's grant rank, once its request is in the lock queue.
+    def start_waiter(self, waiter, observer, grants):
+        """Append the Future of the waiter's grant rank to `grants`, and return once it is queued.
 
         The reply that reports the wait is mirrored, so a takeover must preserve the position.
         """
@@ -251,11 +251,12 @@ class Client:
 
         waiter_pid = waiter.connection.info.backend_pid
         grant = start_call(wait_for_grant)
+        # Even if the probe fails, the waiter's connection must stay open until its call has ended.
+        grants.append(grant)
         probe = StatementKind.NONBLOCKING, "SELECT pg_blocking_pids(%s::int)", [waiter_pid]
         while not grant.done() and observer.run_statement(*probe) == [([],)]:
             self.sleep_think_time()
         self.sleep_think_time()
-        return grant
 
     def queue_waiters(self):
         holder, observer, *waiters = map(self.get_session, range(2 + WAITER_COUNT))
@@ -267,7 +268,7 @@ class Client:
             holder.run_statement(StatementKind.NONBLOCKING, "BEGIN")
             holder.run_statement(StatementKind.LOCKING, INCREMENT_GRANT_COUNT)
             for waiter in waiters:
-                grants.append(self.start_waiter(waiter, observer))
+                self.start_waiter(waiter, observer, grants)
         self.workload.history.lock_queues.append(LockQueue([grant.result() for grant in grants]))
 
 
