@@ -270,9 +270,11 @@ TEST_F(SchedulerTest, ReusesTheStackOfAFinishedTaskWhoseHandleExists) {
 }
 
 void recurse_until_error(std::size_t& depth) {
+  // With smaller frames, the depth would overflow the call stack that ThreadSanitizer keeps.
+  std::array<char, 256> padding{};
   check_stack_depth();
   if (++depth < 100'000'000) recurse_until_error(depth);
-  asm volatile("");  // Prevents a tail call.
+  asm volatile("" : : "r"(padding.data()));  // Also prevents a tail call.
 }
 
 TEST(StackPoolTest, KeepsTheStacksOfABurstAndUnmapsThemGradually) {
