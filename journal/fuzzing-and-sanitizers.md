@@ -55,6 +55,8 @@ more of the time in LeakSanitizer, which libFuzzer ran after inputs that grew th
 - TSan reported the first use of Abseil's time zones by two workers. The library creates a mutex in a function-local static, and the
   guard's acquiring load is in uninstrumented code, so TSan sees the allocation and the lock but not their order. A program of two threads
   that only call `LoadTimeZone` gets the same report. Loading one zone before `main` removes it without a suppression.
+- The unit test of stack exhaustion crashed inside TSan after it had passed. Its frames were so small that their count probably overflowed
+  TSan's own call stack. With 256 more bytes a frame, it passes.
 - The takeover loop under TSan is in long-steps.md.
 
 ### Five tests that failed only under a sanitizer
