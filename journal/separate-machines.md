@@ -2,7 +2,7 @@
 
 The setup is that of [operations.md](../docs/operations.md), without systemd and a pool: three virtual machines with a node
 (`buffer_pool` 4GB) and an etcd member each, and TLS everywhere. A load machine has `holdfast bench` and two gateways of two
-threads. Each machine has 8 AMD EPYC cores. Traffic passes through tunnels that take up to one core, and a round trip takes 2 to
+threads. Each machine has 8 AMD EPYC cores. Traffic passes through tunnels that take up to 1.6 cores, and a round trip takes 1.5 to
 3.5 ms. The hosts are shared: steal time ranged from 0 to 1.25 cores, so speeds vary widely between machines and minutes.
 
 ## Faults at 28,000 statements/s
@@ -41,25 +41,65 @@ The fault occurred once, so the later runs prove little. `replica_test.cpp` repr
 
 ## The peak
 
-Two load machines offered 60,000 statements/s on 40,000 sessions for 65 s, after 12 s of warm-up. Percentiles are those of the worse
-machine. No run had a refusal, an error or a wrong answer, and `check.sql` passed at the end. CPU use includes polling.
+Two load machines offered 60,000 statements/s on 40,000 sessions, with `bench/fleet run --pairs 1 --machines 2 --think-ms 1364
+--sslmode require`. That keeps 20,000 transactions open and 3 million rows locked. The low rate was 3,000 statements/s on 2,000 sessions.
+The profile-guided build of fc0a065 ran them in this order on 2,000 services, each for 60 s after a warm-up. No page missed the cache.
 
-| commit | idle stacks | primary | workers | statements/s | p50, ms | p99, ms | CPU %: write thread, each worker, send thread |
+| run | statements/s | p50, ms | p99, ms | maximum, ms | round trip to the primary from the load machines and the standby, ms | busy %: write thread, each worker | primary's steal time, cores |
 |---|---|---|---|---|---|---|---|
-| 76a19c3 | 1,024 | A | 2 (default) | 34,613 | 1,614 | 25,690 | 95, 90, 8 |
-| 4ce3b73 | 65,536 | A | 2 | 51,657 | 422 | 7,406 | 96, 89, 26 |
-| 4ce3b73 | 65,536 | B | 3 | 59,535 | 19 | 362 | 96, 56, 43 |
-| 4ce3b73 | 65,536 | B | 2 | 59,874 | 16 | 210 | 95, 80, 65 |
-| 76a19c3 | 1,024 | B | 3 | 54,225 | 303 | 4,145 | 92, 65, 30 |
-| 76a19c3 | 1,024 | B | 2 | 59,979 | 12 | 161 | 94, 79, 81 |
-| With fixes 1 and 2 | Gradual | B | 2 | 58,818 | 65 | 4,358 | A takeover: B was silent for 256 ms, amid 1.25 cores of steal time |
+| Peak | 59,767 | 13.1 | 167 | 327 | 3.1, 2.6 | 87, 73 | 0.43 |
+| Low | 2,997 | 4.45 | 11.4 | 42 | 2.0, 1.7 | 27, 11 | 0.25 |
+| Peak | 59,836 | 10.4 | 778 | 1,013 | 2.5, 1.7 | 89, 76 | 0.10 |
+| Low | 3,000 | 3.82 | 9.5 | 19 | 1.8, 1.5 | 27, 11 | 0.24 |
+| Peak | 59,261 | 18.7 | 1,065 | 1,534 | 2.8, 2.7 | 90, 78 | 0.44 |
+| Low | 3,016 | 5.25 | 12.7 | 49 | 2.2, 2.2 | 31, 12 | 0.62 |
+| Peak with SIGKILL | 59,856 | 16.9 | 1,647 | 2,059 | 2.7, 3.2 | | 1.2 before the kill |
 
-Two profiled runs of 30 s like the first gave 41,216 and 38,317. So the peak held in three of seven runs, only on the faster machine,
-and without headroom. There the write thread's profile is flat: 31% calls from workers, 22% input.
+No run had an abort, a refusal, an error, a wrong answer or a lost commit. `check.sql` passed, and the 1,160,172 new bookings equalled
+the commits. Round trips are medians of ICMP echoes during the run.
 
-At 3,000 statements/s on 2,000 sessions (one run, 76a19c3, A), the two machines had medians of 7.0 and 6.3 ms, and a p99 of 14.8 and
-14.0 ms. The best p99 at the peak is 11 times that, against a target of 1.5. TCP round trips to the primary took 2.9 and 3.5 ms, and to
-the standby 3.2 ms. So the medians are 2.3 and 1.9 round trips, against a target of 2.2.
+- **The pair serves the peak, without headroom.** Every arrival was served, but the third run ended 1.5 s behind.
+- **The p99 misses its target** of 1.5 times that of the low rate: it is 15, 82 and 84 times as high. Open transactions
+  [go first](task-classes.md), so their statements had a p99 of at most 68 ms, and BEGIN, searches and lookups did the queueing.
+- **The median at the low rate misses its target** of 2.2 round trips: it is 2.4, 2.3 and 2.4.
+- **The stall around SIGKILL misses its limit** of 1 s. The standby took over after about 40 ms, and had a standby after 150 ms. No
+  statement of an open transaction took over 366 ms. The longest stall was due 1.2 s before the kill, when the primary was already
+  over 1.7 s behind. In one run of 8aecd12 without such a backlog, the figures were 173 and 1,675 ms: the new primary served half
+  the rate for 1.3 s. Page allocation led its write thread's profile then, so the first use of task stacks is a likely cause.
+
+### The limit
+
+The write thread saturates first, and its profile is flat. With polling off, reading and handling input takes 23%, calls from workers
+16%, sends 9% and commits 7%. Decryption is 6 points of the first. The top leaves are `memmove` (7%, a third of it copying held
+replies) and the search for a session's token (3%). The tunnels take another 1.4 cores of the primary.
+
+A plain build of 8570267 ran each setting twice for 30 s, alternately, on one primary of another set of machines. All runs served
+59,360 to 59,895 statements/s without a failure.
+
+| setting | p50, ms | p99, ms | busy %: write thread | each worker | steal time, cores |
+|---|---|---|---|---|---|
+| 2 workers (default) | 8.8, 8.0 | 180, 83 | 84, 87 | 62, 63 | 0.11, 0.12 |
+| 3 workers | 7.3, 6.8 | 111, 29 | 87, 82 | 45, 42 | 0.05, 0.03 |
+| 4 workers | 11.5, 7.2 | 434, 99 | 90, 84 | 39, 38 | 0.17, 0.05 |
+| 2 workers, polling off, and so no send thread | 15.0, 13.6 | 659, 436 | 96, 95 | 69, 67 | 0.14, 0.16 |
+
+`perf` ran during the first run of the first and last rows. Three workers had the best runs, but also the least steal time, so the
+default stayed. Earlier commits (76a19c3, 4ce3b73) had served 34,613 to 59,979 statements/s, and held the peak in three of seven runs.
+
+### Copies in the profile-guided build
+
+The workers were busier in the profile-guided build than in a plain one. With a profile, GCC expands `memcpy` inline: the program has
+1,368 `rep movs` against 124, and `std::string::append` leads the write thread's profile with 5%. Three builds of fc0a065 ran in rotating
+order on one primary, for 30 s at half the peak, because one load machine had become too slow to log in. No statement failed.
+
+| build | busy %: each worker | write thread | p99, ms |
+|---|---|---|---|
+| Profile-guided | 43, 39, 42 | 60, 58, 59 | 29, 21, 19 |
+| Plain | 37, 36, 37 | 59, 58, 57 | 17, 16, 27 |
+| Profile-guided with `-mstringop-strategy=libcall` | 36, 37, 36 | 57, 57, 57 | 28, 21, 24 |
+
+The last build also had its own training run, on 8 cores instead of 32, so the flag's effect is not isolated. Before that, the first
+build had served the whole peak on these machines for 60 s with a p99 of 311 ms, and a plain 8570267 with 758 ms and twice the steal time.
 
 ### Idle stacks
 
@@ -67,10 +107,10 @@ In overload, a worker spent 21% of its time in `munmap` and 5% mapping stacks, b
 the pool's 1,024. Now a thread unmaps at most one surplus stack in 5 ms, when a task ends. The cost is that a thread without
 requests keeps the stacks of its last burst.
 
-| 80,000/s offered on 16,000 sessions, alternating runs of 15 s on A | statements/s |
+| 80,000/s offered on 16,000 sessions, alternating runs of 15 s on one primary | statements/s |
 |---|---|
 | Unmapped at once | 39,069, 42,359, 35,339 |
 | Gradually | 64,268, 43,698, 43,270 |
 
-A wrong guess was that a third worker made the peak hold; the primary had moved to B. A first comparison was discarded after one
+A wrong guess was that a third worker made the peak hold; the primary had moved to a faster machine. A first comparison was discarded after one
 run, with 36,639 statements/s and 18,154 errors, because its script restarted the pair on too short a schedule.
