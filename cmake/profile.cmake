@@ -18,6 +18,10 @@ elseif(HOLDFAST_PROFILE_STAGE STREQUAL "use")
       -flto=auto
       # The plain build enforces the warnings. Those that depend on inlining vary with the profile.
       -Wno-error -Wno-stringop-overflow)
+  if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+    # With a profile, GCC would replace short calls of memcpy with the slower "rep movs".
+    list(APPEND profile_flags -mstringop-strategy=libcall)
+  endif()
 elseif(HOLDFAST_PROFILE_STAGE)
   message(FATAL_ERROR "HOLDFAST_PROFILE_STAGE is ${HOLDFAST_PROFILE_STAGE}; expected generate or use")
 endif()

@@ -75,6 +75,19 @@ ordering by itself, `-fno-plt` and clang with a profile exceeded its build timeo
 - LTO reported one ODR violation: GCC 12 names the fields of an inline coroutine's frame differently in
   each translation unit. `HttpStream::start_tls` moved to a source file.
 
+## Inline copies
+
+With a profile, GCC expanded copies of variable size inline: 1,368 `rep movs` against 124 in the plain program. `std::string::append` then
+led the write thread's profile. These are busy times at half of the peak on separate machines, three runs each in rotating order:
+
+| commit fc0a065 | each worker, % | write thread, % |
+|---|---|---|
+| Plain | 37, 36, 37 | 59, 58, 57 |
+| With a profile | 43, 39, 42 | 60, 58, 59 |
+| Also with `-mstringop-strategy=libcall` | 36, 37, 36 | 57, 57, 57 |
+
+The last build had its own training run, so the flag's effect is not isolated. With session workers, the profile gained nothing in this setting.
+
 ## Build times and untrained code
 
 | Step | What it does | Seconds on 32 cores |
