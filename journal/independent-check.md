@@ -66,3 +66,16 @@ their seeds and durations, with the stricter checks, and so was each kind of fau
 | Local, `--seed 2 --duration 200` | 41, of all five kinds | 486,974 | 173,040 | 22 | 925 | 0.35 s | 479, at 5.001 to 5.028 s | None |
 | Local, `--seed 3 --duration 70 --faults kill` | 27 | 192,693 | 69,532 | 18 | 705 | 0.12 s | None | None |
 | Separate, 195 s | 13 partitions, a pause, a power loss of the primary and two of all nodes | 760,866 | 284,799 | 13 | 838 | 0.78 s | 87, at 5.002 to 5.005 s | None |
+
+## At the peak, and with large values
+
+Commit 075fbf8 ran without profile guidance. No run lost a commit, gave a wrong answer or broke a safety promise, and the checks detected all 18
+corruptions of their records.
+
+| load | faults | result |
+|---|---|---|
+| The peak for 370 s: 60,005 statements/s, 1,541,324 commits | 23, with 15 takeovers | No abort, refusal or error. The longest stall was 2.98 s, about 5 s after a takeover, while a node rejoined |
+| The same for 320 s, with simulators on all cores | As above | 4 of 99,514 recorded requests took 3.04 to 3.18 s during rejoins, and an empty node was not ready after 60 s |
+| 1,424 requests of 1 to 20 MB | 32 | Small statements took at most 1.03 s. Those over 10 MB took up to 6.3 s during faults and rejoins, and 0.69 s between them |
+
+**The times over 3 s are not explained or fixed.** The catch-up of a follower is not paced, and all three nodes shared one disk.
