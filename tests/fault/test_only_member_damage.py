@@ -45,10 +45,17 @@ def test_repair_from_a_node_that_is_too_far_behind_to_follow(create_cluster):
     # Uncommitted writes exceed the WAL retention, so the former standby needs a data copy.
     connection = cluster.open_connection()
     connection.execute("BEGIN")
-    for filler in "abcdefghijkl":
+
+    def update_rows(filler):
+        """Return the node's stream status afterwards."""
         connection.execute(
             f"UPDATE large SET payload = {make_payload_expression(filler)} WHERE key > 10000"
         )
+        return node.fetch_status()["stream"]
+
+    end_lsn = max(update_rows(filler)["applied_lsn"] for filler in "abcdefghijkl")
+    # Only a checkpoint lets the node remove that WAL.
+    wait_until(lambda: update_rows("m")["checkpoint_lsn"] >= end_lsn)
     damage_cold_page(Path(node.data_directory))
 
     with expect_log_text(cluster, node, "cannot send the data file", COPY_MESSAGE):
