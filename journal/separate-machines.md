@@ -114,3 +114,21 @@ requests keeps the stacks of its last burst.
 
 A wrong guess was that a third worker made the peak hold; the primary had moved to a faster machine. A first comparison was discarded after one
 run, with 36,639 statements/s and 18,154 errors, because its script restarted the pair on too short a schedule.
+
+## An hour of saturation
+
+One load machine ran 2,000 sessions without think time against fc0a065, in 12 intervals of 300 s. The tables were reloaded after every
+four. The intervals served 64,087 to 92,267 statements/s, with the write thread and the workers 74 to 90% busy. There were 19.4 million
+commits and no abort, refusal, error or wrong answer, and the longest stall was 275 ms. All three booking counts equalled the commits.
+`check.sql` ran only at the end, and passed. The nodes' steal time averaged 0.13 to 0.21 cores, and reached 2.4 in one second.
+
+No node was declared dead or silent, but the roles changed once, so `bench/false-takeovers` would have failed this run:
+
+| time | epoch | logged cause |
+|---|---|---|
+| 8th minute | 6 | The primary handed over in 59 ms, because it "is slow: a round trip takes 25 ms" |
+| 71 ms later | 7 | The spare became the standby |
+
+The old primary's steal time had risen from 0.1 to 1.3 cores for 3 s, and its rate had fallen from 103,000 to 45,000 statements/s. So
+the [rule for slow members](slow-members.md) acted as designed. No statement of that interval took over 242 ms. Another measurement,
+on machines that may share these hosts, had started its load 18 s earlier.
