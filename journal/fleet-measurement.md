@@ -1,8 +1,57 @@
 # Measuring 64 pairs on separate machines
 
-The figures are in docs/performance.md. They come from one rented set of 158 machines with 410 cores, held for 34 minutes,
+The figures come from one rented set of 158 machines with 410 cores, held for 34 minutes,
 after a rehearsal on one machine and a trial with two pairs on nine. Each of the three stages found a different fault. The
 program was that of the commit "Give the loaded bookings explicit ids" before it was rebased, so it lacks later speed work.
+
+## Method and results
+
+The runs use [`bench/fleet`](../bench/README.md#benchfleet), mutual TLS, default timeouts and a release build without
+profile guidance. Each pair has 2.1 GB of data, all cached. Pair N gets a share of 1 / √N, from 6.8% down to 0.86%.
+
+The virtual machines (AMD EPYC, 4 GiB a core) are 128 members with 2 cores in two zones, 16 with 4 cores and four spares in a
+third, 3 etcd members with 2 cores and an election timeout of 500 ms, and 10 with 8 cores, a gateway and 4,000 sessions.
+
+**The machines dominate these latencies.** A statement takes two round trips, and a ping took 2 to 3 ms, with a p99 of 4 to
+25 ms. At saturation, the virtual network and other overhead used half a core of each busy primary's two, and the host
+withheld 7 to 15% of their time. Machines differed in speed by up to a factor of 2. Zones had no added delay.
+
+### Rate and latency
+
+The target is a fleet p99 within 20% of that of one pair with its own share alone. That pair is the busiest one, and its run
+follows each run of the fleet. At the peak, 40,000
+sessions had on average 16,700 open transactions and 3.05 million locked rows. Higher rates shorten the think time.
+
+| offered | achieved | fleet p50, ms | fleet p99, ms | busiest pair's p99 in the fleet | the same alone | target |
+|---|---|---|---|---|---|---|
+| 60,000 | 60,038 | 6.9 | 30.7 | 39.4 | 27.1 | Met: +13% |
+| 60,000 | 60,129 | 6.4 | 31.1 | 30.9 | 17.3 | **Missed**: +80% |
+| 60,000 | 60,165 | 5.9 | 28.9 | 27.9 | 20.5 | **Missed**: +41% |
+| 150,000 | 149,921 | 16.2 | 67.1 | 94.7 | 85.0 | Met: -21% |
+| 300,000 | 298,058 | 30.1 | 778 | 2,081 | 4,620 | The busiest pairs are saturated |
+| 450,000 | 423,536 | 39.4 | 4,620 | 6,914 | 7,537 | Saturated |
+| 600,000 | 509,863 | 50.7 | 7,242 | 9,110 | 10,289 | Saturated |
+
+Runs at the peak measured 20 s, and the others 12 s, once each.
+From 300,000 on, some transactions never started, so those percentiles are too low.
+
+### Faults at the peak
+
+Each value is one run of 14 or 15 s. Without a
+fault, it was 101 to 120 ms over the fleet. The target is 1 s, or 3 s where etcd must elect. A single fault hits the busiest pair.
+
+| fault | commits or transactions lost | commits refused | longest stall, s | longest stall of any other pair, s |
+|---|---|---|---|---|
+| One primary is killed | 0 | 0 | 0.09, 0.13 | 0.07, 0.06 |
+| All 64 primaries are killed at once | 0 | 0, 0, **353** | 0.38, 0.32, **5.07** | All are affected |
+| A zone is cut off for 4 s. It held the etcd leader both times. | 0 | 0 | 1.51, 2.17 | All are affected |
+| The etcd leader and a primary are paused for 4 s | 0 | 0 | 1.31, 0.87, 0.64 | 0.09, 0.08, 0.09 |
+| A primary's machine loses power | 0 | 0 | 0.39, 0.43 | 0.08, 0.08 |
+| A zone loses power: 64 members and an etcd follower | 0 | 0 | 0.70 | All are affected |
+
+The 353 refusals and the 5.07 s belong to one pair that had already lost a machine; the others stalled for at most 0.36 s.
+`check.sql` passed on all pairs, which held exactly the 3,266,447 acknowledged bookings. The 45 recorded histories, with 121,172
+transactions, show no violation.
 
 ## The load generator
 
