@@ -83,3 +83,12 @@ mostly to wake clients, the workers 1.3, the write thread 0.85, standby and spar
 leave the rest unusable: the write thread waits for a core 15% of the time, and the WAL thread 30%. Three replies of 12 KB in each
 transaction also travel to both followers. Regenerating them as [cursor rows](reply-regeneration.md) are would save an estimated
 tenth of the total, but needs a pinned snapshot for each idle READ COMMITTED transaction, and the same row order on a new primary.
+
+## Misses without a known cause
+
+- **Two cores are slower than release 0.1.0:** 0.77 on bookings and 0.82 on TPC-B-like, in three alternating runs of profile-guided builds.
+  The [inline copies](profile-guided-build.md#inline-copies) may explain a part. Three consecutive 4 s runs of TPC-B-like gave 22.1, 21.8
+  and 26.1 thousand statements/s for 0.1.0, 19.8, 24.0 and 22.0 for a plain build, and 21.6, 21.2 and 21.9 with a profile and without
+  inline copies. Those ranges overlap, and no thread's share differed much.
+- Three consecutive runs at saturation with 40,000 sessions fell from 144 to 121 and 109 thousand statements/s.
+- A cut link stalled statements for 505 ms, against 390 after a pause.
