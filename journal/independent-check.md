@@ -78,4 +78,8 @@ corruptions of their records.
 | The same for 320 s, with simulators on all cores | As above | 4 of 99,514 recorded requests took 3.04 to 3.18 s during rejoins, and an empty node was not ready after 60 s |
 | 1,424 requests of 1 to 20 MB | 32 | Small statements took at most 1.03 s. Those over 10 MB took up to 6.3 s during faults and rejoins, and 0.69 s between them |
 
+A further 60 s run with large values used commit 01b184e, a 16 MB buffer pool, and simulators on 16 of 32 cores. It found no safety violation,
+but 523 requests took over 3 s, small ones included, and the longest took 7.38 s. The two that I looked at ran while a node with an old disk
+rejoined, without any role change. Its catch-up from the WAL started 47 times in 16 s.
+
 **The times over 3 s are not explained or fixed.** The catch-up of a follower is not paced, and all three nodes shared one disk.
