@@ -27,6 +27,6 @@ inline constexpr VersionSupport kProtocolVersions{1, 1, 1};
 inline constexpr VersionSupport kFormatVersions{1, 1, 1};
 // Everything on a node's peer port: peer messages, the mirror stream and administrative requests.
 // That includes frames and checkpoints, so a new format version needs a new version here too.
-inline constexpr VersionSupport kReplicationVersions{2, 2, 2};
+inline constexpr VersionSupport kReplicationVersions{3, 3, 3};
 
 }  // namespace holdfast
