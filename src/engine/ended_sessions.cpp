@@ -2,18 +2,10 @@
 
 #include "engine/login.h"
 #include "engine/session_records.h"
+#include "protocol/session_errors.h"
 
 namespace holdfast {
 namespace {
-
-SqlError make_unknown_session_error() {
-  return {.sqlstate = sqlstate::kConnectionFailure,
-          .message = "session does not exist",
-          .detail =
-              "It was closed, or both nodes of the pair lost their memory. Its open "
-              "transaction was rolled back.",
-          .hint = "Connect again."};
-}
 
 SqlError make_unknown_outcome_error() {
   return {.sqlstate = sqlstate::kTransactionResolutionUnknown,
@@ -61,15 +53,15 @@ void EndedSessions::answer_requests() {
     Reply reply{request.token, request.sequence_number, ReplyStatus::kSessionEnded};
     const SessionToken token_hash = hash_session_token(request.token);
     std::optional<CommitOutcome> outcome = find_commit_outcome(transactions_, token_hash);
-    if (outcome && outcome->sequence_number == request.sequence_number) {
-      reply.payload = std::move(outcome->reply);
-    }
+    const bool has_committed = outcome && outcome->sequence_number == request.sequence_number;
+    if (has_committed) reply.payload = std::move(outcome->reply);
     // A session's later commit replaces the outcome of an earlier one.
     const bool is_outcome_known = outcome ? outcome->sequence_number <= request.sequence_number
                                           : retention_.covers_request(token_hash, request.age);
     reply.payload += make_fatal_payload(request.is_terminated ? make_termination_error()
-                                        : is_outcome_known    ? make_unknown_session_error()
-                                                              : make_unknown_outcome_error());
+                                        : has_committed    ? make_lost_session_after_commit_error()
+                                        : is_outcome_known ? make_lost_session_error()
+                                                           : make_unknown_outcome_error());
     host_.send_message(request.client_id, std::move(reply), host_.get_record_writer().get_lsn());
     transactions_.scheduler.yield_if_due();
   }

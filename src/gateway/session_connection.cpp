@@ -4,6 +4,8 @@
 
 #include "common/check.h"
 #include "common/large_strings.h"
+#include "protocol/postgres_messages.h"
+#include "protocol/session_errors.h"
 
 namespace holdfast {
 namespace {
@@ -18,6 +20,18 @@ constexpr std::size_t kBlockedReadAheadSize = kMaxPostgresMessageSize;
 constexpr Duration kOrphanedRequestTimeout = std::chrono::seconds(1);
 // No other message that can end a complete reply ends with these bytes.
 constexpr std::string_view kIdleReadyForQuery("Z\0\0\0\5I", postgres::kHeaderSize + 1);
+
+bool ends_with_ready_for_query(std::string_view payload) {
+  return !payload.empty() && payload.substr(0, payload.size() - 1)
+                                 .ends_with(kIdleReadyForQuery.substr(0, postgres::kHeaderSize));
+}
+
+bool starts_with_lost_session_error(std::string_view payload) {
+  if (payload.empty()) return false;
+  const postgres::BackendMessage message = postgres::take_backend_message(payload);
+  return message.type == postgres::BackendType::kErrorResponse &&
+         postgres::decode_error(message.body).sqlstate == sqlstate::kCrashShutdown.code;
+}
 
 }  // namespace
 
@@ -67,14 +81,38 @@ bool SessionConnection::outlives_socket(std::string_view input) {
 void SessionConnection::handle_open_reply(const OpenReply& /*reply*/) { HOLDFAST_UNREACHABLE(); }
 
 void SessionConnection::handle_reply(ReplyStatus status, std::string_view payload) {
-  send_bytes(payload);
+  if (has_commit_in_batch_ && starts_with_lost_session_error(payload)) {
+    std::string error;
+    postgres::append_error(error, make_lost_session_after_commit_error(),
+                           postgres::Severity::kFatal);
+    send_bytes(error);
+  } else {
+    send_bytes(payload);
+  }
+  track_commits(status, payload);
   finish_request(status, payload.ends_with(kIdleReadyForQuery));
 }
 
 void SessionConnection::handle_large_reply(ReplyStatus status, std::string&& payload) {
   const bool is_idle = payload.ends_with(kIdleReadyForQuery);
+  track_commits(status, payload);
   if (has_socket()) get_socket().send_large_bytes(std::move(payload));
   finish_request(status, is_idle);
+}
+
+void SessionConnection::track_commits(ReplyStatus status, std::string_view payload) {
+  if (status == ReplyStatus::kComplete && ends_with_ready_for_query(payload)) {
+    has_commit_in_batch_ = false;
+    return;
+  }
+  while (!payload.empty()) {
+    const postgres::BackendMessage message = postgres::take_backend_message(payload);
+    if (message.type == postgres::BackendType::kReadyForQuery) has_commit_in_batch_ = false;
+    if (message.type == postgres::BackendType::kCommandComplete &&
+        postgres::decode_command_complete(message.body) == "COMMIT") {
+      has_commit_in_batch_ = true;
+    }
+  }
 }
 
 void SessionConnection::finish_request(ReplyStatus status, bool is_idle) {

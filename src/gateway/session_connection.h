@@ -33,6 +33,7 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   void handle_reply(ReplyStatus status, std::string_view payload) override;
   void handle_large_reply(ReplyStatus status, std::string&& payload) override;
 
+  void track_commits(ReplyStatus status, std::string_view payload);
   void finish_request(ReplyStatus status, bool is_idle);
   void send_next_request(std::string_view& input);
 
@@ -40,6 +41,9 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   RequestSplitter splitter_;
   bool has_partial_reply_ = false;
   bool is_in_transaction_ = false;  // Also an implicit one, before its Sync.
+  // A COMMIT has completed since the last ReadyForQuery. The messages in between are one request
+  // for the application, but may be several for the node.
+  bool has_commit_in_batch_ = false;
   bool has_reached_terminate_ = false;
 };
 

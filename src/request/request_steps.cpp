@@ -381,7 +381,8 @@ void RequestRunner::commit_transaction() {
   }
   statement_timer_.cancel();
   if (session_.handle->get_summary().has_writes && commit_writes()) {
-    is_reply_implied_by_commit_ = is_commit_last_in_request();
+    is_reply_implied_by_commit_ =
+        is_commit_last_in_request() && !session_.progress->commit.is_chained;
     ++environment_.statistics.commit_count;
   }
 
@@ -401,7 +402,10 @@ bool RequestRunner::commit_writes() {
                         std::string(session_.reply.get_accepted_bytes())};
   outcome.reply += session_.progress->commit.pending_output;
   if (is_commit_last_in_request()) {
-    postgres::append_ready_for_query(outcome.reply, postgres::TransactionStatus::kIdle);
+    postgres::append_ready_for_query(outcome.reply,
+                                     session_.progress->commit.is_chained
+                                         ? postgres::TransactionStatus::kInTransaction
+                                         : postgres::TransactionStatus::kIdle);
   }
   const std::string encoded_outcome = encode_value(outcome);
   const SessionToken token_hash = session_.identity->token_hash;
@@ -425,9 +429,8 @@ bool RequestRunner::commit_writes() {
 }
 
 bool RequestRunner::is_commit_last_in_request() const {
-  const CommitState& commit = session_.progress->commit;
-  return !commit.is_chained &&
-         (commit.is_implicit ? get_unread_input().empty() : is_before_final_sync());
+  return session_.progress->commit.is_implicit ? get_unread_input().empty()
+                                               : is_before_final_sync();
 }
 
 void RequestRunner::send_ready_for_query() {

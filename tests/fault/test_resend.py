@@ -121,7 +121,7 @@ def test_old_number_gap_and_unknown_token_run_nothing(connection, client):
 
 
 def test_request_older_than_the_stored_outcomes_gets_an_unknown_outcome(client):
-    for age_s, expected_field in [(1, b"C08006"), (20 * 60, b"C08007")]:
+    for age_s, expected_field in [(1, b"C57P02"), (20 * 60, b"C08007")]:
         client.send_query(bytes(16), 1, INCREMENT, age_us=age_s * 1_000_000)
         assert expected_field in client.read_reply().payload
 

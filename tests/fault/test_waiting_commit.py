@@ -6,7 +6,7 @@ import time
 
 import psycopg
 import pytest
-from history import CONNECTION_FAILURE_SQLSTATE, REFUSAL_SQLSTATE
+from history import LOST_SESSION_SQLSTATE, REFUSAL_SQLSTATE
 from holdfast_tools.cluster import wait_until
 from network_namespaces import list_two_way_links
 from networked_cluster import ETCD_MEMBERS, GATEWAYS
@@ -40,7 +40,7 @@ class WaitingCommits:
             return COMMITTED
         except psycopg.Error as error:
             # psycopg drops a FATAL message that arrives together with the end of the stream.
-            return error.sqlstate or CONNECTION_FAILURE_SQLSTATE
+            return error.sqlstate or LOST_SESSION_SQLSTATE
 
     def start_and_disturb_commits(self):
         self.commits = {name: start_call(self.run_commit, name) for name in DISTURBANCES}
@@ -121,7 +121,7 @@ def test_commits_without_a_record_roll_back_when_the_primary_restarts(cluster):
     commits = start_commits_without_a_record(cluster)
     cluster.kill_processes(commits.primary.name)
     cluster.start_process(commits.primary.name)
-    assert commits.check_answers()["none"] == CONNECTION_FAILURE_SQLSTATE
+    assert commits.check_answers()["none"] == LOST_SESSION_SQLSTATE
     assert commits.list_sales() == set()
 
 

@@ -129,7 +129,7 @@ def store_refused_commit(example: Example) -> None:
 
 @register_mutation("check_aborted_writes")
 def store_commit_of_session_reported_as_rolled_back(example: Example) -> None:
-    example.get_request("booking", 2).sqlstate = "08006"
+    example.get_request("booking", 2).sqlstate = "57P02"
 
 
 @register_mutation("check_aborted_writes")

@@ -22,9 +22,25 @@ TEST_F(SessionLifetimeTest, KeepsAnOutcomeForTenMinutesAfterTheSessionHasEnded) 
   pair.loop.run_for(39min);
   session.send_close();
   pair.loop.run_for(10min);
-  EXPECT_EQ(session.repeat_request(), "C:INSERT 0 1|Z:I|E:08006");
+  EXPECT_EQ(session.repeat_request(), "C:INSERT 0 1|Z:I|E:08007");
   pair.loop.run_for(10min);
   EXPECT_EQ(session.repeat_request(), "E:08007");
+}
+
+TEST_F(SessionLifetimeTest, NeverReportsARollbackForARequestThatCommitted) {
+  const std::pair<std::string, std::string> test_cases[] = {
+      {"COMMIT AND CHAIN", "C:COMMIT|Z:T|E:08007"},
+      {"COMMIT; BEGIN", "C:COMMIT|E:08007"},
+      {"COMMIT; BEGIN; INSERT INTO seats VALUES (2)", "C:COMMIT|E:08007"},
+  };
+  for (const auto& [query, expected_reply] : test_cases) {
+    TestSession closed_session(pair);
+    closed_session.run_query("BEGIN; INSERT INTO seats VALUES (1)");
+    closed_session.run_query(query);
+    closed_session.send_close();
+    EXPECT_EQ(closed_session.repeat_request(), expected_reply);
+    EXPECT_EQ(closed_session.run_query("COMMIT"), "E:57P02");
+  }
 }
 
 TEST_F(SessionLifetimeTest, ReportsARollbackForAnOldSessionThatNeverCommitted) {
@@ -32,7 +48,7 @@ TEST_F(SessionLifetimeTest, ReportsARollbackForAnOldSessionThatNeverCommitted) {
   pair.loop.run_for(39min);
   session.send_close();
   pair.loop.run_for(10min);
-  EXPECT_EQ(session.run_query("COMMIT"), "E:08006");
+  EXPECT_EQ(session.run_query("COMMIT"), "E:57P02");
 }
 
 TEST_F(SessionLifetimeTest, NewPrimaryDoesNotKnowTheOutcomeOfAnOldRequest) {
