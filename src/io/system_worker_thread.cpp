@@ -25,14 +25,16 @@ SystemWorkerThread::SystemWorkerThread(SystemEventLoop& write_loop, std::string 
         pthread_setname_np(pthread_self(), name_.c_str());
         install_signal_stack();
         Scheduler::prepare_reserve_stacks();
-        const StepWatchdog watchdog(loop_, watchdog_interval, max_step_cpu_time);
+        const StepWatchdog watchdog(loop_, write_loop_, watchdog_interval, max_step_cpu_time);
         loop_.run_until_stopped();
       }) {}
 
 SystemWorkerThread::~SystemWorkerThread() { loop_.request_stop(); }
 
 void SystemWorkerThread::wait_if_stuck() {
-  if (!has_iterated_) run_blocking([] {});
+  const Duration previous_cpu_time =
+      std::exchange(cpu_time_, get_thread_cpu_time(thread_.native_handle()));
+  if (!has_iterated_ && cpu_time_ == previous_cpu_time) run_blocking([] {});
   has_iterated_ = false;
   post_to_worker([this] { has_iterated_ = true; });
 }

@@ -19,8 +19,8 @@ class SystemWorkerThread final : public WorkerThread {
                      Duration max_step_cpu_time);
   ~SystemWorkerThread() override;
 
-  // Blocks the write thread if the worker's loop has not iterated since the previous call. The node
-  // then falls silent, so a stuck worker causes a takeover.
+  // Blocks the write thread if the worker's loop has neither iterated nor used CPU time since
+  // the previous call. The node then falls silent, so a stuck worker causes a takeover.
   void wait_if_stuck();
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] Duration get_busy_time() const { return loop_.get_busy_time(); }
@@ -38,6 +38,7 @@ class SystemWorkerThread final : public WorkerThread {
   SystemEventLoop& write_loop_;
   std::string name_;
   std::atomic<bool> has_iterated_ = true;
+  Duration cpu_time_{};  // Of the worker, at the last wait_if_stuck().
   SystemEventLoop loop_;
   Scheduler scheduler_;
   std::jthread thread_;

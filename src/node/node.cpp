@@ -221,7 +221,7 @@ void Node::start_reading_stored_log() {
 void Node::start_replica() {
   while (workers_.size() < options_.worker_count) {
     workers_.emplace_back(loop_, fmt::format("worker-{}", workers_.size() + 1),
-                          options_.replica.failure_timeout / 2, kMaxStepCpuTime);
+                          get_tick_interval(options_.replica), kMaxStepCpuTime);
   }
   EngineOptions engine_options = make_engine_options(options_);
   for (SystemWorkerThread& worker : workers_) engine_options.worker_threads.push_back(&worker);
@@ -241,7 +241,7 @@ void Node::start_replica() {
                                       .on_fatal_error = exit_with_error},
                    options_.replica);
   for (const WitnessedCommit& commit : witnessed_commits_) replica_->add_witnessed_commit(commit);
-  watchdog_.emplace(loop_, get_tick_interval(options_.replica), kMaxStepCpuTime);
+  watchdog_.emplace(loop_, loop_, get_tick_interval(options_.replica), kMaxStepCpuTime);
   report_timer_.start_after(kReportInterval);
 }
 

@@ -4,38 +4,15 @@ import ctypes
 import os
 import signal
 import time
-from collections import Counter
-from contextlib import suppress
-from pathlib import Path
 
 import psycopg
 import pytest
 from holdfast_tools.cluster import wait_until
+from node_tools import wait_until_busy
 from postgres_tools import query_column, start_call
 
 ENDLESS_QUERY = "SELECT count(*) FROM generate_series(1, 1000000000000)"
 LIST_SALES = "SELECT sale_id FROM sales ORDER BY sale_id"
-
-
-def get_cpu_tick_counts(node):
-    """Return the user time of each thread, by thread id."""
-    tick_counts = Counter()
-    for path in Path(f"/proc/{node.pid}/task").iterdir():
-        with suppress(FileNotFoundError, ProcessLookupError):
-            fields = (path / "stat").read_text().rpartition(")")[2].split()
-            tick_counts[int(path.name)] = int(fields[11])
-    return tick_counts
-
-
-def wait_until_busy(node):
-    """Return the id of the thread that runs the statement: a worker, or the write thread."""
-    start_tick_counts = get_cpu_tick_counts(node)
-
-    def find_busy_thread():
-        tick_counts = get_cpu_tick_counts(node) - start_tick_counts
-        return next((thread_id for thread_id, count in tick_counts.items() if count > 20), None)
-
-    return wait_until(find_busy_thread)
 
 
 def crash_primary_during(cluster, connection, statement, signal_number):

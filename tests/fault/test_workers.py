@@ -11,7 +11,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from holdfast_tools.cluster import SLOWDOWN_FACTOR, run_holdfast, wait_until
-from node_tools import wait_until_settled
+from node_tools import wait_until_busy, wait_until_settled
 from postgres_tools import query_column, query_value, start_call
 
 WORKER_COUNT = 3
@@ -231,6 +231,36 @@ def test_stuck_worker_causes_a_takeover(cluster):
             commit.result(timeout=30)
         wait_until(lambda: cluster.find_node("primary").name != primary.name)
     assert query_value(connections[0], "SELECT count(*) FROM sales") == WORKER_COUNT
+
+
+def test_long_step_of_a_worker_stops_neither_the_node_nor_other_workers(cluster):
+    # The comparison of two arrays has no suspension point. Its worker gets so little CPU time that
+    # one comparison takes seconds.
+    reader, writer = cluster.open_connection(), cluster.open_connection()
+    writer.execute("CREATE TABLE sales (sale_id int)")
+    primary, epoch = cluster.find_node("primary"), cluster.fetch_pair().epoch
+    statement = """
+        WITH arrays AS MATERIALIZED (SELECT array_agg(n) AS ids FROM generate_series(1, 1000000) n)
+        SELECT count(*) FROM arrays, generate_series(1, 1000000000) n WHERE ids || n = ids || 0"""
+    execution = start_call(reader.execute, statement)
+    thread_id = wait_until_busy(primary)
+    time.sleep(SLOWDOWN_FACTOR)
+
+    def throttle_worker():
+        deadline = time.monotonic() + 5
+        while time.monotonic() < deadline:
+            with suspend_thread(thread_id):
+                time.sleep(0.04)
+            time.sleep(0.0001)
+
+    throttling = start_call(throttle_worker)
+    while not throttling.done():
+        writer.execute("INSERT INTO sales VALUES (1)")
+        assert cluster.fetch_pair().epoch == epoch
+    throttling.result()
+    reader.cancel()
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        execution.result(timeout=30)
 
 
 def test_sessions_move_between_nodes_with_different_worker_counts(create_cluster):

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+from collections import Counter
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -53,6 +54,27 @@ def wait_until_settled(cluster):
         )
 
     wait_until(is_settled)
+
+
+def get_cpu_tick_counts(node):
+    """Return the user time of each thread, by thread id."""
+    tick_counts = Counter()
+    for path in Path(f"/proc/{node.pid}/task").iterdir():
+        with suppress(FileNotFoundError, ProcessLookupError):
+            fields = (path / "stat").read_text().rpartition(")")[2].split()
+            tick_counts[int(path.name)] = int(fields[11])
+    return tick_counts
+
+
+def wait_until_busy(node):
+    """Return the id of the thread that runs the statement: a worker, or the write thread."""
+    start_tick_counts = get_cpu_tick_counts(node)
+
+    def find_busy_thread():
+        tick_counts = get_cpu_tick_counts(node) - start_tick_counts
+        return next((thread_id for thread_id, count in tick_counts.items() if count > 20), None)
+
+    return wait_until(find_busy_thread)
 
 
 def kill_nodes(cluster, nodes):

@@ -7,6 +7,7 @@
 
 #include "io/crash_handler.h"
 #include "io/notice_thread.h"
+#include "io/system_worker_thread.h"
 #include "io/tcp_network.h"
 #include "support/system_loop_test.h"
 
@@ -41,9 +42,19 @@ class StepWatchdogTest : public SystemLoopTest {
 
 TEST_F(StepWatchdogTest, ReportsAStepThatUsesCpuTime) {
   enable_notices();
-  const StepWatchdog watchdog(loop, 1ms, 1h);
+  const StepWatchdog watchdog(loop, loop, 1ms, 1h);
   std::string bytes;
   run_task([&] {
+    while (bytes.empty()) bytes = read_notices();
+  });
+  EXPECT_TRUE(bytes.starts_with(encode_notice(BusyNotice{})));
+}
+
+TEST_F(StepWatchdogTest, ReportsAWorkersStepWhileTheWriteThreadWaitsForIt) {
+  enable_notices();
+  SystemWorkerThread worker(loop, "worker", 1ms, 1h);
+  std::string bytes;
+  worker.run_blocking([&] {
     while (bytes.empty()) bytes = read_notices();
   });
   EXPECT_TRUE(bytes.starts_with(encode_notice(BusyNotice{})));
@@ -53,7 +64,7 @@ TEST_F(StepWatchdogTest, KeepsTheNoticeThreadAfterTheLastSocketCloses) {
   enable_notices();
   const std::weak_ptr<NoticeThread> notice_thread = NoticeThread::get_instance();
   {
-    const StepWatchdog watchdog(loop, 1ms, 1h);
+    const StepWatchdog watchdog(loop, loop, 1ms, 1h);
     notices.reset();
     EXPECT_FALSE(notice_thread.expired());
   }
@@ -65,7 +76,7 @@ TEST_F(StepWatchdogTest, AbortsAndNamesATaskThatNeverYields) {
   const auto run_endless_task = [&] {
     enable_notices();
     install_crash_handler();
-    const StepWatchdog watchdog(loop, 1ms, 20ms);
+    const StepWatchdog watchdog(loop, loop, 1ms, 20ms);
     run_task([&] {
       scheduler.set_task_label(kLabel);
       while (loop.get_time() < TimePoint::max()) continue;
