@@ -20,7 +20,7 @@
 namespace holdfast::storage {
 
 // Bounds the pages that one operation needs at the same time: two root-to-leaf paths.
-inline constexpr std::size_t kMaxOperationPageCount = 80;
+inline constexpr std::size_t kMaxOperationPageCount = 128;
 
 enum class PageKind : std::uint8_t { kTreeNode, kOverflow };
 

@@ -321,15 +321,18 @@ inline NodeEntry TreeNode::get_entry_after_insert(std::size_t index, std::size_t
 
 // Returns how many entries, counted after the insert, stay in the left node.
 std::size_t TreeNode::choose_split_index(std::size_t index, const NodeEntry& entry) const {
+  // An inner node passes one entry to its parent, and both halves must keep at least one. The next
+  // split of either then takes two inserts, which makes the height of the tree logarithmic.
+  const std::size_t max_left_count = entry_count_ - (is_leaf() ? 0 : 1);
   // An ascending sequence splits where it inserts, so that it leaves full nodes behind.
   const bool is_ascending = index == sequence_index_;
-  if (is_ascending && index == entry_count_) return index;
+  if (is_ascending && index == entry_count_) return max_left_count;
 
   const std::size_t total_size = get_used_size() + get_stored_size(entry);
   const std::size_t max_size = kPageSize - get_slot_offset(0);
   std::size_t left_size = get_stored_size(get_entry_after_insert(0, index, entry));
   std::size_t left_count = 1;
-  for (; left_count < entry_count_; ++left_count) {
+  for (; left_count < max_left_count; ++left_count) {
     const std::size_t size = get_stored_size(get_entry_after_insert(left_count, index, entry));
     if (is_ascending ? left_count > index || left_size + size > max_size
                      : 2 * left_size + size > total_size) {

@@ -83,6 +83,8 @@ class TreeSet {
   }
 
  private:
+  // Each level takes twice the inserts of the one below. Data files of earlier releases may hold
+  // small trees of up to 40 levels, which must be able to grow.
   static constexpr std::size_t kMaxHeight = kMaxOperationPageCount / 2;
   static constexpr std::size_t kMaxPrefetchBatchSize = 16;
 

@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "common/large_strings.h"
 #include "common/overloaded.h"
+#include "common/sql_error.h"
 
 namespace holdfast {
 
@@ -217,6 +218,11 @@ void VersionStore::expire_entry(TreeSlot& slot, const ExpireRecord& record) {
 
 TreeId VersionStore::allocate_id(WriteId write_id) {
   const TreeId id = state_.next_id;
+  // After the last id, `next_id` wraps around to the system trees.
+  if (id < kFirstUserTree) {
+    throw_sql_error(sqlstate::kProgramLimitExceeded,
+                    "out of object ids: copy the database to a new pair with pg_dump");
+  }
   emit_record(AllocateIdRecord{write_id, id});
   return id;
 }

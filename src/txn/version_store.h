@@ -46,6 +46,7 @@ class VersionStore {
   std::size_t append_entries(TreeSlot& slot, WriteId write_id, TreeId tree_id,
                              std::span<const KeyValue> entries);
   void expire_entry(TreeSlot& slot, const ExpireRecord& record);
+  // Throws SQLSTATE 54000 once all ids have been used.
   TreeId allocate_id(WriteId write_id);
   void drop_id(WriteId write_id, TreeId id);
   // The record is deferred to finish_frame(), so a bulk insert logs each counter once per frame.

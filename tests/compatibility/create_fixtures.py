@@ -63,6 +63,14 @@ def write_json(path, document):
     path.write_text(json.dumps(document, indent=1, ensure_ascii=False) + "\n")
 
 
+def archive_cluster(cluster, nodes, output_directory):
+    records = {key: read_etcd_value(cluster, key) for key in (DIRECTORY_KEY, PAIR_KEY)}
+    write_json(output_directory / "etcd.json", records)
+    with tarfile.open(output_directory / "data.tar.xz", "w:xz", preset=9) as archive:
+        for node in nodes:
+            archive.add(node.data_directory, node.name)
+
+
 def write_fixtures(cluster, output_directory):
     open_connections = write_data(cluster)
     results = fetch_query_results(cluster.open_connection(), read_sql("queries").splitlines())
@@ -78,11 +86,7 @@ def write_fixtures(cluster, output_directory):
     for connection in open_connections:
         connection.close()
     assert count_checkpoints(cluster) == [2, 2]
-    records = {key: read_etcd_value(cluster, key) for key in (DIRECTORY_KEY, PAIR_KEY)}
-    write_json(output_directory / "etcd.json", records)
-    with tarfile.open(output_directory / "data.tar.xz", "w:xz", preset=9) as archive:
-        for node in nodes:
-            archive.add(node.data_directory, node.name)
+    archive_cluster(cluster, nodes, output_directory)
 
 
 def main():

@@ -152,3 +152,22 @@ def test_released_data_moves_to_postgres(create_cluster, tmp_path, release_direc
         tools.run_psql(server_uri, "-cCREATE ROLE app; CREATE ROLE migrations")
         copy_uri = tools.copy_database(cluster.uri, tools.create_database(), tmp_path / "dump.sql")
         assert read_contents(copy_uri) == read_contents(cluster.uri)
+
+
+def test_tree_of_the_former_maximum_height_opens_and_grows(create_cluster, tmp_path):
+    """The WAL ends with a rollback that splits the root, at which the release aborted."""
+    fixture_directory = COMPATIBILITY_DIRECTORY / "damaged/tall_tree"
+    cluster = open_data_directories(create_cluster, fixture_directory, tmp_path)
+    query = "SELECT right(path, 4)::int, length(body) FROM paths ORDER BY path"
+    expected_rows = [(number, 1000 if number == 9842 else 0) for number in range(9841, 10000)]
+    with cluster.open_connection() as connection:
+        assert connection.execute("SELECT count(*) FROM bookings").fetchone() == (100,)
+        assert connection.execute(query).fetchall() == expected_rows
+        connection.execute(
+            "INSERT INTO paths SELECT repeat('x', 2680) || n, '' "
+            "FROM generate_series(9840, 7000, -1) n"
+        )
+        connection.execute("DELETE FROM paths WHERE right(path, 4)::int < 9841")
+    kill_and_restart(cluster, "primary")
+    with cluster.open_connection() as connection:
+        assert connection.execute(query).fetchall() == expected_rows

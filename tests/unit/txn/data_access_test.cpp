@@ -104,6 +104,16 @@ class DataAccessTest : public ::testing::Test, public testing::TaskRunner {
   std::optional<Node> follower;
 };
 
+TEST_F(DataAccessTest, RefusesAnIdAfterTheLastOne) {
+  run_task([&] {
+    constexpr TreeId kLastId{std::numeric_limits<std::uint32_t>::max()};
+    const WriteId write_id = get_versions().open_write_set(kFirst, {}).id;
+    get_versions().apply_record(AllocateIdRecord{write_id, TreeId{to_integer(kLastId) - 1}}, {});
+    EXPECT_EQ(get_versions().allocate_id(write_id), kLastId);
+    EXPECT_THROW(get_versions().allocate_id(write_id), SqlException);
+  });
+}
+
 TEST_F(DataAccessTest, HidesACommitUntilItIsPublishedAndAfterItIsVoided) {
   run_task([&] {
     start_statement(kFirst).put_entry(kTree, "a", "1");
