@@ -2,8 +2,8 @@
 
 import json
 import lzma
-import shutil
 import tarfile
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -21,6 +21,7 @@ from released_data import (
 
 RELEASE_DIRECTORIES = sorted((COMPATIBILITY_DIRECTORY / "releases").iterdir())
 CLUSTER_OPTIONS = {"spares": 0, "buffer_pool": "16MB"}
+MEMBER_ROLES = ["primary", "standby"]
 INDEXED_EXPRESSIONS = [
     ("customers", "lower(email)"),
     ("customers", "upper(name)"),
@@ -42,12 +43,25 @@ SQLSTATES_BY_STATEMENT = {
 }
 
 
+def relocate_members(cluster, released_record):
+    """Return the record with the ids of the cluster's own directories and sockets."""
+    record = json.loads(released_record)
+    current_record = json.loads(read_etcd_value(cluster, PAIR_KEY))
+    members = {current_record[role]["node_name"]: current_record[role] for role in MEMBER_ROLES}
+    for role in MEMBER_ROLES:
+        for key in {"directory_id", "socket_id"} & record[role].keys():
+            record[role][key] = members[record[role]["node_name"]][key]
+    return json.dumps(record)
+
+
 def open_data_directories(create_cluster, release_directory, tmp_path):
     cluster = create_cluster(**CLUSTER_OPTIONS)
     nodes = cluster.fetch_pair().nodes
     kill_nodes(cluster, nodes)
     for node in nodes:
-        shutil.rmtree(node.data_directory)
+        # The directory itself stays, because the pair's record identifies it by its inode.
+        for path in Path(node.data_directory).iterdir():
+            path.unlink()
     with tarfile.open(release_directory / "data.tar.xz") as archive:
         archive.extractall(cluster.directory / "data")
 
@@ -56,7 +70,7 @@ def open_data_directories(create_cluster, release_directory, tmp_path):
     for name, node in json.loads(read_etcd_value(cluster, DIRECTORY_KEY))["nodes"].items():
         directory["nodes"][name] |= {key: node[key] for key in node if key.endswith("_address")}
     write_etcd_value(cluster, DIRECTORY_KEY, json.dumps(directory))
-    write_etcd_value(cluster, PAIR_KEY, records[PAIR_KEY])
+    write_etcd_value(cluster, PAIR_KEY, relocate_members(cluster, records[PAIR_KEY]))
     cluster.stop_processes()
     cluster.start_processes()
     return cluster

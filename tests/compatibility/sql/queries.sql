@@ -21,3 +21,8 @@ SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE contype <> 'n
 SELECT seqrelid, seqtypid, seqstart, seqincrement, seqmin, seqmax, seqcycle FROM pg_sequence ORDER BY 1
 SELECT rolname, rolsuper, rolcanlogin FROM pg_roles ORDER BY rolname
 SELECT tablename, tableowner, has_table_privilege('app', tablename, 'UPDATE'), has_table_privilege('app', tablename, 'INSERT') FROM pg_tables WHERE schemaname = 'public' ORDER BY 1
+SELECT * FROM rail.fares ORDER BY class
+SELECT * FROM rail.labelled_fares
+SELECT length(body), md5(body), has_table_privilege('app', 'rail.attachments', 'SELECT') FROM rail.attachments
+SELECT id FROM rail.stops WHERE line = 7 ORDER BY id
+SELECT setconfig FROM pg_db_role_setting

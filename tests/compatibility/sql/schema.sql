@@ -81,3 +81,19 @@ ALTER SCHEMA public OWNER TO migrations;
 GRANT SELECT, UPDATE ON seats TO app;
 GRANT USAGE ON SEQUENCE unused_sequence TO app;
 GRANT SELECT ON sales_total TO PUBLIC;
+
+CREATE SCHEMA rail;
+CREATE TYPE rail.class AS ENUM ('second', 'first');
+ALTER TYPE rail.class ADD VALUE 'sleeper' BEFORE 'first';
+CREATE TABLE rail.fares (
+  id serial PRIMARY KEY, class rail.class NOT NULL DEFAULT 'second', net numeric(8, 2),
+  gross numeric(8, 2) GENERATED ALWAYS AS (net * 1.25) STORED, code text COLLATE "C",
+  valid_from timestamptz DEFAULT '2027-03-01 10:30+01' CHECK (valid_from > '2020-01-01 00:00+02'));
+CREATE INDEX fares_recent ON rail.fares (class) WHERE valid_from > '2027-01-01 00:00+00';
+INSERT INTO rail.fares (class, net, code) VALUES ('first', 80, 'Ö1'), ('sleeper', 64, 's');
+CREATE TABLE rail.classes (class rail.class, label text);
+INSERT INTO rail.classes VALUES ('first', 'First class'), ('second', 'Second class');
+CREATE VIEW rail.labelled_fares AS
+  SELECT * FROM rail.fares NATURAL JOIN rail.classes WHERE class > 'second' AND valid_from > '2027-02-01';
+ALTER ROLE app SET lock_timeout = '7s';
+ALTER DEFAULT PRIVILEGES IN SCHEMA rail GRANT SELECT ON TABLES TO app;

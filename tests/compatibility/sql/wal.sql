@@ -12,3 +12,7 @@ ALTER TABLE stations ADD PRIMARY KEY (code);
 CREATE INDEX stations_lower_name ON stations (lower(name));
 SELECT nextval('descending_sequence');
 GRANT INSERT ON events TO app;
+-- A row in fragments, and an index whose entries are appended.
+CREATE TABLE rail.attachments AS SELECT repeat('fragment ', 65000) AS body;
+CREATE TABLE rail.stops AS SELECT id, id % 100 AS line FROM generate_series(1, 1000) id;
+CREATE INDEX stops_line ON rail.stops (line);
