@@ -133,9 +133,6 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
         statement, source.parameter_types, decode_stored_values(portal.parameters),
         position != nullptr ? std::string_view(position->resume_position) : std::string_view(),
         scope->get_context(), sink);
-  } catch (const sql::StaleSnapshotException&) {
-    scope->discard_lock_counts();
-    throw;
   } catch (const SqlException&) {
     // The error tells the client about the data, and a savepoint lets the transaction continue.
     if (fixes_snapshot) scope->fix_transaction_view();

@@ -110,20 +110,12 @@ void RequestRunner::run_request() {
   if (progress.is_cancel_requested) session_.handle->raise_error(make_cancel_error());
   while (session_.is_request_in_progress() && !session_.attachment->is_closing) {
     std::unique_ptr<SqlError> error;  // GCC would zero-fill a std::optional at every step.
-    bool is_stale = false;
     try {
       run_step();
-    } catch (const sql::StaleSnapshotException&) {
-      is_stale = true;
     } catch (SqlException& exception) {
       error = std::make_unique<SqlError>(std::move(exception.get_error()));
     } catch (const std::exception& exception) {
       handle_unexpected_exception(exception);
-    }
-    if (is_stale) {
-      command_size_ = 0;
-      undo_step();
-      continue;
     }
     if (error) handle_error(std::move(*error));
     finish_step();

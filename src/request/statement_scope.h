@@ -32,8 +32,6 @@ class StatementScope final : private sql::SessionServices {
   void fix_transaction_view();
   // Also applies changed settings. Called after the step's last suspension.
   void finish_step();
-  // For a step that will run again, and take its advisory locks again.
-  void discard_lock_counts() { changed_lock_counts_.clear(); }
 
  private:
   using AdvisoryLock = std::pair<std::string, LockMode>;

@@ -28,13 +28,6 @@ enum class ConcurrencyMode : std::uint8_t {
   kTwoPhaseLocking,
 };
 
-// A statement that has its own snapshot cannot finish with it. The session undoes the statement's
-// writes, keeps its locks, and runs it again.
-class StaleSnapshotException : public SqlException {
- public:
-  using SqlException::SqlException;
-};
-
 enum class SessionSignal : std::uint8_t { kCancel, kTerminate };
 
 struct SessionActivity;

@@ -16,6 +16,7 @@
 #include "sql/ddl/ddl_statement.h"
 #include "sql/ddl/index_rebuild.h"
 #include "sql/executor/deferred_checks.h"
+#include "sql/executor/row_locking.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/planner.h"
 #include "sql/types/wire_format.h"
@@ -112,8 +113,7 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
   if (plan.get_read_set().is_current(access, get_catalog_read_mode(context.concurrency_mode))) {
     if (!syntax.has_write_or_lock && context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking)
       return true;
-    throw_sql_error(sqlstate::kSerializationFailure,
-                    "could not serialize access due to a concurrent change of a table definition");
+    throw_concurrent_definition_change();
   }
   return false;
 }

@@ -1,1 +1,1 @@
-holdfast_add_library(txn holdfast_storage)
+holdfast_add_library(txn holdfast_storage holdfast_protocol)

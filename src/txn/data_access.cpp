@@ -43,6 +43,10 @@ LockRequest make_transaction_lock(const std::string& encoded_id, LockMode mode) 
   return {kTransactionLockSpace, mode, LockScope::kTransaction, LockTarget::make_key(encoded_id)};
 }
 
+LockRequest make_turn(TreeId tree_id, std::string_view key) {
+  return {tree_id, LockMode::kForNoKeyUpdate, LockScope::kSession, LockTarget::make_key(key)};
+}
+
 LockRequest make_writer_lock(const WriteSet& write_set, TreeId tree_id, std::string_view key,
                              LockMode mode) {
   return {tree_id, mode, LockScope::kTransaction, LockTarget::make_key(key),
@@ -171,7 +175,8 @@ bool DataAccess::has_written_key(TreeId tree_id, std::string_view key, WriteId f
          write_set->id >= first_write_id;
 }
 
-bool DataAccess::insert_entry(TreeId tree_id, std::string_view key, std::string_view value) {
+InsertResult DataAccess::try_insert_entry(TreeId tree_id, std::string_view key,
+                                          std::string_view value) {
   return write_entry(WriteKind::kInsert, tree_id, key, value);
 }
 
@@ -201,12 +206,14 @@ void DataAccess::erase_entry(TreeId tree_id, std::string_view key) {
   write_entry(WriteKind::kErase, tree_id, key, {});
 }
 
-bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view key,
-                             std::string_view value) {
+InsertResult DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view key,
+                                     std::string_view value) {
   check_entry_size(key, value);
   account_for_record(key.size() + value.size());
-  const WriteRecord record{get_current_write_id(), tree_id, key,
-                           kind == WriteKind::kErase ? std::nullopt : std::optional(value)};
+  const bool has_payload = kind == WriteKind::kInsert || kind == WriteKind::kPut;
+  const WriteRecord record{
+      kind == WriteKind::kEraseKeepingVersion ? get_second_write_id() : get_current_write_id(),
+      tree_id, key, has_payload ? std::optional(value) : std::nullopt};
   const LockRequest request{
       tree_id, kind == WriteKind::kPut ? LockMode::kForNoKeyUpdate : LockMode::kForUpdate,
       LockScope::kTransaction, LockTarget::make_key(key), savepoint_number_};
@@ -228,7 +235,8 @@ bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view ke
       continue;
     }
     const bool is_present = resolution.kind == Resolution::Kind::kVisible;
-    if (kind == (is_present ? WriteKind::kInsert : WriteKind::kErase)) return false;
+    if (kind == (is_present ? WriteKind::kInsert : WriteKind::kErase))
+      return InsertResult::kDuplicate;
 
     if (!is_locked && manager_.locks.is_contended(session_id_, request)) {
       // A reader that locked the key after this transaction wrote it is waiting for the
@@ -245,8 +253,12 @@ bool DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view ke
       }
     }
     check_disk_space(manager_.versions.get_pages().get_disk_space(), record, stored_entry.size());
+    const bool is_new_key = kind != WriteKind::kInsert ||
+                            table.skip_rolled_back_versions(tree_id, key, stored_entry).empty();
     manager_.versions.write_entry(slot, record);
-    return true;
+    if (is_new_key) return InsertResult::kNewKey;
+    return entry.is_newer_than_snapshot ? InsertResult::kReusedKeyAfterSnapshot
+                                        : InsertResult::kReusedKey;
   }
 }
 
@@ -262,27 +274,53 @@ WriteId DataAccess::get_current_write_id() {
   return *current_write_id_;
 }
 
+WriteId DataAccess::get_second_write_id() {
+  HOLDFAST_CHECK(current_write_id_.has_value());
+  if (!second_write_id_)
+    second_write_id_ = manager_.versions.open_write_set(session_id_, savepoint_number_).id;
+  return *second_write_id_;
+}
+
 void DataAccess::advance_command() {
   current_write_id_.reset();
+  second_write_id_.reset();
   write_id_limit_ = get_next_write_id();
+}
+
+// Returns whether the session has the turn of `key`, or any lock on it.
+bool DataAccess::holds_key_lock(TreeId tree_id, std::string_view key) const {
+  const LockState& locks = manager_.locks.get_state();
+  return locks.is_held(session_id_, make_turn(tree_id, key)) ||
+         locks.is_held(session_id_, {tree_id, LockMode::kForKeyShare, LockScope::kTransaction,
+                                     LockTarget::make_key(key), savepoint_number_});
+}
+
+void DataAccess::wait_for_turn(TreeId tree_id, std::string_view key) {
+  manager_.locks.release_turn(session_id_);
+  acquire_lock(make_turn(tree_id, key), WaitPolicy::kWait);
 }
 
 // All waiters for a transaction wake at once, so only the first in the key's queue waits for it.
 void DataAccess::wait_for_writer(TreeId tree_id, std::string_view key, const WriteSet& write_set) {
-  LockTable& locks = manager_.locks;
-  const LockTarget target = LockTarget::make_key(key);
-  const LockRequest turn{tree_id, LockMode::kForNoKeyUpdate, LockScope::kSession, target};
-  const LockRequest any_lock{tree_id, LockMode::kForKeyShare, LockScope::kTransaction, target,
-                             savepoint_number_};
-  if (locks.get_state().is_held(session_id_, turn) ||
-      locks.get_state().is_held(session_id_, any_lock)) {
+  if (holds_key_lock(tree_id, key)) {
     wait_for_transaction(write_set.transaction_id, ReadMode::kCurrent);
     return;
   }
-  locks.grant_implicit_lock(write_set.session_id,
-                            make_writer_lock(write_set, tree_id, key, LockMode::kForNoKeyUpdate));
-  locks.release_turn(session_id_);
-  acquire_lock(turn, WaitPolicy::kWait);
+  manager_.locks.grant_implicit_lock(
+      write_set.session_id, make_writer_lock(write_set, tree_id, key, LockMode::kForNoKeyUpdate));
+  wait_for_turn(tree_id, key);
+}
+
+bool DataAccess::lock_key_if_present(TreeId tree_id, std::string_view key) {
+  HOLDFAST_CHECK(is_on_write_thread());
+  const auto is_present = [&] { return read_entry(tree_id, key, ReadMode::kCurrent).has_value(); };
+  if (!is_present()) return false;
+  if (!holds_key_lock(tree_id, key) && is_key_contended(tree_id, key, LockMode::kForKeyShare)) {
+    wait_for_turn(tree_id, key);
+    if (!is_present()) return false;
+  }
+  lock_key(tree_id, key, LockMode::kForKeyShare);
+  return is_present();
 }
 
 // Returns whether the transaction has written the key, and no other can have read a version of it.
@@ -409,6 +447,7 @@ void DataAccess::make_lock_explicit(TreeId tree_id, const TreeCursor& cursor,
 bool DataAccess::acquire_lock(const LockRequest& request, WaitPolicy policy) {
   const LockResult result =
       manager_.locks.acquire_lock(session_id_, request, policy, thread_.interrupts->get_signal());
+  if (result == LockResult::kQueued) ++lock_wait_count_;
   if (result == LockResult::kQueued &&
       !wait_for_grant(lock_timeout_ == Duration::zero() ? std::nullopt
                                                         : std::optional(lock_timeout_))) {
@@ -481,6 +520,12 @@ void DataAccess::release_snapshot() {
 void DataAccess::keep_snapshot() {
   keeps_snapshot_ = true;
   if (snapshot_lsn_ == kNoSnapshotLsn) refresh_snapshot();
+}
+
+std::unique_ptr<DataAccess> DataAccess::open_latest_snapshot() const {
+  HOLDFAST_CHECK(is_on_write_thread());
+  return std::make_unique<DataAccess>(manager_, session_id_, get_interrupts(),
+                                      AccessOptions{.write_id_limit = write_id_limit_});
 }
 
 TreeId DataAccess::allocate_id() { return manager_.versions.allocate_id(get_current_write_id()); }

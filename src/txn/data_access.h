@@ -30,6 +30,14 @@ enum class ReadMode : std::uint8_t {
 
 enum class ScanDirection : std::uint8_t { kForward, kBackward };
 
+enum class InsertResult : std::uint8_t {
+  kDuplicate,
+  kNewKey,
+  kReusedKey,  // It has replaced a tombstone, so a snapshot may still see an earlier entry.
+  // Like kReusedKey, and another transaction published the tombstone after the snapshot.
+  kReusedKeyAfterSnapshot,
+};
+
 class TransactionHandle;
 struct WriteThreadView;
 
@@ -94,7 +102,11 @@ class DataAccess {
   // key or value. Arguments must not point into an Entry.
 
   // Returns false, and writes nothing, if a kCurrent read would find the key. Mode kForUpdate.
-  [[nodiscard]] bool insert_entry(TreeId tree_id, std::string_view key, std::string_view value);
+  [[nodiscard]] bool insert_entry(TreeId tree_id, std::string_view key, std::string_view value) {
+    return try_insert_entry(tree_id, key, value) != InsertResult::kDuplicate;
+  }
+  [[nodiscard]] InsertResult try_insert_entry(TreeId tree_id, std::string_view key,
+                                              std::string_view value);
   // Like insert_entry() for some of the leading `entries`, if they ascend from the end of the user
   // tree, but several times faster. Returns their number, which may be 0.
   std::size_t append_entries(TreeId tree_id, std::span<const KeyValue> entries);
@@ -114,6 +126,12 @@ class DataAccess {
                   WaitPolicy policy = WaitPolicy::kWait);
   bool lock_range(TreeId space, const KeyRange& range, LockMode mode,
                   WaitPolicy policy = WaitPolicy::kWait);
+  // Returns whether a kCurrent read finds `key`, and then holds kForKeyShare on it. Callers that
+  // insert an absent key do not deadlock, because they wait for its eraser one at a time. For the
+  // write thread.
+  bool lock_key_if_present(TreeId tree_id, std::string_view key);
+  // Counts the lock requests of the statement that had to wait.
+  [[nodiscard]] std::uint64_t get_lock_wait_count() const { return lock_wait_count_; }
   // Like lock_key(), but stays in the queue only briefly at a time, so that later requests pass.
   // The attempts grow longer until they outlast the usual holder. For the write thread.
   void lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
@@ -134,7 +152,9 @@ class DataAccess {
   void release_snapshot();
   // Makes Entry::is_newer_than_snapshot report at least the commits from now on.
   void keep_snapshot();
-  [[nodiscard]] bool owns_snapshot() const { return owns_snapshot_; }
+  // Returns a reader of the latest snapshot that sees the same writes of the transaction. For the
+  // write thread.
+  [[nodiscard]] std::unique_ptr<DataAccess> open_latest_snapshot() const;
 
   // Returns a new id for a tree, a counter or a catalog object. A rollback drops its data.
   TreeId allocate_id();
@@ -187,9 +207,17 @@ class DataAccess {
 
  private:
   friend class ChangeFeed;
+  friend class RowTracker;
   friend class Scanner;
 
-  enum class WriteKind : std::uint8_t { kInsert, kPut, kErase };
+  enum class WriteKind : std::uint8_t {
+    kInsert,
+    kPut,
+    kErase,
+    // In a second write set of the command, whose undo keeps the version that the command has put.
+    kEraseKeepingVersion,
+    kPutTombstone,  // Also if the key is absent.
+  };
 
   enum class Visibility : std::uint8_t { kVisible, kHidden, kBlocked };
 
@@ -270,8 +298,13 @@ class DataAccess {
       throw_snapshot_too_old();
     }
   }
-  bool write_entry(WriteKind kind, TreeId tree_id, std::string_view key, std::string_view value);
+  // The result is meaningful for kInsert.
+  InsertResult write_entry(WriteKind kind, TreeId tree_id, std::string_view key,
+                           std::string_view value);
   WriteId get_current_write_id();
+  WriteId get_second_write_id();
+  [[nodiscard]] bool holds_key_lock(TreeId tree_id, std::string_view key) const;
+  void wait_for_turn(TreeId tree_id, std::string_view key);
   void wait_for_writer(TreeId tree_id, std::string_view key, const WriteSet& write_set);
   void wait_for_transaction(WriteId transaction_id, ReadMode mode);
   [[nodiscard]] bool can_meet_implicit_locks(const LockRequest& request, WaitPolicy policy) const;
@@ -294,6 +327,8 @@ class DataAccess {
   Duration lock_timeout_;
   SavepointNumber savepoint_number_;
   std::optional<WriteId> current_write_id_;
+  std::optional<WriteId> second_write_id_;  // See WriteKind::kEraseKeepingVersion.
+  std::uint64_t lock_wait_count_ = 0;
   std::size_t unchecked_record_size_ = 0;
   // One of these owns the bytes of the last read_entry() result.
   EntryBuffer point_buffer_;

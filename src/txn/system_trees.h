@@ -8,7 +8,7 @@ namespace holdfast {
 inline constexpr TreeId kCatalogTree{1};
 inline constexpr TreeId kDeferredCheckTree{2};
 inline constexpr TreeId kCommitOutcomeTree{3};
-inline constexpr TreeId kMovedRowTree{7};  // Holds only tombstones.
+inline constexpr TreeId kMovedRowTree{7};  // See RowTracker.
 
 // Lock spaces that hold no data.
 inline constexpr TreeId kTableLockSpace{8};

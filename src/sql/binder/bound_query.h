@@ -131,6 +131,7 @@ struct BoundQuery {
   ExpressionPtr limit;   // May be null.
   ExpressionPtr offset;  // May be null.
   bool has_locking_clause = false;
+  bool has_with_clause = false;
 
   // The node's input is not set yet.
   std::variant<std::monostate, InsertNode, UpdateNode, DeleteNode> write;

@@ -80,6 +80,7 @@ void bind_cte(Scope& scope, const ast::CommonTableExpression& node, ScopeCte& en
 }
 
 void bind_with_clause(Scope& scope, const ast::Query& node) {
+  scope.query->has_with_clause = !node.ctes.empty();
   if (node.is_recursive) {
     for (const ast::CommonTableExpression& cte : node.ctes) {
       scope.ctes.push_back(declare_cte(scope, cte));

@@ -148,7 +148,7 @@ std::vector<ColumnAssignment> bind_assignments(Scope& scope, const TableDefiniti
 LockMode get_upsert_lock_mode(const TableDefinition& table,
                               const std::vector<ColumnAssignment>& assignments) {
   for (const IndexDefinition& index : table.indexes) {
-    if (!index.is_unique || !index.predicate.empty()) continue;
+    if (!index.can_be_referenced()) continue;
     for (const ColumnAssignment& assignment : assignments) {
       if (std::ranges::count(index.keys, assignment.column_number, &IndexKey::column_number) > 0) {
         return LockMode::kForUpdate;

@@ -9,6 +9,7 @@
 //   index entry     Key: the index keys, then the row's key. No value.
 //   unique entry    If no index key is NULL: the index keys alone, with the row's key as the value.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -78,6 +79,12 @@ struct IndexDefinition {
   std::vector<ColumnNumber> referenced_columns;  // Of the keys and the predicate, sorted.
   std::vector<ColumnNumber> included_columns;    // INCLUDE. They are not stored in the entries.
   std::string comment;
+
+  // Returns whether a foreign key can reference the keys, so that their change needs kForUpdate.
+  [[nodiscard]] bool can_be_referenced() const {
+    return is_unique && predicate.empty() &&
+           std::ranges::find(keys, 0, &IndexKey::column_number) == keys.end();
+  }
 };
 
 struct CheckDefinition {

@@ -69,7 +69,10 @@ EnumDefinition get_enum(TypeId type, CatalogReader& catalog) {
 }
 
 EnumDefinition get_latest_enum(TypeId type, const ExecutionContext& context) {
-  CatalogReader catalog(context, ReadMode::kLatest);
+  CatalogReader latest_catalog(context, ReadMode::kLatest);
+  if (auto definition = latest_catalog.find_enum(get_enum_id(type))) return std::move(*definition);
+  // The statement's snapshot may still have a type that was dropped since.
+  CatalogReader catalog(context);
   return get_enum(type, catalog);
 }
 

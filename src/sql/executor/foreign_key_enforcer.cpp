@@ -112,9 +112,9 @@ ForeignKeyEnforcer::ForeignKeyEnforcer(StatementRuntime& runtime)
 
 ForeignKeyEnforcer::~ForeignKeyEnforcer() = default;
 
-void ForeignKeyEnforcer::record_write(const WritePlan& plan, std::string_view old_key,
-                                      std::span<const Value> old_row, std::string_view new_key,
-                                      std::span<const Value> new_row) {
+void ForeignKeyEnforcer::record_write(const WritePlan& plan, std::span<const Value> old_row,
+                                      std::string_view new_key, std::span<const Value> new_row,
+                                      bool checks_all_references) {
   if (!old_row.empty()) {
     for (const BoundForeignKey& foreign_key : plan.referencing_foreign_keys) {
       record_removed_key(foreign_key, old_row, new_row);
@@ -122,8 +122,7 @@ void ForeignKeyEnforcer::record_write(const WritePlan& plan, std::string_view ol
   }
   if (new_row.empty()) return;
   for (const BoundForeignKey& foreign_key : plan.foreign_keys) {
-    // A check names the row by its key, so a row that moves is checked again.
-    if (old_key != new_key ||
+    if (old_row.empty() || checks_all_references ||
         !are_columns_equal(*plan.table, foreign_key.definition->columns, old_row, new_row)) {
       record_reference(foreign_key, new_key, new_row,
                        old_row.empty() ? pending_actions_ : pending_checks_);
@@ -172,7 +171,7 @@ void ForeignKeyEnforcer::record_removed_key(const BoundForeignKey& foreign_key,
     if (is_update) append_stored_value(check.subject, new_row[get_column_index(number)]);
   }
   if ((is_update ? definition.on_update : definition.on_delete) == ReferentialAction::kNoAction) {
-    schedule_check(definition, check, pending_checks_);
+    schedule_check(definition, check, pending_actions_);
   } else {
     pending_actions_.append_row(encode_value(check));
   }
@@ -257,6 +256,7 @@ void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
   const bool is_update = check.kind == ForeignKeyCheck::Kind::kUpdatedKey;
   const ReferentialAction action =
       is_update ? constraint->foreign_key.on_update : constraint->foreign_key.on_delete;
+  if (action == ReferentialAction::kNoAction) return run_check(check);
   if (action == ReferentialAction::kRestrict) return check_removed_key(*constraint, check);
 
   const std::optional<Constraint> writable = open_constraint(check, LockMode::kRowExclusive);
@@ -279,12 +279,16 @@ void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
 
   ReferencingRowScanner scanner(writable->table, writer.get_row_format(), foreign_key, old_key,
                                 deletes_rows ? LockMode::kForUpdate : LockMode::kForNoKeyUpdate,
-                                runtime_.get_access());
+                                runtime_);
   bool has_written = false;
   for (; scanner.read_next(); has_written = true) {
-    if (scanner.is_newer_than_snapshot() &&
-        runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot) {
-      throw_concurrent_row_change(false);
+    if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot) {
+      DataAccess& access = runtime_.get_access();
+      if (access.has_changed_since_snapshot(writable->table.tree_id, scanner.get_row_key()))
+        throw_concurrent_row_change(false);
+      // The transaction reads the table by the definition of its snapshot.
+      if (!has_written && !writable->referencing->read_set.is_current(access, ReadMode::kSnapshot))
+        throw_concurrent_definition_change();
     }
     if (deletes_rows) {
       writer.delete_row(scanner.get_row_key(), scanner.get_row());
@@ -294,13 +298,13 @@ void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
     for (std::size_t index = 0; index < foreign_key.columns.size(); ++index) {
       new_row[get_column_index(foreign_key.columns[index])] = compute_new_value(index);
     }
-    writer.update_row(scanner.get_row_key(), scanner.get_row(), new_row);
+    writer.update_row(scanner.get_row_key(), scanner.get_row(), new_row, foreign_key.columns);
   }
   if (!has_written) return;
   writer.clear_values();
   runtime_.get_access().advance_command();
   // The default may be the removed key itself.
-  if (action == ReferentialAction::kSetDefault) pending_checks_.append_row(encode_value(check));
+  if (action == ReferentialAction::kSetDefault) run_check(check);
 }
 
 void ForeignKeyEnforcer::run_check(const ForeignKeyCheck& check) {
@@ -356,7 +360,7 @@ void ForeignKeyEnforcer::check_removed_key(const Constraint& constraint,
                             ? LockMode::kForShare
                             : LockMode::kForKeyShare;
   ReferencingRowScanner scanner(constraint.table, constraint.referencing->format, foreign_key, key,
-                                mode, runtime_.get_access());
+                                mode, runtime_);
   if (!scanner.read_next()) return;
   throw_table_error(
       constraint.table,

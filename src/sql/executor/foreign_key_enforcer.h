@@ -30,9 +30,9 @@ class ForeignKeyEnforcer {
   ~ForeignKeyEnforcer();
 
   // Called by TableWriter after each write. `old_row` is empty for an insertion, and `new_row` for
-  // a deletion.
-  void record_write(const WritePlan& plan, std::string_view old_key, std::span<const Value> old_row,
-                    std::string_view new_key, std::span<const Value> new_row);
+  // a deletion. With `checks_all_references`, an update also checks the foreign keys that it keeps.
+  void record_write(const WritePlan& plan, std::span<const Value> old_row, std::string_view new_key,
+                    std::span<const Value> new_row, bool checks_all_references = false);
 
   // Runs the actions and the immediate checks, and stores the deferred ones. It advances the
   // command, so no scan of the statement may continue afterwards.
@@ -69,8 +69,9 @@ class ForeignKeyEnforcer {
   void check_removed_key(const Constraint& constraint, const ForeignKeyCheck& check);
 
   StatementRuntime& runtime_;
-  // Both hold encoded ForeignKeyChecks. Checks run after all actions, except that an inserted row
-  // is checked in order with them, so that the action for a later write cannot silently delete it.
+  // Both hold encoded ForeignKeyChecks. As in PostgreSQL, actions and checks run in the order of
+  // the writes, and for one write in that of the constraints' creation. Only the references of
+  // updated rows are checked last, because a cascade may still change them.
   RowBuffer pending_actions_;
   RowBuffer pending_checks_;
   std::map<ObjectId, std::shared_ptr<OpenTable>> open_tables_;

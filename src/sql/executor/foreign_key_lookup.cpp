@@ -96,13 +96,14 @@ bool lock_referenced_row(const TableDefinition& referenced_table,
 ReferencingRowScanner::ReferencingRowScanner(const TableDefinition& table, const RowFormat& format,
                                              const ForeignKeyDefinition& foreign_key,
                                              std::span<const Value> key, LockMode mode,
-                                             DataAccess& access)
+                                             StatementRuntime& runtime)
     : table_(table),
       format_(format),
       foreign_key_(foreign_key),
       key_(key),
       mode_(mode),
-      access_(access),
+      runtime_(runtime),
+      snapshot_(runtime.get_access().open_latest_snapshot()),
       row_(table.columns.size()) {
   KeyPrefix best_prefix;
   for (const IndexDefinition& index : table.indexes) {
@@ -111,22 +112,29 @@ ReferencingRowScanner::ReferencingRowScanner(const TableDefinition& table, const
     best_prefix = std::move(prefix);
     secondary_index_ = index.is_primary ? nullptr : &index;
   }
-  scanner_.emplace(access, secondary_index_ != nullptr ? secondary_index_->tree_id : table.tree_id,
-                   make_prefix_range(best_prefix.bytes), ScanDirection::kForward,
-                   ReadMode::kLatest);
+  scanner_.emplace(
+      *snapshot_, secondary_index_ != nullptr ? secondary_index_->tree_id : table.tree_id,
+      make_prefix_range(best_prefix.bytes), ScanDirection::kForward, ReadMode::kSnapshot);
 }
 
 bool ReferencingRowScanner::read_next() {
-  const auto read_row = [this] {
-    return access_.read_entry(table_.tree_id, row_key_, ReadMode::kLatest);
+  const auto lock_key = [this] {
+    return runtime_.get_access().lock_key(table_.tree_id, row_key_, mode_);
   };
   while (const Entry* entry = scanner_->read_next()) {
     row_key_ = secondary_index_ != nullptr
                    ? get_indexed_row_key(*secondary_index_, entry->key, entry->value)
                    : entry->key;
-    if (!load_row(secondary_index_ != nullptr ? read_row() : *entry)) continue;
-    access_.lock_key(table_.tree_id, row_key_, mode_);
-    if (load_row(read_row())) return true;
+    if (!load_row(secondary_index_ != nullptr
+                      ? snapshot_->read_entry(table_.tree_id, row_key_, ReadMode::kSnapshot)
+                      : *entry)) {
+      continue;
+    }
+    const std::optional<Entry> row =
+        lock_tracked_row(*snapshot_, table_.tree_id, row_key_, lock_key);
+    if (load_row(row)) return true;
+    if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot)
+      throw_concurrent_row_change(!row);
   }
   return false;
 }
@@ -134,7 +142,6 @@ bool ReferencingRowScanner::read_next() {
 // Returns whether the row exists and references the key.
 bool ReferencingRowScanner::load_row(const std::optional<Entry>& entry) {
   if (!entry) return false;
-  is_newer_than_snapshot_ = entry->is_newer_than_snapshot;
   format_.decode_row(row_key_, entry->value, row_);
   for (std::size_t index = 0; index < key_.size(); ++index) {
     const ColumnNumber number = foreign_key_.columns[index];

@@ -3,6 +3,7 @@
 // Finds and locks the rows on either side of a foreign key. A key is a list of values that is
 // parallel to ForeignKeyDefinition::columns.
 
+#include <memory>
 #include <span>
 #include <string>
 
@@ -27,19 +28,20 @@ bool lock_referenced_row(const TableDefinition& referenced_table,
 
 // Iterates over the latest rows of `table` that reference `key`, and locks each one. It uses the
 // index with the longest matching prefix. The caller's lock on the referenced row keeps other
-// transactions from committing further references, so no range is locked.
+// transactions from committing further references, so no range is locked. The scan reads a snapshot
+// of its own, because rows and index entries may move while it waits. Under a transaction snapshot,
+// it throws 40001 for a row that loses the reference meanwhile.
 class ReferencingRowScanner {
  public:
   ReferencingRowScanner(const TableDefinition& table, const RowFormat& format,
                         const ForeignKeyDefinition& foreign_key, std::span<const Value> key,
-                        LockMode mode, DataAccess& access);
+                        LockMode mode, StatementRuntime& runtime);
 
   // Returns false at the end.
   bool read_next();
 
   [[nodiscard]] const std::string& get_row_key() const { return row_key_; }
   [[nodiscard]] const Row& get_row() const { return row_; }
-  [[nodiscard]] bool is_newer_than_snapshot() const { return is_newer_than_snapshot_; }
 
  private:
   bool load_row(const std::optional<Entry>& entry);
@@ -49,12 +51,12 @@ class ReferencingRowScanner {
   const ForeignKeyDefinition& foreign_key_;
   std::span<const Value> key_;
   LockMode mode_;
-  DataAccess& access_;
+  StatementRuntime& runtime_;
+  std::unique_ptr<DataAccess> snapshot_;
   const IndexDefinition* secondary_index_ = nullptr;
   std::optional<Scanner> scanner_;
   std::string row_key_;
   Row row_;
-  bool is_newer_than_snapshot_ = false;
 };
 
 }  // namespace holdfast::sql

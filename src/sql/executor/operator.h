@@ -63,8 +63,9 @@ OperatorPtr make_operator(const WindowNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const RecursiveUnionNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const CteScanNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const ResetCtesNode& node, PlanExecutor& executor);
-// write_operators.cpp
+// lock_rows_operator.cpp
 OperatorPtr make_operator(const LockRowsNode& node, PlanExecutor& executor);
+// write_operators.cpp
 OperatorPtr make_operator(const InsertNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const UpdateNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const DeleteNode& node, PlanExecutor& executor);

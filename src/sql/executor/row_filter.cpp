@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/fiber.h"
+#include "sql/binder/expression_analysis.h"
 #include "sql/executor/row_locking.h"
 #include "sql/types/type_info.h"
 
@@ -74,8 +75,10 @@ bool RowFilter::load_and_compare(const Comparison& comparison, std::string_view 
   return comparison.test_operands();
 }
 
-const Value* RowFilter::find_required_value(Slot slot) const {
-  const auto comparison = std::ranges::find(comparisons_, &slots_[slot], &Comparison::column);
+const Value* RowFilter::find_required_value(Slot slot, TypeId type) const {
+  const auto comparison = std::ranges::find_if(comparisons_, [&](const Comparison& candidate) {
+    return candidate.column == &slots_[slot] && have_same_family(candidate.type, type);
+  });
   return comparison == comparisons_.end() ? nullptr : comparison->required_value;
 }
 

@@ -52,8 +52,9 @@ class RowFilter {
     return true;
   }
 
-  // Returns the constant or parameter that a conjunct requires `slot` to equal, or nullptr.
-  [[nodiscard]] const Value* find_required_value(Slot slot) const;
+  // Returns the constant or parameter that a conjunct requires `slot` to equal, by the equality of
+  // `type`, or nullptr. A varchar column, for example, may be compared as bpchar.
+  [[nodiscard]] const Value* find_required_value(Slot slot, TypeId type) const;
 
  private:
   // Avoids the call to memcmp of starts_with(). `prefix` is not empty.

@@ -2,18 +2,19 @@
 
 #include <fmt/format.h>
 
-#include "common/encoding.h"
 #include "sql/types/key_encoding.h"
+#include "txn/row_tracker.h"
 
 namespace holdfast::sql {
 namespace {
 
-std::string make_marker_key(TreeId tree_id, std::string_view row_key) {
-  return encode_value(tree_id).append(row_key).substr(0, kMaxKeySize);
-}
+using Change = RowTracker::Change;
 
 // Returns whether the row still has its snapshot's values in all columns that can be referenced.
 bool has_unchanged_keys(const TableDefinition& table, std::string_view key, DataAccess& access) {
+  std::string tracked_key(key);
+  if (RowTracker(access, table.tree_id, tracked_key).follow_markers() != Change::kNone)
+    return false;
   const RowFormat format(table);
   const auto encode_keys = [&](ReadMode mode) -> std::optional<std::string> {
     const std::optional<Entry> entry = access.read_entry(table.tree_id, key, mode);
@@ -22,9 +23,8 @@ bool has_unchanged_keys(const TableDefinition& table, std::string_view key, Data
     format.decode_row(key, entry->value, row);
     std::string keys;
     for (const IndexDefinition& index : table.indexes) {
-      if (!index.is_unique || !index.predicate.empty()) continue;
+      if (!index.can_be_referenced()) continue;
       for (const IndexKey& index_key : index.keys) {
-        if (index_key.column_number == 0) continue;
         append_key_value(keys, index_key.type_id, row[get_column_index(index_key.column_number)]);
       }
     }
@@ -46,50 +46,77 @@ void throw_concurrent_row_change(bool is_deleted) {
                               is_deleted ? "delete" : "update"));
 }
 
-std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string_view key,
-                                     const RowLock& lock, bool is_key_required,
+void throw_concurrent_definition_change() {
+  throw_sql_error(sqlstate::kSerializationFailure,
+                  "could not serialize access due to a concurrent change of a table definition");
+}
+
+std::optional<Entry> read_latest_row(const TableDefinition& table, std::string& key,
                                      StatementRuntime& runtime) {
+  DataAccess& access = runtime.get_access();
+  if (runtime.get_concurrency_mode() == ConcurrencyMode::kStatementSnapshot &&
+      RowTracker(access, table.tree_id, key).follow_markers() == Change::kDeleted) {
+    return std::nullopt;
+  }
+  return access.read_entry(table.tree_id, key, ReadMode::kLatest);
+}
+
+std::optional<Entry> lock_tracked_row(DataAccess& snapshot, TreeId tree_id, std::string& key,
+                                      absl::FunctionRef<bool()> lock_key) {
+  RowTracker tracker(snapshot, tree_id, key);
+  for (Change change = tracker.follow_markers(); change != Change::kDeleted && lock_key();) {
+    // The read precedes the markers, because an insert that the lock did not wait for may commit.
+    const std::optional<Entry> entry = snapshot.read_entry(tree_id, key, ReadMode::kLatest);
+    if (entry && !entry->is_newer_than_snapshot) return entry;
+    change = tracker.follow_markers();
+    if (change != Change::kNone) continue;
+    return entry ? snapshot.read_entry(tree_id, key, ReadMode::kLatest) : std::nullopt;
+  }
+  return std::nullopt;
+}
+
+std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string& key,
+                                     const RowLock& lock, StatementRuntime& runtime) {
   DataAccess& access = runtime.get_access();
   const ConcurrencyMode concurrency_mode = runtime.get_concurrency_mode();
   const LockMode mode = concurrency_mode == ConcurrencyMode::kTwoPhaseLocking
                             ? get_two_phase_mode(lock.mode)
                             : lock.mode;
-  if (!access.lock_key(table.tree_id, key, mode, get_wait_policy(lock))) {
+  const auto lock_key = [&] {
+    if (access.lock_key(table.tree_id, key, mode, get_wait_policy(lock))) return true;
     if (lock.wait_action == WaitAction::kNoWait) throw_row_lock_unavailable(table);
+    return false;
+  };
+  const auto read_row = [&](ReadMode read_mode) {
+    return access.read_entry(table.tree_id, key, read_mode);
+  };
+  const std::string snapshot_key = mode == LockMode::kForKeyShare ? key : std::string();
+  const std::uint64_t wait_count = access.get_lock_wait_count();
+
+  std::optional<Entry> entry;
+  if (concurrency_mode == ConcurrencyMode::kStatementSnapshot) {
+    entry = lock_tracked_row(access, table.tree_id, key, lock_key);
+  } else if (lock_key()) {
+    entry = read_row(ReadMode::kLatest);
+  } else {
     return std::nullopt;
   }
-  if (mode == LockMode::kForKeyShare && access.has_changed_since_snapshot(table.tree_id, key) &&
-      has_unchanged_keys(table, key, access)) {
-    return access.read_entry(table.tree_id, key, ReadMode::kSnapshot);
+  if (entry && entry->is_newer_than_snapshot && mode == LockMode::kForKeyShare &&
+      key == snapshot_key && access.get_lock_wait_count() == wait_count) {
+    if (has_unchanged_keys(table, key, access)) return read_row(ReadMode::kSnapshot);
+    entry = read_row(ReadMode::kLatest);
   }
-  const std::optional<Entry> entry = access.read_entry(table.tree_id, key, ReadMode::kLatest);
-  if ((entry && !entry->is_newer_than_snapshot) ||
-      concurrency_mode == ConcurrencyMode::kTwoPhaseLocking) {
-    return entry;
-  }
-  if (concurrency_mode == ConcurrencyMode::kTransactionSnapshot)
+  if (concurrency_mode == ConcurrencyMode::kTransactionSnapshot &&
+      (!entry || entry->is_newer_than_snapshot)) {
     throw_concurrent_row_change(!entry);
-  if (is_key_required || lock.wait_action == WaitAction::kSkipLocked) return entry;
-  if (access.has_changed_since_snapshot(kMovedRowTree, make_marker_key(table.tree_id, key))) {
-    SqlError error{sqlstate::kSerializationFailure,
-                   "could not serialize access due to concurrent update of a primary key"};
-    if (access.owns_snapshot()) throw StaleSnapshotException(std::move(error));
-    throw SqlException(std::move(error));
   }
-  return access.read_entry(table.tree_id, key, ReadMode::kLatest);
+  return entry;
 }
 
 bool has_later_own_write(const TableDefinition& table, std::string_view key,
                          StatementRuntime& runtime) {
   DataAccess& access = runtime.get_access();
   return access.has_written_key(table.tree_id, key, access.get_write_id_limit());
-}
-
-// The tombstone lasts exactly as long as a snapshot that precedes it.
-void mark_row_as_moved(TreeId tree_id, std::string_view old_key, DataAccess& access) {
-  const std::string key = make_marker_key(tree_id, old_key);
-  access.put_entry(kMovedRowTree, key, {});
-  access.erase_entry(kMovedRowTree, key);
 }
 
 RowDecoder make_slot_decoder(const TableDefinition& table, std::span<const ColumnSlot> columns) {

@@ -25,28 +25,32 @@ inline WaitPolicy get_wait_policy(const RowLock& lock) {
 [[noreturn]] void throw_row_lock_unavailable(const TableDefinition& table);
 // Throws the 40001 of a row that changed after the transaction's snapshot.
 [[noreturn]] void throw_concurrent_row_change(bool is_deleted);
+// Throws the 40001 of a table whose definition changed after the transaction's snapshot.
+[[noreturn]] void throw_concurrent_definition_change();
 
-// Locks the row `key`, which an earlier read found, and returns its latest version. Returns nothing
-// if the row no longer exists or SKIP LOCKED skips it. Under a transaction snapshot, throws 40001
-// if the row has changed. `key` must not point into an Entry.
-//
-// As in PostgreSQL, kForKeyShare ignores a change of other columns, and returns the snapshot's
-// version.
-//
-// READ COMMITTED cannot follow a row whose primary key has changed. Rather than miss it, it throws
-// StaleSnapshotException, or 40001 in a cursor. With `is_key_required`, the statement would reject
-// the row under any other key.
-std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string_view key,
-                                     const RowLock& lock, bool is_key_required,
+// Returns the latest version of the row `key`, which an earlier read found, without a lock. Returns
+// nothing if the row no longer exists. Under a statement snapshot, it follows the row to a new
+// primary key and updates `key`. Not for a transaction snapshot.
+std::optional<Entry> read_latest_row(const TableDefinition& table, std::string& key,
                                      StatementRuntime& runtime);
+
+// Like read_latest_row(), but locks the row first, and returns nothing if SKIP LOCKED skips it.
+// Under a transaction snapshot, throws 40001 if the row has changed.
+//
+// As in PostgreSQL, kForKeyShare ignores a change of other columns unless it had to wait for it,
+// and returns the snapshot's version.
+std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string& key,
+                                     const RowLock& lock, StatementRuntime& runtime);
+
+// Calls `lock_key()` for each key that the row `key` of `snapshot` has until it is locked, and
+// returns its latest version. Returns nothing if that call fails or the row no longer exists.
+std::optional<Entry> lock_tracked_row(DataAccess& snapshot, TreeId tree_id, std::string& key,
+                                      absl::FunctionRef<bool()> lock_key);
 
 // Returns whether the transaction has updated or deleted the row `key` since the statement or the
 // cursor began. A locking read omits such a row, because the version that it sees is outdated.
 bool has_later_own_write(const TableDefinition& table, std::string_view key,
                          StatementRuntime& runtime);
-
-// Records that an update changes the primary key `old_key`, for statements with older snapshots.
-void mark_row_as_moved(TreeId tree_id, std::string_view old_key, DataAccess& access);
 
 // Returns a decoder that loads `columns` into their slots.
 RowDecoder make_slot_decoder(const TableDefinition& table, std::span<const ColumnSlot> columns);

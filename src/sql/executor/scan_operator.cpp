@@ -40,7 +40,8 @@ const Value* find_last_key_value(const ScanNode& node, const RowFilter& filter) 
   if (node.index == nullptr || !node.index->is_primary || node.is_unique_lookup) return nullptr;
   const auto column = std::ranges::find(node.target.columns, node.index->keys.back().column_number,
                                         &ColumnSlot::column_number);
-  return column == node.target.columns.end() ? nullptr : filter.find_required_value(column->slot);
+  if (column == node.target.columns.end()) return nullptr;
+  return filter.find_required_value(column->slot, node.index->keys.back().type_id);
 }
 
 // Adjacent keys mostly have one size, and then this avoids the general assignment.
@@ -154,7 +155,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       const RowLock lock =
           node_.lock.value_or(node_.later_lock.value_or(RowLock{LockMode::kForShare}));
       if (lock.wait_action == WaitAction::kSkipLocked || runtime_.is_repetition()) {
-        read_mode_ = ReadMode::kLatest;
+        // Rows that are locked only above a join or a sort could move ahead and be read twice.
+        if (!node_.later_lock) read_mode_ = ReadMode::kLatest;
         // A row is read before it is locked, and the snapshot shows whether it changed in between.
         runtime_.get_access().keep_snapshot();
       } else {
@@ -291,18 +293,10 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     if (node_.lock->wait_action == WaitAction::kSkipLocked &&
         runtime_.get_concurrency_mode() == ConcurrencyMode::kStatementSnapshot) {
       // A row that no longer qualifies is not returned, so it must not be locked.
-      if (!recheck_row(access.read_entry(table_.tree_id, row_key_, ReadMode::kLatest))) {
-        return false;
-      }
+      std::string key = row_key_;
+      if (!recheck_row(read_latest_row(table_, key, runtime_))) return false;
     }
-    const bool is_key_required =
-        node_.is_unique_lookup && !is_secondary_ &&
-        std::ranges::none_of(node_.equalities, [](const KeyEquality& equality) {
-          return equality.kind == KeyEquality::Kind::kAnyOf;
-        });
-    if (!recheck_row(lock_latest_row(table_, row_key_, *node_.lock, is_key_required, runtime_))) {
-      return false;
-    }
+    if (!recheck_row(lock_latest_row(table_, row_key_, *node_.lock, runtime_))) return false;
     // Without a snapshot or a range lock, the row may have moved to an entry that is still ahead.
     return !is_secondary_ || read_mode_ != ReadMode::kLatest ||
            access.read_entry(tree_id_, index_entry_key_, ReadMode::kLatest).has_value();
@@ -311,7 +305,10 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   bool recheck_row(const std::optional<Entry>& latest_row) {
     if (!latest_row) return false;
     if (!latest_row->is_newer_than_snapshot) return true;
-    latest_row_decoder_.decode_row(row_key_, latest_row->value, slots_);
+    const std::string key(latest_row->key);
+    latest_row_decoder_.decode_row(key, latest_row->value, slots_);
+    if (node_.target.key_slot) slots_[*node_.target.key_slot].assign_string(key);
+    if (node_.skips_own_writes && has_later_own_write(table_, key, runtime_)) return false;
     return evaluator_.test_condition(node_.recheck);
   }
 

@@ -8,6 +8,7 @@
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/row_locking.h"
 #include "sql/types/format_settings.h"
+#include "txn/row_tracker.h"
 
 namespace holdfast::sql {
 
@@ -33,6 +34,9 @@ TableWriter::TableWriter(WritePlanPtr plan, StatementRuntime& runtime,
         !index.predicate.empty() ||
         std::ranges::find(index.keys, 0, &IndexKey::column_number) != index.keys.end();
   }
+  for (const ExpressionPtr& generation : plan_->generations) {
+    generation_inputs_.push_back(get_slots(*generation));
+  }
   new_entries_.resize(tree_ids_.size());
   new_entries_[0] = {.is_present = true, .is_unique = true};
 }
@@ -47,8 +51,7 @@ void TableWriter::insert_row(std::span<Value> row) {
   for (std::size_t tree_index = 0; tree_index < tree_ids_.size(); ++tree_index) {
     insert_new_entry(tree_index, row);
   }
-  if (foreign_keys_ != nullptr)
-    foreign_keys_->record_write(*plan_, {}, {}, new_entries_[0].key, row);
+  if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, {}, new_entries_[0].key, row);
 }
 
 std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
@@ -61,7 +64,8 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
   } while (!insert_arbiter_entries(arbiter_indexes));
 
   for (const std::size_t index : arbiter_indexes) {
-    if (get_tree_index(index) != 0) new_entries_[get_tree_index(index)].is_present = false;
+    IndexEntry& entry = new_entries_[get_tree_index(index)];
+    if (get_tree_index(index) != 0 && entry.is_unique) entry.is_present = false;
   }
   const bool is_row_inserted = std::ranges::any_of(
       arbiter_indexes, [this](std::size_t index) { return get_tree_index(index) == 0; });
@@ -69,8 +73,7 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
        ++tree_index) {
     insert_new_entry(tree_index, row);
   }
-  if (foreign_keys_ != nullptr)
-    foreign_keys_->record_write(*plan_, {}, {}, new_entries_[0].key, row);
+  if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, {}, new_entries_[0].key, row);
   return std::nullopt;
 }
 
@@ -90,39 +93,45 @@ std::optional<TableWriter::Conflict> TableWriter::find_conflict(
   return std::nullopt;
 }
 
-// Inserts all of the entries or none.
+// Inserts all of the entries that can conflict, or none. One with a NULL cannot.
 bool TableWriter::insert_arbiter_entries(std::span<const std::size_t> arbiter_indexes) {
-  DataAccess& access = runtime_.get_access();
-  const auto failed_index = std::ranges::find_if(arbiter_indexes, [&](std::size_t index) {
+  const auto can_conflict = [this](std::size_t index) {
     const IndexEntry& entry = new_entries_[get_tree_index(index)];
-    return entry.is_present &&
-           !access.insert_entry(tree_ids_[get_tree_index(index)], entry.key, entry.value);
+    return entry.is_present && entry.is_unique;
+  };
+  const auto failed_index = std::ranges::find_if(arbiter_indexes, [&](std::size_t index) {
+    return can_conflict(index) && !try_insert_entry(get_tree_index(index));
   });
   if (failed_index == arbiter_indexes.end()) return true;
   for (const std::size_t index : std::span(arbiter_indexes.begin(), failed_index)) {
-    const IndexEntry& entry = new_entries_[get_tree_index(index)];
-    if (entry.is_present) access.erase_entry(tree_ids_[get_tree_index(index)], entry.key);
+    if (!can_conflict(index)) continue;
+    const std::size_t tree_index = get_tree_index(index);
+    runtime_.get_access().erase_entry(tree_ids_[tree_index], new_entries_[tree_index].key);
   }
   return false;
 }
 
 void TableWriter::update_row(std::string_view key, std::span<const Value> old_row,
-                             std::span<Value> new_row) {
+                             std::span<Value> new_row,
+                             std::span<const ColumnNumber> assigned_columns) {
   DataAccess& access = runtime_.get_access();
-  complete_row(new_row);
+  complete_update(old_row, new_row, assigned_columns);
   encode_new_entries(new_row, key, old_row);
   const IndexEntry& row_entry = new_entries_[0];
-  // Foreign key checks rely on kForUpdate for the removal of any unique key.
+  // Foreign key checks rely on kForUpdate for the removal of a key that they can reference.
   const auto lock_for_key_change = [&] {
     access.lock_key(tree_ids_[0], key, LockMode::kForUpdate);
   };
+  // A foreign key check names its row by the key, and is pending only for the transaction's writes.
+  const bool may_lose_check = foreign_keys_ != nullptr && row_entry.key != key &&
+                              access.has_written_key(tree_ids_[0], key, WriteId{});
   if (row_entry.key == key) {
     access.put_entry(tree_ids_[0], key, row_entry.value);
   } else {
     lock_for_key_change();
     access.erase_entry(tree_ids_[0], key);
     insert_new_entry(0, new_row);
-    mark_row_as_moved(tree_ids_[0], key, access);
+    RowTracker::mark_move(access, tree_ids_[0], key, row_entry.key);
   }
 
   for (std::size_t tree_index = 1; tree_index < tree_ids_.size(); ++tree_index) {
@@ -135,10 +144,8 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
           old_entry_.value == new_entry.value) {
         continue;
       }
-      // No foreign key references a partial index, but a serializable ON CONFLICT relies on it.
       if (old_entry_.is_unique &&
-          (get_table().indexes[get_index_of_tree(tree_index)].predicate.empty() ||
-           runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking)) {
+          get_table().indexes[get_index_of_tree(tree_index)].can_be_referenced()) {
         lock_for_key_change();
       }
       access.erase_entry(tree_ids_[tree_index], old_entry_.key);
@@ -146,7 +153,7 @@ void TableWriter::update_row(std::string_view key, std::span<const Value> old_ro
     insert_new_entry(tree_index, new_row);
   }
   if (foreign_keys_ != nullptr) {
-    foreign_keys_->record_write(*plan_, key, old_row, row_entry.key, new_row);
+    foreign_keys_->record_write(*plan_, old_row, row_entry.key, new_row, may_lose_check);
   }
 }
 
@@ -158,7 +165,7 @@ void TableWriter::delete_row(std::string_view key, std::span<const Value> old_ro
     encode_index_entry(get_index_of_tree(tree_index), key, old_row, old_entry_);
     if (old_entry_.is_present) access.erase_entry(tree_ids_[tree_index], old_entry_.key);
   }
-  if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, key, old_row, {}, {});
+  if (foreign_keys_ != nullptr) foreign_keys_->record_write(*plan_, old_row, {}, {});
 }
 
 const TableWriter::IndexEntry& TableWriter::make_index_entry(std::size_t index,
@@ -205,6 +212,24 @@ void TableWriter::complete_row(std::span<Value> row) {
         evaluator_.evaluate_expression(*plan_->generations[index]);
   }
   check_constraints(row);
+}
+
+// The stored value of a generated column may differ from its expression, as after a change of its
+// type.
+void TableWriter::complete_update(std::span<const Value> old_row, std::span<Value> new_row,
+                                  std::span<const ColumnNumber> assigned_columns) {
+  if (!plan_->generations.empty()) evaluator_.load_table_row(new_row);
+  for (std::size_t index = 0; index < plan_->generations.size(); ++index) {
+    const bool has_assigned_input = std::ranges::any_of(assigned_columns, [&](ColumnNumber number) {
+      return generation_inputs_[index].contains(static_cast<Slot>(get_column_index(number)));
+    });
+    const std::size_t column_index =
+        get_column_index(get_table().extension->generated_columns[index].number);
+    new_row[column_index] = has_assigned_input
+                                ? evaluator_.evaluate_expression(*plan_->generations[index])
+                                : old_row[column_index];
+  }
+  check_constraints(new_row);
 }
 
 void TableWriter::check_constraints(std::span<const Value> row) {
@@ -299,18 +324,32 @@ void TableWriter::encode_index_entry(std::size_t index, std::string_view row_key
   (entry.is_unique ? entry.value : entry.key).append(row_key);
 }
 
-bool TableWriter::try_insert_entry(TreeId tree_id, const IndexEntry& entry) {
+bool TableWriter::try_insert_entry(std::size_t tree_index) {
   DataAccess& access = runtime_.get_access();
-  if (access.insert_entry(tree_id, entry.key, entry.value)) return true;
-  if (runtime_.get_concurrency_mode() != ConcurrencyMode::kTwoPhaseLocking) return false;
-  // The error tells the transaction that the key exists, and a savepoint lets it act on that.
-  access.lock_key(tree_id, entry.key, LockMode::kForKeyShare);
-  return access.insert_entry(tree_id, entry.key, entry.value);
+  const TreeId tree_id = tree_ids_[tree_index];
+  const IndexEntry& entry = new_entries_[tree_index];
+  const InsertResult result = access.try_insert_entry(tree_id, entry.key, entry.value);
+  if (result == InsertResult::kDuplicate) return false;
+  // The new entry would hide the snapshot's, whose row stays visible through the other trees.
+  if (result == InsertResult::kReusedKeyAfterSnapshot &&
+      runtime_.get_concurrency_mode() == ConcurrencyMode::kTransactionSnapshot &&
+      access.read_entry(tree_id, entry.key, ReadMode::kSnapshot)) {
+    throw_concurrent_row_change(/*is_deleted=*/tree_index == 0);
+  }
+  if (result != InsertResult::kNewKey && tree_index == 0) {
+    RowTracker::mark_key_reuse(access, tree_id, entry.key);
+  }
+  return true;
 }
 
 void TableWriter::insert_new_entry(std::size_t tree_index, std::span<const Value> row) {
   const IndexEntry& entry = new_entries_[tree_index];
-  if (!entry.is_present || try_insert_entry(tree_ids_[tree_index], entry)) return;
+  if (!entry.is_present) return;
+  // The error tells the transaction that the key exists, and a savepoint lets it act on that.
+  do {
+    if (try_insert_entry(tree_index)) return;
+  } while (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking &&
+           !runtime_.get_access().lock_key_if_present(tree_ids_[tree_index], entry.key));
   if (tree_index == 0 && !format_.has_primary_key()) {
     throw_sql_error(sqlstate::kInternalError,
                     fmt::format("generated row id of table \"{}\" is in use", get_table().name));

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "sql/binder/expression_analysis.h"
 #include "sql/binder/table_expressions.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/row_format.h"
@@ -17,7 +18,8 @@ class ForeignKeyEnforcer;
 //
 // A row has one value for each element of TableDefinition::columns, with the column's type and
 // modifier. The caller holds the table lock and has checked ExecutionContext::is_read_only. No
-// argument may point into an Entry. Violations throw 23502, 23505 and 23514.
+// argument may point into an Entry. Violations throw 23502, 23505 and 23514. Under a transaction
+// snapshot, the insertion of a key that another transaction has freed since throws 40001.
 //
 // Usage:
 //   StatementRuntime runtime(context);
@@ -50,8 +52,10 @@ class TableWriter {
   [[nodiscard]] const RowFormat& get_row_format() const { return format_; }
 
   Value evaluate_default(ColumnNumber column_number);
-  // Computes the generated columns, and tests NOT NULL and CHECK. Each write does this.
-  void complete_row(std::span<Value> row);
+  // Tests NOT NULL and CHECK, after it has computed the generated columns that depend on
+  // `assigned_columns`. Each update does this.
+  void complete_update(std::span<const Value> old_row, std::span<Value> new_row,
+                       std::span<const ColumnNumber> assigned_columns);
 
   void insert_row(std::span<Value> row);
   // Like insert_row, but if the row conflicts in one of `arbiter_indexes`, which are indexes of
@@ -59,7 +63,8 @@ class TableWriter {
   std::optional<Conflict> insert_row_unless_conflict(std::span<Value> row,
                                                      std::span<const std::size_t> arbiter_indexes);
   // Precondition of both: the row `key` is locked, and `old_row` is its latest version.
-  void update_row(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row);
+  void update_row(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row,
+                  std::span<const ColumnNumber> assigned_columns);
   void delete_row(std::string_view key, std::span<const Value> old_row);
 
   // For CREATE INDEX. `index` is the position of a secondary index in TableDefinition::indexes.
@@ -75,6 +80,7 @@ class TableWriter {
   void clear_values();
 
  private:
+  void complete_row(std::span<Value> row);
   void check_constraints(std::span<const Value> row);
   // Fills `new_entries_`. `key` is the row's current key, or empty for a new row.
   void encode_new_entries(std::span<const Value> row, std::string_view key = {},
@@ -82,7 +88,7 @@ class TableWriter {
   void encode_index_entry(std::size_t index, std::string_view row_key, std::span<const Value> row,
                           IndexEntry& entry);
   void load_row_if_needed(std::span<const Value> row);
-  [[nodiscard]] bool try_insert_entry(TreeId tree_id, const IndexEntry& entry);
+  [[nodiscard]] bool try_insert_entry(std::size_t tree_index);
   void insert_new_entry(std::size_t tree_index, std::span<const Value> row);
   std::optional<Conflict> find_conflict(std::span<const std::size_t> arbiter_indexes);
   [[nodiscard]] bool insert_arbiter_entries(std::span<const std::size_t> arbiter_indexes);
@@ -100,6 +106,7 @@ class TableWriter {
   RowFormat format_;
   Evaluator evaluator_;
   std::vector<std::size_t> not_null_column_indexes_;
+  std::vector<SlotSet> generation_inputs_;  // Parallel to WritePlan::generations.
   bool has_index_expressions_ = false;
   // These two are indexed by tree index: the table's tree is 0, and the secondary indexes follow.
   std::vector<TreeId> tree_ids_;

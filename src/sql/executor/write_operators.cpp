@@ -1,67 +1,14 @@
-// Row locks above joins and sorts, and INSERT, UPDATE and DELETE.
+// INSERT, UPDATE and DELETE.
 
 #include <algorithm>
 
 #include "sql/executor/index_check.h"
-#include "sql/executor/locked_rows.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_locking.h"
 #include "sql/executor/table_writer.h"
 
 namespace holdfast::sql {
 namespace {
-
-class LockRowsOperator final : public NodeOperator<LockRowsNode> {
- public:
-  LockRowsOperator(const LockRowsNode& node, PlanExecutor& executor)
-      : NodeOperator(node, executor), input_(executor.build_operator(*node.input)) {
-    for (const LockRowsNode::Target& target : node.targets) {
-      decoders_.push_back(make_slot_decoder(*target.slots.table, target.slots.columns));
-    }
-  }
-
-  void start_rows() override { input_.start_rows(); }
-
-  bool read_next() override {
-    while (input_.read_next()) {
-      if (lock_current_row()) return true;
-    }
-    return false;
-  }
-
-  void append_locked_rows(std::string& locked_rows) const override {
-    for (const LockRowsNode::Target& target : node_.targets) {
-      const Value& key = slots_[*target.slots.key_slot];
-      if (key.is_null()) continue;
-      append_locked_row(locked_rows, target.slots.table->tree_id, key.get_string(),
-                        runtime_.get_access());
-    }
-  }
-
- private:
-  bool lock_current_row() {
-    bool has_changed = false;
-    for (std::size_t index = 0; index < node_.targets.size(); ++index) {
-      const LockRowsNode::Target& target = node_.targets[index];
-      const Value& key = slots_[*target.slots.key_slot];
-      if (key.is_null()) continue;
-      if (node_.skips_own_writes &&
-          has_later_own_write(*target.slots.table, key.get_string(), runtime_)) {
-        return false;
-      }
-      const std::optional<Entry> row = lock_latest_row(
-          *target.slots.table, key.get_string(), target.lock, /*is_key_required=*/false, runtime_);
-      if (!row) return false;
-      if (!row->is_newer_than_snapshot) continue;
-      decoders_[index].decode_row(key.get_string(), row->value, slots_);
-      has_changed = true;
-    }
-    return !has_changed || evaluator_.test_condition(node_.recheck);
-  }
-
-  Operator& input_;
-  std::vector<RowDecoder> decoders_;
-};
 
 template <typename Node>
 class WriteOperator : public NodeOperator<Node> {
@@ -103,16 +50,18 @@ class WriteOperator : public NodeOperator<Node> {
           this->evaluator_.evaluate_expression(*assignment.value);
     }
     if (is_row_written(key)) {
-      writer_.complete_row(new_row);  // As PostgreSQL does.
+      writer_.complete_update(get_row(old_row_slot), new_row,
+                              assigned_columns_);  // As PostgreSQL does.
       return false;
     }
-    writer_.update_row(key, get_row(old_row_slot), new_row);
+    writer_.update_row(key, get_row(old_row_slot), new_row, assigned_columns_);
     return true;
   }
 
   Operator& input_;
   const TableDefinition& table_;
   TableWriter writer_;
+  std::vector<ColumnNumber> assigned_columns_;  // For TableWriter::update_row().
 
  private:
   const bool can_repeat_rows_;
@@ -120,7 +69,11 @@ class WriteOperator : public NodeOperator<Node> {
 
 class InsertOperator final : public WriteOperator<InsertNode> {
  public:
-  InsertOperator(const InsertNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {}
+  InsertOperator(const InsertNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {
+    // As in PostgreSQL, DO UPDATE computes every generated column.
+    for (const ColumnDefinition& column : table_.columns)
+      assigned_columns_.push_back(column.number);
+  }
 
   bool read_next() override {
     const std::span<Value> row = get_row(node_.new_row_slot);
@@ -157,19 +110,28 @@ class InsertOperator final : public WriteOperator<InsertNode> {
   std::optional<Entry> lock_conflicting_row(const TableWriter::Conflict& conflict,
                                             const ConflictAction& action) {
     DataAccess& access = runtime_.get_access();
-    // DO NOTHING depends on the row's existence, which only two-phase locking must preserve.
-    if (action.is_update || runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
-      access.lock_key(table_.tree_id, conflict.row_key,
-                      action.is_update ? action.lock_mode : LockMode::kForKeyShare);
-    }
-    if (conflict.tree_id != table_.tree_id) {
+    const bool is_secondary = conflict.tree_id != table_.tree_id;
+    const auto has_entry = [&] {
       const std::optional<Entry> entry =
           access.read_entry(conflict.tree_id, conflict.entry_key, ReadMode::kCurrent);
-      if (!entry || entry->value != conflict.row_key) return std::nullopt;
+      return entry && entry->value == conflict.row_key;
+    };
+    if (action.is_update) {
+      access.lock_key(table_.tree_id, conflict.row_key, action.lock_mode);
+    } else if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
+      // DO NOTHING depends on the conflict, which only two-phase locking must preserve. The row's
+      // lock does not preserve its entry in a partial or an expression index.
+      access.lock_key_if_present(table_.tree_id, conflict.row_key);
+      if (is_secondary && !access.lock_key_if_present(conflict.tree_id, conflict.entry_key))
+        return std::nullopt;
     }
+    if (is_secondary && !has_entry()) return std::nullopt;
+    const std::uint64_t wait_count = access.get_lock_wait_count();
     const std::optional<Entry> row =
         access.read_entry(table_.tree_id, conflict.row_key, ReadMode::kCurrent);
-    if (!row && conflict.tree_id != table_.tree_id &&
+    // The writer of the row may have removed the entry during the wait.
+    if (access.get_lock_wait_count() != wait_count) return std::nullopt;
+    if (!row && is_secondary &&
         !access.has_changed_since_snapshot(table_.tree_id, conflict.row_key)) {
       throw_index_corrupted(
           table_, *std::ranges::find(table_.indexes, conflict.tree_id, &IndexDefinition::tree_id),
@@ -197,7 +159,11 @@ class InsertOperator final : public WriteOperator<InsertNode> {
 
 class UpdateOperator final : public WriteOperator<UpdateNode> {
  public:
-  UpdateOperator(const UpdateNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {}
+  UpdateOperator(const UpdateNode& node, PlanExecutor& executor) : WriteOperator(node, executor) {
+    for (const ColumnAssignment& assignment : node.assignments) {
+      assigned_columns_.push_back(assignment.column_number);
+    }
+  }
 
   bool read_next() override {
     while (input_.read_next()) {
@@ -224,10 +190,6 @@ class DeleteOperator final : public WriteOperator<DeleteNode> {
 };
 
 }  // namespace
-
-OperatorPtr make_operator(const LockRowsNode& node, PlanExecutor& executor) {
-  return std::make_unique<LockRowsOperator>(node, executor);
-}
 
 OperatorPtr make_operator(const InsertNode& node, PlanExecutor& executor) {
   return std::make_unique<InsertOperator>(node, executor);

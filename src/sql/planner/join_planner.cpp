@@ -23,11 +23,6 @@ constexpr std::size_t kSearchEffort = 4096;
 constexpr double kMaxRowEstimate = 1e15;
 constexpr double kMinAntiJoinSelectivity = 0.1;
 
-const TableRelation* get_locked_table(const JoinItem& item) {
-  const auto* table = std::get_if<TableRelation>(&item.relation->node);
-  return table != nullptr && table->lock ? table : nullptr;
-}
-
 [[noreturn]] void throw_nullable_lock(const RowLock& lock) {
   throw_sql_error(sqlstate::kFeatureNotSupported,
                   fmt::format("{} cannot be applied to the nullable side of an outer join",
@@ -303,33 +298,6 @@ class JoinSearch {
   std::map<std::pair<ItemSet, bool>, Path> candidates_;  // By items and Path::is_ordered.
 };
 
-// Returns the conditions that a row must still satisfy after its locked tables were reloaded. As in
-// PostgreSQL, the other items keep their rows.
-ExpressionPtr make_recheck(const JoinGraph& graph) {
-  ItemSet locked_items(graph.items.size());
-  for (std::size_t index = 0; index < graph.items.size(); ++index) {
-    locked_items[index] = get_locked_table(graph.items[index]) != nullptr;
-  }
-  ExpressionList conditions;
-  for (const JoinCondition& condition : graph.conditions) {
-    if (!condition.owner || !condition.items.intersects(locked_items)) continue;
-    const JoinItem& owner = graph.items[*condition.owner];
-    if (owner.kind == JoinKind::kSemi) conditions.push_back(condition.expression);
-    if (owner.kind != JoinKind::kLeft) continue;
-    // A row that no longer matches the ON clause is extended with NULLs.
-    ExpressionList null_assignments;
-    for (const Slot slot : owner.slots) {
-      null_assignments.push_back(
-          make_let(slot, make_constant({}, TypeId::kUnknown), make_boolean(true)));
-    }
-    conditions.push_back(make_or({condition.expression, make_and(null_assignments)}));
-  }
-  if (ExpressionPtr condition = make_filter_condition(graph.result_conditions)) {
-    conditions.push_back(std::move(condition));
-  }
-  return make_condition(conditions);
-}
-
 }  // namespace
 
 JoinPlan plan_join(PlannerState& state, const RelationPtr& relation,
@@ -347,7 +315,7 @@ JoinPlan plan_join(PlannerState& state, const RelationPtr& relation,
     if (item.kind != JoinKind::kInner) throw_nullable_lock(*table->lock);
     result.lock_targets.push_back({get_table_slots(*table), *table->lock});
   }
-  if (!result.lock_targets.empty()) result.recheck = make_recheck(graph);
+  if (!result.lock_targets.empty()) result.recheck = build_recheck(graph);
   return result;
 }
 

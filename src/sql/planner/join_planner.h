@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/planner/planner_state.h"
+#include "sql/planner/recheck_builder.h"
 
 namespace holdfast::sql {
 
@@ -12,7 +13,7 @@ struct JoinPlan {
   Path path;
   // The rows that the caller must lock, in a LockRowsNode or in the only scan.
   std::vector<LockRowsNode::Target> lock_targets;
-  ExpressionPtr recheck;  // May be null.
+  Recheck recheck;
 };
 
 // Plans FROM and WHERE.

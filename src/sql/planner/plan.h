@@ -307,7 +307,10 @@ struct LockRowsNode {
   };
   PlanPtr input;
   std::vector<Target> targets;
-  ExpressionPtr recheck;          // May be null.
+  ExpressionPtr recheck;  // May be null.
+  // Those of the targets, and those that `recheck` assigns. They get the input's values back before
+  // it is advanced.
+  std::vector<Slot> modified_slots;
   bool skips_own_writes = false;  // As in ScanNode.
 };
 

@@ -238,12 +238,17 @@ class QueryPlanner {
     if (const auto* scan = std::get_if<ScanNode>(&path_.plan->operation)) {
       ScanNode locking_scan = *scan;
       locking_scan.lock = std::exchange(locking_scan.later_lock, std::nullopt);
-      locking_scan.recheck = join_.recheck;
+      locking_scan.recheck = join_.recheck.condition;
       path_ = attach_plan(path_, std::move(locking_scan));
       return;
     }
     path_.total_cost += path_.rows * kRowLockCost;
-    path_ = attach_plan(path_, LockRowsNode{path_.plan, join_.lock_targets, join_.recheck});
+    join_.recheck.add_assignments(query_.projections);
+    const SlotSet& slots = join_.recheck.modified_slots;
+    path_ = attach_plan(
+        path_,
+        LockRowsNode{
+            path_.plan, join_.lock_targets, join_.recheck.condition, {slots.begin(), slots.end()}});
   }
 
   void add_limit() {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/fiber.h"
+#include "common/overloaded.h"
 
 namespace holdfast::sql {
 namespace {
@@ -47,9 +48,36 @@ bool has_positive_limit(const BoundQuery& query) {
          (limit.constant.is_null() || limit.constant.get_integer() > 0);
 }
 
+// Returns whether the query that has `relation` in FROM may lock rows of it.
+bool has_locked_table(const Relation& relation) {
+  check_stack_depth();
+  return std::visit(
+      Overloaded{
+          [](const TableRelation& node) { return node.lock.has_value(); },
+          [](const QueryRelation& node) {
+            return !node.query->has_locking_clause && has_locked_table(*node.query->from);
+          },
+          [](const InnerJoin& node) {
+            return std::ranges::any_of(
+                node.inputs, [](const RelationPtr& input) { return has_locked_table(*input); });
+          },
+          [](const OuterJoin& node) {
+            return has_locked_table(*node.left) || has_locked_table(*node.right);
+          },
+          [](const auto&) { return false; },
+      },
+      relation.node);
+}
+
+// `reads_locked_rows`: an enclosing query may lock rows whose columns `query` reads.
+void simplify_nested_query(BoundStatement& statement, BoundQuery& query, bool reads_locked_rows);
+
 class Simplifier {
  public:
-  Simplifier(BoundStatement& statement, BoundQuery& query) : statement_(statement), query_(query) {}
+  Simplifier(BoundStatement& statement, BoundQuery& query, bool reads_locked_rows)
+      : statement_(statement),
+        query_(query),
+        is_rechecked_(reads_locked_rows || has_locked_table(*query.from)) {}
 
   void run() {
     // Subqueries are converted first, because merging a derived table can duplicate expressions.
@@ -63,11 +91,16 @@ class Simplifier {
 
  private:
   // Returns false if `condition` must remain a filter.
+  //
+  // The recheck of a locked row runs a filter's subquery again, but of a join it tests only the
+  // join conditions, with the row that matched (recheck_builder.h). So in a query with a recheck, a
+  // subquery becomes a join only if it reads outer columns nowhere else, and does in PostgreSQL.
   bool convert_to_join(const Expression& condition) {
     if (converted_subquery_count_ == kMaxConvertedSubqueryCount) return false;
     const bool is_negated = condition.kind == ExpressionKind::kNot;
     const Expression& call = is_negated ? *condition.arguments[0] : condition;
     if (call.kind != ExpressionKind::kSubquery || !reads_any_slot(call, local_slots_)) return false;
+    if (is_rechecked_ && !std::ranges::includes(local_slots_, get_slots(call))) return false;
     BoundSubquery& subquery = statement_.subqueries[call.index];
     BoundQuery& inner = *subquery.query;
     if (subquery.plan.kind == SubqueryKind::kExists) {
@@ -75,13 +108,18 @@ class Simplifier {
           (inner.limit != nullptr && !has_positive_limit(inner))) {
         return false;
       }
-      simplify_query(statement_, inner);
+      simplify_nested_query(statement_, inner, is_rechecked_);
+      if (is_rechecked_ && (inner.has_with_clause || is_constant_row(*inner.from) ||
+                            !get_outer_slots(*inner.from).empty())) {
+        return false;
+      }
       inline_parameters(subquery, call);
       add_join(is_negated ? JoinKind::kAnti : JoinKind::kSemi, inner.from, inner.conditions);
       return true;
     }
     // NOT IN differs from an anti-join on NULLs. It remains a hashed subquery.
     if (subquery.plan.kind != SubqueryKind::kAny || is_negated ||
+        (is_rechecked_ && !subquery.parameters.empty()) ||
         std::ranges::any_of(call.arguments, &Expression::is_volatile)) {
       return false;
     }
@@ -133,11 +171,8 @@ class Simplifier {
   // NOLINTNEXTLINE(performance-unnecessary-value-param)
   void merge_derived_table(Relation& relation, QueryRelation node, bool is_nullable) {
     BoundQuery& inner = *node.query;
-    simplify_query(statement_, inner);
-    if (!is_plain_selection(inner) || inner.has_limit() || !inner.order_by.empty() ||
-        inner.is_volatile || !std::ranges::all_of(inner.outputs, is_substitutable)) {
-      return;
-    }
+    simplify_nested_query(statement_, inner, is_rechecked_ && !get_outer_slots(inner).empty());
+    if (!can_flatten_query(inner) || !std::ranges::all_of(inner.outputs, is_substitutable)) return;
     if (is_nullable) {
       // Only a column of the derived table itself becomes NULL with the row.
       const SlotSet inner_slots = get_assigned_slots(*inner.from);
@@ -153,6 +188,7 @@ class Simplifier {
 
   BoundStatement& statement_;
   BoundQuery& query_;
+  const bool is_rechecked_;
   SlotSet local_slots_;
   int converted_subquery_count_ = 0;
 };
@@ -178,12 +214,38 @@ void move_having_to_where(BoundQuery& query) {
   });
 }
 
+void simplify_nested_query(BoundStatement& statement, BoundQuery& query, bool reads_locked_rows) {
+  if (std::exchange(query.is_simplified, true)) return;
+  Simplifier(statement, query, reads_locked_rows).run();
+  move_having_to_where(query);
+}
+
 }  // namespace
 
 void simplify_query(BoundStatement& statement, BoundQuery& query) {
-  if (std::exchange(query.is_simplified, true)) return;
-  Simplifier(statement, query).run();
-  move_having_to_where(query);
+  simplify_nested_query(statement, query, /*reads_locked_rows=*/false);
+}
+
+bool can_flatten_query(const BoundQuery& query) {
+  return is_plain_selection(query) && !query.has_limit() && query.order_by.empty() &&
+         !query.is_volatile;
+}
+
+bool is_constant_row(const Relation& relation) {
+  check_stack_depth();
+  return std::visit(
+      Overloaded{
+          [](const ValuesNode& node) { return node.rows.size() == 1; },
+          [](const QueryRelation& node) {
+            return can_flatten_query(*node.query) && is_constant_row(*node.query->from);
+          },
+          [](const InnerJoin& node) {
+            return std::ranges::all_of(
+                node.inputs, [](const RelationPtr& input) { return is_constant_row(*input); });
+          },
+          [](const auto&) { return false; },
+      },
+      relation.node);
 }
 
 BoundQuery push_down_conditions(const BoundQuery& query, const std::vector<Slot>& slots,

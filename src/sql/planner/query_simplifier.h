@@ -10,6 +10,11 @@ namespace holdfast::sql {
 // reader, and merges simple derived tables and views into `query`. Idempotent.
 void simplify_query(BoundStatement& statement, BoundQuery& query);
 
+// Returns whether the FROM and WHERE of `query` can replace it as a derived table.
+bool can_flatten_query(const BoundQuery& query);
+// Returns whether `relation` computes at most one row from expressions alone.
+bool is_constant_row(const Relation& relation);
+
 // Returns a copy of `query` that also applies `conditions`, which read its outputs from `slots`.
 // Conditions that cannot move into the query are appended to `remaining_conditions`.
 BoundQuery push_down_conditions(const BoundQuery& query, const std::vector<Slot>& slots,

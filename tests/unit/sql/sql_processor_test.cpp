@@ -154,8 +154,8 @@ TEST_F(SqlProcessorTest, ReadCommittedNeverMissesARowWhosePrimaryKeyChanged) {
     run_sql("COMMIT");
     return other.finish_sql();
   };
-  EXPECT_EQ(run_behind("UPDATE t SET id = -1 WHERE id = 1", "v = 'v1'"),
-            "ERROR 40001: could not serialize access due to concurrent update of a primary key");
+  EXPECT_EQ(run_behind("UPDATE t SET id = -1 WHERE id = 1", "v = 'v1'"), "UPDATE 1");
+  EXPECT_EQ(run_sql("SELECT n FROM t WHERE id = -1"), "0");
   EXPECT_EQ(run_behind("UPDATE t SET id = -2 WHERE id = 2", "id = 2"), "UPDATE 0");
   EXPECT_EQ(run_behind("DELETE FROM t WHERE id = 3", "v = 'v3'"), "UPDATE 0");
 }

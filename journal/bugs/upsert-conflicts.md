@@ -1,0 +1,17 @@
+# ON CONFLICT looped for ever, dropped a row, or lost the row that it met
+
+**Found by** two independent testers (models) of queries and isolation.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An arbiter key with a NULL and a duplicate primary key: an endless loop | The search skipped that entry, but its insertion failed, because its key ends with the row's | Only entries that can conflict are inserted in the loop |
+| `DO NOTHING` waited for a writer that then freed the key, and inserted nothing | The entry was tested before the wait for the row | After a wait, the search starts again |
+| At SERIALIZABLE, the row that `DO NOTHING` met left a partial index | The lock that protected the reader depended on the *writer's* level | The reader locks the index entry |
+| Two serializable inserts of a key that was deleted meanwhile: 40P01 | Both waited for a shared lock, and then upgraded it | `lock_key_if_present` waits for the key's turn, and locks only a key that remains |
+| An update under a unique expression index blocked foreign key checks | It took `FOR UPDATE`, though no foreign key can reference that index | `IndexDefinition::can_be_referenced` decides |
+
+A shared lock on the row would also keep its partial index entry, but two transactions that meet a row and then update it would deadlock.
+
+**Cost.** A serializable `DO NOTHING` that meets a secondary key holds one more lock.
+
+**Tests.** `tests/unit/sql/scripts/upsert_conflicts.txt`, `foreign_key_races.txt` and `KeyReuseTest`.
