@@ -49,6 +49,6 @@ congestion, which throttled everybody for 370 ms during an UPDATE. Only further 
 ## What still stalls
 
 - A client of the session protocol that sends no fragments delays the sessions on its own connection, and the node copies its request whole.
-- An image round sends a session whole, with its large strings.
+- An image round sent a session whole, with its large strings, until [that was fixed](bugs/large-session-blocks-rejoin.md).
 - The planner's passes over 150,000 `OR` terms: 129 ms on that worker. A quoted CSV field of 20 MB loaded into `jsonb`: 134 ms, from 329.
 - Computed index keys, and large values inside arrays or records, are still encoded in one step.

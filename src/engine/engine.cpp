@@ -150,7 +150,7 @@ class Engine final : public ReplicatedState {
     transactions_.versions.finish_frame(server_->finish_frame());
   }
 
-  void start_image_round(std::function<void()> pause_round) override {
+  void start_image_round(std::function<void(std::size_t)> pause_round) override {
     server_->start_image_round(std::move(pause_round));
   }
   [[nodiscard]] bool is_image_round_active() const override {

@@ -11,7 +11,14 @@ namespace {
 constexpr std::size_t kPacedSessionCount = 64;
 constexpr std::size_t kUrgentSessionCount = 1024;
 // For all workers together. The stream's flow control acts only between slices.
-constexpr std::size_t kMaxSliceSize = std::size_t{2} << 20;
+constexpr std::size_t kPacedSliceSize = std::size_t{512} << 10;
+constexpr std::size_t kUrgentSliceSize = std::size_t{2} << 20;
+constexpr std::size_t kTypicalLockRecordSize = 32;
+
+struct SliceProgress {
+  std::size_t finished_count = 0;
+  std::size_t appended_size = 0;
+};
 
 }  // namespace
 
@@ -19,13 +26,22 @@ void ImageRound::run_round() {
   // An image of an abandoned round would let a follower use dictionary entries that it lacks.
   resources_.workers.wait_for_workers();
   resources_.writer.append_record(RecordClass::kSession, SessionRecord(RoundStartRecord{}));
-  for (SessionWorker& worker : resources_.workers.get_workers())
-    worker.get_link().post_to_worker([&worker] { worker.get_encoder().forget_sent_strings(); });
+  reset_encoders();
   while (queue_sessions()) {
     for (const SessionId session_id : append_session_images()) append_lock_image(session_id);
   }
+  reset_encoders();  // A session may have ended before its image did.
   resources_.transactions.versions.append_undo_images(resources_.pause_round);
   resources_.writer.append_record(RecordClass::kSession, SessionRecord(RoundEndRecord{}));
+}
+
+void ImageRound::reset_encoders() {
+  for (SessionWorker& worker : resources_.workers.get_workers()) {
+    worker.get_link().post_to_worker([&worker] {
+      worker.get_encoder().forget_sent_strings();
+      worker.get_encoder().abandon_image();
+    });
+  }
 }
 
 bool ImageRound::queue_sessions() {
@@ -48,32 +64,40 @@ bool ImageRound::queue_sessions() {
 
 std::vector<SessionId> ImageRound::append_session_images() {
   // Each worker sets one element, also after this task has been cancelled.
-  const auto image_counts = std::make_shared<std::vector<std::size_t>>(queued_ids_.size());
+  const auto slices = std::make_shared<std::vector<SliceProgress>>(queued_ids_.size());
+  const std::size_t max_size =
+      (resources_.commits.are_commits_enabled() ? kPacedSliceSize : kUrgentSliceSize) /
+      queued_ids_.size();
   for (std::size_t index = 0; index < queued_ids_.size(); ++index) {
     std::vector<Session*> sessions;
     for (const SessionId id : queued_ids_[index])
       sessions.push_back(resources_.sessions.find_by_id(id));
     SessionWorker& worker = resources_.workers.get_workers()[index];
     worker.get_link().post_to_worker(
-        [&worker, index, image_counts, sessions = std::move(sessions)] {
-          std::size_t count = 0;
-          for (std::size_t size = 0;
-               count < sessions.size() && size < kMaxSliceSize / image_counts->size(); ++count) {
-            if (!sessions[count]->has_ended)
-              size += worker.get_encoder().append_image(*sessions[count]);
+        [&worker, index, slices, max_size, sessions = std::move(sessions)] {
+          SliceProgress& slice = (*slices)[index];
+          while (slice.finished_count < sessions.size() && slice.appended_size < max_size) {
+            if (Session& session = *sessions[slice.finished_count]; !session.has_ended) {
+              const auto [size, is_finished] = worker.get_encoder().continue_image(session);
+              slice.appended_size += size;
+              if (!is_finished) continue;
+            }
+            ++slice.finished_count;
           }
-          (*image_counts)[index] = count;
         });
   }
   resources_.workers.wait_for_workers();
 
   std::vector<SessionId> session_ids;
+  std::size_t appended_size = 0;
   for (std::size_t index = 0; index < queued_ids_.size(); ++index) {
-    for (std::size_t count = (*image_counts)[index]; count > 0; --count) {
+    appended_size += (*slices)[index].appended_size;
+    for (std::size_t count = (*slices)[index].finished_count; count > 0; --count) {
       session_ids.push_back(queued_ids_[index].front());
       queued_ids_[index].pop_front();
     }
   }
+  resources_.pause_round(appended_size);
   return session_ids;
 }
 
@@ -82,9 +106,9 @@ void ImageRound::append_lock_image(SessionId session_id) {
   resources_.transactions.locks.get_state().produce_image(
       session_id, [&](const LockRecord& record) {
         resources_.writer.append_record(RecordClass::kLock, record);
-        resources_.pause_round();
+        resources_.pause_round(kTypicalLockRecordSize);
       });
-  resources_.pause_round();
+  resources_.pause_round(0);
 }
 
 }  // namespace holdfast

@@ -18,7 +18,7 @@ class ImageRound {
     const CommitCoordinator& commits;
     const SessionTable& sessions;
     WorkerPool& workers;
-    std::function<void()> pause_round;  // See ReplicatedState::start_image_round().
+    std::function<void(std::size_t)> pause_round;  // See ReplicatedState::start_image_round().
   };
 
   explicit ImageRound(Resources resources)
@@ -28,6 +28,7 @@ class ImageRound {
   void run_round();
 
  private:
+  void reset_encoders();
   // Returns false if no session is left.
   bool queue_sessions();
   // Returns the sessions whose images are now in the stream.

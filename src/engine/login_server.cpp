@@ -25,7 +25,11 @@ void LoginServer::queue_call(ClientId client_id, std::variant<SaltRequest, OpenR
 }
 
 void LoginServer::answer_calls() {
-  while (true) {
+  // A burst of logins lengthens an image round, so it yields to a follower as a bulk writer does.
+  constexpr std::size_t kCallCountPerCheck = 256;
+  for (std::size_t burst_count = 0;; ++burst_count) {
+    if (calls_.empty()) burst_count = 0;
+    if ((burst_count + 1) % kCallCountPerCheck == 0) host_.wait_for_stream_capacity();
     call_queued_.wait_until([this] { return !calls_.empty(); });
     std::visit([&](const auto& request) { answer_call(calls_.front().first, request); },
                calls_.front().second);

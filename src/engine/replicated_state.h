@@ -34,8 +34,10 @@ class PrimaryHost {
   // Sends `message` once the reply rule allows it for `required_lsn`, which is at most the LSN of
   // the frame being built; the host seals that frame if needed. Drops it if the client is absent.
   virtual void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) = 0;
-  // Backpressure: suspends the calling task while the WAL or the standby is too far behind.
+  // Backpressure on a task that writes much: suspends it while the WAL or a follower is behind.
   virtual void wait_for_stream_capacity() = 0;
+  // Backpressure on a request that arrived without has_stream_capacity(). It tolerates more lag.
+  virtual void wait_for_request_capacity() { wait_for_stream_capacity(); }
   // Follows each fragment of a large string, so that other sessions' records wait for few of them.
   virtual void wait_for_short_backlog() { wait_for_stream_capacity(); }
   [[nodiscard]] virtual bool has_stream_capacity() const = 0;
@@ -106,8 +108,8 @@ class ReplicatedState {
   // Appends the records that are deferred to the end of a frame. Called just before sealing.
   virtual void finish_frame() = 0;
   // Starts, or restarts, writing an image of every session into the stream, in a task
-  // that calls `pause_round` after each record.
-  virtual void start_image_round(std::function<void()> pause_round) = 0;
+  // that calls `pause_round` after each record or slice, with about the size that it has appended.
+  virtual void start_image_round(std::function<void(std::size_t)> pause_round) = 0;
   [[nodiscard]] virtual bool is_image_round_active() const = 0;
   // Cancels all execution, and puts every session change that followers lack into the frame being
   // built.

@@ -27,22 +27,54 @@ void SessionEncoder::append_marked_changes() {
 void SessionEncoder::append_changes(Session& session, TimePoint time) {
   if (!session.is_changed()) return;
   buffer_.clear();
-  session.append_changes(buffer_, dictionary_);
+  session.append_changes(buffer_, has_unfinished_image(session) ? nullptr : &dictionary_);
   append_dictionary_entries();
   session.update_measurements();
   writer_.append_record(RecordClass::kSession,
                         SessionRecord(SessionChangeRecord{make_content(session, time)}));
 }
 
-std::size_t SessionEncoder::append_image(Session& session) {
+void SessionEncoder::append_image(Session& session) {
   // Later changes are relative to the image, so earlier ones must precede it.
   append_changes(session, loop_.get_time());
+  encode_image(session);
+  append_encoded_image(session);
+}
+
+SessionEncoder::ImageProgress SessionEncoder::continue_image(Session& session) {
+  append_changes(session, loop_.get_time());
+  const bool starts_image = !has_unfinished_image(session);
+  if (starts_image) {
+    abandon_image();
+    if (!needs_fragments(session.get_memory_size())) {
+      encode_image(session);
+      // The memory size is only an estimate.
+      if (!needs_fragments(buffer_.size())) {
+        append_encoded_image(session);
+        return {buffer_.size(), true};
+      }
+    }
+    unfinished_image_ = {session.id, SessionImage(session)};
+  }
+  const auto [bytes, ends_piece, ends_image] = unfinished_image_->image.take_fragment();
+  SessionContent content = make_content(session, loop_.get_time());
+  content.state = bytes;
+  writer_.append_record(RecordClass::kSession, SessionRecord(ImageFragmentRecord{
+                                                   content, starts_image, ends_piece, ends_image}));
+  const ImageProgress progress{bytes.size(), ends_image};
+  if (ends_image) abandon_image();
+  return progress;
+}
+
+void SessionEncoder::encode_image(Session& session) {
   buffer_.clear();
   session.append_image(buffer_, &dictionary_);
   append_dictionary_entries();
+}
+
+void SessionEncoder::append_encoded_image(const Session& session) {
   writer_.append_record(RecordClass::kSession,
                         SessionRecord(SessionImageRecord{make_content(session, loop_.get_time())}));
-  return buffer_.size();
 }
 
 void SessionEncoder::append_dictionary_entries() {

@@ -25,13 +25,22 @@ struct SessionChangeRecord {
 struct SessionImageRecord {
   SessionContent content;
 };
+// Like SessionImageRecord, for a large session; see session/session_image.h. The session's change
+// records between the first and the last fragment do not refer to the dictionary.
+struct ImageFragmentRecord {
+  SessionContent content;
+  bool starts_image;
+  bool ends_piece;
+  bool ends_image;
+};
 struct SessionEndRecord {
   SessionId session_id;
 };
 struct RoundStartRecord {};
 struct RoundEndRecord {};
 
-using SessionRecord = std::variant<SessionChangeRecord, SessionImageRecord, SessionEndRecord,
-                                   RoundStartRecord, RoundEndRecord, StreamDictionary::Entry>;
+using SessionRecord =
+    std::variant<SessionChangeRecord, SessionImageRecord, SessionEndRecord, RoundStartRecord,
+                 RoundEndRecord, StreamDictionary::Entry, ImageFragmentRecord>;
 
 }  // namespace holdfast

@@ -199,7 +199,7 @@ void SessionServer::close_abandoned_sessions() {
   }
 }
 
-void SessionServer::start_image_round(std::function<void()> pause_round) {
+void SessionServer::start_image_round(std::function<void(std::size_t)> pause_round) {
   image_task_ = scheduler_.start_task([this, pause = std::move(pause_round)] {
     const TimePoint start_time = scheduler_.get_loop().get_time();
     ImageRound({host_.get_record_writer(), transactions_, commits_, sessions_, workers_, pause})

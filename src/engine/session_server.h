@@ -35,7 +35,7 @@ class SessionServer {
   // See ReplicatedState for these.
   void handle_message(ClientId client_id, ClientMessage message);
   void set_client_connected(ClientId client_id, bool is_connected);
-  void start_image_round(std::function<void()> pause_round);
+  void start_image_round(std::function<void(std::size_t)> pause_round);
   [[nodiscard]] bool is_image_round_active() const { return image_task_.is_active(); }
   void stop_serving();
 

@@ -224,7 +224,7 @@ void SessionWorker::run_request(Session& session) {
   } else {
     if (session.is_queued_request_throttled) {
       session.handle->call_write_thread(
-          [&](Interrupts&) { resources_.host.wait_for_stream_capacity(); });
+          [&](Interrupts&) { resources_.host.wait_for_request_capacity(); });
     }
     Request request = *std::exchange(session.queued_request, std::nullopt);
     if (session.reply.get_status() == ReplyStatus::kPartial && !request.payload.empty()) {

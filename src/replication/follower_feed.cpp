@@ -4,14 +4,16 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "storage/storage_error.h"
 
 namespace holdfast {
 namespace {
 
 constexpr std::size_t kBatchSize = std::size_t{256} << 10;
-// Bytes sent and not yet acknowledged.
-constexpr std::uint64_t kWindowSize = std::uint64_t{4} << 20;
+constexpr std::uint64_t kMinWindowSize = std::uint64_t{512} << 10;
+constexpr std::uint64_t kMaxWindowSize = std::uint64_t{4} << 20;
 
 std::string encode_durable_only_frame(Position position, std::string_view records,
                                       bool is_wal_entry) {
@@ -41,6 +43,7 @@ FollowerFeed::FollowerFeed(NodeContext& context, LocalData& data,
        .on_closed = [this](CloseReason) { context_.role_event.notify_all(); }});
   // A short first message establishes the connection, however long the first frame takes.
   send_heartbeat();
+  retain_frames();
   send_frames();
 }
 
@@ -73,9 +76,25 @@ void FollowerFeed::handle_tick() {
     close_connection();
     return;
   }
+  is_responsive_ = channel_->get_silence() < context_.options.failure_timeout;
+  std::shift_right(tick_byte_counts_.begin(), tick_byte_counts_.end(), 1);
+  tick_byte_counts_.front() = progress_.received_byte_count;
+  retain_frames();
   send_frames();
   if (!has_sent_since_tick_) send_heartbeat();
   has_sent_since_tick_ = false;
+}
+
+void FollowerFeed::retain_frames() {
+  LocalLog& log = data_.get_log();
+  if (const Lsn base_lsn = log.get_frames().get_base_lsn(); sent_lsn_ >= base_lsn)
+    log.retain_frames_after(follower_.node_name, std::max(progress_.received_lsn, base_lsn));
+}
+
+// A batch that waits in the socket ages, and its echo then permits no reply.
+std::uint64_t FollowerFeed::get_window_size() const {
+  return std::clamp(progress_.received_byte_count - tick_byte_counts_.back(), kMinWindowSize,
+                    kMaxWindowSize);
 }
 
 bool FollowerFeed::take_image_request() {
@@ -109,7 +128,8 @@ void FollowerFeed::send_wal_entries() {
                        to_integer(sent_lsn_));
   try {
     read_wal_entries();
-    // The base of the buffer moves on with the next frame.
+    // Otherwise the base of the buffer would move on with the next frame.
+    retain_frames();
     if (is_open()) send_buffered_frames();
   } catch (const CorruptionError& error) {
     context_.logger.error("cannot send the WAL to node {}: {}", follower_.node_name, error.what());
@@ -160,8 +180,9 @@ void FollowerFeed::send_batch(std::vector<std::string_view> frames) {
   // The connection may have closed during a read of the WAL.
   if (!is_open()) return;
   // The frames are the last field, so they replace its count of zero without being copied.
-  std::string header = encode_value(SourceMessage{FrameBatch{
-      context_.loop.get_time(), data_.get_stable_lsn(), is_mirror(), channel_->get_silence()}});
+  std::string header = encode_value(
+      SourceMessage{FrameBatch{context_.loop.get_time(), data_.get_stable_lsn(), is_mirror(),
+                               channel_->get_silence(), data_.get_log().get_retained_lsn()}});
   header.pop_back();
   append_varint(header, frames.size());
   absl::FixedArray<std::string> sizes(frames.size());
@@ -177,7 +198,7 @@ void FollowerFeed::send_batch(std::vector<std::string_view> frames) {
 
 // A congested mirror slows the engine instead: frames that exist must reach it, or replies stall.
 bool FollowerFeed::has_window() const {
-  return sent_byte_count_ - progress_.received_byte_count < kWindowSize &&
+  return sent_byte_count_ - progress_.received_byte_count < get_window_size() &&
          (is_mirror() || !progress_.is_congested);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -41,6 +42,10 @@ class FollowerFeed {
   [[nodiscard]] bool is_live() const;
   [[nodiscard]] bool needs_images() const { return is_live() && !progress_.has_volatile_state; }
   [[nodiscard]] bool is_receiving_images() const { return needs_images() && has_requested_images_; }
+  // Returns whether the follower was heard within failure_timeout, as of the last tick.
+  [[nodiscard]] bool is_responsive() const { return is_open() && is_responsive_; }
+  // Returns the limit for the bytes in transit: about what the follower has received in two ticks.
+  [[nodiscard]] std::uint64_t get_window_size() const;
   // Precondition: is_open().
   [[nodiscard]] TimePoint get_last_receive_time() const {
     return channel_->get_last_receive_time();
@@ -48,6 +53,7 @@ class FollowerFeed {
 
  private:
   void handle_acknowledgement(std::string_view message);
+  void retain_frames();
   void send_buffered_frames();
   void send_wal_entries();
   void read_wal_entries();
@@ -62,6 +68,9 @@ class FollowerFeed {
   Acknowledgement progress_;
   Lsn sent_lsn_;
   std::uint64_t sent_byte_count_ = 0;
+  // The received byte count at each of the last ticks, latest first.
+  std::array<std::uint64_t, 3> tick_byte_counts_{};
+  bool is_responsive_ = true;
   Lsn last_durable_only_lsn_{};
   bool has_requested_images_ = false;
   bool has_sent_since_tick_ = false;

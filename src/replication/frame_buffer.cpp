@@ -34,9 +34,9 @@ void FrameBuffer::append_frame(FramePointer frame) {
   entries_.push_back({std::move(frame), end_offset_});
 }
 
-void FrameBuffer::trim_frames(Lsn lsn) {
+void FrameBuffer::trim_frames(Lsn lsn, std::optional<Lsn> retained_lsn) {
   const std::uint64_t end_offset = get_end_offset(lsn);
-  while (end_offset - base_offset_ > capacity_) {
+  while (end_offset - base_offset_ > capacity_ && base_lsn_ < retained_lsn.value_or(lsn)) {
     base_offset_ = entries_.front().end_offset;
     base_lsn_ = get_successor(base_lsn_);
     entries_.pop_front();

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "stream/frame.h"
@@ -36,8 +37,9 @@ class FrameBuffer {
   // Discards all frames. The next one is the successor of `base_lsn`.
   void reset_frames(Lsn base_lsn);
   void append_frame(FramePointer frame);
-  // Discards the oldest frames until those up to `lsn` fit the capacity. Later ones are all kept.
-  void trim_frames(Lsn lsn);
+  // Discards the oldest frames until those up to `lsn` fit the capacity. Later ones, and those
+  // after `retained_lsn`, are all kept.
+  void trim_frames(Lsn lsn, std::optional<Lsn> retained_lsn = std::nullopt);
 
   // The buffer holds every frame after this LSN.
   [[nodiscard]] Lsn get_base_lsn() const { return base_lsn_; }

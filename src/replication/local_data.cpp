@@ -178,7 +178,7 @@ void LocalData::preload_queued_frames() {
     size += queued.frame->get_bytes().size();
     if (std::exchange(queued.is_preloaded, true)) continue;
     state_->visit_written_keys(records, [this](TreeId tree_id, std::string_view key) {
-      store_->apply_residency_hint({ResidencyHint::Kind::kLoaded, tree_id, key});
+      store_->preload_leaf(tree_id, key);
     });
   }
 }
@@ -199,7 +199,10 @@ void LocalData::advance_stable_lsn(Lsn lsn) {
   checkpoints_->set_stable_lsn(std::min(stable_lsn_, log_->get_durable_lsn()));
 }
 
-void LocalData::handle_tick() { log_->set_checkpoint_lsn(checkpoints_->get_committed_lsn()); }
+void LocalData::handle_tick() {
+  log_->set_checkpoint_lsn(checkpoints_->get_committed_lsn());
+  log_->expire_retentions();
+}
 
 bool LocalData::has_volatile_state() const {
   return state_ && applied_position_.lsn >= last_durable_only_lsn_ && state_->has_volatile_state();

@@ -12,6 +12,10 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxUnwrittenSize = std::size_t{16} << 20;
+// Times frame_buffer_size.
+constexpr std::uint64_t kRetentionSizeFactor = 8;
+// Times failure_timeout. It covers a takeover and the follower's next connection.
+constexpr int kRetentionTimeFactor = 12;
 
 // Returns the LSN up to which the records of `entry` publish commits, or 0.
 Lsn find_published_lsn(const WalEntry& entry) {
@@ -106,8 +110,10 @@ std::optional<std::size_t> LocalLog::append_frame(FramePointer frame) {
   if (header.is_durable_only) {
     frames_.reset_frames(header.position.lsn);
   } else {
+    // This precedes the new frame, so that a frame of any size can be sent.
+    const Lsn retained_lsn = get_retained_lsn();
     frames_.append_frame(std::move(frame));
-    frames_.trim_frames(pinned_lsn_.value_or(header.position.lsn));
+    frames_.trim_frames(pinned_lsn_.value_or(header.position.lsn), retained_lsn);
   }
   description_.history.record_frame(header.position);
   description_.end_position = header.position;
@@ -117,6 +123,29 @@ std::optional<std::size_t> LocalLog::append_frame(FramePointer frame) {
   flush_marker_ = is_settled ? Lsn{} : header.flushed_lsn;
   update_durable_lsn();
   return entry_size;
+}
+
+void LocalLog::retain_frames_after(const std::string& node_name, Lsn lsn) {
+  retentions_by_node_name_[node_name] = {lsn, context_.loop.get_time()};
+}
+
+void LocalLog::expire_retentions() {
+  std::erase_if(retentions_by_node_name_, [&](const auto& entry) {
+    return context_.clock.get_time_since(entry.second.request_time) >
+           kRetentionTimeFactor * context_.options.failure_timeout;
+  });
+}
+
+Lsn LocalLog::get_retained_lsn() const {
+  Lsn lsn = get_end_lsn();
+  for (const auto& [node_name, retention] : retentions_by_node_name_) {
+    if (retention.lsn < lsn && retention.lsn >= frames_.get_base_lsn() &&
+        frames_.get_size_after(retention.lsn) <=
+            kRetentionSizeFactor * context_.options.frame_buffer_size) {
+      lsn = retention.lsn;
+    }
+  }
+  return lsn;
 }
 
 void LocalLog::truncate_after(Lsn lsn) {

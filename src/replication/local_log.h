@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <string>
 
 #include "replication/checkpoint_scheduler.h"
 #include "replication/frame_buffer.h"
@@ -35,6 +37,13 @@ class LocalLog {
 
   // Keeps the frames after `lsn` in memory, however large they are.
   void pin_frames_after(std::optional<Lsn> lsn) { pinned_lsn_ = lsn; }
+  // Keeps the frames after `lsn` in memory for a few seconds, unless they grow to several times
+  // frame_buffer_size. Replaces the previous request for the follower `node_name`, which is empty
+  // for those of the primary.
+  void retain_frames_after(const std::string& node_name, Lsn lsn);
+  void expire_retentions();
+  // Returns the lowest LSN after which frames are retained, or else the end of the log.
+  [[nodiscard]] Lsn get_retained_lsn() const;
   // Recycles the WAL up to `needed_lsn`, and further while more than `max_size` bytes remain, but
   // never past the checkpoint.
   void trim_entries(Lsn needed_lsn, std::uint64_t max_size);
@@ -57,6 +66,11 @@ class LocalLog {
   [[nodiscard]] bool is_congested() const;
 
  private:
+  struct Retention {
+    Lsn lsn;
+    TimePoint request_time;
+  };
+
   bool scan_entries(Position checkpoint_position);
   void open_wal();
   void adopt_wal_end();
@@ -67,6 +81,7 @@ class LocalLog {
   LogDescription description_;
   FrameBuffer frames_;
   std::optional<Lsn> pinned_lsn_;
+  std::map<std::string, Retention> retentions_by_node_name_;
   Lsn flush_marker_{};
   Lsn requested_lsn_{};  // The end of the WAL at the last request for a sync.
   std::optional<TimePoint> sync_start_time_;

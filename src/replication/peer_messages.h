@@ -54,6 +54,7 @@ struct FrameBatch {
   // Replies and commits wait for this follower, so it syncs without delay.
   bool is_mirror = false;
   Duration follower_silence{};  // Since the source last received on this connection.
+  Lsn retained_lsn{};           // Some follower needs the later frames, also after a takeover.
   std::vector<std::string_view> frames;
 };
 

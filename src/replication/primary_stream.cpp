@@ -11,7 +11,6 @@ namespace {
 constexpr std::size_t kMaxFrameSize = std::size_t{1} << 20;
 constexpr std::uint64_t kMaxUnreceivedSize = std::uint64_t{8} << 20;
 constexpr std::uint64_t kMaxCandidateLagSize = std::uint64_t{4} << 20;
-constexpr std::uint64_t kMaxImageLagSize = std::uint64_t{2} << 20;
 // While commits wait for an image round, it gets most of the thread. Otherwise it gets about a
 // tenth, because the third that a yielding task gets would overload a busy primary.
 constexpr Duration kUrgentSliceBudget = std::chrono::milliseconds(4);
@@ -131,6 +130,7 @@ void PrimaryStream::handle_message(ClientId client_id, ClientMessage message) {
 void PrimaryStream::handle_tick() {
   if (is_stopped_) return;
   release_messages();  // They may have waited for reply_deadline to advance.
+  pacer_.handle_tick();
   followers_changed_.notify_all();
   const bool has_unsynced_entries = log_.get_wal().get_end_position().lsn > sync_frame_lsn_;
   // A member that is short of space needs checkpoints.
@@ -192,6 +192,16 @@ void PrimaryStream::send_message(ClientId client_id, EngineMessage message, Lsn 
 }
 
 void PrimaryStream::wait_for_stream_capacity() {
+  if (!is_stopped_) pacer_.pace_bulk_writer();
+  wait_until_unthrottled();
+}
+
+void PrimaryStream::wait_for_request_capacity() {
+  if (!is_stopped_) pacer_.pace_request();
+  wait_until_unthrottled();
+}
+
+void PrimaryStream::wait_until_unthrottled() {
   while (is_stopped_ || is_throttled()) {
     if (!is_stopped_ && !throttle_timer_.is_pending()) {
       throttle_timer_.start_after(kThrottlePollInterval);
@@ -255,7 +265,7 @@ void PrimaryStream::handle_durability() {
 
 void PrimaryStream::handle_acknowledgement(FollowerFeed& feed) {
   if (feed.needs_images() && !defer_image_round() && feed.take_image_request()) {
-    state_.start_image_round([this] { pause_image_round(); });
+    state_.start_image_round([this](std::size_t size) { pause_image_round(size); });
   }
   if (const Acknowledgement& progress = feed.get_progress();
       progress.needs_residency_report && progress.has_volatile_state &&
@@ -263,6 +273,7 @@ void PrimaryStream::handle_acknowledgement(FollowerFeed& feed) {
     residency_task_ = context_.scheduler.start_task([this] { send_residency_report(); });
   }
   if (!feed.is_mirror()) followers_changed_.notify_all();
+  pacer_.handle_progress();
   if (!are_commits_enabled()) context_.role_event.notify_all();
   if (!feed.is_mirror()) return;
   release_messages();
@@ -273,8 +284,11 @@ void PrimaryStream::handle_acknowledgement(FollowerFeed& feed) {
 
 void PrimaryStream::send_residency_report() {
   // Commits may be waiting for the images, and loading pages would slow the follower down.
-  followers_changed_.wait_until(
-      [this] { return data_.get_cache_warmer().is_warm() && !find_image_lag_size(); });
+  followers_changed_.wait_until([this] {
+    return data_.get_cache_warmer().is_warm() &&
+           std::ranges::none_of(source_.get_feeds(),
+                                [](const auto& entry) { return entry.second->needs_images(); });
+  });
   append_residency_record(writer_, ResidencyReportStart{});
   data_.get_store().report_resident_leaves([this] { end_slice_if_due(false); });
   append_residency_record(writer_, ResidencyReportEnd{});
@@ -296,12 +310,10 @@ bool PrimaryStream::defer_image_round() {
   return !are_commits_enabled() && now < image_deferral_end_time_;
 }
 
-void PrimaryStream::pause_image_round() {
+void PrimaryStream::pause_image_round(std::size_t size) {
   end_slice_if_due(!are_commits_enabled());
-  // A round that outran its follower would push it out of the frame buffer, and then start again.
-  followers_changed_.wait_until(
-      [this] { return find_image_lag_size().value_or(0) <= kMaxImageLagSize; });
-  wait_for_stream_capacity();
+  if (!is_stopped_) pacer_.pace_image_round(size);
+  wait_until_unthrottled();
 }
 
 void PrimaryStream::end_slice_if_due(bool is_urgent) {
@@ -313,18 +325,6 @@ void PrimaryStream::end_slice_if_due(bool is_urgent) {
     context_.scheduler.sleep_for(kPacedSleepTime);
   }
   slice_start_time_ = context_.loop.get_time();
-}
-
-std::optional<std::uint64_t> PrimaryStream::find_image_lag_size() const {
-  const FrameBuffer& frames = log_.get_frames();
-  std::optional<std::uint64_t> least_size;
-  for (const auto& [node_name, feed] : source_.get_feeds()) {
-    if (!feed->needs_images()) continue;
-    const std::uint64_t size =
-        frames.get_size_after(std::max(feed->get_progress().received_lsn, frames.get_base_lsn()));
-    least_size = std::min(least_size.value_or(size), size);
-  }
-  return least_size;
 }
 
 void PrimaryStream::publish_commits() {

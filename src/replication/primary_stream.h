@@ -6,6 +6,7 @@
 #include "replication/client_server.h"
 #include "replication/publication_rule.h"
 #include "replication/reply_queue.h"
+#include "replication/stream_pacer.h"
 #include "replication/stream_source.h"
 
 namespace holdfast {
@@ -53,8 +54,11 @@ class PrimaryStream final : public PrimaryHost {
   RecordWriter& get_record_writer() override { return writer_; }
   void send_message(ClientId client_id, EngineMessage message, Lsn required_lsn) override;
   void wait_for_stream_capacity() override;
+  void wait_for_request_capacity() override;
   void wait_for_short_backlog() override;
-  [[nodiscard]] bool has_stream_capacity() const override { return !is_throttled(); }
+  [[nodiscard]] bool has_stream_capacity() const override {
+    return !is_throttled() && !pacer_.must_pace_requests();
+  }
   [[nodiscard]] bool has_crashed_peer(const TaskLabel& label) const override;
 
  private:
@@ -71,10 +75,9 @@ class PrimaryStream final : public PrimaryHost {
   void send_residency_report();
   // Returns whether a request for an image round must wait.
   bool defer_image_round();
-  void pause_image_round();
+  void pause_image_round(std::size_t size);
   void end_slice_if_due(bool is_urgent);
-  // Returns the least lag, in bytes, among the followers that need images, if there are any.
-  [[nodiscard]] std::optional<std::uint64_t> find_image_lag_size() const;
+  void wait_until_unthrottled();
   void publish_commits();
   void announce_commit(Lsn published_lsn);
   void update_stable_lsn();
@@ -94,6 +97,7 @@ class PrimaryStream final : public PrimaryHost {
   bool is_stopped_ = false;
   Position epoch_start_;
   RecordWriter writer_;
+  StreamPacer pacer_{context_, log_, source_, writer_};
   ReplyQueue<HeldMessage> held_messages_;
   PublicationRule publication_;
   Lsn residency_report_lsn_{};  // Of the frame in which the last report ends.

@@ -65,7 +65,8 @@ struct ReplicaOptions {
   std::uint64_t wal_retention_size = std::uint64_t{512} << 20;
   // Writes are refused while less disk space is available; see storage/disk_space.h.
   std::uint64_t disk_reserve_size = std::uint64_t{1} << 30;
-  // Memory for recent frames, from which a follower resumes without an image round.
+  // Memory for recent frames, from which a follower resumes without an image round. Up to eight
+  // times as much is kept for a follower that is behind.
   std::size_t frame_buffer_size = std::size_t{32} << 20;
 
   std::shared_ptr<spdlog::logger> logger;     // Required.

@@ -58,6 +58,7 @@ void StreamReceiver::handle_message(std::string_view message) {
 void StreamReceiver::receive_batch(const FrameBatch& batch) {
   is_mirror_ = batch.is_mirror;
   reported_silence_ = batch.follower_silence;
+  if (is_mirror_) data_.get_log().retain_frames_after({}, batch.retained_lsn);
   for (const std::string_view bytes : batch.frames) {
     if (data_.receive_frame(bytes).requires_sync && is_mirror_) data_.get_log().request_sync();
     acknowledgement_.received_byte_count += bytes.size();

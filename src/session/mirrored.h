@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -141,12 +142,22 @@ class MirroredMap {
     changed_keys_.clear();
   }
   void append_image(std::string& output, auto& codec) const {
+    append_entries(output, codec, get_sorted_keys(), output.max_size());
+  }
+  // Encodes the entries of the first of `keys`, if they exist, until `output` has `min_size` bytes.
+  // Returns the number of those keys.
+  std::size_t append_entries(std::string& output, auto& codec, std::span<const Key> keys,
+                             std::size_t min_size) const {
     append_encoded(output, std::vector<Key>());
-    for (const Key& key : get_sorted_keys()) {
-      append_key(output, key);
-      codec.append_value(output, *find(key));
+    std::size_t count = 0;
+    for (; count < keys.size() && output.size() < min_size; ++count) {
+      if (const T* value = find(keys[count])) {
+        append_key(output, keys[count]);
+        codec.append_value(output, *value);
+      }
     }
     append_encoded(output, false);
+    return count;
   }
   void apply_changes(Decoder& decoder, auto& codec) {
     for (const Key& key : decoder.read_value<std::vector<Key>>()) {
@@ -198,6 +209,9 @@ class MirroredMap {
   std::vector<Key> erased_keys_;
   std::size_t memory_size_ = 0;
 };
+
+template <typename Part>
+concept IsMirroredMap = requires { typename Part::Slots; };
 
 // A lookup has two cache misses at any size. It has no erase_from(), edit() invalidates references
 // to its values, and the order of get_slots() is not deterministic.

@@ -74,13 +74,13 @@ void ReplyBuffer::append_from(std::string& output, std::size_t offset,
 }
 
 // A reference to a staged string stands for the whole reply.
-void ReplyBuffer::append_changes(std::string& output, StreamDictionary& dictionary,
+void ReplyBuffer::append_changes(std::string& output, StreamDictionary* dictionary,
                                  StagedStrings& staged) {
   is_changed_ = false;
   const std::size_t offset = std::exchange(sent_size_, bytes_.size());
   std::string reference;
   if (!needs_fragments(sent_size_ - offset) || !staged.append_reference(reference, bytes_)) {
-    return append_from(output, offset, &dictionary);
+    return append_from(output, offset, dictionary);
   }
   append_encoded(output, header_);
   append_encoded(output, false);

@@ -81,7 +81,7 @@ class ReplyBuffer {
   [[nodiscard]] std::string_view get_accepted_bytes() const { return bytes_; }
 
   [[nodiscard]] bool is_changed() const { return is_changed_; }
-  void append_changes(std::string& output, StreamDictionary& dictionary, StagedStrings& staged);
+  void append_changes(std::string& output, StreamDictionary* dictionary, StagedStrings& staged);
   void append_image(std::string& output, StreamDictionary* dictionary) const {
     append_from(output, 0, dictionary);
   }

@@ -42,9 +42,9 @@ std::size_t SessionState::get_memory_size() const {
 
 bool SessionState::is_changed() const { return make_change_mask(*this) != 0; }
 
-void SessionState::append_changes(std::string& output, StreamDictionary& dictionary) {
+void SessionState::append_changes(std::string& output, StreamDictionary* dictionary) {
   append_varint(output, make_change_mask(*this));
-  PartEncoder codec(&dictionary, &staged_strings);
+  PartEncoder codec(dictionary, &staged_strings);
   const Overloaded append_part{
       [&](ReplyBuffer& part) { part.append_changes(output, dictionary, staged_strings); },
       [&](StagedStrings& part) { part.append_changes(output); },
@@ -57,6 +57,15 @@ void SessionState::append_changes(std::string& output, StreamDictionary& diction
 void SessionState::append_image(std::string& output, StreamDictionary* dictionary) const {
   append_varint(output, make_mask(*this, [](const auto&) { return true; }));
   visit_parts(*this, make_image_appender(output, dictionary));
+}
+
+void SessionState::append_image_without_maps(std::string& output) const {
+  append_varint(output,
+                make_mask(*this, []<typename Part>(const Part&) { return !IsMirroredMap<Part>; }));
+  const auto append_part = make_image_appender(output, nullptr);
+  visit_parts(*this, [&]<typename Part>(const Part& part) {
+    if constexpr (!IsMirroredMap<Part>) append_part(part);
+  });
 }
 
 void SessionState::append_digest_input(std::string& output) const {

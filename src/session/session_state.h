@@ -234,9 +234,11 @@ struct SessionState {
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
   [[nodiscard]] std::size_t get_memory_size() const;
   [[nodiscard]] bool is_changed() const;
-  void append_changes(std::string& output, StreamDictionary& dictionary);
-  // Without `dictionary`, the image is self-contained.
+  // Without `dictionary`, these two refer to no earlier record of another session.
+  void append_changes(std::string& output, StreamDictionary* dictionary);
   void append_image(std::string& output, StreamDictionary* dictionary = nullptr) const;
+  // The first piece of a SessionImage.
+  void append_image_without_maps(std::string& output) const;
   // Omits `idle_statement`, which a timer sets while the nodes of an idle pair are compared.
   void append_digest_input(std::string& output) const;
   void apply_changes(std::string_view changes, StatementPool& statement_pool,

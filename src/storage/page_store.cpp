@@ -79,6 +79,10 @@ bool PageStore::apply_residency_hint(const ResidencyHint& hint) {
   return components_->residency_mirror.apply_hint(hint);
 }
 
+void PageStore::preload_leaf(TreeId tree_id, std::string_view key) {
+  components_->residency_mirror.preload_leaf(tree_id, key);
+}
+
 void PageStore::wait_for_hinted_leaves() { components_->residency_mirror.wait_for_queued_leaves(); }
 
 void PageStore::visit_resident_leaves(const std::function<void(const ResidencyHint&)>& visit_leaf,

@@ -137,6 +137,8 @@ class PageStore {
   bool apply_residency_hint(const ResidencyHint& hint);
   // Suspends until as many leaves have been loaded as are waiting now.
   void wait_for_hinted_leaves();
+  // Starts loading the leaf of `key`, ahead of the hinted leaves.
+  void preload_leaf(TreeId tree_id, std::string_view key);
   // Passes every resident leaf as kLoaded or kHot to `visit_leaf`, which must not suspend, and
   // calls `pause_task` after each. Otherwise suspends only to yield.
   void visit_resident_leaves(const std::function<void(const ResidencyHint&)>& visit_leaf,

@@ -66,19 +66,30 @@ bool ResidencyMirror::apply_hint(const ResidencyHint& hint) {
   return true;
 }
 
+void ResidencyMirror::preload_leaf(TreeId tree_id, std::string_view key) {
+  if (urgent_leaves_.size() >= pool_.get_capacity() ||
+      trees_.find_resident_leaf(tree_id, key) != kNoFrame) {
+    return;
+  }
+  urgent_leaves_.push_back({ResidencyHint::Kind::kLoaded, tree_id, std::string(key)});
+  loaders_.start_worker();
+}
+
 void ResidencyMirror::wait_for_queued_leaves() {
   leaf_loaded_.wait_until(
       [this, count = total_queued_count_] { return total_loaded_count_ >= count; });
 }
 
 void ResidencyMirror::load_queued_leaves() {
-  while (!queued_leaves_.empty()) {
-    const auto [kind, tree_id, key] = std::move(queued_leaves_.front());
-    queued_leaves_.pop_front();
-    queued_size_ -= kQueuedLeafOverhead + key.size();
+  while (!urgent_leaves_.empty() || !queued_leaves_.empty()) {
+    const bool is_urgent = !urgent_leaves_.empty();
+    std::deque<QueuedLeaf>& leaves = is_urgent ? urgent_leaves_ : queued_leaves_;
+    const auto [kind, tree_id, key] = std::move(leaves.front());
+    leaves.pop_front();
+    if (!is_urgent) queued_size_ -= kQueuedLeafOverhead + key.size();
     const FrameIndex frame = trees_.load_leaf(tree_id, key);
     if (frame != kNoFrame && kind == ResidencyHint::Kind::kHot) pool_.mark_hot(frame);
-    ++total_loaded_count_;
+    if (!is_urgent) ++total_loaded_count_;
     leaf_loaded_.notify_all();
     scheduler_.yield_if_due();
   }

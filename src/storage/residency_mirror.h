@@ -23,6 +23,7 @@ class ResidencyMirror {
   void report_resident_leaves(const std::function<void()>& pause_task);
   void visit_resident_leaves(const Observer& visit_leaf, const std::function<void()>& pause_task);
   bool apply_hint(const ResidencyHint& hint);
+  void preload_leaf(TreeId tree_id, std::string_view key);
   void wait_for_queued_leaves();
 
  private:
@@ -40,6 +41,7 @@ class ResidencyMirror {
   TreeSet& trees_;
   Observer observer_;
   std::deque<QueuedLeaf> queued_leaves_;
+  std::deque<QueuedLeaf> urgent_leaves_;  // They are loaded first, and are not counted below.
   std::size_t queued_size_ = 0;
   std::uint64_t total_queued_count_ = 0;
   std::uint64_t total_loaded_count_ = 0;

@@ -62,7 +62,7 @@ class VersionStore {
   void request_frame() { writer_->mark_pending(); }
   // Appends the undo that snapshots retain, for a follower that started from a checkpoint. Calls
   // `pause_round` after each record, and yields.
-  void append_undo_images(const std::function<void()>& pause_round);
+  void append_undo_images(const std::function<void(std::size_t)>& pause_round);
 
   // `observer` is called for each transaction that is published. It must not call the store.
   void set_publication_observer(std::function<void(SessionId)> observer) {

@@ -85,6 +85,9 @@ struct WriteSetHeader {
 struct UndoImageRecord {
   WriteSetHeader header;
   std::vector<UndoRecord> undo_records;
+  // The only record has a fragment of its entry, and the next image starts with the next fragment.
+  // If that image has no records, the entry was purged meanwhile.
+  bool is_continued = false;
 };
 
 // The writes of one command, and what they replaced.

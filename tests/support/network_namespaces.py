@@ -123,6 +123,14 @@ class Network:
                 ],
             )
 
+    def limit_bandwidth(self, hosts, megabits_per_second):
+        """Limit the rate at which each of `hosts` receives. Excess packets are queued."""
+        bucket = f"tbf rate {megabits_per_second}mbit burst 128kb limit 16mb"
+        with self.enter_router():
+            run_script(
+                ["tc", "-batch"], *[f"qdisc replace dev {host} root {bucket}" for host in hosts]
+            )
+
     def heal_links(self):
         self.set_dropped_links([])
 

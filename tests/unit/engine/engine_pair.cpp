@@ -1,5 +1,6 @@
 #include "unit/engine/engine_pair.h"
 
+#include "common/large_strings.h"
 #include "common/overloaded.h"
 
 namespace holdfast::testing {
@@ -166,7 +167,9 @@ void EnginePair::switch_over() {
 
 void EnginePair::start_epoch(EpochKind kind) {
   get_primary().start_epoch(*this, kind, flushed_lsn_);
-  get_primary().start_image_round([this] { scheduler.yield_if_due(); });
+  get_primary().start_image_round([this](std::size_t size) {
+    size >= kFragmentSize ? scheduler.yield_now() : scheduler.yield_if_due();
+  });
   get_primary().set_commits_enabled(are_commits_enabled_);
   get_primary().set_client_connected(kClientId, true);
   for (const auto& [token, request] : unanswered_requests_) {

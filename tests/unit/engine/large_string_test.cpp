@@ -18,7 +18,7 @@ class LargeStringTest : public ::testing::TestWithParam<int> {
     session.run_query("CREATE TABLE notes (id int PRIMARY KEY, body text)");
     pair.uses_switchovers = GetParam() % 3 == 2;
     pair.takeover_probability = GetParam() < 2 ? 0 : 0.02;
-    // The image round after a takeover sends each session whole.
+    // The image round after a takeover adds fragments of its own.
     pair.on_frame_sealed = [this](std::string_view records) {
       stream_size += records.size();
       if (pair.takeover_count == 0) max_frame_size = std::max(max_frame_size, records.size());

@@ -88,7 +88,7 @@ class DataAccessTest : public ::testing::Test, public testing::TaskRunner {
     follower->pages->write_checkpoint(follower->manager->versions.capture_checkpoint()());
     follower->pages->commit_checkpoint();
     follower->open_store(scheduler);
-    get_versions().append_undo_images([this] { seal_frame(); });
+    get_versions().append_undo_images([this](std::size_t) { seal_frame(); });
   }
 
   static Rows scan_rows(DataAccess&& access, ReadMode mode = ReadMode::kSnapshot) {
