@@ -11,6 +11,11 @@ ColumnDefinition& append_column(TableDefinition& table, const std::string& name,
 ColumnNumber declare_column(CatalogEditor& editor, TableDefinition& table,
                             const ast::ColumnDeclaration& declaration);
 
+// Throws 42703 unless `table` has a column of that name.
+inline ColumnDefinition& edit_column(TableDefinition& table, std::string_view name) {
+  return table.get_column(table.get_column(name).number);
+}
+
 // Binds `expression` as the default of `column`.
 StandaloneExpression bind_default(CatalogEditor& editor, const ColumnDefinition& column,
                                   const ast::Expression& expression);

@@ -165,8 +165,9 @@ int get_creation_rank(const ast::Constraint* constraint) {
   return std::holds_alternative<ast::ForeignKeyConstraint>(constraint->node) ? 2 : 1;
 }
 
-bool has_column(const std::vector<ColumnNumber>& numbers, ColumnNumber number) {
-  return std::ranges::count(numbers, number) != 0;
+bool has_common_column(const std::vector<ColumnNumber>& left,
+                       const std::vector<ColumnNumber>& right) {
+  return std::ranges::find_first_of(left, right) != left.end();
 }
 
 }  // namespace
@@ -229,9 +230,9 @@ void rename_constraint(CatalogEditor& editor, TableDefinition& table, const std:
 }
 
 void revalidate_column_constraints(CatalogEditor& editor, const TableDefinition& table,
-                                   ColumnNumber number) {
+                                   const std::vector<ColumnNumber>& numbers) {
   for (const CheckDefinition& check : table.checks) {
-    if (check.is_validated && has_column(check.referenced_columns, number)) {
+    if (check.is_validated && has_common_column(check.referenced_columns, numbers)) {
       validate_check(editor, table, check);
     }
   }
@@ -249,12 +250,12 @@ void revalidate_column_constraints(CatalogEditor& editor, const TableDefinition&
     if (key.is_validated) validate_foreign_key(editor, owner, key);
   };
   for (const ForeignKeyDefinition& key : table.foreign_keys) {
-    if (has_column(key.columns, number)) revalidate_key(table, key);
+    if (has_common_column(key.columns, numbers)) revalidate_key(table, key);
   }
   for (const ForeignKeyReference& reference : table.referencing_foreign_keys) {
     const TableDefinition& owner = editor.edit_table(reference.table_id);
     const ForeignKeyDefinition& key = *owner.find_foreign_key(reference.constraint_id);
-    if (has_column(key.referenced_columns, number)) revalidate_key(owner, key);
+    if (has_common_column(key.referenced_columns, numbers)) revalidate_key(owner, key);
   }
   // Constraints that are not validated must still bind with the new type.
   bind_write_plan(std::make_shared<const TableDefinition>(table), editor.open_binding_context());

@@ -15,9 +15,9 @@ void validate_constraint(CatalogEditor& editor, TableDefinition& table, const st
 void rename_constraint(CatalogEditor& editor, TableDefinition& table, const std::string& old_name,
                        const std::string& new_name);
 
-// Checks the CHECK and foreign key constraints that involve a column whose type has changed.
+// Checks the CHECK and foreign key constraints that involve columns whose types have changed.
 void revalidate_column_constraints(CatalogEditor& editor, const TableDefinition& table,
-                                   ColumnNumber number);
+                                   const std::vector<ColumnNumber>& numbers);
 
 // Throws 42704.
 [[noreturn]] void throw_undefined_constraint(const TableDefinition& table, std::string_view name);

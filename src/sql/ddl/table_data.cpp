@@ -250,7 +250,7 @@ void build_index_concurrently(CatalogEditor& editor, const TableDefinition& tabl
 }
 
 void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, TableDefinition& table,
-                   const std::optional<ColumnConversion>& conversion) {
+                   std::span<const ColumnConversion> conversions) {
   replace_trees(editor.get_access(), table);
   std::vector<Slot> slots;
   for (ColumnDefinition& column : table.columns) {
@@ -259,8 +259,11 @@ void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, Tabl
   }
   StatementRuntime runtime(editor.get_context());
   TableWriter writer(bind_storage_plan(editor, table, nullptr), runtime, nullptr);
-  Evaluator evaluator(runtime, std::max<std::size_t>(conversion ? conversion->value.slot_count : 0,
-                                                     table.columns.size()));
+  std::size_t slot_count = table.columns.size();
+  for (const ColumnConversion& conversion : conversions) {
+    slot_count = std::max<std::size_t>(slot_count, conversion.value.slot_count);
+  }
+  Evaluator evaluator(runtime, slot_count);
   Row sorted_row(table.columns.size());
   SortedFeed feed(runtime, [&](std::string_view /*key*/, std::string_view encoded_row) {
     restore_slots(encoded_row, sorted_row.data(), slots);
@@ -271,10 +274,10 @@ void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, Tabl
   std::string values;
   for (TableScanner scanner = open_scanner(editor, old_table); scanner.read_next();) {
     row = scanner.get_row();
-    if (conversion) {
-      evaluator.load_table_row(row);
-      row[get_column_index(conversion->number)] =
-          evaluator.evaluate_expression(*conversion->value.expression);
+    if (!conversions.empty()) evaluator.load_table_row(row);
+    for (const ColumnConversion& conversion : conversions) {
+      row[get_column_index(conversion.number)] =
+          evaluator.evaluate_expression(*conversion.value.expression);
     }
     for (const ColumnDefinition& column : table.columns) {
       if (column.is_not_null) check_not_null(table, column, row);

@@ -5,7 +5,7 @@
 // They work on the latest rows. Under a transaction snapshot they throw 40001 if those differ from
 // the snapshot's, because the transaction's later queries would mix both.
 
-#include <optional>
+#include <span>
 
 #include "sql/ddl/catalog_editor.h"
 
@@ -28,7 +28,7 @@ struct ColumnConversion {
 // Copies the rows that `old_table` describes to a new tree in the format of `table`, and rebuilds
 // the indexes. Checks NOT NULL and uniqueness.
 void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, TableDefinition& table,
-                   const std::optional<ColumnConversion>& conversion = std::nullopt);
+                   std::span<const ColumnConversion> conversions = {});
 
 // Gives the table and its indexes empty trees, and drops the old ones at commit.
 void replace_trees(DataAccess& access, TableDefinition& table);

@@ -1,0 +1,341 @@
+#include "sql/ddl/table_actions.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "common/overloaded.h"
+#include "sql/ddl/columns.h"
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/drop.h"
+#include "sql/ddl/generated_columns.h"
+#include "sql/ddl/indexes.h"
+#include "sql/ddl/object_names.h"
+#include "sql/ddl/sequence_ddl.h"
+#include "sql/ddl/table_data.h"
+#include "sql/ddl/view_dependencies.h"
+#include "sql/executor/evaluator.h"
+#include "sql/parser/parser.h"
+#include "sql/types/type_info.h"
+#include "sql/types/type_modifier.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+enum class Pass : std::uint8_t { kDrop, kType, kColumn, kNotNull, kKey, kAddition, kLast };
+
+Pass get_constraint_pass(const ast::Constraint& constraint) {
+  return std::holds_alternative<ast::KeyConstraint>(constraint.node) ? Pass::kKey : Pass::kAddition;
+}
+
+Pass get_action_pass(const ast::AlterTableAction& action) {
+  using enum Pass;
+  return std::visit(
+      Overloaded{
+          [](const ast::DropColumn&) { return kDrop; },
+          [](const ast::DropConstraint&) { return kDrop; },
+          [](const ast::DropIdentity&) { return kDrop; },
+          [](const ast::DropExpression&) { return kDrop; },
+          [](const ast::SetColumnType&) { return kType; },
+          [](const ast::AddColumn&) { return kColumn; },
+          [](const ast::SetColumnNullability& node) { return node.is_not_null ? kNotNull : kDrop; },
+          [](const ast::SetColumnDefault& node) { return node.default_value ? kAddition : kDrop; },
+          [](const ast::AddIdentity&) { return kAddition; },
+          [](const ast::AddConstraint& node) { return get_constraint_pass(node.constraint); },
+          [](const ast::SetIdentity&) { return kLast; },
+          [](const ast::ValidateConstraint&) { return kLast; }},
+      action);
+}
+
+// Returns whether every stored value of `column` is already a valid value of `type`.
+bool is_widening_conversion(const ColumnDefinition& column, ResolvedType type) {
+  const auto is_unpadded_string = [](TypeId id) {
+    return id == TypeId::kText || id == TypeId::kVarchar;
+  };
+  const bool has_same_values =
+      column.type_id == type.type_id ||
+      (is_unpadded_string(column.type_id) && is_unpadded_string(type.type_id));
+  return has_same_values &&
+         is_widening_modifier(type.type_id, column.type_modifier, type.type_modifier);
+}
+
+class ActionRunner {
+ public:
+  ActionRunner(CatalogEditor& editor, TableDefinition& table)
+      : editor_(editor), table_(table), old_table_(table) {}
+
+  void run_actions(std::span<const ast::AlterTableAction> actions) {
+    for (const ast::AlterTableAction& action : actions) {
+      if (const auto* change = std::get_if<ast::SetColumnType>(&action))
+        prepare_conversion(*change);
+    }
+    using enum Pass;
+    for (const Pass pass : {kDrop, kType, kColumn, kNotNull, kKey, kAddition, kLast}) {
+      for (const auto& constraints : column_constraints_[pass]) {
+        add_constraints(editor_, table_, constraints);
+      }
+      for (const ast::AlterTableAction& action : actions) {
+        if (get_action_pass(action) == pass) std::visit(*this, action);
+      }
+      if (pass == kType && !conversions_.empty()) convert_rows();
+    }
+  }
+
+  void operator()(const ast::AddColumn& action) {
+    if (action.if_not_exists && table_.find_column(action.column.name) != nullptr) {
+      editor_.send_notice(fmt::format("column \"{}\" of relation \"{}\" already exists, skipping",
+                                      action.column.name, table_.name),
+                          sqlstate::kDuplicateColumn);
+      return;
+    }
+    check_column_name_unused(table_, action.column.name);
+    const ColumnNumber number = declare_column(editor_, table_, action.column);
+    if (action.column.generation) {
+      add_generation(editor_, table_, number, *action.column.generation);
+      compute_column({number, bind_generation(editor_, table_, number)});
+    } else {
+      fill_new_column(table_.get_column(number));
+    }
+    for (auto* groups : {&column_constraints_[Pass::kKey], &column_constraints_[Pass::kAddition]}) {
+      groups->emplace_back();
+    }
+    for (const ast::Constraint& constraint : action.constraints) {
+      column_constraints_[get_constraint_pass(constraint)].back().push_back(constraint);
+    }
+  }
+
+  void operator()(const ast::DropColumn& action) { drop_column(editor_, table_, action); }
+
+  void operator()(const ast::SetColumnType& action) {
+    ColumnDefinition& column = edit_column(table_, action.column_name);
+    const ColumnDefinition& old_column = old_table_.get_column(column.number);
+    if (column.type_id != old_column.type_id || column.type_modifier != old_column.type_modifier) {
+      throw_sql_error(sqlstate::kFeatureNotSupported,
+                      fmt::format("cannot alter type of column \"{}\" twice", column.name));
+    }
+    const ResolvedType type = resolve_type_name(action.type, editor_.open_reader());
+    if (const auto views = find_column_views(editor_, table_, column.number); !views.empty()) {
+      throw SqlException({.sqlstate = sqlstate::kFeatureNotSupported,
+                          .message = "cannot alter type of a column used by a view or rule",
+                          .detail = fmt::format("View {} depends on column \"{}\".",
+                                                views.front()->name, column.name)});
+    }
+    reject_column_if(!find_dependent_columns(table_, column.number).empty(), column,
+                     sqlstate::kFeatureNotSupported,
+                     "is used by a generated column, so its type cannot be altered");
+    reject_column_if(table_.find_generated_column(column.number) != nullptr && action.conversion,
+                     column, sqlstate::kInvalidColumnDefinition,
+                     "is a generated column, so USING cannot be specified");
+    const bool was_ascii =
+        std::ranges::count(editor_.open_reader().list_ascii_columns(table_.id), column.number) > 0;
+    const bool is_rewrite = action.conversion ||
+                            was_ascii != ast::is_ascii_collation(action.collation) ||
+                            !is_widening_conversion(column, type);
+    needs_rewrite_ |= is_rewrite;
+    if (is_rewrite || column.type_id != type.type_id) converted_columns_.push_back(column.number);
+
+    convert_default(column, type);
+    column.type_id = type.type_id;
+    column.type_modifier = type.type_modifier;
+    set_column_collation(editor_, table_.id, column, action.collation);
+  }
+
+  void operator()(const ast::SetColumnDefault& action) {
+    ColumnDefinition& column = edit_column(table_, action.column_name);
+    reject_identity_column(column);
+    reject_column_if(table_.find_generated_column(column.number) != nullptr, column,
+                     sqlstate::kSyntaxError, "is a generated column");
+    set_column_default(editor_, column, action.default_value);
+  }
+
+  void operator()(const ast::SetColumnNullability& action) {
+    ColumnDefinition& column = edit_column(table_, action.column_name);
+    if (!action.is_not_null) {
+      reject_identity_column(column);
+      const IndexDefinition* primary_key = table_.find_primary_key();
+      if (primary_key != nullptr &&
+          std::ranges::count(primary_key->referenced_columns, column.number) != 0) {
+        throw_sql_error(sqlstate::kInvalidTableDefinition,
+                        fmt::format("column \"{}\" is in a primary key", column.name));
+      }
+    } else if (!column.is_not_null) {
+      validate_not_null(editor_, table_, column.number);
+    }
+    column.is_not_null = action.is_not_null;
+  }
+
+  void operator()(const ast::AddIdentity& action) {
+    const ColumnDefinition& column = table_.get_column(action.column_name);
+    constexpr SqlState kState = sqlstate::kObjectNotInPrerequisiteState;
+    reject_column_if(!column.is_not_null, column, kState,
+                     "must be declared NOT NULL before identity can be added");
+    reject_column_if(column.identity != IdentityKind::kNone, column, kState,
+                     "is already an identity column");
+    reject_column_if(!column.default_expression.empty() ||
+                         table_.find_generated_column(column.number) != nullptr,
+                     column, kState, "already has a default value");
+    create_column_sequence(editor_, table_, column.number, action.identity.options,
+                           action.identity.kind);
+  }
+
+  void operator()(const ast::SetIdentity& action) {
+    ColumnDefinition& column = edit_column(table_, action.column_name);
+    apply_sequence_options(editor_, edit_identity_sequence(editor_, table_, column),
+                           action.options);
+    column.identity = action.kind.value_or(column.identity);
+  }
+
+  void operator()(const ast::DropIdentity& action) {
+    ColumnDefinition& column = edit_column(table_, action.column_name);
+    if (action.if_exists && column.identity == IdentityKind::kNone) {
+      editor_.send_notice(
+          fmt::format("column \"{}\" of relation \"{}\" is not an identity column, skipping",
+                      column.name, table_.name));
+      return;
+    }
+    const ObjectId sequence_id = edit_identity_sequence(editor_, table_, column).id;
+    column.identity = IdentityKind::kNone;
+    column.default_expression.clear();
+    drop_sequence(editor_, sequence_id);
+  }
+
+  void operator()(const ast::DropExpression& action) {
+    const ColumnDefinition& column = table_.get_column(action.column_name);
+    if (remove_generation(table_, column.number)) return;
+    reject_column_if(!action.if_exists, column, sqlstate::kObjectNotInPrerequisiteState,
+                     "is not a stored generated column");
+    editor_.send_notice(
+        fmt::format("column \"{}\" of relation \"{}\" is not a stored generated column, skipping",
+                    column.name, table_.name));
+  }
+
+  void operator()(const ast::AddConstraint& action) {
+    add_constraints(editor_, table_, {&action.constraint, 1});
+  }
+
+  void operator()(const ast::DropConstraint& action) { drop_constraint(editor_, table_, action); }
+
+  void operator()(const ast::ValidateConstraint& action) {
+    validate_constraint(editor_, table_, action.constraint_name);
+  }
+
+ private:
+  void reject_column_if(bool is_rejected, const ColumnDefinition& column, SqlState sqlstate,
+                        std::string_view reason) const {
+    if (!is_rejected) return;
+    throw_sql_error(sqlstate, fmt::format("column \"{}\" of relation \"{}\" {}", column.name,
+                                          table_.name, reason));
+  }
+
+  void reject_identity_column(const ColumnDefinition& column) const {
+    reject_column_if(column.identity != IdentityKind::kNone, column, sqlstate::kSyntaxError,
+                     "is an identity column");
+  }
+
+  void prepare_conversion(const ast::SetColumnType& action) {
+    const ColumnDefinition& column = old_table_.get_column(action.column_name);
+    const ResolvedType type = resolve_type_name(action.type, editor_.open_reader());
+    check_column_type(column.name, type.type_id);
+    conversions_.push_back({column.number, bind_conversion(action, column, type)});
+  }
+
+  // Reads the tree of `old_table_`, which lasts until the commit, and has the values of the columns
+  // that the statement has dropped.
+  void convert_rows() {
+    for (IndexDefinition& index : table_.indexes) resolve_index_types(editor_, table_, index);
+    for (const ColumnConversion& conversion : conversions_) {
+      if (table_.find_generated_column(conversion.number) != nullptr) {
+        bind_generation(editor_, table_, conversion.number);
+      }
+    }
+    if (needs_rewrite_) rewrite_table(editor_, old_table_, table_, conversions_);
+    if (!converted_columns_.empty()) {
+      revalidate_column_constraints(editor_, table_, converted_columns_);
+    }
+  }
+
+  void compute_column(const ColumnConversion& conversion) {
+    rewrite_table(editor_, TableDefinition(table_), table_, {&conversion, 1});
+  }
+
+  // Only a volatile default, which differs from row to row, needs a rewrite.
+  void fill_new_column(ColumnDefinition& column) {
+    if (!column.default_expression.empty()) {
+      const StandaloneExpression bound =
+          bind_default(editor_, column, *parse_expression(column.default_expression));
+      if (bound.volatility == Volatility::kVolatile) {
+        compute_column({column.number, bound});
+        return;
+      }
+      const Value value = evaluate_standalone_expression(bound, editor_.get_context());
+      if (!value.is_null()) {
+        append_binary_value(column.missing_value.emplace(), get_representation_type(column.type_id),
+                            value);
+        return;
+      }
+    }
+    if (column.is_not_null) validate_not_null(editor_, table_, column.number);
+  }
+
+  StandaloneExpression bind_conversion(const ast::SetColumnType& action,
+                                       const ColumnDefinition& column, ResolvedType type) {
+    const BindingContext context = editor_.open_binding_context();
+    if (!action.conversion &&
+        !context.functions.find_cast(column.type_id, type.type_id, CastContext::kAssignment)) {
+      throw SqlException(
+          {.sqlstate = sqlstate::kDatatypeMismatch,
+           .message = fmt::format("column \"{}\" cannot be cast automatically to type {}",
+                                  column.name, format_type_name(type.type_id)),
+           .hint = fmt::format("You might need to specify \"USING {}::{}\".", column.name,
+                               format_type_name(type.type_id, type.type_modifier))});
+    }
+    const ast::Expression column_reference{ast::ColumnReference{{column.name}}};
+    return bind_standalone_expression(action.conversion ? *action.conversion : column_reference,
+                                      {.construct = "transform expressions",
+                                       .table = &table_,
+                                       .target_type = type.type_id,
+                                       .target_modifier = type.type_modifier,
+                                       .target_column_name = column.name},
+                                      context);
+  }
+
+  void convert_default(const ColumnDefinition& column, ResolvedType type) {
+    if (column.identity != IdentityKind::kNone) {
+      const ast::TypeName type_name{std::string(get_type_info(type.type_id).name)};
+      apply_sequence_options(editor_, edit_identity_sequence(editor_, table_, column),
+                             {.type = type_name});
+    }
+    if (column.default_expression.empty()) return;
+    const BindingContext context = editor_.open_binding_context();
+    const TypeId default_type =
+        bind_standalone_expression(*parse_expression(column.default_expression),
+                                   {.construct = "DEFAULT expressions"}, context)
+            .expression->type_id;
+    if (!context.functions.find_cast(default_type, type.type_id, CastContext::kAssignment)) {
+      throw_sql_error(
+          sqlstate::kDatatypeMismatch,
+          fmt::format("default for column \"{}\" cannot be cast automatically to type {}",
+                      column.name, format_type_name(type.type_id)));
+    }
+  }
+
+  CatalogEditor& editor_;
+  TableDefinition& table_;
+  const TableDefinition old_table_;
+  std::vector<ColumnConversion> conversions_;
+  std::vector<ColumnNumber> converted_columns_;  // Those whose constraints need a new check.
+  bool needs_rewrite_ = false;
+  // For each pass, the constraints of each new column.
+  std::map<Pass, std::vector<std::vector<ast::Constraint>>> column_constraints_;
+};
+
+}  // namespace
+
+void run_table_actions(CatalogEditor& editor, TableDefinition& table,
+                       std::span<const ast::AlterTableAction> actions) {
+  ActionRunner(editor, table).run_actions(actions);
+}
+
+}  // namespace holdfast::sql
