@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/executor/plan_executor.h"
+#include "sql/functions/function_failure.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -62,8 +63,9 @@ class GroupedAggregate {
   }
 
   void store_result(std::size_t group_index) {
-    evaluator_.get_slots()[call_.result_slot] =
-        accumulators_[group_index]->get_result(evaluator_.make_call_context(*call_.call));
+    evaluator_.get_slots()[call_.result_slot] = run_function_code(function_, [&] {
+      return accumulators_[group_index]->get_result(evaluator_.make_call_context(*call_.call));
+    });
   }
 
   void clear_groups() {
@@ -94,12 +96,11 @@ class GroupedAggregate {
 
   [[gnu::always_inline]] void accumulate_arguments(std::size_t group_index, Arguments arguments) {
     Accumulator& accumulator = *accumulators_[group_index];
-    if (has_constant_size_) {
+    const std::size_t old_size = has_constant_size_ ? 0 : accumulator.get_heap_size();
+    run_function_code(function_, [&] {
       accumulator.add_row(arguments, evaluator_.make_call_context(*call_.call));
-      return;
-    }
-    const std::size_t old_size = accumulator.get_heap_size();
-    accumulator.add_row(arguments, evaluator_.make_call_context(*call_.call));
+    });
+    if (has_constant_size_) return;
     // Unsigned arithmetic makes this right for a state that shrinks, too.
     const std::size_t growth = accumulator.get_heap_size() - old_size;
     if (growth != 0) charge_memory(growth);

@@ -202,8 +202,9 @@ Value Evaluator::evaluate_array_comparison(const Expression& expression) {
   for (const Value& element : elements) {
     runtime_.check_interrupts();
     arguments[1] = element;
-    Value result =
-        element.is_null() ? Value() : expression.function->evaluate(arguments, call_context);
+    Value result = element.is_null() ? Value() : run_function_code(*expression.function, [&] {
+      return expression.function->evaluate(arguments, call_context);
+    });
     if (result.is_null()) {
       has_null = true;
     } else if (result.get_bool() == is_any) {

@@ -2,6 +2,7 @@
 
 #include "sql/executor/locked_rows.h"
 #include "sql/executor/plan_executor.h"
+#include "sql/functions/function_failure.h"
 
 namespace holdfast::sql {
 namespace {
@@ -63,8 +64,9 @@ class GenerateOperator final : public NodeOperator<GenerateNode> {
       const Expression& call = *node_.calls[index].call;
       values_.resize(call.arguments.size());
       if (evaluator_.evaluate_arguments(call, values_)) {
-        generators_[index] =
-            call.function->create_generator(values_, evaluator_.make_call_context(call));
+        generators_[index] = run_function_code(*call.function, [&] {
+          return call.function->create_generator(values_, evaluator_.make_call_context(call));
+        });
       }
     }
   }
@@ -75,7 +77,9 @@ class GenerateOperator final : public NodeOperator<GenerateNode> {
     for (std::size_t index = 0; index < generators_.size(); ++index) {
       const std::vector<Slot>& result_slots = node_.calls[index].result_slots;
       values_.resize(result_slots.size());
-      if (generators_[index] && generators_[index]->read_next(values_)) {
+      if (generators_[index] && run_function_code(*node_.calls[index].call->function, [&] {
+            return generators_[index]->read_next(values_);
+          })) {
         has_row = true;
         for (std::size_t column = 0; column < values_.size(); ++column) {
           slots_[result_slots[column]] = std::move(values_[column]);

@@ -2,6 +2,7 @@
 
 #include "common/check.h"
 #include "sql/executor/plan_executor.h"
+#include "sql/functions/function_failure.h"
 
 namespace holdfast::sql {
 namespace {
@@ -189,20 +190,21 @@ class WindowFunction {
 
   // A frame's end never moves back, so the state is kept for as long as its start does not move.
   Value aggregate_frame(RowRange frame) {
+    const Function& function = *call_.aggregate->function;
     if (!accumulator_ || frame.begin != accumulated_rows_.begin) {
       reset_accumulator();
-      accumulator_ = call_.aggregate->function->create_accumulator();
+      accumulator_ = function.create_accumulator();
       accumulated_rows_ = {frame.begin, frame.begin};
     }
     const CallContext context = evaluator_.make_call_context(*call_.aggregate);
     for (; accumulated_rows_.end < frame.end; ++accumulated_rows_.end) {
       runtime_.check_interrupts();
       if (!load_arguments(accumulated_rows_.end)) continue;
-      accumulator_->add_row(arguments_, context);
+      run_function_code(function, [&] { accumulator_->add_row(arguments_, context); });
       runtime_.release_memory(std::exchange(charged_size_, accumulator_->get_heap_size()));
       runtime_.charge_memory(charged_size_);
     }
-    return accumulator_->get_result(context);
+    return run_function_code(function, [&] { return accumulator_->get_result(context); });
   }
 
   void reset_accumulator() {

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "common/scheduler.h"
-#include "sql/functions/function.h"
+#include "sql/functions/function_failure.h"
 #include "sql/types/key_encoding.h"
 
 namespace holdfast::sql {
@@ -17,12 +17,14 @@ Value call_with_large_argument(const Function& function, Arguments arguments,
 inline Value call_scalar_function(const Function& function, Arguments arguments,
                                   const CallContext& context) {
   constexpr std::size_t kMinSizeForInterruptCheck = 1024;
-  for (const Value& argument : arguments) {
-    if (argument.get_heap_size() >= kMinSizeForInterruptCheck) [[unlikely]] {
-      return call_with_large_argument(function, arguments, context);
+  return run_function_code(function, [&] {
+    for (const Value& argument : arguments) {
+      if (argument.get_heap_size() >= kMinSizeForInterruptCheck) [[unlikely]] {
+        return call_with_large_argument(function, arguments, context);
+      }
     }
-  }
-  return function.evaluate(arguments, context);
+    return function.evaluate(arguments, context);
+  });
 }
 
 enum class InputFormat : std::uint8_t { kText, kBinary };

@@ -1,4 +1,5 @@
 #include "sql/catalog/standard_functions.h"
+#include "sql/functions/large_values.h"
 #include "sql/types/numeric.h"
 #include "sql/types/wire_format.h"
 #include "sql_fixture.h"
@@ -25,6 +26,21 @@ TEST_F(FunctionLimitsTest, UnimplementedFormsAreRefused) {
   } catch (const SqlException& exception) {
     EXPECT_EQ(exception.get_error().sqlstate, sqlstate::kFeatureNotSupported);
   }
+}
+
+TEST(FunctionFailureTest, FailsOnlyTheStatementUnlessSharedStateMayHaveChanged) {
+  Function function{.name = "defective", .evaluate = [](Arguments, const CallContext&) -> Value {
+                      throw std::out_of_range("index 3");
+                    }};
+  try {
+    call_scalar_function(function, {}, {});
+    FAIL();
+  } catch (const SqlException& exception) {
+    EXPECT_EQ(exception.get_error().sqlstate, sqlstate::kInternalError);
+    EXPECT_EQ(exception.get_error().message, "internal error in function \"defective\": index 3");
+  }
+  function.volatility = Volatility::kVolatile;
+  EXPECT_THROW(call_scalar_function(function, {}, {}), std::out_of_range);
 }
 
 TEST_F(FunctionLimitsTest, ExpensiveOperatorsCheckForInterrupts) {
