@@ -15,57 +15,69 @@
 namespace holdfast::sql {
 namespace {
 
-// Increment it when the result of an immutable function changes, and list the function below.
-constexpr int kFunctionRevision = 1;
+// When the result of an immutable function changes, list it under a new revision.
+constexpr auto kFirstRevisionNames = std::to_array<std::string_view>({"lower",
+                                                                      "upper",
+                                                                      "initcap",
+                                                                      "~~*",
+                                                                      "!~~*",
+                                                                      "~",
+                                                                      "!~",
+                                                                      "~*",
+                                                                      "!~*",
+                                                                      "regexp_like",
+                                                                      "regexp_split_to_array",
+                                                                      "regexp_count",
+                                                                      "timezone",
+                                                                      "date_trunc",
+                                                                      "to_char",
+                                                                      "#>",
+                                                                      "#>>",
+                                                                      "json_extract_path",
+                                                                      "json_extract_path_text",
+                                                                      "jsonb_extract_path",
+                                                                      "jsonb_extract_path_text"});
+constexpr auto kSecondRevisionNames = std::to_array<std::string_view>(
+    {"regexp_match", "regexp_replace", "regexp_instr", "regexp_substr", "substring"});
 
-constexpr auto kVersionedNames = std::to_array<std::string_view>({"lower",
-                                                                  "upper",
-                                                                  "initcap",
-                                                                  "~~*",
-                                                                  "!~~*",
-                                                                  "~",
-                                                                  "!~",
-                                                                  "~*",
-                                                                  "!~*",
-                                                                  "regexp_like",
-                                                                  "regexp_match",
-                                                                  "regexp_replace",
-                                                                  "regexp_split_to_array",
-                                                                  "substring",
-                                                                  "timezone",
-                                                                  "regexp_count",
-                                                                  "regexp_instr",
-                                                                  "regexp_substr",
-                                                                  "date_trunc",
-                                                                  "to_char"});
-
-bool is_versioned_name(std::string_view name) {
-  return std::ranges::count(kVersionedNames, name) > 0;
+int get_name_revision(std::string_view name) {
+  if (std::ranges::count(kSecondRevisionNames, name) > 0) return 2;
+  return std::ranges::count(kFirstRevisionNames, name) > 0 ? 1 : 0;
 }
 
-bool is_versioned_node(const ast::Expression& expression) {
+// The literal may be a time with a decimal point, with AM or PM, or in the zone MSK.
+int get_literal_revision(const ast::Literal& literal) {
+  const std::string text = absl::AsciiStrToLower(literal.text);
+  const auto has_part = [&](const char* part) { return absl::StrContains(text, part); };
+  const std::size_t colon_offset = text.find(':');
+  if (colon_offset != std::string::npos) {
+    const std::size_t end_offset = text.find_first_not_of("0123456789", colon_offset + 1);
+    const bool has_decimal_point = end_offset != std::string::npos && text[end_offset] == '.';
+    if (has_decimal_point || has_part("am") || has_part("pm")) return 2;
+  }
+  return has_part("msk") ? 1 : 0;
+}
+
+int get_node_revision(const ast::Expression& expression) {
   return std::visit(
       Overloaded{
-          [](const ast::FunctionCall& node) { return is_versioned_name(node.name); },
-          [](const ast::OperatorCall& node) { return is_versioned_name(node.name); },
-          [](const ast::ArrayComparison& node) { return is_versioned_name(node.operator_name); },
-          [](const ast::Subscript&) { return true; },
-          // A timestamp with this zone abbreviation.
-          [](const ast::Literal& node) {
-            return absl::StrContains(absl::AsciiStrToLower(node.text), "msk");
-          },
-          [](const auto&) { return false; }},
+          [](const ast::FunctionCall& node) { return get_name_revision(node.name); },
+          [](const ast::OperatorCall& node) { return get_name_revision(node.name); },
+          [](const ast::ArrayComparison& node) { return get_name_revision(node.operator_name); },
+          [](const ast::Subscript&) { return 1; },
+          [](const ast::Literal& node) { return get_literal_revision(node); },
+          [](const auto&) { return 0; }},
       expression.node);
 }
 
-bool has_versioned_node(const std::string& stored_text) {
-  if (stored_text.empty()) return false;
-  bool is_found = false;
+int get_expression_revision(const std::string& stored_text) {
+  if (stored_text.empty()) return 0;
+  int revision = 0;
   format_expression(*parse_expression(stored_text), [&](const ast::Expression& node) {
-    is_found |= is_versioned_node(node);
+    revision = std::max(revision, get_node_revision(node));
     return std::nullopt;
   });
-  return is_found;
+  return revision;
 }
 
 bool is_writing_action(ReferentialAction action) {
@@ -74,18 +86,18 @@ bool is_writing_action(ReferentialAction action) {
 
 }  // namespace
 
-std::string get_function_version() {
-  return std::to_string(kFunctionRevision) + ", Unicode " + get_unicode_version();
-}
-
-bool calls_versioned_function(const IndexDefinition& index) {
-  return has_versioned_node(index.predicate) ||
-         std::ranges::any_of(index.keys, has_versioned_node, &IndexKey::expression);
+std::optional<std::string> find_function_version(const IndexDefinition& index) {
+  int revision = get_expression_revision(index.predicate);
+  for (const IndexKey& key : index.keys) {
+    revision = std::max(revision, get_expression_revision(key.expression));
+  }
+  if (revision == 0) return std::nullopt;
+  return std::to_string(revision) + ", Unicode " + get_unicode_version();
 }
 
 bool is_index_outdated(const IndexDefinition& index, CatalogReader& catalog) {
-  return calls_versioned_function(index) &&
-         catalog.find_index_version(index.id) != get_function_version();
+  const std::optional<std::string> version = find_function_version(index);
+  return version && catalog.find_index_version(index.id) != version;
 }
 
 std::vector<ObjectId> find_outdated_tables(std::vector<ObjectId> table_ids,

@@ -8,8 +8,8 @@
 
 namespace holdfast::sql {
 
-std::string get_function_version();
-bool calls_versioned_function(const IndexDefinition& index);
+// Returns nothing if no part of the index's expressions has ever changed its result.
+std::optional<std::string> find_function_version(const IndexDefinition& index);
 bool is_index_outdated(const IndexDefinition& index, CatalogReader& catalog);
 
 // Returns the tables with an outdated index among `table_ids` and those that their referential

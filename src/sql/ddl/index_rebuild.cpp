@@ -72,9 +72,10 @@ void rebuild_index(CatalogEditor& editor, const TableDefinition& table, IndexDef
 }  // namespace
 
 void store_index_version(CatalogEditor& editor, const IndexDefinition& index) {
-  if (!calls_versioned_function(index)) return;
+  const std::optional<std::string> version = find_function_version(index);
+  if (!version) return;
   editor.get_access().put_entry(kCatalogTree, make_index_version_key(index.id),
-                                encode_value(get_function_version()));
+                                encode_value(*version));
 }
 
 void rebuild_outdated_indexes(std::span<const ObjectId> table_ids, ExecutionContext& context) {

@@ -143,15 +143,23 @@ class AutomatonBuilder {
     Subexpression result{.kind = Kind::kRepetition,
                          .fragment = {begin, end},
                          .is_loop = max_count == Node::kUnbounded};
-    StateId previous = begin;
+    // The iterations that are still optional. With captures, x{0,2} is built as (x(x)?)?, so that
+    // no backward path leaves a suffix through the transition that skips an earlier iteration.
+    Fragment suffix{begin, end};
     for (int count = 0; count < (result.is_loop ? 1 : max_count); ++count) {
       const Fragment body = result.children.emplace_back(add_detached_node(operand)).fragment;
-      connect_states(previous, body.begin);
-      connect_states(previous, end);
-      if (result.is_loop) connect_states(body.end, body.begin);
-      previous = body.end;
+      connect_states(suffix.begin, body.begin);
+      connect_states(suffix.begin, suffix.end);
+      suffix.begin = body.end;
+      if (result.is_loop) {
+        connect_states(body.end, body.begin);
+      } else if (operand.has_capture) {
+        const StateId inner_end = add_state();
+        connect_states(inner_end, std::exchange(suffix.end, inner_end));
+        result.suffixes.push_back(suffix);
+      }
     }
-    connect_states(previous, end);
+    connect_states(suffix.begin, suffix.end);
     return result;
   }
 

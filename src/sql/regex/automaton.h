@@ -43,6 +43,8 @@ struct Subexpression {
   std::size_t group_number = 0;
   bool is_loop = false;
   std::vector<Subexpression> children;
+  // For each iteration of a kRepetition that does not loop: the iterations that may follow it.
+  std::vector<Fragment> suffixes;
 };
 
 struct Automaton {

@@ -262,8 +262,7 @@ void Matcher::divide_repetition(const Subexpression& repetition, Span span) {
   if (repetition.is_loop) suffix_starts = find_suffix_starts(repetition.fragment, span);
   for (std::size_t index = 0;; ++index) {
     const Subexpression& body = repetition.children.at(repetition.is_loop ? 0 : index);
-    if (!repetition.is_loop)
-      suffix_starts = find_suffix_starts({body.fragment.end, repetition.fragment.end}, span);
+    if (!repetition.is_loop) suffix_starts = find_suffix_starts(repetition.suffixes[index], span);
     const std::size_t boundary = find_boundary(body, span, 1, suffix_starts);
     if (boundary == span.end) return divide_match(body, span);
     span.begin = boundary;

@@ -116,8 +116,13 @@ class DateTimeParser {
   }
 
   void skip_date_separator() {
-    if (is_date_complete() || input_.size() < 2) return;
-    if (input_[0] == '-' || input_[0] == '/' || input_[0] == '.') input_.remove_prefix(1);
+    if (is_date_complete()) return require_syntax(!is_hyphen_in_date_ || !input_.starts_with('-'));
+    if (input_.size() < 2 || (input_[0] != '-' && input_[0] != '/' && input_[0] != '.')) {
+      is_hyphen_in_date_ = true;
+      return;
+    }
+    is_hyphen_in_date_ |= input_[0] == '-' || date_numbers_.empty();
+    input_.remove_prefix(1);
   }
 
   void parse_digits() {
@@ -152,6 +157,7 @@ class DateTimeParser {
   // Also reads the fraction of the second.
   void set_time(std::int64_t hour, std::int64_t minute, std::int64_t second) {
     require_syntax(!time_);
+    hour_ = hour;
     time_ = (hour * 3600 + minute * 60 + second) * kMicrosecondsPerSecond;
     if (ascii::consume_character(input_, '.')) {
       const auto fraction =
@@ -188,20 +194,22 @@ class DateTimeParser {
     const std::string_view start = input_;
     const std::string word =
         ascii::convert_to_lower(ascii::consume_while(input_, ascii::is_letter));
-    if (word == "t" || word == "at" || word == "ad" || find_name_index(kWeekdayNames, word)) return;
+    if (word == "t") {
+      ascii::skip_spaces(input_);
+      return require_syntax(!input_.empty() && ascii::is_digit(input_.front()));
+    }
+    if (word == "at" || word == "ad" || find_name_index(kWeekdayNames, word)) return;
     if (word == "bc") {
       is_before_common_era_ = true;
     } else if (word == "am" || word == "pm") {
-      require_syntax(time_.has_value());
-      constexpr std::int64_t kHalfDay = kMicrosecondsPerDay / 2;
-      if (*time_ >= kHalfDay + kMicrosecondsPerHour) throw_field_overflow();
-      time_ = *time_ % kHalfDay + (word == "pm" ? kHalfDay : 0);
+      apply_meridiem(word == "pm");
     } else if (const auto index = find_name_index(kMonthNames, word == "sept" ? "sep" : word)) {
       require_syntax(!month_ && !is_date_complete());
       month_ = *index + 1;
       skip_date_separator();
     } else if (word == "today" || word == "tomorrow" || word == "yesterday") {
-      require_syntax(!relative_day_ && !month_ && date_numbers_.empty());
+      require_syntax(!relative_day_ && !month_ && date_numbers_.empty() &&
+                     !input_.starts_with('-'));
       const int day_offset =
           static_cast<int>(word == "tomorrow") - static_cast<int>(word == "yesterday");
       relative_day_ =
@@ -210,6 +218,16 @@ class DateTimeParser {
       input_ = start;
       parse_zone_name();
     }
+  }
+
+  // Rounding or a leap second may have carried `time_` into the next hour, so `hour_` decides.
+  void apply_meridiem(bool is_afternoon) {
+    require_syntax(time_ && !std::exchange(has_meridiem_, true));
+    constexpr std::int64_t kHoursPerHalfDay = 12;
+    if (hour_ > kHoursPerHalfDay) throw_field_overflow();
+    const std::int64_t hour = hour_ % kHoursPerHalfDay + (is_afternoon ? kHoursPerHalfDay : 0);
+    *time_ += (hour - hour_) * kMicrosecondsPerHour;
+    if (type_ == TypeId::kTime && *time_ > kMicrosecondsPerDay) throw_field_overflow();
   }
 
   void parse_zone_name() {
@@ -257,11 +275,15 @@ class DateTimeParser {
   std::optional<int> month_;  // From a month name.
   std::optional<absl::CivilDay> relative_day_;
   std::optional<std::int64_t> time_;
+  std::int64_t hour_ = 0;  // As written.
   std::optional<std::int64_t> offset_seconds_;
   std::string_view zone_name_;
   bool is_year_first_ = false;
   bool is_before_common_era_ = false;
   bool has_zone_ = false;
+  bool has_meridiem_ = false;
+  // A hyphen directly after the date would be one more separator, instead of the sign of an offset.
+  bool is_hyphen_in_date_ = false;
 };
 
 }  // namespace

@@ -72,7 +72,7 @@ class IntervalParser {
       ascii::consume_character(input_, '@');
       while (skip_separators(), !input_.empty()) parse_quantity();
     }
-    require_syntax(used_units_ != 0);
+    require_syntax(used_units_ != 0 && !needs_hours_);
     const int sign = is_ago_ ? -1 : 1;
     return {narrow_field<std::int64_t>(sign * microseconds_),
             narrow_field<std::int32_t>(sign * days_), narrow_field<std::int32_t>(sign * months_)};
@@ -83,6 +83,7 @@ class IntervalParser {
     bool is_negative = false;
     std::int64_t integer = 0;
     double fraction = 0;
+    bool has_decimal_point = false;
   };
 
   [[noreturn]] void throw_field_overflow() const {
@@ -106,13 +107,14 @@ class IntervalParser {
 
   Number read_unsigned_number(bool is_negative) {
     const std::string_view digits = ascii::consume_digits(input_);
-    const std::string_view fraction =
-        ascii::consume_character(input_, '.') ? ascii::consume_digits(input_) : std::string_view();
+    const bool has_decimal_point = ascii::consume_character(input_, '.');
+    const std::string_view fraction = has_decimal_point ? ascii::consume_digits(input_) : "";
     require_syntax(!digits.empty() || !fraction.empty());
     const auto integer = digits.empty() ? 0 : ascii::parse_number<std::int64_t>(digits);
     if (!integer) throw_field_overflow();
     return {is_negative, *integer,
-            ascii::parse_number<double>("0." + std::string(fraction)).value_or(0)};
+            ascii::parse_number<double>("0." + std::string(fraction)).value_or(0),
+            has_decimal_point};
   }
 
   Number read_number() {
@@ -125,6 +127,7 @@ class IntervalParser {
     const unsigned unit_bit = 1U << static_cast<unsigned>(unit);
     require_syntax(unit <= TimeUnit::kMillennium && unit != TimeUnit::kQuarter &&
                    (used_units_ & unit_bit) == 0);
+    require_syntax(!std::exchange(needs_hours_, false) || unit == TimeUnit::kHour);
     used_units_ |= unit_bit;
     const Int128 integer = number.is_negative ? -number.integer : number.integer;
     const double fraction = number.is_negative ? -number.fraction : number.fraction;
@@ -159,7 +162,8 @@ class IntervalParser {
     if (ascii::consume_character(input_, ':')) return parse_clock_time(number);
     if (ascii::consume_character(input_, '-')) {
       const Number months = read_unsigned_number(number.is_negative);
-      require_syntax(!input_.starts_with('-'));
+      require_syntax(!input_.starts_with('-') && !number.has_decimal_point &&
+                     !months.has_decimal_point);
       if (months.integer > 11) throw_field_overflow();
       add_quantity(number, TimeUnit::kYear);
       return add_quantity(months, TimeUnit::kMonth);
@@ -171,9 +175,9 @@ class IntervalParser {
     const std::string_view word = ascii::consume_while(input_, ascii::is_letter);
     // A number without a unit counts days if hours follow.
     const auto unit = word.empty() ? TimeUnit::kDay : find_time_unit(word);
-    require_syntax(unit && (!word.empty() || range_.last->unit == TimeUnit::kHour ||
-                            input_.find_first_of(":hH") != std::string_view::npos));
+    require_syntax(unit.has_value());
     add_quantity(number, *unit);
+    needs_hours_ = word.empty();
   }
 
   // Parses the rest of HH:MM, HH:MM:SS or MM:SS.fraction.
@@ -183,10 +187,11 @@ class IntervalParser {
     Number seconds;
     if (ascii::consume_character(input_, ':')) {
       seconds = read_unsigned_number(first.is_negative);
-    } else if (minutes.fraction != 0 ||
+    } else if (minutes.has_decimal_point ||
                (range_.first == &kFields[4] && range_.last == &kFields[5])) {
       seconds = std::exchange(minutes, std::exchange(hours, {}));
     }
+    require_syntax(!hours.has_decimal_point && !minutes.has_decimal_point);
     if (minutes.integer > 59 || seconds.integer > 60) throw_field_overflow();
     add_quantity(hours, TimeUnit::kHour);
     add_quantity(minutes, TimeUnit::kMinute);
@@ -214,6 +219,7 @@ class IntervalParser {
   Int128 microseconds_ = 0;
   unsigned used_units_ = 0;
   bool is_ago_ = false;
+  bool needs_hours_ = false;
 };
 
 }  // namespace

@@ -15,3 +15,6 @@ SELECT regexp_count('a', 'a', 1, 'g')
 SELECT regexp_instr('a', 'a', 1, 0)
 SELECT regexp_instr('a', 'a', 1, 1, 2)
 SELECT regexp_substr('a', 'a', 1, 1, '', -1)
+-- Optional iterations with groups, inside a loop.
+SELECT regexp_match('14C,,', '^(?:(.+?)?,)*$'), regexp_replace('12A  ', '^(?:(.*?)? )*$', '<\1>')
+SELECT regexp_match('abaabaa', '(((a[ab]?)a*){0,2}([ab]{1,3}){0,3})*')

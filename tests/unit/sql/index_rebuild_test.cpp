@@ -1,4 +1,6 @@
+#include "sql/catalog/index_versions.h"
 #include "sql/ddl/catalog_editor.h"
+#include "sql/types/unicode.h"
 #include "sql_fixture.h"
 
 namespace holdfast::sql {
@@ -45,6 +47,23 @@ TEST_F(IndexRebuildTest, QueriesIgnoreAnOutdatedIndexUntilAWriteCommits) {
       "INSERT 0 0");
   EXPECT_TRUE(is_index_used());
   EXPECT_EQ(run_sql(lookup_query), "MÜLLER");
+}
+
+TEST(IndexVersionTest, IsThatOfTheLatestChangeToAPartOfTheIndex) {
+  const std::pair<std::string, std::string> test_cases[] = {
+      {"state = 'held'", ""},
+      {"departure > '2027-03-01 10:30:00.5'", ""},
+      {"lower(email) = 'a'", "1"},
+      {"stops #>> '{+1}' = 'Bern'", "1"},
+      {"lower(regexp_replace(email, '(a)?', '')) = 'a'", "2"},
+      {"duration > '02:30.0'", "2"},
+      {"departure > '11:59:60 PM'", "2"},
+  };
+  for (const auto& [predicate, revision] : test_cases) {
+    const std::string expected =
+        revision.empty() ? "" : revision + ", Unicode " + get_unicode_version();
+    EXPECT_EQ(find_function_version({.predicate = predicate}).value_or(""), expected) << predicate;
+  }
 }
 
 TEST_F(IndexRebuildTest, CascadeRebuildsTheIndex) {

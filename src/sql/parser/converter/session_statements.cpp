@@ -4,6 +4,8 @@
 
 #include "sql/parser/converter/converter.h"
 #include "sql/parser/sql_text.h"
+#include "sql/types/interval.h"
+#include "sql/types/type_info.h"
 
 namespace holdfast::sql::converter {
 namespace {
@@ -47,11 +49,26 @@ SessionCommand convert_transaction_statement(const TransactionStmt& statement) {
   }
 }
 
+// Applies the fields or the precision of the cast, which give a bare number its unit.
+std::string format_zone_interval(const TypeCast& cast) {
+  std::vector<std::int32_t> modifiers;
+  for (const A_Const* modifier : get_elements<A_Const>(cast.typeName->typmods)) {
+    modifiers.push_back(modifier->val.ival.ival);
+  }
+  const TypeModifier modifier =
+      modifiers.empty() ? kNoTypeModifier : pack_type_modifier(TypeId::kInterval, modifiers);
+  Interval interval = parse_interval(cast_node<A_Const>(cast.arg).val.sval.sval, modifier);
+  if (modifier != kNoTypeModifier) interval = apply_interval_modifier(interval, modifier);
+  std::string text;
+  append_interval(text, interval);
+  return text;
+}
+
 std::string format_setting_argument(const std::string& setting_name, const Node& argument) {
   // SET TIME ZONE INTERVAL '...'.
   if (argument.type == T_TypeCast) {
-    const Node& literal = *cast_node<TypeCast>(&argument).arg;
-    return "INTERVAL " + format_string_literal(format_setting_argument("", literal));
+    return "INTERVAL " +
+           format_string_literal(format_zone_interval(cast_node<TypeCast>(&argument)));
   }
   reject_feature_if(argument.type != T_A_Const, "a parameter in SET");
   const auto& value = cast_node<A_Const>(&argument).val;
