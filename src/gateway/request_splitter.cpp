@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "protocol/postgres_messages.h"
-#include "protocol/session_messages.h"
+#include "protocol/session_envelopes.h"
 
 namespace holdfast {
 namespace {
@@ -61,6 +61,25 @@ bool ends_request(FrontendType type) {
          type == FrontendType::kCopyFail;
 }
 
+// Only if the node sees Bind, Execute and Sync together does an autocommit SELECT read a snapshot.
+bool continues_statement(FrontendType previous_type, FrontendType type) {
+  switch (type) {
+    case FrontendType::kDescribe:
+      return previous_type == FrontendType::kBind;
+    case FrontendType::kExecute:
+      return previous_type == FrontendType::kBind || previous_type == FrontendType::kDescribe;
+    case FrontendType::kSync:
+      return previous_type == FrontendType::kExecute;
+    default:
+      return false;
+  }
+}
+
+bool may_be_continued(FrontendType type) {
+  return continues_statement(type, FrontendType::kExecute) ||
+         continues_statement(type, FrontendType::kSync);
+}
+
 }  // namespace
 
 std::optional<RequestBatch> RequestSplitter::take_batch(std::string_view& input) {
@@ -73,8 +92,13 @@ std::optional<RequestBatch> RequestSplitter::take_batch(std::string_view& input)
   awaited_size_ = 0;
   while (checked_size_ < input.size()) {
     std::string_view unchecked = input.substr(checked_size_);
+    const bool is_full = checked_size_ >= kChunkSize;
+    if (is_full && !continues_statement(last_type_, static_cast<FrontendType>(unchecked[0])))
+      return cut_input(checked_size_, false);
     check_type(unchecked[0]);
     const std::optional<std::size_t> size = postgres::peek_message_size(unchecked);
+    if (is_full && size && checked_size_ + *size > kMaxRequestSize)
+      return cut_input(checked_size_, false);
     if (!size || *size > unchecked.size()) {
       if (size) awaited_size_ = checked_size_ + *size;
       break;
@@ -84,10 +108,9 @@ std::optional<RequestBatch> RequestSplitter::take_batch(std::string_view& input)
 
     const std::size_t offset = std::exchange(checked_size_, checked_size_ + *size);
     if (message.type == FrontendType::kTerminate) return cut_input(offset, true);
-    if (checked_size_ >= kChunkSize && message.type == FrontendType::kExecute && offset > 0) {
-      return cut_input(offset, false);  // A Sync may follow.
-    }
-    if (checked_size_ >= kChunkSize || ends_request(message.type)) {
+    last_type_ = message.type;
+    if ((checked_size_ >= kChunkSize && !may_be_continued(last_type_)) ||
+        ends_request(last_type_)) {
       return cut_input(checked_size_, false);
     }
   }

@@ -4,6 +4,8 @@
 #include <optional>
 #include <string_view>
 
+#include "protocol/postgres_messages.h"
+
 namespace holdfast {
 
 struct RequestBatch {
@@ -12,8 +14,8 @@ struct RequestBatch {
 };
 
 // Splits an application's input into requests. A request ends after the first Sync, Flush, Query,
-// CopyDone or CopyFail, before Terminate, or once it reaches kChunkSize. Messages before such a
-// boundary are held back, so the node sees Execute and its Sync together.
+// CopyDone or CopyFail, before Terminate, or once it reaches kChunkSize, but not within the Bind,
+// Describe, Execute and Sync of one statement. Messages before such a boundary are held back.
 class RequestSplitter {
  public:
   // Removes the next request from `input` and returns it, or nothing if it is incomplete; the next
@@ -25,6 +27,7 @@ class RequestSplitter {
  private:
   std::size_t checked_size_ = 0;
   std::size_t awaited_size_ = 0;
+  postgres::FrontendType last_type_{};  // Of the last checked message.
 };
 
 // Returns whether `input`, which starts at a message, has only valid messages up to a Terminate.

@@ -2,6 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "common/sql_error.h"
+
 namespace holdfast {
 namespace {
 
@@ -48,6 +50,20 @@ Command decode_command(std::string_view input) {
 
 bool starts_with_sync(std::string_view input) {
   return peek_body(input, FrontendType::kSync, 0).has_value();
+}
+
+StatementUse predict_statement_use(std::string_view statement_name, std::string_view input) try {
+  if (input.starts_with(static_cast<char>(FrontendType::kDescribe)))
+    postgres::take_frontend_message(input);
+  if (!input.starts_with(static_cast<char>(FrontendType::kBind))) return StatementUse::kUnknown;
+  const Command bind = decode_command(input);
+  if (bind.size == input.size()) return StatementUse::kUnknown;
+  if (!bind.max_row_count || !starts_with_sync(input.substr(bind.size)))
+    return StatementUse::kBeforeOtherMessages;
+  return postgres::peek_bound_statement_name(input) == statement_name ? StatementUse::kBeforeSync
+                                                                      : StatementUse::kUnknown;
+} catch (const SqlException&) {
+  return StatementUse::kUnknown;  // A malformed message fails in its own step.
 }
 
 }  // namespace holdfast

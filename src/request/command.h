@@ -29,4 +29,12 @@ Command decode_command(std::string_view input);
 
 bool starts_with_sync(std::string_view input);
 
+// What the messages after a Parse show about the execution of its statement.
+enum class StatementUse : std::uint8_t {
+  kUnknown,
+  kBeforeSync,  // It is executed next, and then Sync follows.
+  kBeforeOtherMessages,
+};
+StatementUse predict_statement_use(std::string_view statement_name, std::string_view input);
+
 }  // namespace holdfast

@@ -97,6 +97,8 @@ PortalRunner::Result PortalRunner::advance_portal(const std::string& name, RowCo
       position->view->mode != sql::ConcurrencyMode::kStatementSnapshot) {
     repeatable_read_ = {name, *position->view, *tree_id, position->resume_position};
   }
+  if (!pinned_catalog_.empty())
+    session_.portals.edit(name).pinned_catalog = std::exchange(pinned_catalog_, {});
   session_.set_portal_position(name, result.position);
   return result;
 }
@@ -111,9 +113,10 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
   if (!fixes_snapshot) TransactionBlock(environment_, session_).require_block("LOCK TABLE", true);
   std::optional<StatementScope> scope;
   if (position != nullptr) {
-    scope.emplace(environment_, session_, *position->view);
+    scope.emplace(environment_, session_, portal, *position->view);
   } else {
     scope.emplace(environment_, session_, purpose);
+    scope->use_literal_analysis(source);
   }
 
   std::vector<TreeId> cursor_object_ids;
@@ -140,6 +143,7 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
   }
   if (fixes_snapshot) scope->finish_step();
 
+  pinned_catalog_ = std::move(execution.pinned_catalog);
   repeatable_tree_id_ = execution.repeatable_tree_id;
   Result result{{.stored_rows = sink.finish_storing(portal.is_held && !execution.resume_position),
                  .command_tag = std::string(execution.command_tag),
@@ -222,6 +226,7 @@ PortalRunner::Result PortalRunner::run_fetch(const sql::FetchCommand& command,
 void PortalRunner::store_started_portal(const std::string& name, Portal portal,
                                         const PortalPosition& position) {
   if (description_) portal.read_object_ids = description_->read_object_ids;
+  portal.pinned_catalog = std::move(pinned_catalog_);
   session_.store_portal(name, std::move(portal));
   session_.set_portal_position(name, position);
 }
@@ -231,12 +236,14 @@ void PortalRunner::open_portal(const std::string& name, Portal portal) {
   const StatementSource& source = *portal.source;
   const std::optional<sql::Statement>& statement = binder_.get_statement(source);
   std::optional<StatementScope> scope;
-  DescriptionPointer description;
+  sql::StatementAnalysis analysis;
   if (statement && statement->get_kind() != sql::StatementKind::kSessionCommand) {
     scope.emplace(environment_, session_, Purpose::kQuery);
-    description =
+    scope->use_literal_analysis(source);
+    analysis =
         environment_.sql.open_select(*statement, source.parameter_types, scope->get_context());
   }
+  const DescriptionPointer& description = analysis.description;
   if (description) {
     check_result_columns(source, *description);
     if (description->parameter_types.size() > source.parameter_types.size()) {
@@ -246,6 +253,13 @@ void PortalRunner::open_portal(const std::string& name, Portal portal) {
     }
     scope->finish_step();
     portal.read_object_ids = description->read_object_ids;
+    portal.pinned_catalog = std::move(analysis.pinned_catalog);
+    if (analysis.literal_dependency_hash && !source.literal_analysis) {
+      StatementSource analyzed_source = source;
+      analyzed_source.literal_analysis =
+          scope->make_literal_analysis(analysis.literal_dependency_hash);
+      portal.source = environment_.statement_pool.intern_source(std::move(analyzed_source));
+    }
   }
   session_.store_portal(name, std::move(portal));
   if (description) session_.set_portal_position(name, {.view = scope->get_view()});
@@ -265,7 +279,7 @@ void PortalRunner::declare_cursor(const sql::DeclareCursorCommand& command,
   if (command.is_held && !is_read_only)
     throw_unsupported("DECLARE CURSOR WITH HOLD ... FOR UPDATE");
 
-  binder_.claim_portal_name(command.name);
+  binder_.claim_portal_name(command.name, source);
   Portal cursor{.source = environment_.statement_pool.intern_source(std::move(source)),
                 .parameters = declaration.parameters,
                 .is_held = command.is_held};

@@ -58,8 +58,9 @@ class PortalRunner {
   SessionEnvironment& environment_;
   Session& session_;
   StatementBinder binder_;
-  // These two are from the latest run_statement().
+  // These three are from the latest run_statement().
   DescriptionPointer description_;
+  sql::CatalogEntries pinned_catalog_;
   std::optional<TreeId> repeatable_tree_id_;
   std::optional<RepeatableRead> repeatable_read_;
 };

@@ -157,6 +157,7 @@ void RequestRunner::finish_step() {
   session_.settle_advisory_locks();
   session_.handle->finish_step(session_.transaction->keeps_every_lock());
   forget_sent_signals(session_);
+  session_.setval_calls.erase_from({});
   RequestProgress& progress = session_.progress.edit();
   progress.message_offset += std::exchange(command_size_, 0);
   progress.first_write_id = session_.handle->get_next_write_id();

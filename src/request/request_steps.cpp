@@ -48,11 +48,14 @@ void RequestRunner::dispatch_command(const Command& command) {
     case FrontendType::kParse: {
       const postgres::Parse parse = postgres::decode_parse(message.body);
       command_text_ = parse.text;
-      return binder_.handle_parse(parse);
+      block_.start_if_idle();
+      return binder_.handle_parse(parse,
+                                  predict_statement_use(parse.statement_name, get_unread_input()));
     }
     case FrontendType::kBind:
       return run_bind(command);
     case FrontendType::kDescribe:
+      block_.start_if_idle();
       return binder_.handle_describe(postgres::decode_describe(message.body));
     case FrontendType::kExecute: {
       const postgres::Execute execute = postgres::decode_execute(message.body);
@@ -180,12 +183,14 @@ bool RequestRunner::run_without_rows(const Portal& portal, const Execution& exec
 }
 
 Purpose RequestRunner::choose_purpose(const Portal& portal) {
-  // An earlier statement of the implicit transaction would have fixed its mode.
-  if (session_.transaction->block_state != BlockState::kImplicit ||
-      session_.transaction->concurrency_mode || !is_before_sync()) {
+  const TransactionState& transaction = *session_.transaction;
+  if (transaction.block_state != BlockState::kImplicit || !is_before_sync()) return Purpose::kQuery;
+  const sql::Statement& statement = *binder_.get_statement(*portal.source);
+  // An earlier statement has fixed the mode, or the Parse of a sole query has taken its snapshot.
+  if (transaction.concurrency_mode &&
+      (!transaction.snapshot_lsn || statement.get_kind() != sql::StatementKind::kReadOnlyQuery)) {
     return Purpose::kQuery;
   }
-  const sql::Statement& statement = *binder_.get_statement(*portal.source);
   if (statement.get_kind() == sql::StatementKind::kReadOnlyQuery) return Purpose::kSoleQuery;
   return statement.is_ddl() ? Purpose::kSoleDdl : Purpose::kQuery;
 }

@@ -15,7 +15,7 @@ bool regenerate_rows(SessionEnvironment& environment, Session& session) {
     StatementBinder binder(environment, session);
     const Portal& portal = binder.get_portal(recipe.read.portal_name);
     const sql::Statement& query = *binder.get_statement(*portal.source);
-    StatementScope scope(environment, session, recipe.read.view);
+    StatementScope scope(environment, session, portal, recipe.read.view);
     ReplyWriter writer(environment, session, rows, {.max_row_count = recipe.row_count},
                        recipe.formats);
     StoringSink sink(environment, session, writer, scope.get_context(),

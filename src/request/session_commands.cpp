@@ -121,7 +121,10 @@ class CommandVisitor {
 
   CommandOutcome operator()(const sql::DiscardCommand& command) {
     using Target = sql::DiscardCommand::Target;
-    if (command.target == Target::kPlans) return {"DISCARD PLANS"};
+    if (command.target == Target::kPlans) {
+      binder_.discard_literal_analyses();
+      return {"DISCARD PLANS"};
+    }
     if (command.target == Target::kTemporary) return {"DISCARD TEMP"};
     if (command.target == Target::kAll && (!is_implicit() || session_.is_in_script())) {
       throw_sql_error(sqlstate::kActiveSqlTransaction,

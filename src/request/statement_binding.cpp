@@ -31,51 +31,135 @@ bool has_same_name_and_type(const sql::ResultColumn& left, const sql::ResultColu
          left.name == right.name;
 }
 
+bool is_query(const std::optional<sql::Statement>& statement) {
+  return statement && statement->get_kind() != sql::StatementKind::kSessionCommand;
+}
+
+bool is_rollback(const sql::Statement& statement) {
+  const auto* savepoint = find_command<sql::SavepointCommand>(statement);
+  return find_command<sql::RollbackCommand>(statement) != nullptr ||
+         (savepoint != nullptr && savepoint->action == sql::SavepointCommand::Action::kRollback);
+}
+
+bool frees_memory(const sql::Statement& statement) {
+  return is_rollback(statement) || find_command<sql::CommitCommand>(statement) != nullptr ||
+         find_command<sql::CloseCursorCommand>(statement) != nullptr ||
+         find_command<sql::DeallocateCommand>(statement) != nullptr ||
+         find_command<sql::DiscardCommand>(statement) != nullptr;
+}
+
 }  // namespace
 
-void StatementBinder::handle_parse(const postgres::Parse& parse) {
+void StatementBinder::handle_parse(const postgres::Parse& parse, StatementUse use) {
   sql::validate_utf8(parse.statement_name);
   sql::validate_utf8(parse.text);
   StatementSource source{.text = std::string(parse.text)};
   for (const std::uint32_t oid : parse.parameter_oids)
     source.parameter_types.emplace_back(sql::TypeId{oid});
   reject_if_failed(get_statement(source));
-  store_statement(std::string(parse.statement_name), std::move(source));
+  store_statement(std::string(parse.statement_name), std::move(source), use);
   postgres::append_message(session_.reply.get_output(), BackendType::kParseComplete);
 }
 
 void StatementBinder::prepare_inner_statement(const std::string& name,
                                               const sql::Statement& statement) {
-  store_statement(name, {.text = std::string(statement.get_text()),
-                         .is_inner = true,
-                         .statement = {statement.get_inner_statement()}});
+  store_statement(name,
+                  {.text = std::string(statement.get_text()),
+                   .is_inner = true,
+                   .statement = {statement.get_inner_statement()}},
+                  StatementUse::kBeforeOtherMessages);
 }
 
-void StatementBinder::store_statement(const std::string& name, StatementSource source) {
+void StatementBinder::store_statement(const std::string& name, StatementSource source,
+                                      StatementUse use) {
   if (!name.empty() && session_.statements.find(name) != nullptr) {
     throw_sql_error(sqlstate::kDuplicatePreparedStatement,
                     fmt::format("prepared statement \"{}\" already exists", name));
   }
   if (!name.empty())
-    session_.check_new_object(session_.statements.get_slots().size(), "prepared statements");
-  const DescriptionPointer description = describe_source(source);
-  source.parameter_types = description->parameter_types;
+    check_new_object(name, source, session_.statements.get_slots().size(), "prepared statements");
   const std::optional<sql::Statement>& statement = get_statement(source);
-  // The result of FETCH or EXECUTE depends on whichever object has the name when it runs.
-  if (description->columns && statement->get_kind() != sql::StatementKind::kSessionCommand) {
-    source.promised_columns = description->columns;
-  }
-  if (statement && statement->get_kind() != sql::StatementKind::kSessionCommand) {
-    StatementScope scope(environment_, session_, Purpose::kDescription);
-    sql::Statement resolved =
-        environment_.sql.resolve_literals(*statement, source.parameter_types, scope.get_context());
-    if (resolved.get_text() != statement->get_text()) {
-      source.text = resolved.get_text();
-      source.statement.value = std::move(resolved);
-    }
+  if (is_query(statement)) {
+    // The result of FETCH or EXECUTE is not promised: it depends on whichever object has the name.
+    source.promised_columns = analyze_query(*statement, source, use)->columns;
+  } else if (statement && find_command<sql::DeclareCursorCommand>(*statement) != nullptr) {
+    analyze_query(statement->get_inner_statement(), source, StatementUse::kBeforeOtherMessages);
+    source.literal_analysis.reset();  // Each cursor gets its own.
+  } else {
+    source.parameter_types = describe_source(source)->parameter_types;
   }
   stage_string(environment_, session_, source.text);
   session_.statements.edit(name) = environment_.statement_pool.intern_source(std::move(source));
+}
+
+DescriptionPointer StatementBinder::analyze_query(const sql::Statement& query,
+                                                  StatementSource& source, StatementUse use) {
+  const TransactionState& transaction = *session_.transaction;
+  const bool is_first_read =
+      !transaction.concurrency_mode && query.get_kind() == sql::StatementKind::kReadOnlyQuery;
+  StatementScope scope(environment_, session_, Purpose::kDescription);
+  sql::ExecutionContext& context = scope.get_context();
+  context.is_sole_query = is_first_read && transaction.block_state == BlockState::kImplicit &&
+                          use != StatementUse::kBeforeOtherMessages;
+  if (!context.is_sole_query) scope.expect_locking_execution();
+  sql::StatementAnalysis analysis =
+      environment_.sql.analyze_statement(query, source.parameter_types, context);
+  // Without locks, only the same snapshot shows the execution the same definitions.
+  if (is_first_read && use == StatementUse::kBeforeSync &&
+      (context.is_sole_query || !context.locks_read_tables)) {
+    scope.fix_transaction_snapshot();
+  }
+  source.parameter_types = analysis.description->parameter_types;
+  source.literal_analysis = scope.make_literal_analysis(analysis.literal_dependency_hash);
+  return std::move(analysis.description);
+}
+
+StatementPointer StatementBinder::revalidate_statement(std::string_view name) {
+  StatementPointer source = get_prepared_statement(name);
+  const std::optional<LiteralAnalysis>& old_analysis = source->literal_analysis;
+  // DDL can give any string literal a type whose input depends on the session.
+  if ((!old_analysis && source->text.find('\'') == std::string::npos) ||
+      !is_query(get_statement(*source))) {
+    return source;
+  }
+  StatementScope scope(environment_, session_, Purpose::kDescription);
+  scope.use_literal_analysis(*source);
+  scope.get_context().is_sole_query = true;  // The execution takes the locks.
+  const std::optional<std::uint64_t> hash =
+      environment_.sql
+          .analyze_statement(*get_statement(*source), source->parameter_types, scope.get_context())
+          .literal_dependency_hash;
+  if (hash == (old_analysis ? std::optional(old_analysis->dependency_hash) : std::nullopt))
+    return source;
+  replace_literal_analysis(std::string(name), scope.make_literal_analysis(hash));
+  return get_prepared_statement(name);
+}
+
+void StatementBinder::replace_literal_analysis(const std::string& name,
+                                               std::optional<LiteralAnalysis> analysis) {
+  StatementSource source = *get_prepared_statement(name);
+  source.literal_analysis = std::move(analysis);
+  stage_string(environment_, session_, source.text);
+  session_.statements.edit(name) = environment_.statement_pool.intern_source(std::move(source));
+}
+
+void StatementBinder::discard_literal_analyses() {
+  for (const std::string& name : session_.statements.get_sorted_keys()) {
+    if (get_prepared_statement(name)->literal_analysis)
+      replace_literal_analysis(name, std::nullopt);
+  }
+}
+
+void StatementBinder::check_new_object(std::string_view name, const StatementSource& source,
+                                       std::size_t count, std::string_view description) {
+  // Drivers also prepare the statements that end a lack of memory.
+  constexpr std::size_t kMaxExemptSize = 256;
+  const std::optional<sql::Statement>& statement = get_statement(source);
+  if (statement && frees_memory(*statement) && name.size() + source.text.size() <= kMaxExemptSize) {
+    Session::check_object_count(count, description);
+  } else {
+    session_.check_new_object(count, description);
+  }
 }
 
 sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldValue bytes,
@@ -90,12 +174,10 @@ sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldVal
                                  scope.get_context());
   }
   if (!is_text || !sql::is_oid_alias_type(type)) {
-    const WallTime time = session_.transaction->block_state == BlockState::kIdle
-                              ? session_.progress->arrival_time
-                              : session_.transaction->start_time;
-    return sql::parse_input_value(environment_.scheduler, type, *bytes,
-                                  is_text ? sql::InputFormat::kText : sql::InputFormat::kBinary,
-                                  session_.get_settings().format.copy_with_time(time));
+    return sql::parse_input_value(
+        environment_.scheduler, type, *bytes,
+        is_text ? sql::InputFormat::kText : sql::InputFormat::kBinary,
+        session_.get_settings().format.copy_with_time(session_.transaction->start_time));
   }
   StatementScope scope(environment_, session_, Purpose::kDescription);
   return sql::get_function_registry().parse_object_name(type, *bytes, scope.get_context());
@@ -125,30 +207,31 @@ Portal StatementBinder::bind_prepared_statement(const postgres::Bind& bind) {
       throw;
     }
   }
-  claim_portal_name(bind.portal_name);
+  portal.source = revalidate_statement(bind.statement_name);
+  claim_portal_name(bind.portal_name, *portal.source);
   postgres::append_message(session_.reply.get_output(), BackendType::kBindComplete);
   return portal;
 }
 
 Portal StatementBinder::bind_simple_statement(const sql::Statement& statement) {
   reject_if_failed(statement);
-  claim_portal_name("");
+  session_.close_portal("");
   return {.source = std::make_shared<const StatementSource>(StatementSource{
               .text = std::string(statement.get_text()), .statement = {statement}})};
 }
 
-void StatementBinder::claim_portal_name(std::string_view name) {
+void StatementBinder::claim_portal_name(std::string_view name, const StatementSource& source) {
   if (name.empty()) return session_.close_portal(name);
   if (session_.portals.find(name) != nullptr) {
     throw_sql_error(sqlstate::kDuplicateCursor, fmt::format("cursor \"{}\" already exists", name));
   }
-  session_.check_new_object(session_.portals.get_slots().size(), "cursors");
+  check_new_object(name, source, session_.portals.get_slots().size(), "cursors");
 }
 
 Portal StatementBinder::resolve_execute_command(Portal portal) {
   const sql::Statement statement = *get_statement(*portal.source);
   const StatementPointer source =
-      get_prepared_statement(find_command<sql::ExecuteCommand>(statement)->name);
+      revalidate_statement(find_command<sql::ExecuteCommand>(statement)->name);
   StatementScope scope(environment_, session_, Purpose::kDescription);
   const std::vector<std::optional<std::string>> arguments =
       environment_.sql.evaluate_arguments(statement, source->parameter_types, scope.get_context());
@@ -161,7 +244,7 @@ Portal StatementBinder::resolve_execute_command(Portal portal) {
   if (target && find_command<sql::ExecuteCommand>(*target) != nullptr) {
     throw_unsupported("EXECUTE of a prepared EXECUTE statement");
   }
-
+  scope.apply_settings();
   portal.source = source;
   portal.parameters = std::move(parameters);
   return portal;
@@ -220,6 +303,7 @@ DescriptionPointer StatementBinder::describe_source(const StatementSource& sourc
     return describe_command(*statement, source.parameter_types);
   }
   StatementScope scope(environment_, session_, Purpose::kDescription);
+  scope.use_literal_analysis(source);
   DescriptionPointer description =
       environment_.sql.describe_statement(*statement, source.parameter_types, scope.get_context());
   check_result_columns(source, *description);
@@ -248,14 +332,15 @@ DescriptionPointer StatementBinder::describe_command(
 }
 
 DescriptionPointer StatementBinder::describe_portal(std::string_view name) {
-  const StatementSource& source = *get_portal(name).source;
+  const Portal& portal = get_portal(name);
+  const StatementSource& source = *portal.source;
   const PortalPosition* position = session_.portal_positions.find(name);
   if (position != nullptr && position->stored_rows) {
     return describe_stored_rows(*position->stored_rows);
   }
   if (position == nullptr || !position->view) return describe_source(source);
   const sql::Statement& statement = *get_statement(source);
-  StatementScope scope(environment_, session_, *position->view);
+  StatementScope scope(environment_, session_, portal, *position->view);
   return environment_.sql.describe_statement(statement, source.parameter_types,
                                              scope.get_context());
 }
@@ -277,10 +362,7 @@ const Portal& StatementBinder::get_portal(std::string_view name, std::string_vie
 
 void StatementBinder::reject_if_failed(const std::optional<sql::Statement>& statement) {
   if (session_.transaction->block_state != BlockState::kFailed || !statement) return;
-  const auto* savepoint = find_command<sql::SavepointCommand>(*statement);
-  if (find_command<sql::CommitCommand>(*statement) == nullptr &&
-      find_command<sql::RollbackCommand>(*statement) == nullptr &&
-      (savepoint == nullptr || savepoint->action != sql::SavepointCommand::Action::kRollback)) {
+  if (find_command<sql::CommitCommand>(*statement) == nullptr && !is_rollback(*statement)) {
     TransactionBlock(environment_, session_).reject_if_failed();
   }
 }

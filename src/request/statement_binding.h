@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "request/command.h"
 #include "request/row_consumer.h"
 #include "session/session.h"
 
@@ -16,7 +17,7 @@ class StatementBinder {
       : environment_(environment), session_(session) {}
 
   // The handlers of the extended protocol's messages. They append their responses.
-  void handle_parse(const postgres::Parse& parse);
+  void handle_parse(const postgres::Parse& parse, StatementUse use);
 
   void handle_describe(const postgres::ObjectReference& object);
   void handle_close(const postgres::ObjectReference& object);
@@ -29,7 +30,9 @@ class StatementBinder {
   // Returns `portal` with the prepared statement and the arguments that its EXECUTE names.
   [[nodiscard]] Portal resolve_execute_command(Portal portal);
   // Closes the unnamed portal, or throws if the session cannot have a new portal `name`.
-  void claim_portal_name(std::string_view name);
+  void claim_portal_name(std::string_view name, const StatementSource& source);
+  // Runs DISCARD PLANS.
+  void discard_literal_analyses();
 
   // Returns nothing for empty text. Parses on first use on this node.
   const std::optional<sql::Statement>& get_statement(const StatementSource& source);
@@ -46,7 +49,17 @@ class StatementBinder {
  private:
   // Suspends if it looks up the name of a catalog object.
   sql::Value parse_parameter(sql::TypeId type, postgres::FieldValue bytes, postgres::Format format);
-  void store_statement(const std::string& name, StatementSource source);
+  void store_statement(const std::string& name, StatementSource source, StatementUse use);
+  // Locks the tables of `query`, which is the statement of `source` or that of its DECLARE.
+  DescriptionPointer analyze_query(const sql::Statement& query, StatementSource& source,
+                                   StatementUse use);
+  // Returns the prepared statement `name`, analyzed again if the types of its literals may have
+  // changed.
+  StatementPointer revalidate_statement(std::string_view name);
+  void replace_literal_analysis(const std::string& name, std::optional<LiteralAnalysis> analysis);
+  // Like Session::check_new_object(), for a statement or a portal with `source`.
+  void check_new_object(std::string_view name, const StatementSource& source, std::size_t count,
+                        std::string_view description);
   DescriptionPointer describe_command(const sql::Statement& statement,
                                       const std::vector<sql::TypeId>& parameter_types);
 

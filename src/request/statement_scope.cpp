@@ -60,14 +60,17 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
 }
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session,
-                               const ReadView& view)
+                               const Portal& portal, const ReadView& view)
     : StatementScope(environment, session, view.mode, view.search_path,
                      {.snapshot_lsn = view.mode == ConcurrencyMode::kTwoPhaseLocking
                                           ? std::nullopt
                                           : std::optional(view.snapshot_lsn),
                       .write_id_limit = view.write_id_limit,
                       .lock_timeout = session.get_settings().lock_timeout,
-                      .savepoint_number = view.savepoint_number}) {}
+                      .savepoint_number = view.savepoint_number}) {
+  context_.pinned_catalog = &portal.pinned_catalog;
+  use_literal_analysis(*portal.source);
+}
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session,
                                ConcurrencyMode mode, std::string search_path,
@@ -77,6 +80,7 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
       access_(*session.handle, options),
       format_settings_(
           session.get_settings().format.copy_with_time(session.transaction->start_time)),
+      literal_settings_(format_settings_),
       search_path_(std::move(search_path)),
       context_{.access = access_,
                .session = *this,
@@ -95,7 +99,8 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
                .user_name = session.identity->user_name,
                .database_name = environment.database_name,
                .search_path = search_path_,
-               .memory_limit = environment.statement_memory_limit} {}
+               .memory_limit = environment.statement_memory_limit,
+               .literal_settings = &literal_settings_} {}
 
 StatementScope::~StatementScope() {
   if (changed_sequences_) session_.sequences.edit() = std::move(*changed_sequences_);
@@ -114,15 +119,47 @@ ReadView StatementScope::get_view() const {
           access_.get_savepoint_number(), search_path_};
 }
 
-void StatementScope::finish_step() {
-  check_signals_repeated(session_);
+void StatementScope::use_literal_analysis(const StatementSource& source) {
+  if (!source.literal_analysis) return;
+  const LiteralAnalysis& analysis = *source.literal_analysis;
+  SessionFormat format = session_.get_settings().format;
+  if (format.time_zone_name != analysis.time_zone_name)
+    format.set_time_zone(analysis.time_zone_name);
+  format.is_day_first = analysis.is_day_first;
+  literal_settings_ = format.copy_with_time(analysis.transaction_time);
+}
+
+std::optional<LiteralAnalysis> StatementScope::make_literal_analysis(
+    std::optional<std::uint64_t> dependency_hash) const {
+  if (!dependency_hash) return std::nullopt;
+  const SessionFormat& format = session_.get_settings().format;
+  return LiteralAnalysis{format.time_zone_name, format.is_day_first, context_.transaction_time,
+                         *dependency_hash};
+}
+
+void StatementScope::expect_locking_execution() {
+  context_.locks_read_tables |=
+      choose_mode(session_, Purpose::kQuery) == ConcurrencyMode::kTwoPhaseLocking;
+}
+
+void StatementScope::fix_transaction_snapshot() {
+  context_.concurrency_mode = ConcurrencyMode::kTransactionSnapshot;
+  fix_transaction_view();
+}
+
+void StatementScope::apply_settings() {
   if (changed_settings_) {
     TransactionBlock(environment_, session_).edit_settings() = std::move(*changed_settings_);
   }
-  fix_transaction_view();
   if (context_.is_read_only && !session_.transaction->is_read_only) {
     session_.transaction.edit().is_read_only = true;
   }
+}
+
+void StatementScope::finish_step() {
+  check_signals_repeated(session_);
+  apply_settings();
+  fix_transaction_view();
 }
 
 void StatementScope::fix_transaction_view() {
@@ -187,6 +224,22 @@ void StatementScope::set_sequence_value(TreeId sequence_id, std::int64_t value) 
   if (!changed_sequences_) changed_sequences_ = *session_.sequences;
   changed_sequences_->current_values[sequence_id] = value;
   changed_sequences_->last_sequence_id = sequence_id;
+}
+
+void StatementScope::record_setval(TreeId counter_id, sql::SequencePosition position,
+                                   const sql::SequenceSetter& set) {
+  const std::uint64_t call_count = ++setval_counts_[counter_id];
+  environment_.directory.run_on_owner(session_.id, [&] {
+    SetvalCalls& calls = session_.setval_calls.edit(counter_id);
+    environment_.mark_changed(session_);
+    if (call_count < calls.call_count) return;
+    const auto earlier_position =
+        call_count == calls.call_count ? std::optional(calls.last_position) : std::nullopt;
+    calls = {call_count, position};
+    session_.handle->post_effect(
+        [set, earlier_position](TransactionManager&, SessionId) { set(earlier_position); });
+    session_.handle->get_link().end_effects();
+  });
 }
 
 std::uint64_t& StatementScope::edit_advisory_lock_count(const AdvisoryLock& lock) {

@@ -21,16 +21,28 @@ class StatementScope final : private sql::SessionServices {
 
   StatementScope(SessionEnvironment& environment, Session& session, Purpose purpose);
   // Continues the query of a portal.
-  StatementScope(SessionEnvironment& environment, Session& session, const ReadView& view);
+  StatementScope(SessionEnvironment& environment, Session& session, const Portal& portal,
+                 const ReadView& view);
   // Like PostgreSQL, keeps session-level advisory locks and sequence values even after an error.
   ~StatementScope() override;
 
   [[nodiscard]] sql::ExecutionContext& get_context() { return context_; }
   [[nodiscard]] ReadView get_view() const;
 
+  // Reads literals with the settings that `source` was analyzed with, if it has any.
+  void use_literal_analysis(const StatementSource& source);
+  // Returns the session's present settings, unless `dependency_hash` is absent.
+  [[nodiscard]] std::optional<LiteralAnalysis> make_literal_analysis(
+      std::optional<std::uint64_t> dependency_hash) const;
+  // For kDescription: makes a read-only query lock its tables if its execution will.
+  void expect_locking_execution();
+  // For kDescription: gives the rest of the transaction this step's snapshot.
+  void fix_transaction_snapshot();
+
   // Fixes the transaction's snapshot and mode, if this is its first query.
   void fix_transaction_view();
-  // Also applies changed settings. Called after the step's last suspension.
+  // These two are called after the step's last suspension. The second does both of the others.
+  void apply_settings();
   void finish_step();
 
  private:
@@ -46,6 +58,8 @@ class StatementScope final : private sql::SessionServices {
                                     const std::optional<std::string>& value) const override;
   std::optional<std::int64_t> get_sequence_value(std::optional<TreeId> sequence_id) const override;
   void set_sequence_value(TreeId sequence_id, std::int64_t value) override;
+  void record_setval(TreeId counter_id, sql::SequencePosition position,
+                     const sql::SequenceSetter& set) override;
   bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) override;
   bool release_advisory_lock(std::string_view key, LockMode mode) override;
   void release_all_advisory_locks() override;
@@ -59,11 +73,13 @@ class StatementScope final : private sql::SessionServices {
   Session& session_;
   DataAccess access_;
   sql::FormatSettings format_settings_;
+  sql::FormatSettings literal_settings_;
   std::string search_path_;
   sql::ExecutionContext context_;
   std::unique_ptr<Settings> changed_settings_;
   std::optional<SequenceValues> changed_sequences_;
   std::map<AdvisoryLock, std::uint64_t> changed_lock_counts_;
+  std::map<TreeId, std::uint64_t> setval_counts_;  // Of this attempt, by counter.
 };
 
 }  // namespace holdfast

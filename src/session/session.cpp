@@ -133,12 +133,16 @@ void Session::drop_primary_state() {
   is_terminated = false;
 }
 
-void Session::check_new_object(std::size_t count, std::string_view description) const {
+void Session::check_object_count(std::size_t count, std::string_view description) {
   constexpr std::size_t kMaxObjectCount = 100'000;
   if (count >= kMaxObjectCount) {
     throw_sql_error(sqlstate::kProgramLimitExceeded,
                     fmt::format("session has more than {} {}", kMaxObjectCount, description));
   }
+}
+
+void Session::check_new_object(std::size_t count, std::string_view description) const {
+  check_object_count(count, description);
   memory_charge.check_growth("session");
 }
 

@@ -87,8 +87,9 @@ struct Session : SessionState {
   // Releases the advisory locks whose count is zero, including any that an unfinished step
   // took on an earlier primary.
   void settle_advisory_locks();
-  // Throws 54000 if `count` of `description`, such as "savepoints", leaves no room for another, and
-  // 53200 if the node's memory budget does not.
+  // Throws 54000 if `count` of `description`, such as "savepoints", leaves no room for another.
+  static void check_object_count(std::size_t count, std::string_view description);
+  // Also throws 53200 if the node's memory budget has no room.
   void check_new_object(std::size_t count, std::string_view description) const;
   // Sets `memory_charge` and `transaction_start_time`, whenever the state is mirrored.
   void update_measurements();

@@ -69,7 +69,7 @@ struct ReadView {
   std::string search_path;
 };
 
-// A protocol portal or a SQL cursor. These fields never change after Bind or DECLARE.
+// A protocol portal or a SQL cursor. These fields never change once it has a position.
 struct Portal {
   StatementPointer source;
   std::string parameters;  // sql/types/storage_encoding.h
@@ -78,6 +78,7 @@ struct Portal {
   // The value of SessionCounters::savepoint_count when the portal was created.
   std::uint64_t savepoint_serial = 0;
   std::vector<TreeId> read_object_ids;  // Of its StatementDescription.
+  sql::CatalogEntries pinned_catalog;   // Set when the portal gets its ReadView.
 };
 
 template <>
@@ -150,6 +151,12 @@ struct SessionCounters {
 struct SequenceValues {
   std::map<TreeId, std::int64_t> current_values;
   TreeId last_sequence_id{};
+};
+
+// The setval calls of the unfinished step for one counter, in all of its attempts.
+struct SetvalCalls {
+  std::uint64_t call_count = 0;  // Of the attempt that made the most.
+  sql::SequencePosition last_position{};
 };
 
 // The step that runs next.
@@ -228,7 +235,7 @@ struct SessionState {
     visit(state.row_chunks), visit(state.savepoints), visit(state.settings), visit(state.copy_in);
     visit(state.advisory_lock_counts), visit(state.attachment), visit(state.identity);
     visit(state.sent_signals), visit(state.idle_statement), visit(state.copy_loader_state);
-    visit(state.staged_strings);
+    visit(state.setval_calls), visit(state.staged_strings);
   }
 
   // An estimate for the parts that can be large. The maps count as they were last mirrored.
@@ -259,6 +266,7 @@ struct SessionState {
   Mirrored<SequenceValues> sequences;
   MirroredMap<std::pair<std::string, LockMode>, std::uint64_t> advisory_lock_counts;
   MirroredMap<std::uint64_t, SignalMessage> sent_signals;  // In order, from 0; see sent_signals.h.
+  MirroredMap<TreeId, SetvalCalls> setval_calls;           // By counter.
   Mirrored<IdleStatement> idle_statement;
 
   Mirrored<std::string> request;     // The payload of the request in progress.

@@ -84,6 +84,12 @@ std::vector<std::string> split_options(std::string_view options) {
 
 }  // namespace
 
+void SessionFormat::set_time_zone(std::string name) {
+  const std::optional<sql::NamedTimeZone> zone = sql::find_time_zone(name);
+  time_zone = zone ? std::optional(zone->time_zone) : std::nullopt;
+  time_zone_name = std::move(name);
+}
+
 sql::FormatSettings SessionFormat::copy_with_time(WallTime time) const {
   if (!time_zone) {
     throw SqlException(
@@ -149,6 +155,9 @@ void Settings::set_value(std::string_view name, const std::optional<std::string>
     throw_sql_error(sqlstate::kProgramLimitExceeded,
                     fmt::format("session has more than {} settings", kMaxSettingCount));
   }
+  // As in PostgreSQL, a custom setting is empty, not unknown, once its value has ended.
+  if (is_custom_name(key) && startup_values.size() < kMaxSettingCount)
+    startup_values.try_emplace(key);
   assigned.local_values.erase(key);
   values[key] = std::move(new_value);
   has_unreported_changes = true;
@@ -172,11 +181,8 @@ std::optional<std::string> Settings::find_value(std::string_view name) const {
 const ParsedSettings& Settings::get_parsed_values() const {
   if (!parsed_values.value) {
     const auto get_value = [this](std::string_view name) { return *find_value(name); };
-    const std::optional<sql::NamedTimeZone> zone = sql::find_time_zone(get_value("timezone"));
     parsed_values.value = {
-        .format = {.time_zone = zone ? std::optional(zone->time_zone) : std::nullopt,
-                   .time_zone_name = get_value("timezone"),
-                   .extra_float_digits = std::stoi(get_value("extra_float_digits")),
+        .format = {.extra_float_digits = std::stoi(get_value("extra_float_digits")),
                    .is_day_first = get_value("datestyle").ends_with("DMY"),
                    .has_iso_intervals = get_value("intervalstyle") == "iso_8601"},
         .statement_timeout = *parse_duration_setting(get_value("statement_timeout")),
@@ -189,6 +195,7 @@ const ParsedSettings& Settings::get_parsed_values() const {
         .is_read_only_by_default =
             *parse_boolean_setting(get_value("default_transaction_read_only")),
         .search_path = get_value("search_path")};
+    parsed_values.value->format.set_time_zone(get_value("timezone"));
   }
   return *parsed_values.value;
 }

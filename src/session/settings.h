@@ -25,6 +25,7 @@ struct AssignedSettings {
 
 // A session's format settings. A new primary may lack the time zone that an earlier one accepted.
 struct SessionFormat {
+  void set_time_zone(std::string name);
   // Throws 22023 if the time zone is missing.
   [[nodiscard]] sql::FormatSettings copy_with_time(WallTime time) const;
 

@@ -9,7 +9,8 @@ namespace holdfast {
 namespace {
 
 auto get_content(const StatementSource& source) {
-  return std::tie(source.text, source.is_inner, source.parameter_types, source.promised_columns);
+  return std::tie(source.text, source.is_inner, source.parameter_types, source.promised_columns,
+                  source.literal_analysis);
 }
 
 }  // namespace
@@ -23,7 +24,10 @@ struct StatementPool::Entry {
 };
 
 std::size_t StatementPool::ContentHash::operator()(const StatementSource* source) const {
-  return absl::HashOf(source->text, source->parameter_types);
+  return absl::HashOf(source->text, source->parameter_types,
+                      source->literal_analysis
+                          ? source->literal_analysis->transaction_time.time_since_epoch().count()
+                          : 0);
 }
 
 bool StatementPool::ContentEqual::operator()(const StatementSource* left,

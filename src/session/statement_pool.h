@@ -13,6 +13,17 @@
 
 namespace holdfast {
 
+// The settings and the clock with which a statement's literals were read. As in PostgreSQL, they
+// keep these values until DDL or the search path makes the statement be analyzed again.
+struct LiteralAnalysis {
+  std::string time_zone_name;
+  bool is_day_first = false;
+  WallTime transaction_time;
+  std::uint64_t dependency_hash = 0;  // sql::StatementAnalysis::literal_dependency_hash
+
+  friend bool operator==(const LiteralAnalysis&, const LiteralAnalysis&) = default;
+};
+
 // A statement and the types that were resolved for it. Immutable. Field order is part of the stream
 // format.
 struct StatementSource {
@@ -21,6 +32,7 @@ struct StatementSource {
   std::vector<sql::TypeId> parameter_types;
   // The result that the client was told of; a plan must not change it.
   std::optional<std::vector<sql::ResultColumn>> promised_columns;
+  std::optional<LiteralAnalysis> literal_analysis;  // Absent if no literal depends on it.
   // Never replaced once set, because a suspended task of any session may refer to it.
   Transient<std::optional<sql::Statement>> statement;
 };
@@ -34,7 +46,7 @@ class StatementPool {
   StatementPool(const StatementPool&) = delete;
   StatementPool& operator=(const StatementPool&) = delete;
 
-  // Returns the entry whose text and types equal those of `source`, creating it if necessary.
+  // Returns the entry that equals `source`, creating it if necessary.
   [[nodiscard]] StatementPointer intern_source(StatementSource source);
 
  private:

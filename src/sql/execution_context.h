@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -39,6 +40,17 @@ struct CheckedSetting {
   bool needs_administrator = false;
 };
 
+struct SequencePosition {
+  std::int64_t value;
+  bool is_called;  // Whether nextval has already returned `value`.
+
+  friend bool operator==(const SequencePosition&, const SequencePosition&) = default;
+};
+
+// Performs a setval call. The argument is the position that an earlier attempt of the statement set
+// with the same call, if any. Never suspends, and may outlive the statement.
+using SequenceSetter = std::function<void(std::optional<SequencePosition>)>;
+
 // Session state that SQL functions read and change. Changes take effect in the session, and are
 // mirrored, only if the statement completes.
 class SessionServices {
@@ -61,6 +73,12 @@ class SessionServices {
   [[nodiscard]] virtual std::optional<std::int64_t> get_sequence_value(
       std::optional<TreeId> sequence_id) const = 0;
   virtual void set_sequence_value(TreeId sequence_id, std::int64_t value) = 0;
+  // For the write thread. Records that the statement sets the counter to `position`, and runs `set`
+  // in the same frame, unless an earlier attempt of the statement made a later call too.
+  virtual void record_setval(TreeId /*counter_id*/, SequencePosition /*position*/,
+                             const SequenceSetter& set) {
+    set(std::nullopt);
+  }
 
   // Session-level advisory locks, which count repeated acquisitions.
   virtual bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) = 0;
@@ -79,6 +97,9 @@ class SessionServices {
 
 class Authorizer;
 struct FormatSettings;  // Defined in sql/types: the time zone and other output settings.
+
+// Values of kCatalogTree by key. Nothing stands for a key that was absent.
+using CatalogEntries = std::map<std::string, std::optional<std::string>, std::less<>>;
 
 // Everything that one execution of a statement may use.
 struct ExecutionContext {
@@ -105,6 +126,15 @@ struct ExecutionContext {
   std::size_t memory_limit;
   // For DDL: StatementDescription::read_object_ids of the session's open cursors.
   std::span<const TreeId> cursor_object_ids;
+  // Present if an earlier step has opened the query and taken its table locks. Binding reads these
+  // entries instead of the catalog.
+  const CatalogEntries* pinned_catalog = nullptr;
+  // For the input of string literals. Null: `format_settings`.
+  const FormatSettings* literal_settings = nullptr;
+
+  [[nodiscard]] const FormatSettings& get_literal_settings() const {
+    return literal_settings != nullptr ? *literal_settings : format_settings;
+  }
 };
 
 }  // namespace holdfast::sql

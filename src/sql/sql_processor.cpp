@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
-
+#include "common/digest.h"
 #include "common/encoding.h"
 #include "sql/cache/plan_cache.h"
 #include "sql/cache/statement_cache.h"
@@ -67,6 +67,77 @@ bool has_nested_write(const StatementPlan& plan) {
          std::ranges::any_of(plan.ctes, &CtePlan::is_data_modifying);
 }
 
+bool has_query(const ast::Statement& syntax) {
+  return !std::holds_alternative<ast::CopyFrom>(syntax.node) &&
+         !std::holds_alternative<ast::DdlStatement>(syntax.node) &&
+         !std::holds_alternative<ast::SetConstraints>(syntax.node);
+}
+
+std::shared_ptr<const StatementDescription> describe_plan(const PreparedPlan& prepared_plan,
+                                                          const ast::Statement& syntax) {
+  const StatementPlan& plan = prepared_plan.get_plan();
+  if (std::holds_alternative<ast::Explain>(syntax.node)) return describe_explain(plan);
+  if (const auto* copy = std::get_if<ast::CopyTo>(&syntax.node)) {
+    return describe_utility(
+        plan.parameter_types,
+        CopyFormat{
+            .is_binary = copy->options.format == ast::CopyOptions::Format::kBinary,
+            .column_count = static_cast<std::uint16_t>(plan.columns ? plan.columns->size() : 0)});
+  }
+  return prepared_plan.get_description();
+}
+
+std::optional<std::uint64_t> hash_literal_dependencies(const PreparedPlan& plan,
+                                                       const StatementData& statement,
+                                                       const ExecutionContext& context) {
+  if (!plan.has_session_dependent_literal(statement)) return std::nullopt;
+  Digest digest;
+  digest.add_values(plan.get_read_set().get_entries(), context.search_path);
+  return digest.get_hash();
+}
+
+// A snapshot keeps the catalog unchanged by itself.
+CatalogEntries pin_catalog(const PreparedPlan& plan, const ExecutionContext& context) {
+  return context.concurrency_mode == ConcurrencyMode::kTwoPhaseLocking
+             ? plan.list_unlocked_entries()
+             : CatalogEntries();
+}
+
+// Returns whether the plan can do without table locks, because no DDL is in progress on its tables.
+bool can_omit_table_locks(const StatementPlan& plan, ExecutionContext& context) {
+  const auto is_contended = [&](const TableLock& lock) {
+    return context.access.is_key_contended(kTableLockSpace, make_table_lock_key(lock.table_id),
+                                           lock.mode);
+  };
+  return context.is_sole_query && (!context.access.has_exclusive_table_request() ||
+                                   std::ranges::none_of(plan.table_locks, is_contended));
+}
+
+bool has_all_privileges(const StatementPlan& plan, ExecutionContext& context) try {
+  check_all_privileges(context, plan.required_privileges);
+  return true;
+} catch (const SqlException& exception) {
+  if (exception.get_error().sqlstate != sqlstate::kInsufficientPrivilege) throw;
+  return false;
+}
+
+// Like lock_tables(), but leaves every error about the statement to its execution.
+bool lock_analyzed_tables(const PreparedPlan& plan, const ast::Statement& syntax,
+                          ExecutionContext& context) {
+  // The rebuild of an outdated index needs a stronger lock first.
+  if (!takes_table_locks(syntax, context) || !plan.get_outdated_table_ids().empty()) {
+    return true;
+  }
+  if (!can_omit_table_locks(plan.get_plan(), context) &&
+      has_all_privileges(plan.get_plan(), context)) {
+    for (const TableLock& lock : plan.get_plan().table_locks)
+      lock_table(context.access, lock.table_id, lock.mode);
+  }
+  context.access.refresh_snapshot();
+  return plan.get_read_set().is_current(context.access,
+                                        get_catalog_read_mode(context.concurrency_mode));
+}
+
 // Checks the privileges of `plan` and takes its table locks. Returns false if it must be replaced
 // because the catalog changed.
 bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is_resumed,
@@ -84,9 +155,6 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
   if (!syntax.has_write_or_lock && !context.locks_read_tables) return true;
   rebuild_outdated_indexes(plan.get_outdated_table_ids(), context);
   DataAccess& access = context.access;
-  const auto is_contended = [&](const TableLock& lock) {
-    return access.is_key_contended(kTableLockSpace, make_table_lock_key(lock.table_id), lock.mode);
-  };
   // The holder of a table lock may have committed rows, DDL or a REVOKE since the snapshot was
   // taken, even if this statement finds no contention.
   const auto revalidate_plan = [&] {
@@ -95,12 +163,7 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
     check_all_privileges(context, plan.get_plan().required_privileges);
     return true;
   };
-  if (context.is_sole_query &&
-      (!access.has_exclusive_table_request() ||
-       std::ranges::none_of(plan.get_plan().table_locks, is_contended)) &&
-      revalidate_plan()) {
-    return true;
-  }
+  if (can_omit_table_locks(plan.get_plan(), context) && revalidate_plan()) return true;
   for (const TableLock& lock : plan.get_plan().table_locks) {
     lock_table(access, lock.table_id, lock.mode);
   }
@@ -219,7 +282,7 @@ SqlProcessor::BoundPlan SqlProcessor::bind_plan(const StatementData& statement,
   BoundPlan bound{plans_->get_plan(statement, parameter_types, context)};
   const ScanNode* scan = bound.plan->get_plan().resumable_scan;
   if ((!resumed_tree_id || (scan != nullptr && get_scanned_tree(*scan) == resumed_tree_id)) &&
-      bound.plan->parse_literals(statement, context.format_settings, bound.literals)) {
+      bound.plan->parse_literals(statement, context.get_literal_settings(), bound.literals)) {
     return bound;
   }
   // Either the cached plan scans another index, or the binder must report an invalid literal.
@@ -235,58 +298,44 @@ SqlProcessor::BoundPlan SqlProcessor::bind_plan(const StatementData& statement,
 std::shared_ptr<const StatementDescription> SqlProcessor::describe_statement(
     const Statement& statement, std::span<const TypeId> parameter_types,
     ExecutionContext& context) {
-  const auto& node = statement.data_->shape->syntax.node;
-  if (const auto* copy = std::get_if<ast::CopyFrom>(&node)) {
+  const ast::Statement& syntax = statement.data_->shape->syntax;
+  if (const auto* copy = std::get_if<ast::CopyFrom>(&syntax.node)) {
     return describe_utility(parameter_types, describe_copy_from(*copy, context));
   }
-  if (std::holds_alternative<ast::DdlStatement>(node) ||
-      std::holds_alternative<ast::SetConstraints>(node)) {
-    return describe_utility(parameter_types);
-  }
-
-  const BoundPlan bound = bind_plan(*statement.data_, parameter_types, std::nullopt, context);
-  const StatementPlan& plan = bound.plan->get_plan();
-  if (std::holds_alternative<ast::Explain>(node)) return describe_explain(plan);
-  if (const auto* copy = std::get_if<ast::CopyTo>(&node)) {
-    return describe_utility(
-        plan.parameter_types,
-        CopyFormat{
-            .is_binary = copy->options.format == ast::CopyOptions::Format::kBinary,
-            .column_count = static_cast<std::uint16_t>(plan.columns ? plan.columns->size() : 0)});
-  }
-  return bound.plan->get_description();
+  if (!has_query(syntax)) return describe_utility(parameter_types);
+  return describe_plan(*bind_plan(*statement.data_, parameter_types, std::nullopt, context).plan,
+                       syntax);
 }
 
-Statement SqlProcessor::resolve_literals(const Statement& statement,
-                                         std::span<const TypeId> parameter_types,
-                                         ExecutionContext& context) {
-  const std::shared_ptr<const StatementData> data = statement.data_;
-  const bool has_query =
-      statement.is_inner_ || std::holds_alternative<ast::QueryPtr>(data->shape->syntax.node);
-  if (!has_query ||
-      !plans_->get_plan(*data, parameter_types, context)->has_session_dependent_literal(*data)) {
-    return statement;
-  }
-  const PreparedPlan plan(*data, {.parameter_types = parameter_types}, context);
-  Statement resolved =
-      parse_script(replace_string_literals(data->text, 0, plan.get_resolved_literals())).at(0);
-  resolved.is_inner_ = statement.is_inner_;
-  return resolved;
-}
-
-std::shared_ptr<const StatementDescription> SqlProcessor::open_select(
-    const Statement& statement, std::span<const TypeId> parameter_types,
-    ExecutionContext& context) {
+StatementAnalysis SqlProcessor::analyze_statement(const Statement& statement,
+                                                  std::span<const TypeId> parameter_types,
+                                                  ExecutionContext& context) {
   const std::shared_ptr<const StatementData> data = statement.data_;
   const ast::Statement& syntax = data->shape->syntax;
-  if (!statement.is_inner_ && !std::holds_alternative<ast::QueryPtr>(syntax.node)) return nullptr;
+  if (!has_query(syntax)) return {describe_statement(statement, parameter_types, context)};
+  if (context.concurrency_mode == ConcurrencyMode::kTwoPhaseLocking)
+    context.access.release_snapshot();
   PreparedPlanPtr plan;
   do {
-    plan = plans_->get_plan(*data, parameter_types, context);
+    plan = bind_plan(*data, parameter_types, std::nullopt, context).plan;
+  } while (!lock_analyzed_tables(*plan, syntax, context));
+  return {describe_plan(*plan, syntax), hash_literal_dependencies(*plan, *data, context)};
+}
+
+StatementAnalysis SqlProcessor::open_select(const Statement& statement,
+                                            std::span<const TypeId> parameter_types,
+                                            ExecutionContext& context) {
+  const std::shared_ptr<const StatementData> data = statement.data_;
+  const ast::Statement& syntax = data->shape->syntax;
+  if (!statement.is_inner_ && !std::holds_alternative<ast::QueryPtr>(syntax.node)) return {};
+  PreparedPlanPtr plan;
+  do {
+    plan = bind_plan(*data, parameter_types, std::nullopt, context).plan;
     if (plan->get_plan().command != CommandKind::kSelect || has_nested_write(plan->get_plan()))
-      return nullptr;
+      return {};
   } while (!lock_tables(*plan, syntax, /*is_resumed=*/false, context));
-  return plan->get_description();
+  return {plan->get_description(), hash_literal_dependencies(*plan, *data, context),
+          pin_catalog(*plan, context)};
 }
 
 ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
@@ -307,6 +356,7 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
 
   std::optional<ResumePosition> position = decode_position(resume_position);
   const auto* explain = std::get_if<ast::Explain>(&syntax.node);
+  const bool is_resumed = position || context.pinned_catalog != nullptr;
   const bool is_executed = explain == nullptr || explain->is_analyze;
   if (context.concurrency_mode == ConcurrencyMode::kTwoPhaseLocking)
     context.access.release_snapshot();
@@ -320,8 +370,7 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
       sink.start_result(bound.plan->get_description());
     ExecutionResult result;
     const auto lock_and_run = [&] {
-      if (is_executed && !lock_tables(*bound.plan, syntax, position.has_value(), context))
-        return false;
+      if (is_executed && !lock_tables(*bound.plan, syntax, is_resumed, context)) return false;
       result = run_plan(bound, syntax, position, context, sink);
       return true;
     };
@@ -330,6 +379,7 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
                              : lock_and_run();
     if (!has_run) continue;
     if (position) result.resume_position = encode_value(*position);
+    if (position && !is_resumed) result.pinned_catalog = pin_catalog(*bound.plan, context);
     return result;
   }
 }

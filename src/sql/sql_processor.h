@@ -96,17 +96,17 @@ class SqlProcessor {
       const Statement& statement, std::span<const TypeId> parameter_types,
       ExecutionContext& context);
 
-  // Returns `statement` with the present value in place of each literal that depends on a setting
-  // or the clock, so that a prepared statement keeps its meaning. Accepts every kind.
-  Statement resolve_literals(const Statement& statement, std::span<const TypeId> parameter_types,
-                             ExecutionContext& context);
+  // Like describe_statement(), but first takes the table locks that executing it would take, so
+  // that no DDL changes the result before the transaction ends. With `context.is_sole_query` it
+  // locks only to wait behind DDL.
+  StatementAnalysis analyze_statement(const Statement& statement,
+                                      std::span<const TypeId> parameter_types,
+                                      ExecutionContext& context);
 
-  // For a SELECT without nested DML, takes the table locks that executing it would take, and
-  // returns its description. Returns null for any other statement.
-  // Precondition: the kind is not kSessionCommand.
-  std::shared_ptr<const StatementDescription> open_select(const Statement& statement,
-                                                          std::span<const TypeId> parameter_types,
-                                                          ExecutionContext& context);
+  // For a SELECT without nested DML, checks its privileges and takes its table locks. The result
+  // has no description for any other statement. Precondition: the kind is not kSessionCommand.
+  StatementAnalysis open_select(const Statement& statement, std::span<const TypeId> parameter_types,
+                                ExecutionContext& context);
 
   // Takes table locks, plans or reuses a plan, and runs it. `parameter_types` are those of the
   // description. `resume_position` is empty, or comes from a call with the same statement,

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "sql/execution_context.h"
 #include "sql/types/value.h"
 
 namespace holdfast::sql {
@@ -40,6 +41,14 @@ struct StatementDescription {
   std::vector<TreeId> read_object_ids;
 };
 
+struct StatementAnalysis {
+  std::shared_ptr<const StatementDescription> description;
+  // Present if the value of a literal depends on a setting or the clock. It identifies the catalog
+  // entries and the search path that gave the literals their types.
+  std::optional<std::uint64_t> literal_dependency_hash;
+  CatalogEntries pinned_catalog;  // For ExecutionContext::pinned_catalog.
+};
+
 class RowSink {
  public:
   virtual ~RowSink() = default;
@@ -65,6 +74,8 @@ struct ExecutionResult {
   // Present if the query paused. It holds the chosen index, the last key and the LIMIT state, and
   // is valid on any node of the pair.
   std::optional<std::string> resume_position;
+  // For ExecutionContext::pinned_catalog, if the query paused and its context had none.
+  CatalogEntries pinned_catalog;
   // The tree that the query scanned, if repeat_query() can produce these rows again.
   std::optional<TreeId> repeatable_tree_id;
 };

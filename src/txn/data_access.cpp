@@ -537,9 +537,13 @@ std::optional<std::int64_t> DataAccess::get_counter(TreeId id) {
 }
 
 void DataAccess::set_counter(TreeId id, std::optional<std::int64_t> value) {
+  open_counters().set_counter(id, value);
+}
+
+CounterAccess DataAccess::open_counters() {
   // A write set gives the transaction a commit record, which makes the counter durable.
   get_current_write_id();
-  manager_.versions.set_counter(id, value);
+  return CounterAccess(manager_.versions);
 }
 
 bool DataAccess::has_written_tree(TreeId tree_id) const {

@@ -55,6 +55,22 @@ struct AccessOptions {
   SavepointNumber savepoint_number{};  // For the statement's transaction-scope locks.
 };
 
+// The counters of DataAccess, for a function that may outlive the statement. For the write thread.
+class CounterAccess {
+ public:
+  explicit CounterAccess(VersionStore& versions) : versions_(versions) {}
+
+  [[nodiscard]] std::optional<std::int64_t> get_counter(TreeId id) const {
+    return versions_.get_counter(id);
+  }
+  void set_counter(TreeId id, std::optional<std::int64_t> value) const {
+    versions_.set_counter(id, value);
+  }
+
+ private:
+  VersionStore& versions_;
+};
+
 // One statement's view of the transactional key-value store; everything that SQL stores or locks
 // goes through it. Any call may suspend the task, and may throw SqlException for a cancel, a
 // timeout, a deadlock, an expired snapshot or a limit. The caller never undoes anything.
@@ -166,6 +182,8 @@ class DataAccess {
   // two never suspend.
   [[nodiscard]] std::optional<std::int64_t> get_counter(TreeId id);
   void set_counter(TreeId id, std::optional<std::int64_t> value);
+  // The transaction's commit makes the changes through the result durable.
+  [[nodiscard]] CounterAccess open_counters();
 
   // Counts the entries of all transactions, including erased ones not yet purged. For planning.
   [[nodiscard]] std::uint64_t estimate_entry_count(TreeId tree_id) const;

@@ -48,6 +48,7 @@ Value evaluate_call(const BinderState& state, const Expression& call) {
 // A call that fails stays in the tree, because a CASE or an empty input may never reach it.
 ExpressionPtr fold_call(BinderState& state, Expression call) {
   if (call.function->volatility == Volatility::kVolatile) ++state.volatile_call_count;
+  if (call.function->name == "set_config") state.statement.changes_settings = true;
   const bool is_foldable = call.function->evaluate != nullptr &&
                            call.function->volatility == Volatility::kImmutable &&
                            std::ranges::all_of(call.arguments, [](const ExpressionPtr& argument) {
@@ -141,7 +142,7 @@ ExpressionPtr coerce_literal_parameter(BinderState& state, const ExpressionPtr& 
       !is_oid_alias_type(get_element_type(target))) {
     value = try_compute([&] {
       return parse_text_value(target, parameter->constant.get_string(),
-                              state.context.execution.format_settings);
+                              state.context.execution.get_literal_settings());
     });
   }
   if (!value) {

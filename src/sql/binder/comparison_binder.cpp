@@ -47,8 +47,8 @@ void resolve_shared_literals(BinderState& state, const ExpressionList& fields) {
       continue;
     }
     const ExecutionContext& execution = state.context.execution;
-    const FormatSettings settings =
-        execution.format_settings.copy_with_time(execution.transaction_time);
+    const FormatSettings settings = execution.get_literal_settings().copy_with_time(
+        execution.get_literal_settings().transaction_time.value_or(execution.transaction_time));
     const std::string_view text = field->constant.get_string();
     const Value local_time = parse_text_value(TypeId::kTimestamp, text, settings);
     const Value utc_time = parse_text_value(TypeId::kTimestampTz, text, settings);

@@ -1,16 +1,19 @@
 #include "sql/cache/plan_cache.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/check.h"
 #include "common/overloaded.h"
 #include "sql/binder/coercion.h"
+#include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/planner/planner.h"
 #include "sql/types/enum_type.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
+#include "txn/table_lock_key.h"
 
 namespace holdfast::sql {
 namespace {
@@ -76,14 +79,49 @@ std::vector<TreeId> list_read_objects(const StatementPlan& plan) {
   return ids;
 }
 
+// Waits for the DDL in progress on the tables that `catalog` has found. Returns whether the
+// statement then sees other definitions.
+bool wait_for_new_definitions(const CatalogReader& catalog, ExecutionContext& context) {
+  DataAccess& access = context.access;
+  if (context.pinned_catalog != nullptr || !access.has_exclusive_table_request()) return false;
+  for (const auto& [id, table] : catalog.get_found_tables()) {
+    if (access.is_key_contended(kTableLockSpace, make_table_lock_key(id), LockMode::kAccessShare))
+      lock_table(access, id, LockMode::kAccessShare);
+  }
+  access.refresh_snapshot();
+  return !catalog.get_read_set().is_current(access,
+                                            get_catalog_read_mode(context.concurrency_mode));
+}
+
 }  // namespace
 
 PreparedPlan::PreparedPlan(const StatementData& statement, const Options& options,
                            ExecutionContext& context)
     : requested_types_(options.parameter_types.begin(), options.parameter_types.end()) {
   const ast::Statement syntax = get_own_syntax(statement);
+  while (true) {
+    CatalogReader catalog(context);
+    if (context.pinned_catalog != nullptr) catalog.pin_entries(*context.pinned_catalog);
+    std::exception_ptr failure;
+    try {
+      plan_query(statement, syntax, options, catalog, context);
+      return;
+    } catch (const SqlException& exception) {
+      // A migration can cure errors about names, types and literals. A cancel must end the
+      // statement.
+      const std::string_view code = exception.get_error().sqlstate.code;
+      if (!code.starts_with("42") && !code.starts_with("22")) throw;
+      failure = std::current_exception();
+    }
+    if (!takes_table_locks(syntax, context) || !wait_for_new_definitions(catalog, context))
+      std::rethrow_exception(failure);
+  }
+}
+
+void PreparedPlan::plan_query(const StatementData& statement, const ast::Statement& syntax,
+                              const Options& options, CatalogReader& catalog,
+                              ExecutionContext& context) {
   const auto* session_statement = std::get_if<ast::SessionStatement>(&syntax.node);
-  CatalogReader catalog(context);
   std::vector<TypeId> parameter_types = requested_types_;
   if (session_statement != nullptr) {
     const std::vector<ast::TypeName>& names = session_statement->parameter_types;
@@ -109,7 +147,7 @@ PreparedPlan::PreparedPlan(const StatementData& statement, const Options& option
        .is_for_explain = std::holds_alternative<ast::Explain>(syntax.node)},
       {get_function_registry(), catalog, context, &record});
   read_set_ = catalog.get_read_set();
-  resolved_literals_ = std::move(record.resolved_literals);
+  has_session_dependent_constant_ = !record.resolved_literals.empty();
   outdated_table_ids_ = find_outdated_tables(list_written_tables(*plan_), catalog);
   description_ = std::make_shared<const StatementDescription>(
       StatementDescription{.parameter_types = plan_->parameter_types,
@@ -162,7 +200,18 @@ bool PreparedPlan::has_session_dependent_literal(const StatementData& statement)
       return true;
     }
   }
-  return !resolved_literals_.empty();
+  return has_session_dependent_constant_;
+}
+
+CatalogEntries PreparedPlan::list_unlocked_entries() const {
+  std::set<std::string> locked_keys;
+  for (const TableLock& lock : plan_->table_locks)
+    locked_keys.insert(make_definition_key(lock.table_id));
+  CatalogEntries entries;
+  for (const auto& entry : read_set_.get_entries()) {
+    if (!locked_keys.contains(entry.first)) entries.insert(entry);
+  }
+  return entries;
 }
 
 bool PreparedPlan::parse_literals(const StatementData& statement, const FormatSettings& settings,
@@ -205,17 +254,23 @@ PreparedPlanPtr PlanCache::get_plan(const StatementData& statement,
                                     std::span<const TypeId> parameter_types,
                                     ExecutionContext& context) {
   PreparedPlanPtr cached_plan = find_plan(statement, parameter_types, context);
+  const auto is_current = [&](const PreparedPlan& plan) {
+    return plan.get_read_set().is_current(context.access,
+                                          get_catalog_read_mode(context.concurrency_mode));
+  };
+  const CatalogEntries* pinned_entries = context.pinned_catalog;
   if (cached_plan &&
-      cached_plan->get_read_set().is_current(context.access,
-                                             get_catalog_read_mode(context.concurrency_mode)) &&
-      !is_plan_outdated(cached_plan->get_plan(), context.access)) {
+      (pinned_entries == nullptr ||
+       std::ranges::includes(cached_plan->get_read_set().get_entries(), *pinned_entries)) &&
+      is_current(*cached_plan) && !is_plan_outdated(cached_plan->get_plan(), context.access)) {
     return cached_plan;
   }
   ++statistics_.plan_count;
   auto plan = std::make_shared<PreparedPlan>(
       statement, PreparedPlan::Options{.parameter_types = parameter_types, .is_shared = true},
       context);
-  if (statement.shape->is_cacheable) add_plan(statement, plan, cached_plan);
+  if (statement.shape->is_cacheable && (pinned_entries == nullptr || is_current(*plan)))
+    add_plan(statement, plan, cached_plan);
   return plan;
 }
 

@@ -15,6 +15,11 @@
 
 namespace holdfast::sql {
 
+// Returns whether the statement waits for DDL in progress, which a snapshot reader does not.
+inline bool takes_table_locks(const ast::Statement& syntax, const ExecutionContext& context) {
+  return syntax.has_write_or_lock ? !context.is_read_only : context.locks_read_tables;
+}
+
 using LiteralValues = absl::InlinedVector<Value, 4>;
 
 // A plan, the conditions under which it may be reused, and executors that are ready to run it.
@@ -41,10 +46,9 @@ class PreparedPlan {
   [[nodiscard]] std::span<const ObjectId> get_outdated_table_ids() const {
     return outdated_table_ids_;
   }
-  // BindingRecord::resolved_literals. It omits the literals that a shared plan binds as parameters.
-  [[nodiscard]] const std::map<ast::Location, std::string>& get_resolved_literals() const {
-    return resolved_literals_;
-  }
+  // Returns the entries from which a later step can bind the same query, whatever DDL commits
+  // meanwhile. Those that the table locks protect are omitted.
+  [[nodiscard]] CatalogEntries list_unlocked_entries() const;
   // Precondition: the plan serves `statement`.
   [[nodiscard]] bool has_session_dependent_literal(const StatementData& statement) const;
 
@@ -71,6 +75,8 @@ class PreparedPlan {
 
   using ExecutorPool = std::vector<std::unique_ptr<PlanExecutor>>;
 
+  void plan_query(const StatementData& statement, const ast::Statement& syntax,
+                  const Options& options, CatalogReader& catalog, ExecutionContext& context);
   void bind_literals(const StatementData& statement);
 
   // The write thread reads it while the worker changes the reference count before it.
@@ -79,7 +85,7 @@ class PreparedPlan {
   std::shared_ptr<const StatementDescription> description_;
   std::vector<TypeId> requested_types_;
   std::vector<ObjectId> outdated_table_ids_;
-  std::map<ast::Location, std::string> resolved_literals_;
+  bool has_session_dependent_constant_ = false;
   std::vector<LiteralBinding> literal_bindings_;
   // Each thread keeps its idle executors in its own CPU cache.
   ExecutorPool worker_executors_;

@@ -41,11 +41,12 @@ class CatalogReadSet {
   }
   // Adds the entries of `other` whose keys this set lacks.
   void merge_entries(const CatalogReadSet& other);
+  [[nodiscard]] const CatalogEntries& get_entries() const { return values_by_key_; }
 
  private:
   friend class CatalogReader;
 
-  std::map<std::string, std::optional<std::string>, std::less<>> values_by_key_;
+  CatalogEntries values_by_key_;
 
   // Each is absent if no lookup depended on it.
   std::optional<std::string> search_path_;
@@ -66,6 +67,9 @@ class CatalogReader {
       : access_(context.access), mode_(mode), context_(&context) {}
   explicit CatalogReader(const ExecutionContext& context)
       : CatalogReader(context, get_catalog_read_mode(context.concurrency_mode)) {}
+
+  // Makes lookups find `entries` instead of the stored ones. Must precede every lookup.
+  void pin_entries(const CatalogEntries& entries) { read_set_.values_by_key_ = entries; }
 
   // These two include the built-in schemas. The read set does not cover the list.
   std::optional<SchemaDefinition> find_schema(std::string_view name);
@@ -114,6 +118,10 @@ class CatalogReader {
   RoleId get_schema_owner_id();
 
   [[nodiscard]] const CatalogReadSet& get_read_set() const { return read_set_; }
+  // The results of find_table() so far.
+  [[nodiscard]] const std::map<ObjectId, TablePtr>& get_found_tables() const {
+    return tables_by_id_;
+  }
 
  private:
   const std::optional<std::string>& read_value(std::string key);

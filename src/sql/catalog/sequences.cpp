@@ -28,6 +28,22 @@ std::int64_t compute_successor(const SequenceDefinition& sequence, std::int64_t 
                               is_ascending ? sequence.maximum : sequence.minimum));
 }
 
+template <typename Counters>
+SequencePosition read_position(const SequenceDefinition& sequence, Counters& counters) {
+  if (const auto value = counters.get_counter(sequence.counter_id)) return {*value, true};
+  return {counters.get_counter(sequence.pending_counter_id).value_or(sequence.first_value), false};
+}
+
+// A restarted statement must not take the sequence back over values that were returned since its
+// earlier attempt. It may compute another position, because it may have a newer snapshot.
+bool should_set_again(const SequenceDefinition& sequence, SequencePosition position,
+                      SequencePosition earlier_position, SequencePosition current_position) {
+  if (position == earlier_position) return false;
+  if (current_position == earlier_position) return true;
+  if (position.value == current_position.value) return position.is_called;
+  return (position.value > current_position.value) == (sequence.increment > 0);
+}
+
 }  // namespace
 
 SequenceDefinition read_sequence(ObjectId id, DataAccess& access) {
@@ -46,8 +62,7 @@ SequenceDefinition read_sequence(ObjectId id, DataAccess& access) {
 }
 
 SequencePosition get_sequence_position(const SequenceDefinition& sequence, DataAccess& access) {
-  if (const auto value = access.get_counter(sequence.counter_id)) return {*value, true};
-  return {access.get_counter(sequence.pending_counter_id).value_or(sequence.first_value), false};
+  return read_position(sequence, access);
 }
 
 std::int64_t advance_sequence(const SequenceDefinition& sequence, ExecutionContext& context) {
@@ -80,13 +95,20 @@ void set_sequence_position(const SequenceDefinition& sequence, std::int64_t valu
                     fmt::format("setval: value {} is out of bounds for sequence \"{}\" ({}..{})",
                                 value, sequence.name, sequence.minimum, sequence.maximum));
   }
-  if (is_called) {
-    context.access.set_counter(sequence.counter_id, value);
-    context.session.set_sequence_value(sequence.id, value);
-  } else {
-    context.access.set_counter(sequence.pending_counter_id, value);
-    context.access.set_counter(sequence.counter_id, std::nullopt);
-  }
+  const SequencePosition position{value, is_called};
+  context.session.record_setval(
+      sequence.counter_id, position,
+      [sequence, position, counters = context.access.open_counters()](
+          std::optional<SequencePosition> earlier_position) {
+        if (earlier_position && !should_set_again(sequence, position, *earlier_position,
+                                                  read_position(sequence, counters))) {
+          return;
+        }
+        if (!position.is_called) counters.set_counter(sequence.pending_counter_id, position.value);
+        counters.set_counter(sequence.counter_id,
+                             position.is_called ? std::optional(position.value) : std::nullopt);
+      });
+  if (is_called) context.session.set_sequence_value(sequence.id, value);
 }
 
 }  // namespace holdfast::sql

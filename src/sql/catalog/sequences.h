@@ -9,10 +9,6 @@ namespace holdfast::sql {
 // Reads the latest definition. Throws 42809 or 42P01 unless `id` is a sequence.
 SequenceDefinition read_sequence(ObjectId id, DataAccess& access);
 
-struct SequencePosition {
-  std::int64_t value;
-  bool is_called;  // Whether nextval has already returned `value`.
-};
 SequencePosition get_sequence_position(const SequenceDefinition& sequence, DataAccess& access);
 
 // nextval. Throws 2200H at the end of the range, and 25006 in a read-only transaction.

@@ -3,6 +3,8 @@
 #include <numeric>
 
 #include "sql/executor/row_format.h"
+#include "sql/planner/planner.h"
+#include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
 KeyRangeIterator::KeyRangeIterator(const ScanNode& scan, Evaluator& evaluator)
@@ -29,7 +31,34 @@ KeyRangeIterator::KeyRangeIterator(const ScanNode& scan, Evaluator& evaluator)
   }
 }
 
-void KeyRangeIterator::start_ranges() {
+void KeyRangeIterator::start_ranges(std::string* kept_values, bool is_resumed) {
+  // A position is mirrored with each FETCH. One setting cannot have a larger value.
+  constexpr std::size_t kMaxKeptSize = std::size_t{128} << 10;
+  new_kept_values_ = is_resumed ? nullptr : kept_values;
+  unread_kept_values_ = is_resumed ? std::string_view(*kept_values) : std::string_view();
+  if (new_kept_values_ != nullptr) new_kept_values_->clear();
+  evaluate_conditions();
+  if (new_kept_values_ != nullptr && kept_values->size() > kMaxKeptSize)
+    std::string().swap(*kept_values);
+}
+
+const Value& KeyRangeIterator::evaluate_key_value(const ExpressionPtr& expression,
+                                                  Value& temporary) {
+  // A bound that a filter implies (planner/implied_bounds.h) must change with that filter.
+  if ((new_kept_values_ == nullptr && unread_kept_values_.empty()) || is_immutable(expression) ||
+      (expression->function != nullptr && expression->function->name.ends_with("_bound"))) {
+    return evaluator_.evaluate_expression(*expression, temporary);
+  }
+  if (new_kept_values_ == nullptr) {
+    read_stored_value(unread_kept_values_, temporary);
+    return temporary;
+  }
+  const Value& value = evaluator_.evaluate_expression(*expression, temporary);
+  append_stored_value(*new_kept_values_, value);
+  return value;
+}
+
+void KeyRangeIterator::evaluate_conditions() {
   is_before_first_ = true;
   is_finished_ = true;
   for (std::size_t index = 0; index < equality_columns_.size(); ++index) {
@@ -53,7 +82,7 @@ bool KeyRangeIterator::evaluate_equality(const KeyEquality& equality, KeyColumn&
   Value temporary;
   const Value& value = equality.kind == KeyEquality::Kind::kIsNull
                            ? temporary
-                           : evaluator_.evaluate_expression(*equality.value, temporary);
+                           : evaluate_key_value(equality.value, temporary);
   if (value.is_null() && equality.kind != KeyEquality::Kind::kIsNull) return false;
   if (column.sorted_values) {
     column.array = value;
@@ -94,13 +123,13 @@ bool KeyRangeIterator::apply_bounds(const std::vector<KeyBound>& bounds, bool is
   const bool is_begin = is_lower != bounded_column_->order.is_descending;
   for (const KeyBound& bound : bounds) {
     Value temporary;
-    const Value& value = evaluator_.evaluate_expression(*bound.value, temporary);
+    const Value& value = evaluate_key_value(bound.value, temporary);
     if (value.is_null()) return false;
     std::string suffix;
     append_key_value(suffix, bounded_column_->type, value, bounded_column_->order);
     std::size_t position = equality_columns_.size();
     for (const ExpressionPtr& expression : bound.later_values) {
-      const Value& later_value = evaluator_.evaluate_expression(*expression, temporary);
+      const Value& later_value = evaluate_key_value(expression, temporary);
       if (later_value.is_null()) break;
       const IndexKey& key = get_scan_key(scan_, ++position);
       append_key_value(suffix, key.type_id, later_value, get_key_order(key));

@@ -16,8 +16,9 @@ class KeyRangeIterator {
  public:
   KeyRangeIterator(const ScanNode& scan, Evaluator& evaluator);
 
-  // Evaluates the conditions, and moves before the first range.
-  void start_ranges();
+  // Evaluates the conditions, and moves before the first range. The values that depend on settings
+  // are stored in `kept_values`, if that is not null, and with `is_resumed` they are taken from it.
+  void start_ranges(std::string* kept_values, bool is_resumed);
   // Returns false at the end.
   bool advance_range();
 
@@ -42,6 +43,8 @@ class KeyRangeIterator {
     std::size_t value_index = 0;  // In scan order.
   };
 
+  void evaluate_conditions();
+  const Value& evaluate_key_value(const ExpressionPtr& expression, Value& temporary);
   bool evaluate_equality(const KeyEquality& equality, KeyColumn& column);
   bool sort_array_elements(std::size_t column_index);
   bool apply_bounds(const std::vector<KeyBound>& bounds, bool is_lower);
@@ -57,6 +60,8 @@ class KeyRangeIterator {
   Evaluator& evaluator_;
   std::vector<KeyColumn> equality_columns_;
   std::optional<KeyColumn> bounded_column_;
+  std::string* new_kept_values_ = nullptr;
+  std::string_view unread_kept_values_;
   bool is_before_first_ = false;
   bool is_finished_ = true;
   std::string prefix_;

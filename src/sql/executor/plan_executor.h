@@ -18,6 +18,7 @@ struct ResumePosition {
   TreeId tree_id{};
   std::string last_key;                              // Of the last entry that produced a row.
   std::optional<std::uint64_t> remaining_row_count;  // Under LIMIT.
+  std::string key_values;                            // See KeyRangeIterator::start_ranges().
 };
 
 // The rows of a CTE, computed on demand.

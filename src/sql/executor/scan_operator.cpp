@@ -77,7 +77,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     choose_locking();
     resume_key_.reset();
     if (position_ != nullptr && executor_.is_resuming()) resume_key_ = position_->last_key;
-    ranges_.start_ranges();
+    ranges_.start_ranges(position_ != nullptr ? &position_->key_values : nullptr,
+                         resume_key_.has_value());
     filter_.bind_parameters();
     key_suffix_.clear();
     // Without a hint the filter alone rejects the rows, so a large value is not worth encoding.
@@ -315,7 +316,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   const TableDefinition& table_;
   const TreeId tree_id_;
   const bool is_secondary_;
-  const ResumePosition* const position_;  // Null unless this is the resumable scan.
+  ResumePosition* const position_;  // Null unless this is the resumable scan.
   KeyRangeIterator ranges_;
   const std::vector<std::optional<Slot>> index_key_slots_;
   RowFilter filter_;

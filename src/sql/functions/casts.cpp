@@ -227,8 +227,10 @@ std::string cast_argument_to_text(Arguments arguments, std::size_t index,
 }
 
 Value cast_via_text(Arguments arguments, const CallContext& context) {
-  return parse_text_value(context.result_type, format_argument(arguments, 0, context),
-                          context.get_format_settings());
+  const bool is_literal = context.argument_types[0] == kUnknown && context.execution != nullptr;
+  return parse_text_value(
+      context.result_type, format_argument(arguments, 0, context),
+      is_literal ? context.execution->get_literal_settings() : context.get_format_settings());
 }
 
 Value cast_array_elements(Arguments arguments, const CallContext& context) {

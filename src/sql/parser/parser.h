@@ -34,11 +34,6 @@ std::vector<ParsedStatement> parse_statements(std::string_view script);
 ast::ExpressionPtr parse_expression(std::string_view text);
 ast::QueryPtr parse_query(std::string_view text);
 
-// Returns `text`, which has parsed and starts at `text_location`, with other values for the string
-// literals at the given locations.
-std::string replace_string_literals(std::string_view text, ast::Location text_location,
-                                    const std::map<ast::Location, std::string>& replacements);
-
 // Returns whether `word`, in lowercase, is a keyword that some contexts reject as an identifier.
 bool is_restricted_keyword(const std::string& word);
 // Returns the keyword at `index` in alphabetical order, or nothing if `index` is past the last.

@@ -8,6 +8,7 @@
 
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/planner/planner.h"
 #include "sql/planner/query_planner.h"
 #include "sql/types/key_encoding.h"
 
@@ -138,6 +139,7 @@ class Finalizer {
       }
       const bool is_scalar = node->function == nullptr || node->function->evaluate != nullptr;
       if (!is_caching || node->has_slot || node->is_volatile() || !is_scalar) return nullptr;
+      if (state_.statement.changes_settings && !is_immutable(node)) return nullptr;
       ExpressionPtr value = lower_expression(node, false);
       return make_expression({.kind = ExpressionKind::kCached,
                               .type_id = node->type_id,

@@ -78,14 +78,6 @@ const ScanNode* find_resumable_scan(const StatementPlan& plan) {
   return std::get_if<ScanNode>(&node->operation);
 }
 
-// Unlike Expression::volatility, this counts a parameter as immutable. `expression` may be null.
-bool is_immutable(const ExpressionPtr& expression) {
-  if (expression == nullptr || expression->volatility == Volatility::kImmutable) return true;
-  const Function* function = expression->function;
-  return (function == nullptr || function->volatility == Volatility::kImmutable) &&
-         std::ranges::all_of(expression->arguments, is_immutable);
-}
-
 bool is_plan_repeatable(const StatementPlan& plan) {
   const ScanNode* scan = plan.resumable_scan;
   if (scan == nullptr || scan != std::get_if<ScanNode>(&plan.root.plan->operation)) return false;
@@ -136,6 +128,13 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
 }
 
 }  // namespace
+
+bool is_immutable(const ExpressionPtr& expression) {
+  if (expression == nullptr || expression->volatility == Volatility::kImmutable) return true;
+  const Function* function = expression->function;
+  return (function == nullptr || function->volatility == Volatility::kImmutable) &&
+         std::ranges::all_of(expression->arguments, is_immutable);
+}
 
 StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& options,
                                 const BindingContext& context) {

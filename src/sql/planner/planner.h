@@ -41,6 +41,9 @@ struct QueryDescription {
 };
 QueryDescription describe_query(const ast::Query& query, const BindingContext& context);
 
+// Unlike Expression::volatility, this counts a parameter as immutable. `expression` may be null.
+bool is_immutable(const ExpressionPtr& expression);
+
 // Returns whether a table has grown or shrunk so much that `plan` should be replaced.
 bool is_plan_outdated(const StatementPlan& plan, const DataAccess& access);
 

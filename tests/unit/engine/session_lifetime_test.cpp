@@ -80,6 +80,35 @@ TEST_F(SessionLifetimeTest, RefusesStatementsInATimeZoneThatTheNewPrimaryLacks) 
   EXPECT_EQ(session.run_query(query), "T:departure|D:2030-01-01 09:00:00+09|C:SELECT 1|Z:I");
 }
 
+TEST(SessionLimitTest, PreparesRollbackWithoutFreeMemory) {
+  EnginePair pair(1, {.limits = {.total_memory_limit = std::size_t{8} << 20}});
+  TestSession session(pair);
+  const auto run_named_statement = [&](const std::string& name, std::string_view text) {
+    std::string payload;
+    postgres::append_parse(payload, {name, text});
+    postgres::append_bind(payload, {name, name});
+    postgres::append_execute(payload, {name});
+    postgres::append_message(payload, postgres::FrontendType::kSync);
+    return session.run_messages(std::move(payload));
+  };
+  // The last statement that fits takes the session beyond the limit.
+  for (int count = 0; count < 100; ++count) {
+    const std::string name = std::to_string(count) + std::string(100'000, 'x');
+    std::string payload;
+    postgres::append_parse(payload, {name, "SELECT 1"});
+    postgres::append_message(payload, postgres::FrontendType::kSync);
+    session.run_messages(std::move(payload));
+  }
+  std::deque<TestSession> small_sessions;
+  while (small_sessions.size() < 8) {
+    small_sessions.emplace_back(pair).run_query("PREPARE p AS SELECT '" +
+                                                std::string(100'000, 'x') + "'");
+  }
+  session.run_query("BEGIN");
+  EXPECT_EQ(run_named_statement("query", "SELECT 1"), "E:53200|Z:E");
+  EXPECT_EQ(run_named_statement("undo", "ROLLBACK"), "1|2|C:ROLLBACK|Z:I");
+}
+
 TEST(SessionLimitTest, ReservesSessionsForAdministrators) {
   EnginePair pair(1, {.limits = {.max_session_count = 4}});
   TestSession(pair).run_query(

@@ -121,6 +121,66 @@ TEST_P(SessionProtocolTest, TreatsSettingsAsTransactional) {
   });
 }
 
+TEST_P(SessionProtocolTest, RunsEachSetvalOnce) {
+  session.run_query("CREATE SEQUENCE tickets");
+  for (int value = 90; value > 0; value -= 10) {
+    session.run_query(fmt::format(
+        "SELECT setval('tickets', n), pg_sleep(0.01) FROM unnest(ARRAY[200, {}]) n", value));
+    EXPECT_EQ(session.run_query("SELECT last_value FROM tickets"),
+              fmt::format("T:last_value|D:{}|C:SELECT 1|Z:I", value));
+  }
+}
+
+TEST_P(SessionProtocolTest, KeepsTheLiteralsOfAStatementUntilItsTableChanges) {
+  const char* const execution = "EXECUTE find";
+  expect_results({
+      {"CREATE TABLE trips (id int, departure timestamptz);"
+       "INSERT INTO trips VALUES (1, '2030-01-01 01:00Z'), (2, '2030-01-01 10:00Z')",
+       "C:CREATE TABLE|C:INSERT 0 2|Z:I"},
+      {"PREPARE find AS SELECT id FROM trips WHERE departure = '2030-01-01 10:00'",
+       "C:PREPARE|Z:I"},
+      {"SET TIME ZONE 'Asia/Tokyo'", "C:SET|S:TimeZone,Asia/Tokyo|Z:I"},
+      {execution, "T:id|D:2|C:SELECT 1|Z:I"},
+      {"ALTER TABLE trips ADD note text", "C:ALTER TABLE|Z:I"},
+      {execution, "T:id|D:1|C:SELECT 1|Z:I"},
+      {"SET TIME ZONE 'UTC'", "C:SET|S:TimeZone,UTC|Z:I"},
+      {execution, "T:id|D:1|C:SELECT 1|Z:I"},
+  });
+}
+
+TEST_P(SessionProtocolTest, KeepsTheNamesOfALockingCursor) {
+  TestSession other(pair);
+  other.run_query("CREATE SCHEMA next; CREATE TYPE kind AS ENUM ('a')");
+  const std::string query = "SELECT id FROM t WHERE 'a'::kind::text = 'a' ORDER BY id";
+  session.run_query("SET search_path = next, public; BEGIN; DECLARE unread CURSOR FOR " + query);
+  EXPECT_EQ(session.run_messages(Batch()
+                                     .add_parse("", query)
+                                     .add_bind("started", "")
+                                     .add_execute("started", 1)
+                                     .finish_with()),
+            "1|2|D:1|s|Z:T");
+  EXPECT_EQ(other.run_query("CREATE TABLE next.t (id int); INSERT INTO next.t VALUES (9); ALTER "
+                            "TYPE kind RENAME TO sort"),
+            "C:CREATE TABLE|C:INSERT 0 1|C:ALTER TYPE|Z:I");
+  expect_results({
+      {"FETCH unread", "T:id|D:1|C:FETCH 1|Z:T"},
+      {"FETCH started", "T:id|D:2|C:FETCH 1|Z:T"},
+      {"FETCH unread", "T:id|D:2|C:FETCH 1|Z:T"},
+      {"SELECT id FROM t", "T:id|D:9|C:SELECT 1|Z:T"},
+  });
+}
+
+TEST_P(SessionProtocolTest, KeepsTheKeyRangeOfACursor) {
+  expect_results({
+      {"BEGIN; SET app.last_id = 3", "C:BEGIN|C:SET|Z:T"},
+      {"DECLARE c CURSOR FOR SELECT id FROM t WHERE id <= current_setting('app.last_id')::int",
+       "C:DECLARE CURSOR|Z:T"},
+      {"FETCH c; SET app.last_id = 1", "T:id|D:1|C:FETCH 1|C:SET|Z:T"},
+      {"FETCH c", "T:id|D:2|C:FETCH 1|Z:T"},
+      {"FETCH ALL c", "T:id|D:3|C:FETCH 1|Z:T"},
+  });
+}
+
 TEST_P(SessionProtocolTest, KeepsACursorOnItsSnapshot) {
   TestSession other(pair);
   expect_results({

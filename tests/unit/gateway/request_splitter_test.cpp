@@ -33,7 +33,7 @@ std::string make_messages(std::string_view types) {
 
 TEST(RequestSplitterTest, CutsAtTheSameBoundariesHoweverTheInputIsFragmented) {
   const std::vector<std::string_view> expected_types = {"Q",  "BES", "BEBEH", "ddc", "df",
-                                                        "#d", "#",   "ES",    "BE"};
+                                                        "#d", "#ES", "#BES",  "#BE", "BE"};
   std::vector<std::string> expected_payloads;
   std::string stream;
   for (const auto types : expected_types) {

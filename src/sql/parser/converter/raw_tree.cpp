@@ -23,24 +23,6 @@ std::optional<std::string_view> find_keyword(int index) {
   return GetScanKeyword(index, &ScanKeywords);
 }
 
-std::string replace_string_literals(std::string_view text, ast::Location text_location,
-                                    const std::map<ast::Location, std::string>& replacements) {
-  if (replacements.empty()) return std::string(text);
-  std::vector<converter::Token> tokens = converter::scan_tokens(text);
-  tokens.push_back({text.size()});
-  std::string result;
-  std::size_t copied_size = 0;
-  for (auto token = tokens.begin(); token + 1 != tokens.end(); ++token) {
-    const auto entry = replacements.find(text_location + static_cast<ast::Location>(token->offset));
-    if (entry == replacements.end()) continue;
-    result.append(text.substr(copied_size, token->offset - copied_size));
-    result.append(format_string_literal(entry->second));
-    if (token[1].keyword == "uescape") token += 2;
-    copied_size = text.find_last_not_of(' ', token[1].offset - 1) + 1;
-  }
-  return result.append(text.substr(copied_size));
-}
-
 namespace converter {
 
 std::string get_option_text(const DefElem& option) {
