@@ -67,7 +67,7 @@ although it might not hear us, and contacts of the last 250 ms counted at the mo
 | option | outcome |
 |---|---|
 | A shorter window for contacts | Not built. Statuses are 50 ms apart, so a second cut within about 100 ms of the decision would still win. |
-| Replace the partner with the spare in one write | Not built. It closes the window, but a standby would have to feed the spare before it is primary, which changes the safety argument. |
+| Replace the partner with the spare in one write | Built only [later](bugs/only-member-window.md). It closes the window, but a standby would have to feed the spare before it is primary, which changes the safety argument. |
 | **After the loss, ask the spare for an echo and sync the disk** | Chosen. It costs one round trip, and the window is that of the role change itself. |
 
 A primary that receives nothing but still sends notices first: it loses its standby after 250 ms, while the standby sees its

@@ -13,7 +13,7 @@ all of that: 0.3 to 0.6 s with 48 MiB of data, and the cache was lost.
 | End the incarnation, as before | Fast only with a spare, which then becomes the standby although it may sit on a shared machine. |
 | Wait until no request runs, then demote | Not built. A lock waiter may wait for seconds, so there is no such moment at peak. |
 | One compare-and-swap from (P, S) to (S, P) | Not built. It saves one write to etcd and one sync, about 5 ms, but is a new transition with its own rule for pending commits. |
-| **Demote in place; then the ordinary takeover and admission** | Chosen. Fencing and the commit protocol are unchanged. |
+| **Demote in place; then the ordinary takeover and admission** | Chosen. Fencing and the commit protocol are unchanged. The takeover [now names](bugs/only-member-window.md) the old primary. |
 
 ## Demotion
 

@@ -15,8 +15,9 @@ constexpr int kBackoffExpiryFactor = 6;
 }  // namespace
 
 void AdmissionPolicy::observe_pair(const Configuration& configuration,
-                                   const std::vector<PeerStatus>& live_peers) {
-  if (std::exchange(has_standby_, configuration.standby.has_value())) {
+                                   const std::vector<PeerStatus>& live_peers,
+                                   bool is_seeking_candidate) {
+  if (std::exchange(has_standby_, configuration.get_mirror() && !is_seeking_candidate)) {
     vacancy_time_ = context_.loop.get_time();
   }
   if (has_standby_) preference_end_time_ = {};

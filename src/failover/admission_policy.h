@@ -17,10 +17,11 @@ class AdmissionPolicy {
 
   // Called before each selection of a transition. The other nodes copy the primary's backoffs,
   // which therefore outlast a takeover.
-  void observe_pair(const Configuration& configuration, const std::vector<PeerStatus>& live_peers);
+  void observe_pair(const Configuration& configuration, const std::vector<PeerStatus>& live_peers,
+                    bool is_seeking_candidate);
   // The duration doubles each time that the node is replaced again soon after its return.
   void start_backoff(const std::string& node_name);
-  // Called when the pair loses its standby. Reserves the role for `member` during `duration`.
+  // Called when a search for a candidate starts. Reserves the role for `member` during `duration`.
   void prefer_candidate(const Member& member, Duration duration);
 
   [[nodiscard]] bool may_admit(const Member& member,

@@ -29,18 +29,19 @@ Member parse_member(const Json& json) {
 }  // namespace
 
 std::string format_configuration(const Configuration& configuration) {
-  return Json{{"format_version", kConfigurationFormatVersion},
-              {"epoch", configuration.epoch},
-              {"data_id", configuration.data_id},
-              {"primary", format_member(configuration.primary)},
-              {"standby", configuration.standby ? format_member(*configuration.standby) : Json()},
-              {"start_epoch", configuration.start_position.epoch},
-              {"start_lsn", configuration.start_position.lsn},
-              {"published_lsn", configuration.published_lsn},
-              {"published_epoch", configuration.published_epoch},
-              {"forced_epoch", configuration.forced_epoch},
-              {"write_time", configuration.write_time.time_since_epoch() / std::chrono::seconds(1)}}
-      .dump();
+  Json json{{"format_version", kConfigurationFormatVersion},
+            {"epoch", configuration.epoch},
+            {"data_id", configuration.data_id},
+            {"primary", format_member(configuration.primary)},
+            {"standby", configuration.standby ? format_member(*configuration.standby) : Json()},
+            {"start_epoch", configuration.start_position.epoch},
+            {"start_lsn", configuration.start_position.lsn},
+            {"published_lsn", configuration.published_lsn},
+            {"published_epoch", configuration.published_epoch},
+            {"forced_epoch", configuration.forced_epoch},
+            {"write_time", configuration.write_time.time_since_epoch() / std::chrono::seconds(1)}};
+  if (configuration.candidate) json["candidate"] = format_member(*configuration.candidate);
+  return json.dump();
 }
 
 Configuration parse_configuration(std::string_view text) {
@@ -57,6 +58,8 @@ Configuration parse_configuration(std::string_view text) {
         .data_id = json.at("data_id"),
         .primary = parse_member(json.at("primary")),
         .standby = standby.is_null() ? std::nullopt : std::optional(parse_member(standby)),
+        .candidate = json.contains("candidate") ? std::optional(parse_member(json["candidate"]))
+                                                : std::nullopt,
         .start_position = {json.at("start_epoch"), json.at("start_lsn")},
         .published_lsn = json.at("published_lsn"),
         .published_epoch = json.value("published_epoch", Epoch{}),

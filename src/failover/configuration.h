@@ -14,7 +14,12 @@ namespace holdfast {
 // A pair's record in the configuration store. Every change of members raises the epoch.
 struct Configuration {
   [[nodiscard]] bool has_member(std::string_view node_name) const {
-    return primary.node_name == node_name || (standby && standby->node_name == node_name);
+    return primary.node_name == node_name || (get_mirror() && get_mirror()->node_name == node_name);
+  }
+
+  // Returns the node for which the primary's replies wait, and which may take over.
+  [[nodiscard]] const std::optional<Member>& get_mirror() const {
+    return standby ? standby : candidate;
   }
 
   [[nodiscard]] Position get_published_position() const { return {published_epoch, published_lsn}; }
@@ -23,8 +28,11 @@ struct Configuration {
   DataId data_id{};
   Member primary;  // It clears its resources when it exits, so that any successor may recover.
   std::optional<Member> standby;
-  // Durable on every member before the record was written. A pair recovers only from a log that
-  // has it; for the only member, a log that has the published position suffices.
+  // Only without a standby: the follower that is being admitted. It has received every frame on
+  // which a reply depends, but may not have synced them.
+  std::optional<Member> candidate;
+  // Durable on the primary and the standby before the record was written. A pair recovers only from
+  // a log that has it; without a standby, a log that has the published position suffices.
   // While there is a standby, it also advances within the epoch (failover/progress_recorder.h).
   Position start_position;
   // Without a standby: the commit records up to this LSN are published, and later ones are void.

@@ -28,7 +28,8 @@ void check_node(const std::optional<Configuration>& record, const NodeInspection
   }
   if (node.is_primary) refuse("is a running primary");
   if (inspection.hears_primary) refuse("hears from a running primary");
-  if (record && record->standby == node.member) refuse("is the standby, and takes over by itself");
+  if (record && record->get_mirror() == node.member)
+    refuse("is the standby, and takes over by itself");
   if (node.log.condition == DataCondition::kClosed) refuse("is still opening its data; retry");
 }
 

@@ -17,6 +17,9 @@ constexpr int kTicksPerBusyNotice = 4;
 // A status is sent every second tick, so the echo of a working peer can be this old.
 constexpr int kMaxEchoAgeTickCount = 4;
 
+// More than a jumbo frame.
+constexpr std::size_t kEchoPaddingSize = std::size_t{16} << 10;
+
 using WatchMessage = NoticeOrMessage<StatusMessage>;
 
 }  // namespace
@@ -108,9 +111,12 @@ StatusMessage PeerMonitor::make_message() const {
 
 void PeerMonitor::broadcast_status() { broadcast_message(make_message()); }
 
-void PeerMonitor::request_echoes() {
+void PeerMonitor::request_echoes() { broadcast_padded_status(true); }
+
+void PeerMonitor::broadcast_padded_status(bool requests_echo) {
   StatusMessage message = make_message();
-  message.requests_echo = true;
+  message.requests_echo = requests_echo;
+  message.padding.resize(kEchoPaddingSize);
   broadcast_message(message);
 }
 
@@ -153,7 +159,7 @@ void PeerMonitor::handle_status_message(const std::string& node_name, Peer& peer
                                   echo->hold_time);
     }
   }
-  if (message.requests_echo) broadcast_status();
+  if (message.requests_echo) broadcast_padded_status(false);
 }
 
 void PeerMonitor::handle_status(const std::string& node_name, Peer& peer, PeerStatus status) {

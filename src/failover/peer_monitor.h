@@ -60,6 +60,7 @@ class PeerMonitor {
 
   void subscribe_to_peer(const std::string& name, Peer& peer);
   [[nodiscard]] StatusMessage make_message() const;
+  void broadcast_padded_status(bool requests_echo);
   void broadcast_message(const StatusMessage& status_message);
   void handle_status_message(const std::string& node_name, Peer& peer,
                              const StatusMessage& message);

@@ -48,6 +48,10 @@ struct PeerStatus {
   bool is_stopping = false;                      // The node exits as soon as it is not a member.
   bool is_resigning = false;                     // The node wants to be a spare.
   std::optional<HandoverOffer> handover;
+  bool has_volatile_state = false;
+  bool is_seeking_candidate = false;  // The node asks the spares to follow it.
+  // The node is a primary that cannot write a due change of the record in `configuration`.
+  bool requests_takeover = false;
   bool is_cache_warm = false;
   std::uint64_t available_disk_size = 0;
   std::uint64_t disk_reserve_size = 0;
@@ -68,6 +72,9 @@ struct StatusMessage {
   TimePoint send_time;
   bool requests_echo = false;  // The receiver sends its own status at once.
   std::vector<StatusEcho> echoes;
+  // Fills several packets in a request for an echo and in its answer, because a link that passes
+  // only small packets cannot carry the stream.
+  std::string padding;
 };
 
 }  // namespace holdfast

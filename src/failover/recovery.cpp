@@ -24,6 +24,11 @@ Remain wait_for_operator(std::string activity) {
   return {.activity = std::move(activity), .needs_polling = true, .needs_operator = true};
 }
 
+Remain wait_for_partner(const Member& partner) {
+  return wait_for(
+      fmt::format("waiting for node {} to continue alone or to restart", partner.node_name));
+}
+
 bool is_corrupt(const LogDescription& log) {
   return log.condition == DataCondition::kCorrupt || log.condition == DataCondition::kLogOnly;
 }
@@ -140,7 +145,40 @@ bool can_salvage_log(const LogDescription& log, const LogDescription& source_log
          log.end_position <= source_log.end_position && !find_copy_cause(log, source_log);
 }
 
-Transition select_as_spare(const Observation& observation, const Configuration& configuration) {
+// Returns the member that this spare follows in order to become its candidate, or null. If both
+// ask, it stays with one whose stream works. Its log is never truncated for a member that is not
+// yet the primary, because the other member may have named it meanwhile.
+const PeerStatus* find_seeking_member(const Observation& observation,
+                                      const Configuration& configuration,
+                                      const Timeouts& timeouts) {
+  if (!configuration.get_mirror()) return nullptr;
+  const PeerStatus* chosen_member = nullptr;
+  for (const Member& member : {configuration.primary, *configuration.get_mirror()}) {
+    const PeerStatus* peer = find_live_member(observation.live_peers, member);
+    if (peer == nullptr || !peer->is_seeking_candidate) continue;
+    if (observation.source == member) {
+      if (observation.partner.silence < timeouts.failure_timeout) return peer;
+      if (chosen_member == nullptr) chosen_member = peer;
+    } else if (can_become_candidate(observation.self, *peer) &&
+               (chosen_member == nullptr || observation.source == chosen_member->member)) {
+      chosen_member = peer;
+    }
+  }
+  return chosen_member;
+}
+
+Transition select_as_spare(const Observation& observation, const Configuration& configuration,
+                           const Timeouts& timeouts) {
+  const Position end_position = observation.self.log.end_position;
+  if (const PeerStatus* member = find_seeking_member(observation, configuration, timeouts)) {
+    if (observation.source != member->member) return Follow{member->member, end_position.lsn};
+    return select_catch_up(observation, *member);
+  }
+  // The first frames of a takeover may arrive before its record.
+  if (observation.source && observation.source == configuration.get_mirror() &&
+      end_position.epoch > configuration.epoch) {
+    return wait_for("waiting for the record of the takeover");
+  }
   const PeerStatus* primary = find_node(observation.live_peers, configuration.primary.node_name);
   if (primary != nullptr && can_salvage_log(observation.self.log, primary->log)) {
     return select_catch_up(observation, *primary);
@@ -207,9 +245,21 @@ Transition select_with_corrupt_data(const Observation& observation,
   return Stop{"the data is corrupt, and no other node has every commit"};
 }
 
+// A candidate that is running takes over with the sessions, which a recovery would end.
+bool is_awaiting_candidate(const Observation& observation, const Member& candidate,
+                           const Timeouts& timeouts) {
+  const PeerStatus* peer = find_node(observation.live_peers, candidate.node_name);
+  return peer != nullptr ? peer->member == candidate
+                         : observation.uptime < kOpeningPeerTimeoutCount * timeouts.failure_timeout;
+}
+
 Transition select_solo_recovery(const Observation& observation, const Configuration& configuration,
                                 const Timeouts& timeouts) {
   const LogDescription& log = observation.self.log;
+  if (configuration.candidate &&
+      is_awaiting_candidate(observation, *configuration.candidate, timeouts)) {
+    return wait_for_partner(*configuration.candidate);
+  }
   if (observation.can_open_log) return OpenLog{};
   if (const auto cause = find_later_epoch(observation, configuration))
     return refuse_recovery(*cause);
@@ -266,8 +316,7 @@ Transition select_pair_recovery(const Observation& observation, const Configurat
   if (peer == nullptr || peer->member == partner || !peer->configuration ||
       peer->configuration->configuration != configuration ||
       peer->log.condition == DataCondition::kClosed) {
-    return wait_for(
-        fmt::format("waiting for node {} to continue alone or to restart", partner.node_name));
+    return wait_for_partner(partner);
   }
   const LogDescription& log = observation.self.log;
   // A stale record that named one member can make a corrupt node open its log. It is behind anyway.
@@ -346,13 +395,13 @@ Transition select_without_role(const Observation& observation, const Configurati
                                 configuration.standby->node_name == node_name)) {
     return select_pair_recovery(observation, configuration, timeouts);
   }
-  return select_as_spare(observation, configuration);
+  return select_as_spare(observation, configuration, timeouts);
 }
 
 std::optional<StopServing> check_member_log(const PeerStatus& self,
                                             const Configuration& configuration) {
-  const bool has_role =
-      self.is_primary ? configuration.primary == self.member : configuration.standby == self.member;
+  const bool has_role = self.is_primary ? configuration.primary == self.member
+                                        : configuration.get_mirror() == self.member;
   if (!has_role || self.missing_commits.empty()) return std::nullopt;
   return StopServing{describe_missing_commit(self)};
 }

@@ -152,7 +152,9 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .log = resources_.describe_log(),
       .is_stopping = switchover_.is_stopping(),
       .is_resigning = switchover_.is_resigning(),
-      .handover = switchover_.get_offer()};
+      .handover = switchover_.get_offer(),
+      .is_seeking_candidate = controller_ && controller_->is_seeking_candidate(),
+      .requests_takeover = controller_ && controller_->requests_takeover()};
   if (status.configuration) {
     const Configuration& record = status.configuration->configuration;
     status.missing_commits = witnessed_commits_.list_missing_commits(status.log, record);
@@ -160,6 +162,7 @@ PeerStatus Replica::Implementation::make_peer_status() const {
   }
   if (const LocalData* data = resources_.get_data()) {
     const DiskSpace& space = data->get_store().get_disk_space();
+    status.has_volatile_state = data->has_volatile_state();
     status.is_cache_warm = data->get_cache_warmer().is_warm();
     status.available_disk_size = space.get_available_size();
     status.disk_reserve_size = space.get_reserve_size();

@@ -65,9 +65,10 @@ Position ReplicaResources::prepare_promotion() {
   return data_->get_log().sync_entries();
 }
 
-void ReplicaResources::start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn) {
+void ReplicaResources::start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn,
+                                   const std::optional<Mirror>& candidate) {
   if (!primary_) primary_ = std::make_unique<PrimaryStream>(context_, *data_, *source_, clients_);
-  primary_->start_epoch(epoch, kind, published_lsn);
+  primary_->start_epoch(epoch, kind, published_lsn, candidate);
 }
 
 void ReplicaResources::demote_primary() {

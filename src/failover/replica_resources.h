@@ -40,7 +40,8 @@ class ReplicaResources {
   // Stops following, then applies and syncs the whole log. Returns the end of the WAL. Suspends.
   Position prepare_promotion();
   // Precondition: prepare_promotion() has returned, or the node is primary.
-  void start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn);
+  void start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn,
+                   const std::optional<Mirror>& candidate);
   // Makes the primary a follower without a source. Its standby still gets the remaining frames.
   void demote_primary();
 

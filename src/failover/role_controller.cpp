@@ -8,11 +8,18 @@
 namespace holdfast {
 namespace {
 
-// For this long after a switchover, the old primary is preferred, so that the spare stays a spare.
-constexpr int kPreferenceTickCount = 2;
+// Multiples of failure_timeout.
+constexpr int kStoreWaitFactor = 4;
+constexpr int kSuspicionFactor = 40;
+constexpr int kReplacementRetryFactor = 40;
 
 std::optional<std::string> get_cause(const std::optional<MemberReplacement>& replacement) {
   return replacement ? std::optional(replacement->cause) : std::nullopt;
+}
+
+template <typename... Steps>
+bool is_one_of(const Transition& transition) {
+  return (std::holds_alternative<Steps>(transition) || ...);
 }
 
 }  // namespace
@@ -41,6 +48,12 @@ bool RoleController::is_in_sync() const {
   return !health.is_known_dead && health.silence < context_.options.failure_timeout;
 }
 
+bool RoleController::requests_takeover() const {
+  return resources_.get_primary() != nullptr && store_wait_epoch_ == tracker_.get_epoch() &&
+         context_.clock.get_time_since(store_wait_start_time_) >=
+             kStoreWaitFactor * context_.options.failure_timeout;
+}
+
 void RoleController::run_transitions() {
   while (true) {
     if (resources_.describe_log().condition == DataCondition::kClosed) {
@@ -49,42 +62,47 @@ void RoleController::run_transitions() {
     }
     if (const auto* receiver = resources_.get_receiver(); receiver && receiver->is_rejected()) {
       resources_.stop_following();
-      if (!is_standby_) sleep_for_tick();
+      if (!is_mirror()) sleep_for_tick();
     }
+    if (tracker_.get_epoch() != configuration_.epoch) cancel_search();
     if (tracker_.get_latest()) configuration_ = tracker_.get_latest()->configuration;
-    transition_start_time_ = context_.loop.get_time();
+    if (!search_.is_active()) transition_start_time_ = context_.loop.get_time();
     log_standby_change();
     update_probe();
     const std::vector<PeerStatus> live_peers = peers_.get_live_statuses();
-    admission_.observe_pair(configuration_, live_peers);
+    admission_.observe_pair(configuration_, live_peers, search_.is_active());
     switchover_.observe_pair(configuration_, make_status_(), live_peers,
                              get_cause(find_replacement(context_.self)));
     const Transition transition = select_transition(observe_node(), get_timeouts());
+    if (!is_one_of<transition::SeekCandidate, transition::TakeOver, transition::Evict>(
+            transition)) {
+      cancel_search();
+    }
     std::visit([this](const auto& step) { this->execute_transition(step); }, transition);
-    if (!std::holds_alternative<transition::Remain>(transition)) peers_.broadcast_status();
+    if (!is_one_of<transition::Remain, transition::SeekCandidate>(transition)) {
+      peers_.broadcast_status();
+    }
   }
 }
 
 Observation RoleController::observe_node() const {
   const LocalData* data = resources_.get_data();
   const StreamReceiver* receiver = resources_.get_receiver();
-  const PrimaryStream* primary = resources_.get_primary();
-  const TimePoint now = context_.loop.get_time();
   return {.self = make_status_(),
           .has_store_answered = tracker_.has_answer(),
           .live_peers = peers_.get_live_statuses(),
           .configured_peer_count = context_.options.peers.size(),
-          .uptime = now - creation_time_,
+          .uptime = context_.loop.get_time() - creation_time_,
           .disk_wait_time = data != nullptr ? data->get_disk_wait_time() : Duration{},
           .partner = observe_partner(),
           .loss = observe_loss(),
+          .search = search_.get_progress(make_admission_filter()),
           .source = receiver != nullptr ? std::optional(receiver->get_source()) : std::nullopt,
           .can_open_log = resources_.can_open_log(),
           .is_fence_pending = fence_.is_pending(),
-          .has_candidate =
-              primary != nullptr && now >= next_admission_time_ && find_candidate() != nullptr,
+          .has_candidate = can_admit_follower(),
           .switchover_cause = switchover_.get_cause(),
-          .replacement_cause = get_cause(find_replacement(configuration_.standby))};
+          .replacement = find_replacement(configuration_.standby)};
 }
 
 // A working stream outranks evidence of death, which may be about an earlier process.
@@ -112,6 +130,9 @@ PartnerHealth RoleController::observe_partner() const {
   PartnerHealth health =
       observe_member(mirror.member, source->is_mirror_connected(), source->get_mirror_silence(),
                      mirror.progress.source_silence);
+  // Its own messages may be small enough for a link that drops the frames.
+  health.is_unreachable |=
+      mirror.progress.source_silence >= context_.options.failure_timeout * 7 / 5;
   health.disk_wait_time = mirror.progress.disk_wait_time;
   return health;
 }
@@ -128,13 +149,14 @@ PartnerLoss RoleController::observe_loss() const {
           .has_reached_spare = probe_->has_reached_spare(),
           .has_synced_disk = probe_->has_synced_disk(),
           .hears_client = count_clients(context_.options.failure_timeout / 2) > count_clients({}),
-          .has_pool = !context_.options.pool_addresses.empty()};
+          .has_pool = !context_.options.pool_addresses.empty(),
+          .is_repeated = context_.loop.get_time() < suspicion_end_time_};
 }
 
 void RoleController::update_probe() {
   std::optional<Member> partner;
-  if (configuration_.primary == context_.self) partner = configuration_.standby;
-  if (is_standby_) partner = configuration_.primary;
+  if (configuration_.primary == context_.self) partner = configuration_.get_mirror();
+  if (is_mirror()) partner = configuration_.primary;
   if (!partner || !is_partner_lost(observe_partner(), get_timeouts())) {
     probe_.reset();
   } else if (!probe_ || probe_->get_partner() != *partner) {
@@ -146,18 +168,29 @@ Timeouts RoleController::get_timeouts() const {
   return {context_.options.failure_timeout, context_.options.disk_timeout};
 }
 
-const FollowerFeed* RoleController::find_candidate() const {
-  return resources_.get_primary()->find_candidate([this](const Member& member) {
+CandidateSearch::Filter RoleController::make_admission_filter() const {
+  return [this](const Member& member) {
     return !peers_.is_unreachable(member.node_name) &&
            admission_.may_admit(member, peers_.get_live_statuses());
-  });
+  };
+}
+
+bool RoleController::can_admit_follower() const {
+  const PrimaryStream* primary = resources_.get_primary();
+  if (primary == nullptr || configuration_.primary != context_.self || configuration_.standby)
+    return false;
+  if (configuration_.candidate) return primary->has_reached_barrier(primary->get_epoch_start());
+  return context_.loop.get_time() >= next_admission_time_ &&
+         primary->find_candidate(make_admission_filter()) != nullptr;
 }
 
 // Only the primary decides, because only it knows which spare it could admit at once.
 std::optional<MemberReplacement> RoleController::find_replacement(
     const std::optional<Member>& member) const {
   const PrimaryStream* primary = resources_.get_primary();
-  if (primary == nullptr || !configuration_.standby) return std::nullopt;
+  if (primary == nullptr || !configuration_.standby ||
+      context_.loop.get_time() < next_replacement_time_)
+    return std::nullopt;
   const std::vector<PeerStatus> live_peers = peers_.get_live_statuses();
   const PeerStatus* standby = find_live_member(live_peers, *configuration_.standby);
   if (standby == nullptr) return std::nullopt;
@@ -198,26 +231,43 @@ void RoleController::execute_transition(const transition::Remain& remain) {
   context_.role_event.wait_for_notification();
 }
 
+void RoleController::execute_transition(const transition::SeekCandidate& seek) {
+  if (!search_.is_active()) {
+    if (!confirm_transition<transition::SeekCandidate>()) return;
+    if (seek.preferred_candidate) {
+      admission_.prefer_candidate(*seek.preferred_candidate, context_.options.failure_timeout);
+    }
+    start_search();
+    return;
+  }
+  // Replies wait during a search, which a standby that works does not justify for long.
+  if (const Observation observation = observe_node();
+      observation.replacement && observation.search.duration >= context_.options.failure_timeout) {
+    next_replacement_time_ =
+        context_.loop.get_time() + kReplacementRetryFactor * context_.options.failure_timeout;
+    return;
+  }
+  tracker_.set_polling(true);
+  context_.role_event.wait_for_notification();
+}
+
 void RoleController::execute_transition(const transition::TakeOver& take_over) {
   if (!confirm_transition<transition::TakeOver>()) return;
   context_.record_mark(CoverageMark::kTakeoverStarted);
   set_activity("taking over");
-  const bool is_silent = !take_over.is_handover && !observe_partner().is_known_dead;
+  const PartnerHealth health = observe_partner();
+  const bool is_silent = is_partner_lost(health, get_timeouts()) && !health.is_known_dead;
   const EpochKind kind = is_silent ? EpochKind::kTakeoverAfterSilence : EpochKind::kContinuation;
+  const std::optional<Mirror> candidate = search_.find_candidate(make_admission_filter());
   // This stops the acknowledgements before anything else, and so fences the primary.
   const Position start_position = resources_.prepare_promotion();
   const LocalData& data = *resources_.get_data();
   const Lsn published_lsn =
       std::max(data.get_state()->get_published_lsn(), data.get_log().get_flush_marker());
-  if (!serve_alone(start_position, published_lsn, kind)) return;
+  if (!start_epoch(start_position, published_lsn, kind, candidate)) return;
   context_.record_mark(CoverageMark::kTakeoverFinished);
-  if (take_over.successor) {
-    admission_.prefer_candidate(*take_over.successor, context_.options.failure_timeout);
-  } else if (take_over.is_handover) {
-    admission_.prefer_candidate(configuration_.primary,
-                                kPreferenceTickCount * get_tick_interval(context_.options));
-  }
-  if (is_silent) admission_.start_backoff(configuration_.primary.node_name);
+  if (configuration_.candidate) context_.record_mark(CoverageMark::kCandidateTookOver);
+  if (is_silent) start_silence_backoff(configuration_.primary);
   role_log_.record_role(
       Role::kPrimary, tracker_.get_epoch(),
       fmt::format("took over at {} in {:.1f} ms, because {}", format_position(start_position),
@@ -228,42 +278,55 @@ void RoleController::execute_transition(const transition::Evict& evict) {
   if (!confirm_transition<transition::Evict>()) return;
   context_.record_mark(CoverageMark::kEvictionStarted);
   set_activity("evicting the standby");
-  const std::optional<MemberReplacement> replacement = begin_replacement(*configuration_.standby);
-  if (!replacement && probe_ && !observe_partner().is_known_dead) {
-    admission_.start_backoff(configuration_.standby->node_name);
+  const std::optional<Mirror> candidate = search_.find_candidate(make_admission_filter());
+  const Member& partner = *configuration_.get_mirror();
+  if (!begin_replacement(partner) && probe_ && !observe_partner().is_known_dead) {
+    start_silence_backoff(partner);
   }
   const Lsn published_lsn = resources_.get_primary()->disable_commits();
   const Position start_position = resources_.get_data()->get_log().sync_entries();
-  if (!serve_alone(start_position, published_lsn, EpochKind::kContinuation)) return;
+  record_store_wait();
+  if (!start_epoch(start_position, published_lsn, EpochKind::kContinuation, candidate)) return;
   context_.record_mark(CoverageMark::kEvictionFinished);
-  if (replacement) {
-    admission_.prefer_candidate(replacement->successor, context_.options.failure_timeout);
-  }
   context_.logger.info("epoch {}: evicted the standby in {:.1f} ms, because {}",
                        to_integer(tracker_.get_epoch()), get_elapsed_milliseconds(), evict.cause);
 }
 
 void RoleController::execute_transition(const transition::Admit&) {
+  if (configuration_.candidate) record_store_wait();
   if (!confirm_transition<transition::Admit>()) return;
-  PrimaryStream& primary = *resources_.get_primary();
-  const FollowerFeed* candidate = find_candidate();
-  if (candidate == nullptr) return;
-  const Member member = candidate->get_follower();
   context_.record_mark(CoverageMark::kAdmissionStarted);
+  PrimaryStream& primary = *resources_.get_primary();
+  if (configuration_.candidate) {
+    write_admission(*configuration_.candidate, primary.get_epoch_start());
+  } else if (const FollowerFeed* feed = primary.find_candidate(make_admission_filter())) {
+    admit_follower(*feed);
+  }
+}
+
+void RoleController::admit_follower(const FollowerFeed& feed) {
+  PrimaryStream& primary = *resources_.get_primary();
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the feed may close meanwhile.
+  const Member member = feed.get_follower();
   set_activity("admitting node " + member.node_name);
-  const Position barrier = primary.begin_admission(*candidate);
-  if (!wait_for_barrier(barrier)) {
-    primary.cancel_admission();
-    next_admission_time_ = context_.loop.get_time() + context_.options.failure_timeout;
-    context_.record_mark(CoverageMark::kAdmissionCancelled);
-    context_.logger.warn("cancelled the admission of node {} after {:.1f} ms", member.node_name,
-                         get_elapsed_milliseconds());
+  const Position barrier = primary.begin_admission(feed);
+  if (wait_for_barrier(barrier)) {
+    write_admission(member, barrier);
     return;
   }
+  primary.cancel_admission();
+  next_admission_time_ = context_.loop.get_time() + context_.options.failure_timeout;
+  context_.record_mark(CoverageMark::kAdmissionCancelled);
+  context_.logger.warn("cancelled the admission of node {} after {:.1f} ms", member.node_name,
+                       get_elapsed_milliseconds());
+}
+
+// Precondition: `member` is the mirror, and both nodes have synced `barrier`.
+void RoleController::write_admission(const Member& member, Position barrier) {
   if (!tracker_.write_configuration(make_pair_configuration(configuration_, member, barrier),
                                     configuration_.epoch))
     return;
-  primary.enable_commits();
+  resources_.get_primary()->enable_commits();
   context_.record_mark(CoverageMark::kAdmissionFinished);
   context_.logger.info("epoch {}: admitted node {} at {} in {:.1f} ms",
                        to_integer(tracker_.get_epoch()), member.node_name, format_position(barrier),
@@ -284,14 +347,10 @@ void RoleController::execute_transition(const transition::HandOver& hand_over) {
   if (const auto replacement = begin_replacement(context_.self))
     offer.successor = replacement->successor;
   resources_.demote_primary();
-  if (!offer_handover(offer)) {
-    wait_for_precedence();
-    const Lsn published_lsn = resources_.get_data()->get_state()->get_published_lsn();
-    if (serve_alone(resources_.prepare_promotion(), published_lsn, EpochKind::kContinuation)) {
-      context_.record_mark(CoverageMark::kHandoverAbandoned);
-      switchover_.record_failure(fmt::format("node {} did not take over", standby_name));
-      return;
-    }
+  if (!offer_handover(offer) && reclaim_role()) {
+    context_.record_mark(CoverageMark::kHandoverAbandoned);
+    switchover_.record_failure(fmt::format("node {} did not take over", standby_name));
+    return;
   }
   resources_.get_source()->set_mirror(nullptr);
   context_.record_mark(CoverageMark::kHandoverFinished);
@@ -318,6 +377,7 @@ template <typename Step>
 bool RoleController::confirm_transition() {
   if (!tracker_.check_availability()) {
     set_activity("waiting for the configuration store", spdlog::level::warn);
+    cancel_search();
     sleep_for_tick();
     return false;
   }
@@ -325,21 +385,54 @@ bool RoleController::confirm_transition() {
          std::holds_alternative<Step>(select_transition(observe_node(), get_timeouts()));
 }
 
-// Returns false if another node changed the record first.
-bool RoleController::serve_alone(Position start_position, Lsn published_lsn, EpochKind kind) {
+void RoleController::start_search() {
+  context_.record_mark(CoverageMark::kCandidateSearchStarted);
+  set_activity("waiting for a spare to follow");
+  search_.start_search();
+  peers_.broadcast_status();
+}
+
+void RoleController::cancel_search() {
+  if (!search_.is_active()) return;
+  search_.cancel_search();
+  peers_.broadcast_status();
+}
+
+// Makes this node the primary of the next epoch. Returns false if another node changed the record
+// first.
+bool RoleController::start_epoch(Position start_position, Lsn published_lsn, EpochKind kind,
+                                 const std::optional<Mirror>& candidate) {
+  // That record has settled the commits, and the candidate's log may lack the start of its epoch.
+  if (configuration_.candidate) published_lsn = configuration_.published_lsn;
   Configuration next =
       make_solo_configuration(configuration_, context_.self, start_position, published_lsn);
+  if (candidate) next.candidate = candidate->member;
   if (kind == EpochKind::kRecovery)
     next.epoch = choose_recovery_epoch(configuration_, context_.random);
   set_published_epoch(next, configuration_, resources_.describe_log());
-  if (!tracker_.write_configuration(next, configuration_.epoch)) {
+  const bool is_written = tracker_.write_configuration(next, configuration_.epoch);
+  search_.finish_search();
+  if (!is_written) {
     context_.record_mark(CoverageMark::kCompareAndSwapLost);
     context_.logger.info("the record changed before this node wrote epoch {}",
                          to_integer(next.epoch));
     return false;
   }
-  resources_.start_epoch(next.epoch, kind, next.published_lsn);
+  if (candidate) context_.record_mark(CoverageMark::kCandidateNamed);
+  resources_.start_epoch(next.epoch, kind, next.published_lsn, candidate);
   return true;
+}
+
+void RoleController::record_store_wait() {
+  if (std::exchange(store_wait_epoch_, configuration_.epoch) != configuration_.epoch) {
+    store_wait_start_time_ = context_.loop.get_time();
+  }
+}
+
+void RoleController::start_silence_backoff(const Member& partner) {
+  admission_.start_backoff(partner.node_name);
+  suspicion_end_time_ =
+      context_.loop.get_time() + kSuspicionFactor * context_.options.failure_timeout;
 }
 
 // Returns the replacement for which `member` is about to leave the pair, if there is one.
@@ -381,25 +474,45 @@ bool RoleController::offer_handover(const HandoverOffer& offer) {
     return is_done();
   };
 
-  source.set_observer([&event = context_.role_event](FollowerFeed&) { event.notify_all(); });
   const bool is_drained = wait_until(context_.options.failure_timeout, [&] {
     return source.get_mirror()->progress.received_lsn ==
            resources_.get_data()->get_log().get_end_lsn();
   });
-  source.set_observer(nullptr);
   if (!is_drained) return has_epoch_ended();
+  resources_.start_following(standby);
   switchover_.set_offer(offer);
   peers_.broadcast_status();
   return wait_until(4 * context_.options.failure_timeout, has_epoch_ended);
 }
 
-// Taking the role back is an eviction, and so has the same delay.
-void RoleController::wait_for_precedence() {
-  probe_.emplace(context_, peers_, *configuration_.standby);
+// Returns whether this node is the primary again after a handover that the standby did not accept.
+// Taking the role back is an eviction, and so has the same delays.
+bool RoleController::reclaim_role() {
+  const Member standby = *configuration_.standby;
+  probe_.emplace(context_, peers_, standby);
   context_.role_event.wait_until([&] {
-    return tracker_.get_epoch() > configuration_.epoch ||
-           may_replace_partner(observe_node(), get_timeouts());
+    if (tracker_.get_epoch() > configuration_.epoch) return true;
+    const Observation observation = observe_node();
+    if (!may_replace_partner(observation, get_timeouts())) return false;
+    if (observation.search.has_candidate || may_continue_alone(observation, get_timeouts()))
+      return true;
+    if (!search_.is_active()) {
+      start_search();
+      admission_.observe_pair(configuration_, observation.live_peers, true);
+    }
+    return false;
   });
+  if (tracker_.get_epoch() > configuration_.epoch) return false;
+  const std::optional<Mirror> candidate = search_.find_candidate(make_admission_filter());
+  const Lsn published_lsn = resources_.get_data()->get_state()->get_published_lsn();
+  if (start_epoch(resources_.prepare_promotion(), published_lsn, EpochKind::kContinuation,
+                  candidate)) {
+    return true;
+  }
+  if (tracker_.get_latest()->configuration.get_mirror() == context_.self) {
+    resources_.start_following(standby);
+  }
+  return false;
 }
 
 // Freeing a large state blocks the loop, so the peers and the clients are told first.

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "failover/admission_policy.h"
+#include "failover/candidate_search.h"
 #include "failover/configuration_tracker.h"
 #include "failover/member_replacement.h"
 #include "failover/peer_monitor.h"
@@ -30,6 +31,9 @@ class RoleController {
   [[nodiscard]] bool needs_operator() const { return needs_operator_; }
   // Returns whether this node is a member whose partner answers and, on a primary, can commit.
   [[nodiscard]] bool is_in_sync() const;
+  // See PeerStatus.
+  [[nodiscard]] bool is_seeking_candidate() const { return search_.is_active(); }
+  [[nodiscard]] bool requests_takeover() const;
 
  private:
   void run_transitions();
@@ -38,7 +42,9 @@ class RoleController {
   [[nodiscard]] PartnerHealth observe_partner() const;
   [[nodiscard]] PartnerLoss observe_loss() const;
   void update_probe();
-  [[nodiscard]] const FollowerFeed* find_candidate() const;
+  [[nodiscard]] bool is_mirror() const { return configuration_.get_mirror() == context_.self; }
+  [[nodiscard]] CandidateSearch::Filter make_admission_filter() const;
+  [[nodiscard]] bool can_admit_follower() const;
   [[nodiscard]] std::optional<MemberReplacement> find_replacement(
       const std::optional<Member>& member) const;
   void log_standby_change();
@@ -48,6 +54,7 @@ class RoleController {
   void execute_transition(const transition::CreateData&);
   void execute_transition(const transition::OpenLog&);
   void execute_transition(const transition::Recover& recover);
+  void execute_transition(const transition::SeekCandidate& seek);
   void execute_transition(const transition::TakeOver& take_over);
   void execute_transition(const transition::Evict& evict);
   void execute_transition(const transition::Admit&);
@@ -60,11 +67,18 @@ class RoleController {
 
   template <typename Step>
   bool confirm_transition();
-  bool serve_alone(Position start_position, Lsn published_lsn, EpochKind kind);
+  void start_search();
+  void cancel_search();
+  bool start_epoch(Position start_position, Lsn published_lsn, EpochKind kind,
+                   const std::optional<Mirror>& candidate = std::nullopt);
+  void admit_follower(const FollowerFeed& feed);
+  void write_admission(const Member& member, Position barrier);
   bool wait_for_barrier(Position barrier);
   bool offer_handover(const HandoverOffer& offer);
+  bool reclaim_role();
+  void record_store_wait();
   std::optional<MemberReplacement> begin_replacement(const Member& member);
-  void wait_for_precedence();
+  void start_silence_backoff(const Member& partner);
   void discard_state();
   void set_activity(std::string activity, spdlog::level::level_enum level = spdlog::level::debug);
   void sleep_for_tick();
@@ -89,7 +103,14 @@ class RoleController {
 
   bool is_standby_ = false;  // In configuration_.
   TimePoint next_admission_time_;
+  TimePoint next_replacement_time_;  // Of a member that still works.
+  TimePoint suspicion_end_time_;     // See PartnerLoss::is_repeated.
+  // The last epoch in which a change waited for the store while commits were stopped, and since
+  // when.
+  Epoch store_wait_epoch_{};
+  TimePoint store_wait_start_time_;
   std::optional<ReplacementProbe> probe_;  // While the partner is lost.
+  CandidateSearch search_{context_, resources_};
   Task task_;
 };
 

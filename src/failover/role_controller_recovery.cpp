@@ -40,7 +40,7 @@ void RoleController::execute_transition(const transition::Recover& recover) {
       configuration_.epoch == configuration_.forced_epoch
           ? std::max(recover.published_lsn, resources_.get_data()->get_state()->get_published_lsn())
           : recover.published_lsn;
-  if (!serve_alone(start_position, published_lsn, EpochKind::kRecovery)) return;
+  if (!start_epoch(start_position, published_lsn, EpochKind::kRecovery)) return;
   context_.record_mark(CoverageMark::kRecoveryFinished);
   role_log_.record_role(Role::kPrimary, tracker_.get_epoch(),
                         fmt::format("recovered at {} in {:.1f} ms, because no member was running",

@@ -37,54 +37,110 @@ bool is_only_stalled_disk(Duration wait_time, Duration other_wait_time, const Ti
   return wait_time > timeouts.disk_timeout && other_wait_time < timeouts.disk_timeout / 8;
 }
 
+bool has_possible_candidate(const Observation& observation) {
+  const Configuration& configuration = observation.self.configuration->configuration;
+  return std::ranges::any_of(observation.live_peers, [&](const PeerStatus& peer) {
+    return peer.member != configuration.get_mirror() &&
+           can_become_candidate(peer, observation.self);
+  });
+}
+
+// Returns `step` once it can name a candidate, or may do without one.
+Transition select_after_search(Transition step, const Observation& observation,
+                               const Timeouts& timeouts) {
+  if (observation.search.has_candidate || may_continue_alone(observation, timeouts)) return step;
+  return SeekCandidate{};
+}
+
+// Returns why the primary cannot keep `mirror`.
+std::optional<std::string> find_eviction_cause(const Observation& observation, const Member& mirror,
+                                               const Timeouts& timeouts) {
+  if (auto cause = find_failure(observation, mirror, timeouts)) return cause;
+  const PartnerHealth& health = observation.partner;
+  if (is_only_stalled_disk(health.disk_wait_time, observation.disk_wait_time, timeouts)) {
+    return fmt::format("the disk of node {} has not answered for {} ms", mirror.node_name,
+                       to_milliseconds(health.disk_wait_time));
+  }
+  const PeerStatus* peer = find_live_member(observation.live_peers, mirror);
+  if (peer == nullptr || !peer->is_stopping) return std::nullopt;
+  return fmt::format("node {} is stopping", mirror.node_name);
+}
+
 Transition select_as_primary(const Observation& observation, const Configuration& configuration,
                              const Timeouts& timeouts) {
   if (configuration.primary != observation.self.member) return StepDown{};
-  if (!configuration.standby) {
+  if (!configuration.get_mirror()) {
     if (observation.has_candidate) return Admit{};
     return Remain{.activity = "serving without a standby"};
   }
-  const Member& standby = *configuration.standby;
+  if (auto cause = find_eviction_cause(observation, *configuration.get_mirror(), timeouts)) {
+    return select_after_search(Evict{std::move(*cause)}, observation, timeouts);
+  }
   const PartnerHealth& health = observation.partner;
-  if (auto cause = find_failure(observation, standby, timeouts)) return Evict{std::move(*cause)};
-  if (is_only_stalled_disk(health.disk_wait_time, observation.disk_wait_time, timeouts)) {
-    return Evict{fmt::format("the disk of node {} has not answered for {} ms", standby.node_name,
-                             to_milliseconds(health.disk_wait_time))};
-  }
-  if (const PeerStatus* peer = find_live_member(observation.live_peers, standby);
-      peer != nullptr && peer->is_stopping) {
-    return Evict{fmt::format("node {} is stopping", standby.node_name)};
-  }
   if (!is_partner_lost(health, timeouts) && health.silence < timeouts.failure_timeout / 2) {
     if (is_only_stalled_disk(observation.disk_wait_time, health.disk_wait_time, timeouts)) {
       return Stop{fmt::format("the disk has not answered for {} ms, which exceeds disk_timeout",
                               to_milliseconds(observation.disk_wait_time))};
     }
-    if (observation.replacement_cause) return Evict{*observation.replacement_cause};
-    if (observation.switchover_cause) return HandOver{*observation.switchover_cause};
+    if (configuration.candidate) {
+      if (observation.has_candidate) return Admit{};
+    } else if (observation.replacement) {
+      // A standby that works is better than none.
+      if (observation.search.has_candidate) return Evict{observation.replacement->cause};
+      return SeekCandidate{observation.replacement->successor};
+    } else if (observation.switchover_cause) {
+      return HandOver{*observation.switchover_cause};
+    }
   }
-  return Remain{.activity = "serving"};
+  if (!configuration.candidate) return Remain{.activity = "serving"};
+  return Remain{.activity = "admitting node " + configuration.candidate->node_name};
 }
 
-Transition select_as_standby(const Observation& observation, const Configuration& configuration,
-                             const Timeouts& timeouts) {
+// The primary continues if this node does not accept, so that is better than to serve alone beside
+// a node that cannot connect.
+Transition select_handover_step(const Observation& observation, const PeerStatus& primary,
+                                const Timeouts& timeouts) {
+  const SearchProgress& search = observation.search;
+  if (search.has_candidate || !has_possible_candidate(observation) ||
+      (search.has_follower && may_continue_alone(observation, timeouts))) {
+    return TakeOver{primary.handover->cause};
+  }
+  return SeekCandidate{primary.handover->successor.value_or(primary.member)};
+}
+
+// For a standby or a candidate.
+Transition select_as_mirror(const Observation& observation, const Configuration& configuration,
+                            const Timeouts& timeouts) {
+  const PeerStatus& self = observation.self;
+  // Until it learned of this record, a candidate may have followed the primary's former partner.
+  if (configuration.candidate && !self.has_volatile_state) {
+    return StopServing{"it has lost the sessions while following another node"};
+  }
+  if (observation.source && observation.source != configuration.primary) {
+    return Follow{configuration.primary, self.log.end_position.lsn};
+  }
   if (auto cause = find_failure(observation, configuration.primary, timeouts)) {
-    return TakeOver{std::move(*cause)};
+    return select_after_search(TakeOver{std::move(*cause)}, observation, timeouts);
   }
   const PeerStatus* primary = find_live_member(observation.live_peers, configuration.primary);
   if (primary != nullptr && primary->handover && primary->handover->epoch == configuration.epoch) {
-    return TakeOver{.cause = primary->handover->cause,
-                    .is_handover = true,
-                    .successor = primary->handover->successor};
+    return select_handover_step(observation, *primary, timeouts);
+  }
+  if (primary != nullptr && primary->requests_takeover &&
+      primary->configuration->configuration.epoch == configuration.epoch &&
+      observation.disk_wait_time < timeouts.disk_timeout / 8) {
+    return select_after_search(
+        TakeOver{fmt::format("node {} cannot write to etcd", primary->member.node_name)},
+        observation, timeouts);
   }
   return Remain{.activity = "mirroring node " + configuration.primary.node_name};
 }
 
 // The node has heard of a forced promotion that its record does not include.
-Transition select_as_superseded(const PeerStatus& self, bool is_standby) {
+Transition select_as_superseded(const PeerStatus& self, bool is_mirror) {
   std::string cause =
       fmt::format("another node was promoted by force in epoch {}", to_integer(self.forced_epoch));
-  if (self.is_primary || is_standby) return StopServing{std::move(cause)};
+  if (self.is_primary || is_mirror) return StopServing{std::move(cause)};
   return Remain{.activity = "waiting for the current record, because " + cause,
                 .needs_polling = true};
 }
@@ -100,13 +156,11 @@ Transition select_transition(const Observation& observation, const Timeouts& tim
         "the data directory belongs to another cluster: its data id is {}, but the pair's is {}",
         to_integer(self.log.data_id), to_integer(configuration.data_id))};
   }
-  const bool is_standby = configuration.standby == self.member;
-  if (self.forced_epoch > configuration.forced_epoch) return select_as_superseded(self, is_standby);
+  const bool is_mirror = configuration.get_mirror() == self.member;
+  if (self.forced_epoch > configuration.forced_epoch) return select_as_superseded(self, is_mirror);
   if (auto step = check_member_log(self, configuration)) return std::move(*step);
   if (self.is_primary) return select_as_primary(observation, configuration, timeouts);
-  if (is_standby) {
-    return select_as_standby(observation, configuration, timeouts);
-  }
+  if (is_mirror) return select_as_mirror(observation, configuration, timeouts);
   Transition step = select_without_role(observation, configuration, timeouts);
   if (std::holds_alternative<Recover>(step) && configuration.epoch == configuration.forced_epoch &&
       observation.is_fence_pending) {
@@ -126,13 +180,34 @@ bool may_replace_partner(const Observation& observation, const Timeouts& timeout
   const PartnerHealth& health = observation.partner;
   const PartnerLoss& loss = observation.loss;
   if (health.has_restarted) return true;
-  if (loss.has_reached_spare && (loss.has_synced_disk || health.is_known_dead)) return true;
+  // A node that loses one partner after another is the likely cause.
+  const bool is_suspect = loss.is_repeated && !has_possible_candidate(observation);
+  if (loss.has_reached_spare && (health.is_known_dead || (loss.has_synced_disk && !is_suspect))) {
+    return true;
+  }
   // The shorter delay keeps the stall below 0.5 s when a member dies while the spare is down.
   const double spare_timeout_count = health.is_known_dead ? 1.5 : 2;
   double timeout_count =
       observation.configured_peer_count > 1 || loss.has_pool ? spare_timeout_count : 0;
   if (!loss.hears_client && !health.is_known_dead) ++timeout_count;
   return loss.duration >= timeout_count * timeouts.failure_timeout;
+}
+
+bool can_become_candidate(const PeerStatus& spare, const PeerStatus& member) {
+  return spare.has_volatile_state && !spare.is_primary && !spare.is_stopping &&
+         spare.log.data_id == member.log.data_id &&
+         spare.log.end_position.lsn >= member.log.base_lsn &&
+         member.log.contains_position(spare.log.end_position);
+}
+
+// A spare that follows but lags is waited for less long than a partner that reaches no spare waits.
+// If no spare even connects, this node may be the faulty one, and its partner gets time to win.
+bool may_continue_alone(const Observation& observation, const Timeouts& timeouts) {
+  if (!has_possible_candidate(observation)) return true;
+  const SearchProgress& search = observation.search;
+  int timeout_count = observation.partner.is_known_dead ? 2 : 4;
+  if (search.has_follower) timeout_count = 1;
+  return search.duration >= timeout_count * timeouts.failure_timeout;
 }
 
 const PeerStatus* find_live_member(const std::vector<PeerStatus>& live_peers,
@@ -158,6 +233,7 @@ Configuration make_pair_configuration(const Configuration& current, const Member
   Configuration next = current;
   next.epoch = get_successor(current.epoch);
   next.standby = standby;
+  next.candidate.reset();
   next.start_position = barrier;
   return next;
 }

@@ -1,16 +1,19 @@
 #pragma once
 
 // The epoch state machine without I/O: which step a node takes next, given what it observes.
-// RoleController executes the steps. With P the primary, S the standby and F a follower:
+// RoleController executes the steps. P is the primary, S its standby or candidate, and F a
+// follower. [F] is a candidate: it may take over, but nothing commits until it is admitted.
 //
-//   Bootstrap   no record   -> (P, none)   every node answers, and is empty or newly restored
-//   Admit       (P, none)   -> (P, F)      by P, once F has the volatile state and has caught up
-//   Evict       (P, S)      -> (P, none)   by P, once S has failed, is stopping or is to be
-//   replaced TakeOver    (P, S)      -> (S, none)   by S, once P has failed or has offered a
-//   handover HandOver    (P, S)      -> (P, none)   by P, only if S does not accept the offer in
-//   time Recover     (P, none)   -> (P, none)   by P after a restart, once it has every published
-//   commit Recover     (P, S)      -> (P, none)   by P after both restarted and have the longest
-//   log
+//   Bootstrap  no record -> (P, none)  every node answers, and is empty or newly restored
+//   Evict      (P, S) -> (P, [F])      by P, once S has failed, is stopping or is to be replaced
+//   TakeOver   (P, S) -> (S, [F])      by S, once P has failed or has offered a handover
+//   HandOver   (P, S) -> (P, [F])      by P, only if S does not accept the offer in time
+//   Admit      (P, [F]) -> (P, F)      by P, once both have synced the start of the epoch
+//   Admit      (P, none) -> (P, F)     by P, once F has the volatile state and has caught up
+//   Recover    (P, none) -> (P, none)  by P after a restart, once it has every published commit
+//   Recover    (P, S) -> (P, none)     by P after both restarted and have the longest log
+//
+// Evict, TakeOver and HandOver name no candidate only if may_continue_alone().
 
 #include <cstdint>
 #include <optional>
@@ -19,6 +22,7 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "failover/member_replacement.h"
 #include "failover/peer_status.h"
 #include "replication/coverage_mark.h"
 
@@ -40,6 +44,14 @@ struct PartnerLoss {
   bool has_synced_disk = false;
   bool hears_client = false;
   bool has_pool = false;
+  bool is_repeated = false;  // This node has recently replaced another silent partner.
+};
+
+// The state of a member's search for a candidate (failover/candidate_search.h).
+struct SearchProgress {
+  std::optional<Duration> duration;  // Absent without a search.
+  bool has_follower = false;         // A spare acknowledges this node's stream.
+  bool has_candidate = false;
 };
 
 struct Timeouts {
@@ -54,14 +66,15 @@ struct Observation {
   std::size_t configured_peer_count = 0;
   Duration uptime{};
   Duration disk_wait_time{};
-  PartnerHealth partner;  // Meaningful only on a primary with a standby, or on a standby.
+  PartnerHealth partner;  // On a spare, the health of `source`.
   PartnerLoss loss;
+  SearchProgress search;
   std::optional<Member> source;                 // The node that this one follows.
   bool can_open_log = false;                    // The data is corrupt, but its log may be readable.
   bool is_fence_pending = false;                // See PromotionFence.
   bool has_candidate = false;                   // Primary: a follower is ready for admission.
   std::optional<std::string> switchover_cause;  // Primary: why it should hand over.
-  std::optional<std::string> replacement_cause;  // Primary: why a spare should replace its standby.
+  std::optional<MemberReplacement> replacement;  // Primary: a spare should replace its standby.
 };
 
 namespace transition {
@@ -82,10 +95,12 @@ struct OpenLog {};
 struct Recover {
   Lsn published_lsn{};
 };
+// Asks the spares to follow this member, so that its next record can name one of them.
+struct SeekCandidate {
+  std::optional<Member> preferred_candidate;
+};
 struct TakeOver {
   std::string cause;
-  bool is_handover = false;
-  std::optional<Member> successor;  // See HandoverOffer.
 };
 struct Evict {
   std::string cause;
@@ -120,10 +135,10 @@ struct Stop {
 }  // namespace transition
 
 using Transition = std::variant<transition::Remain, transition::Bootstrap, transition::CreateData,
-                                transition::OpenLog, transition::Recover, transition::TakeOver,
-                                transition::Evict, transition::Admit, transition::HandOver,
-                                transition::StepDown, transition::StopServing, transition::Follow,
-                                transition::CopyData, transition::Stop>;
+                                transition::OpenLog, transition::Recover, transition::SeekCandidate,
+                                transition::TakeOver, transition::Evict, transition::Admit,
+                                transition::HandOver, transition::StepDown, transition::StopServing,
+                                transition::Follow, transition::CopyData, transition::Stop>;
 
 // Precondition: the node has examined its data.
 Transition select_transition(const Observation& observation, const Timeouts& timeouts);
@@ -133,6 +148,12 @@ bool is_partner_lost(const PartnerHealth& health, const Timeouts& timeouts);
 
 // Returns whether this member may continue without the partner that it has lost.
 bool may_replace_partner(const Observation& observation, const Timeouts& timeouts);
+
+// Returns whether `spare` could become the candidate of `member` by following it.
+bool can_become_candidate(const PeerStatus& spare, const PeerStatus& member);
+
+// Returns whether this member, which is about to replace its partner, may name no candidate.
+bool may_continue_alone(const Observation& observation, const Timeouts& timeouts);
 
 // Returns the status of `member` if that incarnation is among `live_peers`.
 const PeerStatus* find_live_member(const std::vector<PeerStatus>& live_peers, const Member& member);

@@ -50,13 +50,14 @@ PrimaryStream::PrimaryStream(NodeContext& context, LocalData& data, StreamSource
   });
 }
 
-void PrimaryStream::start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn) {
+void PrimaryStream::start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn,
+                                const std::optional<Mirror>& candidate) {
   const bool is_first_epoch = epoch_start_ == Position{};
   seal_frame();
   epoch_start_ = {epoch, writer_.get_lsn()};
   clients_.set_status({ServingState::kServing, epoch});
   announce_commit(published_lsn);
-  remove_mirror();
+  replace_mirror(candidate);
   state_.start_epoch(*this, kind, published_lsn);
   seal_sync_frame();
   if (!is_first_epoch) return;
@@ -97,7 +98,7 @@ bool PrimaryStream::has_reached_barrier(Position barrier) const {
 }
 
 void PrimaryStream::cancel_admission() {
-  remove_mirror();
+  replace_mirror(std::nullopt);
   source_.send_frames();
 }
 
@@ -116,8 +117,9 @@ Lsn PrimaryStream::disable_commits() {
   return state_.get_published_lsn();
 }
 
-void PrimaryStream::remove_mirror() {
+void PrimaryStream::replace_mirror(const std::optional<Mirror>& mirror) {
   source_.set_mirror(nullptr);
+  if (mirror) source_.set_mirror(*mirror);
   publication_ = {};
   release_messages();
   resume_throttled_tasks();

@@ -21,9 +21,10 @@ class PrimaryStream final : public PrimaryHost {
   // Precondition: the state has applied the whole log. start_epoch() must follow at once.
   PrimaryStream(NodeContext& context, LocalData& data, StreamSource& source, ClientServer& clients);
 
-  // Starts serving without a standby: held replies leave, and commits wait. Precondition: the
-  // configuration record of `epoch` names this node alone.
-  void start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn);
+  // Starts serving without a standby: commits wait, and replies wait only for `candidate`.
+  // Precondition: the configuration record of `epoch` names this node, and `candidate` if any.
+  void start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn,
+                   const std::optional<Mirror>& candidate);
 
   // Returns an eligible follower that has the volatile state and is nearly caught up.
   [[nodiscard]] const FollowerFeed* find_candidate(
@@ -49,6 +50,7 @@ class PrimaryStream final : public PrimaryHost {
   void demote_state();
 
   [[nodiscard]] bool are_commits_enabled() const { return publication_.are_commits_enabled(); }
+  [[nodiscard]] Position get_epoch_start() const { return epoch_start_; }
   [[nodiscard]] ReplyPermit get_reply_permit() const;
 
   RecordWriter& get_record_writer() override { return writer_; }
@@ -83,7 +85,7 @@ class PrimaryStream final : public PrimaryHost {
   void update_stable_lsn();
   void release_messages();
   void resume_throttled_tasks();
-  void remove_mirror();
+  void replace_mirror(const std::optional<Mirror>& mirror);
   [[nodiscard]] bool is_throttled() const;
 
   NodeContext& context_;

@@ -65,21 +65,34 @@ void StreamSource::send_to_all_followers() {
 void StreamSource::set_mirror(const FollowerFeed* feed) {
   if (feed == nullptr) {
     mirror_.reset();
+    is_mirror_frozen_ = false;
     data_.get_store().get_disk_space().set_standby_level(SpaceLevel::kAmple);
     data_.get_log().pin_frames_after(std::nullopt);
     return;
   }
-  mirror_ = {feed->get_follower(), feed->get_progress()};
+  set_mirror(Mirror{feed->get_follower(), feed->get_progress()});
   mirror_receive_time_ = feed->get_last_receive_time();
+}
+
+void StreamSource::set_mirror(const Mirror& mirror) {
+  mirror_ = mirror;
+  mirror_receive_time_ = context_.loop.get_time();
+  is_mirror_frozen_ = false;
   data_.get_log().pin_frames_after(mirror_->progress.received_lsn);
+}
+
+void StreamSource::set_mirror_frozen(bool is_frozen) {
+  is_mirror_frozen_ = is_frozen && mirror_;
+  send_to_all_followers();
 }
 
 void StreamSource::handle_acknowledgement(FollowerFeed& feed) {
   if (feed.is_mirror()) {
     Acknowledgement& progress = mirror_->progress;
     const Acknowledgement previous = std::exchange(progress, feed.get_progress());
-    progress.received_lsn = std::max(progress.received_lsn, previous.received_lsn);
-    progress.durable_lsn = std::max(progress.durable_lsn, previous.durable_lsn);
+    for (const auto lsn : {&Acknowledgement::received_lsn, &Acknowledgement::durable_lsn}) {
+      if (is_mirror_frozen_ || progress.*lsn < previous.*lsn) progress.*lsn = previous.*lsn;
+    }
     progress.echoed_send_time = std::max(progress.echoed_send_time, previous.echoed_send_time);
     mirror_receive_time_ = feed.get_last_receive_time();
     data_.get_log().pin_frames_after(progress.received_lsn);
@@ -90,6 +103,7 @@ void StreamSource::handle_acknowledgement(FollowerFeed& feed) {
     }
   }
   if (observer_) observer_(feed);
+  if (!observer_ || is_mirror_frozen_) context_.role_event.notify_all();
 }
 
 void StreamSource::trim_log(Lsn needed_lsn) {

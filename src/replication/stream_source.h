@@ -31,6 +31,11 @@ class StreamSource {
   void send_frames();
   // Makes the follower of `feed` the mirror, or leaves none if `feed` is null.
   void set_mirror(const FollowerFeed* feed);
+  // The mirror need not be connected. Precondition: the frames that it lacks are in memory.
+  void set_mirror(const Mirror& mirror);
+  // While the mirror is frozen, its received and durable LSNs do not advance, and so neither do
+  // replies, commits, checkpoints and spares. A change of the mirror ends this.
+  void set_mirror_frozen(bool is_frozen);
   // `observer` is called after each acknowledgement, when the mirror's progress is up to date.
   void set_observer(std::function<void(FollowerFeed&)> observer) {
     observer_ = std::move(observer);
@@ -56,6 +61,7 @@ class StreamSource {
   LocalData& data_;
   std::optional<Mirror> mirror_;
   TimePoint mirror_receive_time_;
+  bool is_mirror_frozen_ = false;
   std::optional<TimePoint> last_transfer_time_;
   std::function<void(FollowerFeed&)> observer_;
   Timer spare_timer_;

@@ -8,6 +8,7 @@ PUBLICATION = "replication/publication_rule.cpp"
 CONTROLLER = "failover/role_controller.cpp"
 RESOURCES = "failover/replica_resources.cpp"
 TRANSITIONS = "failover/transitions.cpp"
+SEARCH = "failover/candidate_search.cpp"
 RECOVERY = "failover/recovery.cpp"
 RECOVERY_STEPS = "failover/role_controller_recovery.cpp"
 WORKER = "engine/session_worker.cpp"
@@ -74,14 +75,16 @@ MUTATIONS = {
         (
             CONTROLLER,
             "member, barrier), configuration_.epoch)) return;",
-            "member, barrier), configuration_.epoch)) return primary.cancel_admission();",
+            "member, barrier), configuration_.epoch)) "
+            "return resources_.get_primary()->cancel_admission();",
         ),
     ],
     "members are named by incarnation": [
         (
             TRANSITIONS,
-            "configuration.standby == self.member",
-            "configuration.standby && configuration.standby->node_name == self.member.node_name",
+            "configuration.get_mirror() == self.member",
+            "configuration.get_mirror() && "
+            "configuration.get_mirror()->node_name == self.member.node_name",
         )
     ],
     "an admission waits for its barrier": [
@@ -89,6 +92,45 @@ MUTATIONS = {
     ],
     "an admission needs the volatile state": [
         (STREAM, "feed->is_live() && has_state &&", "(has_state || feed->is_live()) &&")
+    ],
+    "a candidate has every frame on which a reply depends": [
+        (SEARCH, "progress.received_lsn >= required_lsn", "required_lsn >= Lsn{}")
+    ],
+    "a candidate needs the volatile state": [
+        (SEARCH, "if (has_state &&", "if ((has_state || true) &&"),
+        (TRANSITIONS, "return spare.has_volatile_state &&", "return"),
+        (TRANSITIONS, "configuration.candidate && !self.has_volatile_state", "false"),
+    ],
+    "a candidate that has lost the volatile state gives up": [
+        (TRANSITIONS, "configuration.candidate && !self.has_volatile_state", "false")
+    ],
+    "the partner's acknowledgements do not count during a search": [
+        (SEARCH, "set_mirror_frozen(true)", "set_mirror_frozen(false)")
+    ],
+    "the record of a candidate settles the commits": [
+        (CONTROLLER, "if (configuration_.candidate) published_lsn =", "if (false) published_lsn =")
+    ],
+    "a member waits for a candidate": [
+        (TRANSITIONS, "if (!has_possible_candidate(observation)) return true;", "return true;")
+    ],
+    "a handover waits for a candidate": [
+        (TRANSITIONS, "search.has_candidate || !has_possible_candidate(observation)", "true")
+    ],
+    "an echo needs large packets": [
+        ("failover/peer_monitor.cpp", "message.padding.resize(kEchoPaddingSize);", "")
+    ],
+    "a primary that cannot write a change asks for a takeover": [
+        (TRANSITIONS, "primary->requests_takeover", "false")
+    ],
+    "a restarted primary waits for its candidate": [
+        (
+            RECOVERY,
+            "is_awaiting_candidate(observation, *configuration.candidate, timeouts)",
+            "false",
+        )
+    ],
+    "a node that loses a second partner waits longer": [
+        (TRANSITIONS, "= loss.is_repeated &&", "= false &&")
     ],
     "recovery needs the start position": [
         (RECOVERY, "!longer_log.contains_position(configuration.start_position)", "false"),

@@ -113,6 +113,9 @@ class Simulation {
       case Scenario::kLastingFaults:
         run_lasting_fault();
         break;
+      case Scenario::kDegradedLinks:
+        for (int count = 0; count < 3; ++count) run_degraded_link();
+        break;
       case Scenario::kNoStandby:
         run_without_standby();
         break;
@@ -214,6 +217,29 @@ class Simulation {
     world_.scheduler.sleep_for(seconds(3));
     fleet_->stop_agents();
     world_.scheduler.sleep_for(milliseconds(1500));
+  }
+
+  void run_degraded_link() {
+    world_.scheduler.sleep_for(world_.generate_duration(milliseconds(200), seconds(1)));
+    const std::string host = pair_.find_node(choose_role())->get_name();
+    const std::array kinds = {
+        LinkFaults{.loss_probability =
+                       0.01 * static_cast<double>(world_.random.generate_between(5, 50))},
+        LinkFaults{.max_message_size = 1500},
+        LinkFaults{.bytes_per_second = world_.generate_magnitude(20'000, 2'000'000)}};
+    const LinkFaults faults = kinds.at(world_.random.generate_below(kinds.size()));
+    world_.write_log("faults",
+                     fmt::format("the link of {} loses {} of its packets, passes {} bytes "
+                                 "at once and {} a second (0: no limit)",
+                                 host, faults.loss_probability, faults.max_message_size,
+                                 faults.bytes_per_second));
+    world_.network.set_link_faults(host, faults);
+    world_.scheduler.sleep_for(seconds(7));
+    world_.network.set_link_faults(host, {});
+    world_.scheduler.sleep_for(milliseconds(1500));
+    if (!wait_until_healthy()) return;
+    expect_commit_latency_below(seconds(3));
+    if (world_.recovery_count > 1) world_.report_violation("a degraded link ended the sessions");
   }
 
   // Covers the commits since the last call.

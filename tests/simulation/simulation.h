@@ -24,6 +24,9 @@ enum class Scenario : std::uint8_t {
   // In a fleet with spare hosts and a pool, a member stays slow, or cut off from its partner in one
   // direction. One is replaced within 5 s, and the roles then settle.
   kLastingFaults,
+  // The link of one member loses packets, passes only small messages, or has little bandwidth. No
+  // session ends, and no commit is refused or stalls for 3 s.
+  kDegradedLinks,
   // A pair without a spare loses a member for 8 s. Commits are refused after 5 s, and never appear.
   kNoStandby,
   // Faults of every kind overlap, and some are aimed at role changes, copies and checkpoints.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 namespace holdfast::testing {
 namespace {
@@ -10,20 +11,20 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-// From the start of a role change to its first record, and to the admission of the next standby.
-constexpr Duration kMaxRecordDelay = milliseconds(30);
-constexpr Duration kMaxAdmissionDelay = milliseconds(200);
+constexpr std::array kRoleChangeMarks = {
+    CoverageMark::kPartnerLost,     CoverageMark::kCandidateSearchStarted,
+    CoverageMark::kTakeoverStarted, CoverageMark::kEvictionStarted,
+    CoverageMark::kHandoverStarted, CoverageMark::kCandidateNamed,
+    CoverageMark::kAdmissionStarted};
 
 }  // namespace
 
 void StepwiseFailure::fail_machine(SimulatedNode& node) {
   const std::string& host = node.get_name();
   for (auto count = world_.random.generate_between(1, 4); count > 0; --count) {
-    wait_for_role_change();
     apply_step(node);
-    world_.scheduler.sleep_for(world_.generate_duration(milliseconds(20), milliseconds(1500)));
+    wait_for_next_step();
   }
-  wait_for_role_change();
   world_.write_log("faults", host + " dies");
   world_.random.generate_bool(0.5) ? node.kill_process() : node.cut_power();
   world_.scheduler.sleep_for(seconds(3));
@@ -39,9 +40,7 @@ void StepwiseFailure::fail_machine(SimulatedNode& node) {
 }
 
 void StepwiseFailure::handle_mark(CoverageMark mark) {
-  if (mark == CoverageMark::kPartnerLost || mark == CoverageMark::kHandoverStarted) {
-    change_start_time_ = world_.clock.get_time();
-  }
+  mark_count_ += std::ranges::count(kRoleChangeMarks, mark);
 }
 
 void StepwiseFailure::apply_step(SimulatedNode& node) {
@@ -51,7 +50,10 @@ void StepwiseFailure::apply_step(SimulatedNode& node) {
     if (other.get() != &node) peer_hosts.push_back(other->get_name());
   }
   const std::uint64_t percentile = world_.random.generate_below(100);
-  if (percentile < 45) {
+  if (percentile < 8) {
+    world_.write_log("faults", "the primary starts a switchover");
+    pair_.find_node(Role::kPrimary)->start_switchover();
+  } else if (percentile < 45) {
     cut_links(host, {peer_hosts[world_.random.generate_below(peer_hosts.size())]});
   } else if (percentile < 65) {
     cut_links(host, peer_hosts);
@@ -82,10 +84,15 @@ void StepwiseFailure::cut_links(const std::string& host,
   }
 }
 
-void StepwiseFailure::wait_for_role_change() {
-  while (world_.clock.get_time() - change_start_time_ <
-         (pair_.find_node(Role::kStandby) != nullptr ? kMaxRecordDelay : kMaxAdmissionDelay)) {
-    world_.scheduler.sleep_for(milliseconds(1));
+void StepwiseFailure::wait_for_next_step() {
+  if (world_.random.generate_bool(0.5)) {
+    world_.scheduler.sleep_for(world_.generate_duration(milliseconds(20), milliseconds(1500)));
+    return;
+  }
+  const std::uint64_t target_count = mark_count_ + world_.random.generate_between(1, 6);
+  const TimePoint deadline = world_.clock.get_time() + seconds(1);
+  while (mark_count_ < target_count && world_.clock.get_time() < deadline) {
+    world_.scheduler.sleep_for(Duration(250));
   }
 }
 

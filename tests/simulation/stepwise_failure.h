@@ -8,10 +8,7 @@
 namespace holdfast::testing {
 
 // Fails one machine in several steps: it loses links one by one, in either or both directions, or
-// its disk or process stalls, and then it dies.
-//
-// A role change passes through a record with one member, whose failure ends the sessions. So a step
-// waits for a change that is in progress, but only for as long as one between working nodes takes.
+// its disk or process stalls, and then it dies. Half of the steps are aimed at role changes.
 class StepwiseFailure {
  public:
   StepwiseFailure(SimulatedWorld& world, SimulatedPair& pair, std::vector<std::string> client_hosts)
@@ -24,12 +21,12 @@ class StepwiseFailure {
  private:
   void apply_step(SimulatedNode& node);
   void cut_links(const std::string& host, const std::vector<std::string>& other_hosts);
-  void wait_for_role_change();
+  void wait_for_next_step();
 
   SimulatedWorld& world_;
   SimulatedPair& pair_;
   std::vector<std::string> client_hosts_;
-  TimePoint change_start_time_;
+  std::uint64_t mark_count_ = 0;  // Of those that belong to role changes.
 };
 
 }  // namespace holdfast::testing

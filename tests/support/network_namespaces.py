@@ -105,11 +105,16 @@ class Network:
     def enter_router(self):
         return switch_namespace(self.router)
 
-    def set_dropped_links(self, links):
-        """Atomically drop exactly the packets of `links`, which are (source, destination) hosts.
+    def set_dropped_links(self, links, conditions=()):
+        """Atomically drop exactly the packets of `links`, which are (source, destination) hosts,
+        and those that match one of the nftables expressions in `conditions`.
 
         Senders get no reset and no ICMP error.
         """
+        link_conditions = [
+            f"ip saddr {self.get_address(source)} ip daddr {self.get_address(destination)}"
+            for source, destination in links
+        ]
         with self.enter_router():
             run_script(
                 ["nft", "--file"],
@@ -117,9 +122,8 @@ class Network:
                 "add chain ip faults links { type filter hook forward priority 0; }",
                 "flush chain ip faults links",
                 *[
-                    f"add rule ip faults links ip saddr {self.get_address(source)}"
-                    f" ip daddr {self.get_address(destination)} drop"
-                    for source, destination in links
+                    f"add rule ip faults links {condition} drop"
+                    for condition in [*link_conditions, *conditions]
                 ],
             )
 

@@ -18,6 +18,11 @@ constexpr std::size_t kInitialMaxMessageSize = 4096;
 // The undelivered bytes that the two kernels accept.
 constexpr std::size_t kSocketBufferSize = std::size_t{256} << 10;
 
+constexpr std::size_t kSegmentSize = 1460;
+// The initial retransmission timeouts of Linux.
+constexpr Duration kRetransmissionTimeout = std::chrono::milliseconds(200);
+constexpr Duration kSynTimeout = std::chrono::seconds(1);
+
 enum class PacketType { kSyn, kSynAck, kAck, kData, kRefusal, kClose };
 
 struct Packet {
@@ -34,6 +39,7 @@ struct Socket {
   std::deque<std::string> held_while_connecting;
   std::size_t undelivered_size = 0;  // Sent from here, and not yet read by the peer process.
   Timer* read_timer = nullptr;       // Null while no process reads.
+  TimePoint transmission_end_time;   // Of the last packet, on a link with limited bandwidth.
   bool is_established = false;
   bool is_closed = false;
   bool has_sent_close = false;
@@ -99,6 +105,17 @@ class SimulatedNetwork::Fabric : public std::enable_shared_from_this<Fabric> {
     for (const auto& [id, channel] : channels_) schedule_delivery(id, draw_arrival_time());
   }
 
+  // Ends the delays that link faults have given to the packets in flight.
+  void clear_backlogs() {
+    for (const auto& [id, channel] : channels_) {
+      for (Socket& socket : channel->sockets) {
+        socket.transmission_end_time = {};
+        for (Packet& packet : socket.outbound)
+          packet.arrival_time = std::min(packet.arrival_time, clock_.get_time());
+      }
+    }
+  }
+
   void reset_connections(const std::string& first_host, const std::string& second_host) {
     for (const auto& [id, channel] : channels_) {
       if (std::minmax(channel->sockets[0].host, channel->sockets[1].host) !=
@@ -132,6 +149,7 @@ class SimulatedNetwork::Fabric : public std::enable_shared_from_this<Fabric> {
   std::map<std::pair<std::string, std::string>, CutMode> cuts;  // By source and destination host.
   std::map<std::string, CutMode> isolated_hosts;
   std::set<std::string> powered_off_hosts;
+  std::map<std::string, LinkFaults> link_faults;  // By host.
 
  private:
   TimePoint draw_arrival_time() {
@@ -139,8 +157,48 @@ class SimulatedNetwork::Fabric : public std::enable_shared_from_this<Fabric> {
            Duration(random_.generate_between(delay.minimum.count(), delay.maximum.count()));
   }
 
+  [[nodiscard]] LinkFaults find_link_faults(const Channel& channel) const {
+    for (const Socket& socket : channel.sockets) {
+      if (const auto entry = link_faults.find(socket.host); entry != link_faults.end())
+        return entry->second;
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool is_blocked(const Channel& channel, const Packet& packet) const {
+    const LinkFaults faults = find_link_faults(channel);
+    if (packet.type == PacketType::kSyn)
+      return faults.drops_inbound_syns && link_faults.contains(channel.sockets[1].host);
+    return faults.max_message_size > 0 && packet.data.size() > faults.max_message_size;
+  }
+
+  // Later segments reveal the first loss of a segment without a timeout.
+  Duration draw_retransmission_delay(const Packet& packet, double loss_probability) {
+    Duration max_delay{};
+    for (std::size_t offset = 0; offset <= packet.data.size(); offset += kSegmentSize) {
+      if (offset + kSegmentSize <= packet.data.size() && !random_.generate_bool(loss_probability))
+        continue;
+      Duration timeout = packet.type == PacketType::kSyn ? kSynTimeout : kRetransmissionTimeout;
+      Duration total_delay{};
+      for (; random_.generate_bool(loss_probability); timeout *= 2) total_delay += timeout;
+      max_delay = std::max(max_delay, total_delay);
+    }
+    return max_delay;
+  }
+
   void send_packet(Channel& channel, Socket& socket, PacketType type, std::string data = {}) {
-    socket.outbound.push_back({type, std::move(data), draw_arrival_time()});
+    Packet& packet =
+        socket.outbound.emplace_back(Packet{type, std::move(data), draw_arrival_time()});
+    const LinkFaults faults = find_link_faults(channel);
+    if (faults.bytes_per_second > 0) {
+      socket.transmission_end_time =
+          std::max(socket.transmission_end_time, clock_.get_time()) +
+          Duration(std::chrono::seconds(packet.data.size())) / faults.bytes_per_second;
+      packet.arrival_time += socket.transmission_end_time - clock_.get_time();
+    }
+    if (faults.loss_probability > 0) {
+      packet.arrival_time += draw_retransmission_delay(packet, faults.loss_probability);
+    }
     schedule_delivery(channel.id, socket.outbound.back().arrival_time);
   }
 
@@ -173,7 +231,7 @@ class SimulatedNetwork::Fabric : public std::enable_shared_from_this<Fabric> {
       Socket& receiver = channel->get_peer(sender);
       while (!sender.outbound.empty() && sender.outbound[0].arrival_time <= clock_.get_time()) {
         const std::optional<CutMode> cut = find_cut(sender.host, receiver.host);
-        if (cut == CutMode::kDelay) break;
+        if (cut == CutMode::kDelay || is_blocked(*channel, sender.outbound[0])) break;
         Packet packet = std::move(sender.outbound[0]);
         sender.outbound.pop_front();
         if (cut == CutMode::kLoss) sender.has_lost_packet = true;
@@ -363,6 +421,16 @@ std::unique_ptr<Network> SimulatedNetwork::attach_process(const std::string& hos
 }
 
 void SimulatedNetwork::set_delay(NetworkDelay delay) { fabric_->delay = delay; }
+
+void SimulatedNetwork::set_link_faults(const std::string& host, LinkFaults faults) {
+  if (faults == LinkFaults{}) {
+    fabric_->link_faults.erase(host);
+    fabric_->clear_backlogs();
+  } else {
+    fabric_->link_faults[host] = faults;
+  }
+  fabric_->retransmit_packets();
+}
 
 void SimulatedNetwork::cut_one_way(const std::string& source_host,
                                    const std::string& destination_host, CutMode mode) {

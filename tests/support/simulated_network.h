@@ -21,6 +21,16 @@ enum class CutMode {
   kLoss,
 };
 
+// What the link of one host does to traffic in both directions. Zero means no fault.
+struct LinkFaults {
+  double loss_probability = 0;         // Of each packet, which TCP then sends again.
+  std::size_t max_message_size = 0;    // A larger message stops its connection until the repair.
+  std::uint64_t bytes_per_second = 0;  // For each connection and direction.
+  bool drops_inbound_syns = false;     // Only the connections that exist or that it opens work.
+
+  friend bool operator==(const LinkFaults&, const LinkFaults&) = default;
+};
+
 // A seeded TCP-like network between named hosts. The host of the address "a:1" is "a".
 //
 // Packets travel on `clock`, the simulation's own loop. Handlers run on the loop of the receiving
@@ -39,6 +49,9 @@ class SimulatedNetwork {
 
   // Sets the one-way delay of later packets.
   void set_delay(NetworkDelay delay);
+
+  // Replaces the faults of the link of `host`.
+  void set_link_faults(const std::string& host, LinkFaults faults);
 
   // A cut also affects packets in flight. Connecting needs both directions.
   void cut_one_way(const std::string& source_host, const std::string& destination_host,

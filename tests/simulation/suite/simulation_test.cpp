@@ -31,6 +31,10 @@ TEST(SimulationTest, RolesSettleDuringALastingFault) {
   expect_no_violations(Scenario::kLastingFaults, 8);
 }
 
+TEST(SimulationTest, DegradedLinkCostsOnlyABoundedStall) {
+  expect_no_violations(Scenario::kDegradedLinks, 15);
+}
+
 TEST(SimulationTest, CommitsWithoutAStandbyAreRefusedAndNeverAppear) {
   expect_no_violations(Scenario::kNoStandby, 10);
 }

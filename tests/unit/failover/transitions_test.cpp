@@ -116,6 +116,70 @@ TEST_F(TransitionsTest, ReplacesADeadPartnerWithinHalfASecondIfTheSpareIsDown) {
   EXPECT_TRUE(select_step<TakeOver>());
 }
 
+TEST_F(TransitionsTest, MemberContinuesAloneOnlyAfterASearchForACandidate) {
+  observation.self = make_status(make_member("b"));
+  observation.partner.silence = milliseconds(250);
+  observation.loss = {.has_reached_spare = true, .has_synced_disk = true};
+  observation.live_peers = {make_status(make_member("c"), make_log(90))};
+  EXPECT_TRUE(select_step<TakeOver>());
+  observation.live_peers[0].has_volatile_state = true;
+  EXPECT_TRUE(select_step<SeekCandidate>());
+  for (const SearchProgress& search :
+       {SearchProgress{milliseconds(1000)}, SearchProgress{milliseconds(250), true}}) {
+    observation.search = search;
+    EXPECT_TRUE(select_step<TakeOver>());
+    *observation.search.duration -= milliseconds(1);
+    EXPECT_TRUE(select_step<SeekCandidate>());
+  }
+  observation.search.has_candidate = true;
+  EXPECT_TRUE(select_step<TakeOver>());
+}
+
+TEST_F(TransitionsTest, MemberThatLosesASecondPartnerWaitsUnlessASpareCanJoin) {
+  observation.self = make_status(make_member("a"));
+  observation.partner.silence = milliseconds(250);
+  observation.loss = {.has_reached_spare = true, .has_synced_disk = true, .is_repeated = true};
+  observation.live_peers = {make_status(make_member("c"), make_log(90))};
+  EXPECT_TRUE(select_step<Remain>());
+  observation.live_peers[0].has_volatile_state = true;
+  EXPECT_TRUE(select_step<SeekCandidate>());
+}
+
+TEST_F(TransitionsTest, SpareFollowsASeekingStandbyOnlyWithoutTruncation) {
+  observation.self = make_status(make_member("c"), make_log(101));
+  observation.self.has_volatile_state = true;
+  observation.source = make_member("a");
+  observation.live_peers = {make_status(make_member("b"))};
+  observation.live_peers[0].is_seeking_candidate = true;
+  EXPECT_TRUE(select_step<Remain>());
+  observation.self.log = make_log(100);
+  EXPECT_EQ(select_step<Follow>().value().source, make_member("b"));
+}
+
+TEST_F(TransitionsTest, SpareLeavesASeekingMemberOnlyIfItsStreamIsSilent) {
+  observation.self = make_status(make_member("c"));
+  observation.self.has_volatile_state = true;
+  observation.live_peers = {make_status(make_member("a")), make_status(make_member("b"))};
+  for (PeerStatus& member : observation.live_peers) member.is_seeking_candidate = true;
+  for (const auto& [source, other] : {std::pair("a", "b"), std::pair("b", "a")}) {
+    observation.source = make_member(source);
+    observation.partner.silence = milliseconds(249);
+    EXPECT_TRUE(select_step<Remain>());
+    observation.partner.silence = milliseconds(250);
+    EXPECT_EQ(select_step<Follow>().value().source, make_member(other));
+  }
+}
+
+TEST_F(TransitionsTest, CandidateFollowsItsPrimaryUnlessItHasLostTheSessions) {
+  configuration.candidate = make_member("c");
+  configuration.standby.reset();
+  observation.self = make_status(make_member("c"));
+  observation.source = make_member("b");
+  EXPECT_TRUE(select_step<StopServing>());
+  observation.self.has_volatile_state = true;
+  EXPECT_EQ(select_step<Follow>().value().source, make_member("a"));
+}
+
 TEST_F(TransitionsTest, StalledDiskCountsOnlyIfTheOtherWorks) {
   observation.self = make_status(make_member("a"));
   observation.disk_wait_time = milliseconds(2100);

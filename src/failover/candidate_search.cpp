@@ -1,0 +1,53 @@
+#include "failover/candidate_search.h"
+
+#include <algorithm>
+
+namespace holdfast {
+
+void CandidateSearch::start_search() {
+  if (start_time_) return;
+  start_time_ = context_.loop.get_time();
+  resources_.get_source()->set_mirror_frozen(true);
+}
+
+void CandidateSearch::cancel_search() {
+  if (!std::exchange(start_time_, std::nullopt)) return;
+  resources_.get_source()->set_mirror_frozen(false);
+}
+
+SearchProgress CandidateSearch::get_progress(const Filter& is_eligible) const {
+  if (!start_time_) return {};
+  const auto is_following = [this](const auto& entry) { return is_responsive(*entry.second); };
+  return {.duration = context_.clock.get_time_since(*start_time_),
+          .has_follower = std::ranges::any_of(resources_.get_source()->get_feeds(), is_following),
+          .has_candidate = find_candidate(is_eligible).has_value()};
+}
+
+std::optional<Mirror> CandidateSearch::find_candidate(const Filter& is_eligible) const {
+  if (!start_time_) return std::nullopt;
+  const StreamSource& source = *resources_.get_source();
+  const LogDescription& log = resources_.get_data()->get_log().get_description();
+  const Lsn required_lsn =
+      source.get_mirror() ? source.get_mirror()->progress.received_lsn : log.end_position.lsn;
+  // The start of an epoch may discard the volatile state, so the report must be from after it.
+  const Epoch required_epoch = log.history.get_position(required_lsn).epoch;
+  for (const auto& [node_name, feed] : source.get_feeds()) {
+    const Acknowledgement& progress = feed->get_progress();
+    const bool has_state = feed->is_live() && progress.has_volatile_state &&
+                           log.history.get_position(progress.applied_lsn).epoch >= required_epoch;
+    if (has_state && progress.received_lsn >= required_lsn && is_responsive(*feed) &&
+        progress.disk_wait_time < context_.options.disk_timeout / 2 &&
+        is_eligible(feed->get_follower())) {
+      return Mirror{feed->get_follower(), progress};
+    }
+  }
+  return std::nullopt;
+}
+
+bool CandidateSearch::is_responsive(const FollowerFeed& feed) const {
+  return feed.is_open() && !feed.is_mirror() &&
+         context_.loop.get_time() - feed.get_progress().echoed_send_time <
+             context_.options.failure_timeout / 2;
+}
+
+}  // namespace holdfast
