@@ -30,6 +30,7 @@ void SessionEncoder::append_changes(Session& session, TimePoint time) {
   session.append_changes(buffer_, has_unfinished_image(session) ? nullptr : &dictionary_);
   append_dictionary_entries();
   session.update_measurements();
+  session.unpaced_record_size += buffer_.size();
   writer_.append_record(RecordClass::kSession,
                         SessionRecord(SessionChangeRecord{make_content(session, time)}));
 }

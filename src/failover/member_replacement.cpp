@@ -49,7 +49,7 @@ std::optional<MemberReplacement> examine_member(const PeerStatus& member, const 
   return MemberReplacement{
       member.member, spare.member,
       fmt::format("node {} is slow: {} takes {} ms", name,
-                  member.sync_latency.low == current.low ? "a sync" : "a round trip",
+                  member.sync_latency.low == current.low ? "a disk operation" : "a round trip",
                   current.low / kMillisecond),
       true};
 }

@@ -213,8 +213,17 @@ bool LocalData::is_congested() const {
   if (checkpoints_->is_checkpoint_running() && get_space_level() == SpaceLevel::kExhausted)
     return true;
   // Throttling the primary would not shorten the page faults for a large row.
-  return !apply_queue_.empty() && !is_prefaulting_heap() &&
-         context_.loop.get_time() - apply_queue_.front().receive_time > kMaxApplyDelay;
+  return !is_prefaulting_heap() && get_apply_delay() > kMaxApplyDelay;
+}
+
+Duration LocalData::get_apply_stall_time() const {
+  const Duration delay = get_apply_delay();
+  return delay > kMaxApplyDelay ? std::min(delay, get_disk_wait_time()) : Duration{};
+}
+
+Duration LocalData::get_apply_delay() const {
+  return apply_queue_.empty() ? Duration{}
+                              : context_.loop.get_time() - apply_queue_.front().receive_time;
 }
 
 }  // namespace holdfast

@@ -68,6 +68,8 @@ class LocalData {
   [[nodiscard]] Duration get_disk_wait_time() const {
     return context_.disk.get_wait_time(context_.clock);
   }
+  // Returns for how long the disk has delayed the apply queue, if that slows the stream down.
+  [[nodiscard]] Duration get_apply_stall_time() const;
 
  private:
   struct QueuedFrame {
@@ -78,6 +80,7 @@ class LocalData {
   };
 
   std::optional<std::size_t> append_to_log(FramePointer frame);
+  [[nodiscard]] Duration get_apply_delay() const;
   void apply_queued_frames();
   void preload_queued_frames();
   void finish_frame(Position position, std::optional<std::size_t> entry_size);

@@ -106,6 +106,7 @@ void RequestRunner::undo_step() {
 }
 
 void RequestRunner::run_request() {
+  session_.unpaced_record_size = 0;
   const RequestProgress& progress = *session_.progress;
   if (progress.is_cancel_requested) session_.handle->raise_error(make_cancel_error());
   while (session_.is_request_in_progress() && !session_.attachment->is_closing) {
@@ -132,8 +133,18 @@ void RequestRunner::run_request() {
       finish_reply(ReplyStatus::kPartial);
     } else if (!regenerable_rows_) {  // Otherwise the rows could be mirrored after all.
       environment_.scheduler.yield_if_due();
+      if (needs_fragments(session_.unpaced_record_size) && progress.phase != Phase::kCommit)
+          [[unlikely]]
+        wait_for_stream_capacity();
     }
   }
+}
+
+// A step may change much more than it writes: each SET mirrors all settings again.
+void RequestRunner::wait_for_stream_capacity() {
+  session_.unpaced_record_size = 0;
+  const TransactionManager& manager = session_.handle->get_link().get_manager();
+  session_.handle->call_write_thread([&](Interrupts&) { manager.wait_for_stream_capacity(); });
 }
 
 void RequestRunner::run_step() {

@@ -47,6 +47,7 @@ class RequestRunner {
 
   void stage_request(Request& request);
   void run_step();
+  void wait_for_stream_capacity();
   void undo_step();
   void finish_step();
   void finish_reply(ReplyStatus status);

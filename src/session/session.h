@@ -124,6 +124,8 @@ struct Session : SessionState {
   TimePoint request_start_time;
   TimePoint last_record_time;    // When this node, as a follower, last applied a record of it.
   TimePoint statement_end_time;  // Of the latest one under log_min_duration_statement.
+  std::size_t unpaced_record_size =
+      0;  // Mirrored since the request began or waited for the stream.
   bool is_marked_changed = false;
   bool has_unsettled_advisory_locks = false;  // Beyond those in `released_advisory_locks`.
   std::vector<std::pair<std::string, LockMode>> released_advisory_locks;

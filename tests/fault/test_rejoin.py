@@ -118,6 +118,17 @@ def test_bulk_write_on_a_slow_link_does_not_withhold_replies(networked_cluster):
         connection.execute(BULK_INSERT.format(35_000))
 
 
+def test_script_that_changes_large_settings_waits_for_the_stream(networked_cluster):
+    connection = networked_cluster.open_connection()
+    connection.execute(
+        """SELECT count(set_config('app.key' || n, repeat('x', 60000), false))
+           FROM generate_series(1, 16) n"""
+    )
+    limit_follower_bandwidth(networked_cluster, 400)
+    with check_latency(networked_cluster, "SELECT 1"):
+        connection.execute("SET app.step = 1; SELECT pg_sleep(0.001);" * 300)
+
+
 @pytest.mark.parametrize("load", ["insert", "reads"])
 def test_spare_is_admitted_under_a_load_that_saturates_its_link(networked_cluster, load):
     cluster = networked_cluster

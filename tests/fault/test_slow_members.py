@@ -1,12 +1,16 @@
 """A member that is slow, but never silent for failure_timeout, is replaced by the spare."""
 
+import random
 import signal
 import threading
 import time
 from contextlib import contextmanager
 
 import pytest
+from disk_faults import Operation, delay_disk_operations, preload_injector
 from holdfast_tools.cluster import wait_until
+from large_table import LargeTable
+from node_tools import fetch_role, wait_until_settled
 from postgres_tools import start_call
 from recorded_workload import run_recorded_workload
 
@@ -45,3 +49,19 @@ def test_member_that_is_mostly_paused_is_replaced(create_cluster, role):
         wait_until(is_replaced, timeout_s=REPLACEMENT_LIMIT_S)
         workload.wait_for_progress()
         assert is_replaced()
+
+
+def test_standby_with_slow_reads_is_replaced(create_cluster, monkeypatch):
+    preload_injector(monkeypatch)
+    cluster = create_cluster(buffer_pool="8MB")
+    table = LargeTable(cluster, size_mib=24)
+    wait_until_settled(cluster)
+    standby, connection = cluster.find_node("standby"), cluster.open_connection()
+
+    def update_until_replaced():
+        key = random.choice(table.keys)
+        connection.execute("UPDATE large SET version = version + 1 WHERE key = %s", [key])
+        return fetch_role(cluster, standby) == "spare"
+
+    with delay_disk_operations(standby, Operation.READ, 400):
+        wait_until(update_until_replaced, timeout_s=3 * REPLACEMENT_LIMIT_S)
