@@ -9,7 +9,7 @@ which is the moment at which no second member has a copy.
 |---|---|
 | Run the checkpoint exporter and discard its chunks | Not built. It pins the checkpoint for the whole pass, so no block is reused meanwhile: 36 minutes for 17 GiB at 8 MiB/s. |
 | Read every page through the buffer pool | Not built. It displaces the hot set, and skips the stored version of a resident page. |
-| Walk the live page map without a pin, and ignore a page that moved during its read | Chosen. Only the manifest and the map pages need a pin, for a thousandth of the pass. |
+| Walk the live page map without a pin, and ignore a page that moved during its read | Chosen. The manifest and the map pages were first pinned, [which was a bug](bugs/large-undo-in-checkpoints.md). |
 
 A failure of the verification is recorded, not thrown. Throwing it would stop a primary without a
 standby for a page that no statement needs. The node gives up its role once the pair is in sync.

@@ -42,7 +42,7 @@ class Engine final : public ReplicatedState {
 
   Lsn get_published_lsn() const override { return transactions_.versions.get_published_lsn(); }
 
-  std::function<std::string()> capture_checkpoint() override {
+  MetadataSerializer capture_checkpoint() override {
     return transactions_.versions.capture_checkpoint();
   }
 

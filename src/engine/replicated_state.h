@@ -72,7 +72,7 @@ class ReplicatedState {
   // Captures the durable state that is not in the page store, as of the last applied or sealed
   // frame. Precondition: no frame is being applied, and the frame being built has no records. The
   // result serializes the captured state; it is called from a task and yields.
-  [[nodiscard]] virtual std::function<std::string()> capture_checkpoint() = 0;
+  [[nodiscard]] virtual MetadataSerializer capture_checkpoint() = 0;
   // Returns a hash of rows, locks, queue order, undo, sessions and cursors, which is equal on nodes
   // that have volatile state and stand at the same position. Suspends; the state must be idle.
   [[nodiscard]] virtual std::uint64_t compute_digest() = 0;
@@ -124,8 +124,8 @@ class ReplicatedState {
   virtual void set_client_connected(ClientId client_id, bool is_connected) = 0;
 };
 
-// Builds a follower over `store`. `checkpoint` is the result of capture_checkpoint(), or empty for
-// a new store. Called from a task; may suspend.
+// Builds a follower over `store`. `checkpoint`, followed by the opened metadata that remains in
+// `store`, is the output of capture_checkpoint(), or empty. Called from a task; may suspend.
 using ReplicatedStateFactory =
     std::function<std::unique_ptr<ReplicatedState>(PageStore& store, std::string_view checkpoint)>;
 

@@ -14,7 +14,8 @@ constexpr std::size_t kBufferPoolSize = std::size_t{16} << 20;
 
 std::string read_metadata(Scheduler& scheduler, Disk& disk) {
   if (std::ranges::count(disk.list_files(), storage::kDataFileName) == 0) return {};
-  return PageStore(scheduler, disk, {.buffer_pool_size = kBufferPoolSize}).take_opened_metadata();
+  PageStore store(scheduler, disk, {.buffer_pool_size = kBufferPoolSize});
+  return take_checkpoint_head(store);
 }
 
 }  // namespace

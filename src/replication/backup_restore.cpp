@@ -54,7 +54,9 @@ BackupSummary restore_backup(BackupReader& reader, Scheduler& scheduler, Disk& d
   metadata.data_id = data_id;
   metadata.restore_point = RestorePoint{wal.get_end_position(), trailer.published_lsn};
   store.begin_checkpoint();
-  store.write_checkpoint(encode_checkpoint_metadata(metadata));
+  const std::string_view state = std::exchange(metadata.state, {});
+  store.write_checkpoint(encode_checkpoint_metadata(metadata),
+                         [&](const auto& prepend_bytes) { prepend_bytes(state); });
   store.commit_checkpoint();
   return {header, trailer};
 } catch (const DecodeError& error) {

@@ -5,11 +5,13 @@
 #include "common/versions.h"
 #include "storage/disk_space.h"
 #include "storage/storage_error.h"
+#include "txn/version_store.h"
 
 namespace holdfast {
 namespace {
 
 constexpr Duration kLowSpaceInterval = std::chrono::seconds(1);
+constexpr Duration kMinWarningInterval = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -34,6 +36,23 @@ CheckpointMetadata decode_checkpoint_metadata(std::string_view bytes) {
   return metadata;
 }
 
+std::string take_checkpoint_head(PageStore& store) {
+  constexpr std::size_t kMinHeadSize = std::size_t{64} << 10;
+  std::string head;
+  for (std::string bytes;
+       !(bytes = store.take_opened_metadata(kMinHeadSize + head.size())).empty();) {
+    head.append(bytes);
+    try {
+      const std::string_view state = decode_checkpoint_metadata(head).state;
+      static_cast<void>(VersionStore::read_published_lsn(state));
+      if (!state.empty()) break;
+    } catch (const DecodeError&) {
+      continue;  // The head is longer, or invalid, which its user reports.
+    }
+  }
+  return head;
+}
+
 CheckpointScheduler::CheckpointScheduler(NodeContext& context, PageStore& store, DataId data_id,
                                          Lsn committed_lsn)
     : context_(context),
@@ -46,6 +65,7 @@ CheckpointScheduler::CheckpointScheduler(NodeContext& context, PageStore& store,
       became_stable_(context.scheduler) {}
 
 bool CheckpointScheduler::is_checkpoint_due() const {
+  if (is_postponed_) return true;
   const Duration age = context_.loop.get_time() - capture_time_;
   if (uncaptured_size_ >= context_.options.checkpoint_wal_size ||
       (uncaptured_size_ > 0 && age >= context_.options.checkpoint_interval)) {
@@ -61,17 +81,33 @@ bool CheckpointScheduler::is_checkpoint_due() const {
 void CheckpointScheduler::start_checkpoint_if_due(ReplicatedState& state, Position position,
                                                   const EpochHistory& history) {
   if (task_.is_active() || !is_checkpoint_due()) return;
-  uncaptured_size_ = 0;
+  if (!store_.get_disk_space().has_checkpoint_space()) {
+    postpone_checkpoint();
+    return;
+  }
+  is_postponed_ = false;
+  const std::uint64_t captured_size = std::exchange(uncaptured_size_, 0);
   capture_time_ = context_.loop.get_time();
   captured_lsn_ = position.lsn;
   CheckpointMetadata metadata{context_.options.pair_name, data_id_, position, history, {}};
   metadata.history.truncate_after(position.lsn);
-  std::function<std::string()> serialize_state = state.capture_checkpoint();
+  MetadataSerializer serialize_state = state.capture_checkpoint();
   store_.begin_checkpoint();
-  task_ = context_.scheduler.start_task(
-      [this, metadata = std::move(metadata), serialize = std::move(serialize_state)]() mutable {
-        run_checkpoint(metadata, std::exchange(serialize, nullptr));
-      });
+  task_ = context_.scheduler.start_task([this, metadata = std::move(metadata),
+                                         serialize = std::move(serialize_state),
+                                         captured_size]() mutable {
+    if (run_checkpoint(metadata, std::exchange(serialize, nullptr))) return;
+    uncaptured_size_ += captured_size;
+    postpone_checkpoint();
+  });
+}
+
+void CheckpointScheduler::postpone_checkpoint() {
+  const TimePoint now = context_.loop.get_time();
+  is_postponed_ = true;
+  if (now < next_warning_time_) return;
+  next_warning_time_ = now + kMinWarningInterval;
+  context_.logger.warn("postponing the checkpoint, because the disk has no space for it");
 }
 
 void CheckpointScheduler::set_stable_lsn(Lsn lsn) {
@@ -79,14 +115,15 @@ void CheckpointScheduler::set_stable_lsn(Lsn lsn) {
   if (stable_lsn_ >= captured_lsn_) became_stable_.notify_all();
 }
 
-void CheckpointScheduler::run_checkpoint(const CheckpointMetadata& metadata,
-                                         std::function<std::string()> serialize_state) {
-  {
-    const std::string state = std::exchange(serialize_state, nullptr)();
-    // The state holds all undo, so a copy of it would be one long step.
-    store_.write_checkpoint(encode_checkpoint_metadata(metadata), state, [this] {
-      return !is_checkpoint_due() && store_.get_disk_space().get_level() < SpaceLevel::kLow;
-    });
+// Returns false if the checkpoint was abandoned for lack of space.
+bool CheckpointScheduler::run_checkpoint(const CheckpointMetadata& metadata,
+                                         MetadataSerializer serialize_state) {
+  const auto should_pace = [this] {
+    return !is_checkpoint_due() && store_.get_disk_space().get_level() < SpaceLevel::kLow;
+  };
+  if (!store_.write_checkpoint(encode_checkpoint_metadata(metadata),
+                               std::exchange(serialize_state, nullptr), should_pace)) {
+    return false;
   }
   became_stable_.wait_until([&] { return stable_lsn_ >= captured_lsn_; });
   store_.commit_checkpoint();
@@ -94,6 +131,7 @@ void CheckpointScheduler::run_checkpoint(const CheckpointMetadata& metadata,
   context_.record_mark(CoverageMark::kCheckpointFinished);
   context_.logger.debug("checkpoint at {} took {} us", format_position(metadata.position),
                         (context_.loop.get_time() - capture_time_).count());
+  return true;
 }
 
 }  // namespace holdfast

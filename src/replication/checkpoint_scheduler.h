@@ -27,9 +27,13 @@ struct CheckpointMetadata {
 std::string encode_checkpoint_metadata(const CheckpointMetadata& metadata);
 // Throws FormatVersionError or DecodeError. The result points into `bytes`.
 CheckpointMetadata decode_checkpoint_metadata(std::string_view bytes);
+// Takes the start of the opened metadata of `store`: all fields but the undo in `state`, which may
+// be gigabytes. Returns an empty string for a new store. Suspends, and throws FormatVersionError.
+std::string take_checkpoint_head(PageStore& store);
 
 // Takes checkpoints by WAL volume and time. It writes one at once, but commits it only when its
-// position is stable: durable here, and beyond the reach of any later epoch's truncation.
+// position is stable: durable here, and beyond the reach of any later epoch's truncation. A
+// checkpoint for which the disk has no space is postponed, and the WAL grows meanwhile.
 class CheckpointScheduler {
  public:
   CheckpointScheduler(NodeContext& context, PageStore& store, DataId data_id, Lsn committed_lsn);
@@ -46,8 +50,8 @@ class CheckpointScheduler {
 
  private:
   [[nodiscard]] bool is_checkpoint_due() const;
-  void run_checkpoint(const CheckpointMetadata& metadata,
-                      std::function<std::string()> serialize_state);
+  void postpone_checkpoint();
+  bool run_checkpoint(const CheckpointMetadata& metadata, MetadataSerializer serialize_state);
 
   NodeContext& context_;
   PageStore& store_;
@@ -57,6 +61,8 @@ class CheckpointScheduler {
   Lsn stable_lsn_{};
   std::uint64_t uncaptured_size_ = 0;
   TimePoint capture_time_;
+  bool is_postponed_ = false;
+  TimePoint next_warning_time_ = TimePoint::min();
   Signal became_stable_;
   Task task_;
 };

@@ -122,7 +122,7 @@ void CopySender::send_chunks() {
 
 void CopySender::send_next_chunk() {
   progress_made_.wait_until([&] {
-    const std::uint64_t window_size = sent_chunk_count_ == 0 ? 1 : kMaxUnconfirmedChunkCount;
+    const std::uint64_t window_size = exporter_.has_listed_blocks() ? kMaxUnconfirmedChunkCount : 1;
     return started_chunk_count_ < confirmed_chunk_count_ + window_size;
   });
   const std::uint64_t chunk_index = started_chunk_count_++;

@@ -48,7 +48,7 @@ Lsn preload_entries(Scheduler& scheduler, WalReader& reader, ReplicatedState& st
 std::unique_ptr<LocalData> LocalData::open_directory(NodeContext& context) {
   finish_setting_aside(context.disk);
   std::unique_ptr<PageStore> store = open_store(context);
-  std::string metadata = store->take_opened_metadata();
+  std::string metadata = take_checkpoint_head(*store);
   if (metadata.empty()) return nullptr;
   return std::make_unique<LocalData>(context, std::move(store), std::move(metadata));
 }
@@ -67,7 +67,7 @@ void LocalData::initialize_directory(NodeContext& context, DataId data_id) {
 void LocalData::install_copy(NodeContext& context, CheckpointImporter& importer) {
   importer.install_file();
   context.record_mark(CoverageMark::kCopyFileInstalled);
-  const std::string metadata = open_store(context)->take_opened_metadata();
+  const std::string metadata = take_checkpoint_head(*open_store(context));
   WriteAheadLog::reset_log(context.disk, decode_checkpoint_metadata(metadata).position);
 }
 

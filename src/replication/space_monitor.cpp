@@ -24,7 +24,7 @@ void SpaceMonitor::check_space() {
     // Writes were refused by the estimate, which the measurement may raise.
     log_level();
     space_.measure_free_size(wal_.get_unwritten_size());
-    if (space_.get_level() == SpaceLevel::kAmple) return;
+    if (!space_.should_release_blocks()) return;
     wal_.remove_spare_files();
   } while (space_.release_free_blocks());
 }

@@ -20,6 +20,10 @@ std::uint64_t get_block_bit(BlockNumber block) {
 
 }  // namespace
 
+void BlockAllocator::extend_to_block(BlockNumber block) {
+  while (extents_.size() <= block / kBlocksPerExtent) add_extent();
+}
+
 bool BlockAllocator::is_used(BlockNumber block) const {
   return block / kBlocksPerExtent < extents_.size() &&
          (extents_[block / kBlocksPerExtent].free_bits & get_block_bit(block)) == 0;
@@ -27,10 +31,11 @@ bool BlockAllocator::is_used(BlockNumber block) const {
 
 void BlockAllocator::mark_used(BlockNumber block) {
   HOLDFAST_CHECK(!is_used(block));
-  while (extents_.size() <= block / kBlocksPerExtent) add_extent();
+  extend_to_block(block);
   Extent& extent = extents_[block / kBlocksPerExtent];
   if (extent.is_empty()) --empty_extent_count_;
   extent.free_bits &= ~get_block_bit(block);
+  if ((extent.hole_bits & get_block_bit(block)) != 0) --hole_count_;
   extent.hole_bits &= extent.free_bits;
   --free_block_count_;
 }
@@ -112,6 +117,7 @@ void BlockAllocator::finish_hole(BlockRange range) {
     release_block(block);
     extents_[block / kBlocksPerExtent].hole_bits |= get_block_bit(block);
   }
+  hole_count_ += range.block_count;
 }
 
 bool BlockAllocator::is_in_sparse_extent(BlockNumber block) const {

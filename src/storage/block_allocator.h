@@ -22,6 +22,8 @@ class BlockAllocator {
  public:
   BlockAllocator() { mark_used(0); }
 
+  // Adds free extents until there is one for `block`.
+  void extend_to_block(BlockNumber block);
   [[nodiscard]] bool is_used(BlockNumber block) const;
   void mark_used(BlockNumber block);
   BlockNumber allocate_block();
@@ -33,6 +35,8 @@ class BlockAllocator {
   std::optional<BlockRange> begin_hole();
   // Frees a result of begin_hole(), which no longer occupies disk space.
   void finish_hole(BlockRange range);
+  // Returns the number of free blocks that may still occupy disk space.
+  [[nodiscard]] std::size_t get_punchable_count() const { return free_block_count_ - hole_count_; }
 
   // Returns whether at least half of the extent of `block` is free or retired, so that moving its
   // other blocks is a cheap way to an empty extent.
@@ -53,6 +57,7 @@ class BlockAllocator {
 
   std::vector<Extent> extents_;
   std::size_t free_block_count_ = 0;
+  std::size_t hole_count_ = 0;
   std::size_t empty_extent_count_ = 0;
   std::size_t open_extent_index_ = 0;
   // begin_hole() passes over the extents twice: first for the empty ones, then for all.

@@ -265,7 +265,8 @@ void BufferPool::prefault_frames() {
   }
 }
 
-void BufferPool::stage_checkpoint_pages(absl::FunctionRef<void()> after_page) {
+void BufferPool::stage_checkpoint_pages(absl::FunctionRef<bool()> can_relocate,
+                                        absl::FunctionRef<void()> after_page) {
   const std::size_t staged_count = stage_selected_pages(
       std::numeric_limits<std::size_t>::max(),
       [this](PageId, const FrameState& frame) {
@@ -274,8 +275,9 @@ void BufferPool::stage_checkpoint_pages(absl::FunctionRef<void()> after_page) {
       after_page);
   stage_selected_pages(
       staged_count,
-      [this](PageId page_id, const FrameState& frame) {
-        return map_.should_relocate(page_id) && frame.dirty_generation == 0 && !frame.is_loading;
+      [&](PageId page_id, const FrameState& frame) {
+        return map_.should_relocate(page_id) && frame.dirty_generation == 0 && !frame.is_loading &&
+               can_relocate();
       },
       after_page);
 }
@@ -293,8 +295,6 @@ std::size_t BufferPool::stage_selected_pages(
       stage_frame(index);
       ++count;
       after_page();
-      file_.wait_for_background_capacity();
-      scheduler_.yield_if_due();
     } else if (id % 256 == 0) {
       scheduler_.yield_if_due();
     }

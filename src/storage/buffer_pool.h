@@ -162,9 +162,10 @@ class BufferPool {
   void wait_for_loads();
 
   // Stages the pages that are dirty from before the current generation. Then stages at most as many
-  // clean pages of sparse extents, so that the next checkpoint finds empty ones. Suspends and
-  // yields.
-  void stage_checkpoint_pages(absl::FunctionRef<void()> after_page);
+  // clean pages of sparse extents while `can_relocate` returns true, so that the next checkpoint
+  // finds empty ones. `after_page` must pace the writes. Yields.
+  void stage_checkpoint_pages(absl::FunctionRef<bool()> can_relocate,
+                              absl::FunctionRef<void()> after_page);
 
   // Frame indexes run from 1 to this value.
   [[nodiscard]] FrameIndex get_frame_count() const { return frame_count_; }

@@ -69,39 +69,49 @@ storage::AlignedBuffer arrange_pages(const std::vector<PageLocation>& locations,
 CheckpointExporter::CheckpointExporter(PageStore& store)
     : store_(*store.components_),
       generation_(store_.checkpointer.get_committed_generation()),
-      superblock_(store_.checkpointer.get_committed_superblock()) {
+      structure_(store_.checkpointer.get_committed_structure()) {
   store_.file.pin_checkpoint(generation_);
 }
 
 CheckpointExporter::~CheckpointExporter() { store_.file.unpin_checkpoint(generation_); }
 
-void CheckpointExporter::list_blocks() {
-  std::vector<PageLocation> locations(1);
-  const auto add_location = [&](const PageLocation& location) {
-    if (location.block >= locations.size()) locations.resize(location.block + 1);
-    locations[location.block] = location;
-    if (location.block != 0) total_size_ += kPageSize;
-  };
-  const storage::StoredManifest stored = read_manifest(store_.file, superblock_.manifest_location);
-  std::ranges::for_each(stored.chain_locations, add_location);
+void CheckpointExporter::add_location(PageLocation location) {
+  if (location.block == 0) return;
+  if (location.block >= locations_.size()) locations_.resize(location.block + 1);
+  locations_[location.block] = location;
+  total_size_ += kPageSize;
+}
+
+// Reads no more pages than a chunk has, because the receiver takes a long silence for a failure.
+void CheckpointExporter::list_next_blocks() {
+  const std::span map_page_locations =
+      std::span(structure_->map_page_locations).subspan(listed_map_page_count_);
   const storage::AlignedBuffer map_page(kPageSize);
-  for (const PageLocation& map_page_location : stored.manifest.map_page_locations) {
-    if (map_page_location.block == 0) continue;
-    add_location(map_page_location);
-    store_.file.read_page(map_page_location, map_page.get_data());
+  for (const PageLocation& location :
+       map_page_locations.first(std::min(map_page_locations.size(), kChunkBlockCount))) {
+    ++listed_map_page_count_;
+    if (location.block == 0) continue;
+    add_location(location);
+    store_.file.read_page(location, map_page.get_data());
     for (std::size_t offset = 0; offset < kPageSize; offset += sizeof(PageLocation)) {
       add_location(storage::load_unaligned<PageLocation>(map_page.get_data() + offset));
     }
   }
-  locations_ = std::move(locations);
+  if (listed_map_page_count_ < structure_->map_page_locations.size()) return;
+  for (const PageLocation& location : structure_->chain_locations) add_location(location);
+  has_listed_blocks_ = true;
 }
 
 std::string CheckpointExporter::read_chunk() {
   if (is_finished_) return {};
-  if (locations_.empty()) list_blocks();
+  if (!has_listed_blocks_) list_next_blocks();
+  if (!has_listed_blocks_) {
+    return encode_chunk(
+        {storage::kDataFileFormat.version, chunk_count_++, structure_->superblock, false}, nullptr);
+  }
   while (next_block_ < locations_.size() && locations_[next_block_].block == 0) ++next_block_;
   const std::size_t end_block = std::min(next_block_ + kChunkBlockCount, locations_.size());
-  ChunkHeader header{storage::kDataFileFormat.version, chunk_count_, superblock_,
+  ChunkHeader header{storage::kDataFileFormat.version, chunk_count_, structure_->superblock,
                      end_block == locations_.size()};
   for (std::size_t block = next_block_; block < end_block; ++block) {
     if (locations_[block].block != 0) header.locations.push_back(locations_[block]);

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "storage/checkpointer.h"
 #include "storage/page_store.h"
-#include "storage/superblock.h"
 
 namespace holdfast {
 
@@ -20,20 +20,25 @@ class CheckpointExporter {
   CheckpointExporter& operator=(const CheckpointExporter&) = delete;
   ~CheckpointExporter();
 
-  // Returns about 256 KiB of verified data, or an empty string at the end. Suspends. Once the first
-  // call has returned, calls may overlap; they get the chunks in the order in which they start.
+  // Returns about 256 KiB of verified data, or an empty string at the end. Suspends. The first
+  // chunks may hold no pages, because the page map is being read. Once has_listed_blocks(), calls
+  // may overlap; they get the chunks in the order in which they start.
   std::string read_chunk();
-  // Returns the size of all pages. Precondition: a chunk has been read.
+  [[nodiscard]] bool has_listed_blocks() const { return has_listed_blocks_; }
+  // Returns the size of the pages that have been listed.
   [[nodiscard]] std::uint64_t get_total_size() const { return total_size_; }
 
  private:
-  void list_blocks();
+  void add_location(storage::PageLocation location);
+  void list_next_blocks();
 
   storage::StoreComponents& store_;
   storage::Generation generation_;
-  storage::Superblock superblock_;
-  // Indexed by block number. Empty until the first read; block 0 marks a block that is not used.
-  std::vector<storage::PageLocation> locations_;
+  std::shared_ptr<const storage::CheckpointStructure> structure_;
+  // Indexed by block number. Block 0 marks a block that is not used.
+  std::vector<storage::PageLocation> locations_{storage::PageLocation{}};
+  std::size_t listed_map_page_count_ = 0;
+  bool has_listed_blocks_ = false;
   std::size_t next_block_ = 1;
   std::uint64_t total_size_ = 0;
   std::uint64_t chunk_count_ = 0;

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "common/check.h"
-#include "common/encoding.h"
+#include "common/chunked_decoder.h"
 #include "storage/storage_error.h"
 
 namespace holdfast::storage {
@@ -15,68 +15,144 @@ namespace {
 constexpr std::size_t kPacedPageCount = 8;
 constexpr Duration kPacingInterval = std::chrono::milliseconds(1);
 
+// Unwinds the functions that write a checkpoint.
+struct NoSpaceError : std::exception {};
+
 }  // namespace
 
-std::string Checkpointer::open_checkpoint() try {
-  committed_superblock_ = recover_superblock(file_.get_file());
-  last_sequence_number_ = committed_superblock_.sequence_number;
+Checkpointer::Checkpointer(Scheduler& scheduler, PageFile& file, PageMap& map, BufferPool& pool,
+                           TreeSet& trees, PageReclaimer& reclaimer, DiskSpace& disk_space)
+    : scheduler_(scheduler),
+      file_(file),
+      map_(map),
+      pool_(pool),
+      trees_(trees),
+      reclaimer_(reclaimer),
+      disk_space_(disk_space) {
+  open_checkpoint();
+}
+
+void Checkpointer::open_checkpoint() try {
+  CheckpointStructure structure{recover_superblock(file_.get_file())};
+  last_sequence_number_ = structure.superblock.sequence_number;
   const std::uint64_t file_size = file_.get_file().get_size();
-  StoredManifest stored = read_manifest(file_, committed_superblock_.manifest_location);
-  for (const PageLocation& location : stored.chain_locations) {
+  file_.record_file_size(file_size);
+  ChainReader reader(file_, structure.superblock.manifest_location);
+  ChunkedDecoder decoder({}, [&](std::size_t min_size) { return reader.read_bytes(min_size); });
+  const Manifest manifest = decoder.is_at_end() ? Manifest{} : decoder.read_value<Manifest>();
+  opened_metadata_ = decoder.get_buffered_bytes();
+  opened_reader_.emplace(file_, reader.get_next_location());
+  structure.chain_locations = std::move(reader).list_locations();
+  structure.map_page_locations = manifest.map_page_locations;
+
+  for (const PageLocation& location : structure.chain_locations) {
     file_.mark_used(location.block, file_size);
-    file_.retire_manifest_block(location.block, map_.get_generation());
   }
-  map_.load_map_pages(stored.manifest.map_page_locations, file_size);
-  for (const TreeDescriptor& tree : stored.manifest.trees) {
+  map_.load_map_pages(manifest.map_page_locations, file_size);
+  for (const TreeDescriptor& tree : manifest.trees) {
     if (tree.root_page_id != kNoPage) map_.check_stored_page(tree.root_page_id);
     trees_.add_tree(tree);
   }
-  for (const GarbageRoot& root : stored.manifest.garbage_roots) {
+  for (const GarbageRoot& root : manifest.garbage_roots) {
     map_.check_stored_page(root.page_id);
     reclaimer_.add_root(root);
   }
-  return std::move(stored.metadata);
+  disk_space_.record_opened_checkpoint(structure.chain_locations.size() * kPageSize);
+  committed_structure_ = std::make_shared<CheckpointStructure>(std::move(structure));
 } catch (const DecodeError& error) {
   throw CorruptionError(fmt::format("superblock or manifest in file \"{}\" is invalid: {}",
                                     kDataFileName, error.what()));
 }
 
-void Checkpointer::begin_checkpoint() {
-  begun_manifest_ = {.trees = trees_.list_trees(), .garbage_roots = reclaimer_.get_roots()};
-  written_manifest_location_.reset();
-  map_.begin_generation();
+std::string Checkpointer::take_opened_metadata(std::size_t min_size) {
+  std::string bytes = std::exchange(opened_metadata_, {});
+  if (opened_reader_ && bytes.size() < min_size) {
+    bytes.append(opened_reader_->read_bytes(min_size - bytes.size()));
+  }
+  return bytes;
 }
 
-void Checkpointer::write_checkpoint(std::string_view metadata, std::string_view metadata_tail,
+void Checkpointer::begin_checkpoint() {
+  begun_manifest_ = {.trees = trees_.list_trees(), .garbage_roots = reclaimer_.get_roots()};
+  // The superblock of a cancelled commit may refer to this chain.
+  for (const PageLocation& location : std::exchange(new_structure_, {}).chain_locations) {
+    file_.retire_block(location.block, map_.get_generation());
+  }
+  opened_reader_.reset();
+  map_.begin_generation();
+  disk_space_.begin_checkpoint();
+}
+
+bool Checkpointer::write_checkpoint(std::string_view metadata,
+                                    const MetadataSerializer& serialize_tail,
                                     const std::function<bool()>& should_pace) {
   HOLDFAST_CHECK(begun_manifest_);
+  try {
+    stage_pages(metadata, serialize_tail, should_pace);
+  } catch (const NoSpaceError&) {
+    for (const PageLocation& location : std::exchange(new_structure_, {}).chain_locations) {
+      file_.release_block(location.block);
+    }
+    disk_space_.abandon_checkpoint();
+    begun_manifest_.reset();
+    return false;
+  }
+  file_.sync_pages();
+  new_structure_.superblock.manifest_location = new_structure_.chain_locations.back();
+  new_structure_.map_page_locations = std::move(begun_manifest_->map_page_locations);
+  begun_manifest_.reset();
+  return true;
+}
+
+void Checkpointer::stage_pages(std::string_view metadata, const MetadataSerializer& serialize_tail,
+                               const std::function<bool()>& should_pace) {
   Manifest& manifest = *begun_manifest_;
   std::ranges::sort(manifest.trees, {}, &TreeDescriptor::tree_id);
   std::size_t page_count = 0;
-  pool_.stage_checkpoint_pages([&] {
-    if (++page_count % kPacedPageCount == 0 && should_pace()) scheduler_.sleep_for(kPacingInterval);
-  });
+  pool_.stage_checkpoint_pages([&] { return disk_space_.can_relocate_pages(); },
+                               [&] {
+                                 if (++page_count % kPacedPageCount == 0 && should_pace())
+                                   scheduler_.sleep_for(kPacingInterval);
+                                 pause_after_page();
+                               });
   manifest.map_page_locations.resize(map_.get_map_page_count());
   for (std::size_t index = 0; index < manifest.map_page_locations.size(); ++index) {
     manifest.map_page_locations[index] = map_.capture_map_page(index);
-    file_.wait_for_background_capacity();
-    scheduler_.yield_if_due();
+    pause_after_page();
   }
-  const PageLocation location = write_manifest(scheduler_, file_, map_.get_generation() - 1,
-                                               manifest, metadata, metadata_tail);
-  file_.sync_pages();
-  written_manifest_location_ = location;
-  begun_manifest_.reset();
+
+  const auto add_chain_page = [this](PageLocation location) {
+    new_structure_.chain_locations.push_back(location);
+    disk_space_.count_metadata_page();
+    pause_after_page();
+  };
+  ChainWriter writer(file_, add_chain_page);
+  if (serialize_tail) serialize_tail([&](std::string_view bytes) { writer.prepend_bytes(bytes); });
+  writer.prepend_bytes(metadata);
+  writer.prepend_bytes(encode_value(manifest));
+  writer.finish_chain();
+}
+
+void Checkpointer::pause_after_page() {
+  file_.wait_for_background_capacity();
+  scheduler_.yield_if_due();
+  if (!disk_space_.wait_for_checkpoint_space()) throw NoSpaceError();
 }
 
 void Checkpointer::commit_checkpoint() {
-  HOLDFAST_CHECK(written_manifest_location_);
-  const Superblock superblock{++last_sequence_number_, *written_manifest_location_};
-  write_superblock(file_.get_file(), superblock);
-  written_manifest_location_.reset();
-  committed_superblock_ = superblock;
-  committed_generation_ = map_.get_generation() - 1;
+  HOLDFAST_CHECK(new_structure_.superblock.manifest_location.block != 0);
+  new_structure_.superblock.sequence_number = ++last_sequence_number_;
+  write_superblock(file_.get_file(), new_structure_.superblock);
+  const Generation generation = map_.get_generation() - 1;
+  // A chain belongs to one checkpoint, so the pin of an earlier one does not keep it.
+  const Generation retirement_generation = file_.is_pinned(committed_generation_) ? generation : 0;
+  for (const PageLocation& location : committed_structure_->chain_locations) {
+    file_.retire_block(location.block, retirement_generation);
+  }
+  committed_structure_ = std::make_shared<CheckpointStructure>(std::exchange(new_structure_, {}));
+  committed_generation_ = generation;
   file_.release_retired_blocks(committed_generation_);
+  disk_space_.commit_checkpoint();
 }
 
 }  // namespace holdfast::storage

@@ -1,49 +1,63 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "storage/disk_space.h"
 #include "storage/manifest.h"
 #include "storage/superblock.h"
 
 namespace holdfast::storage {
 
-// Opens and creates checkpoints. PageStore states the contracts of the three steps.
+// The pages of a checkpoint that no page map lists.
+struct CheckpointStructure {
+  Superblock superblock;
+  std::vector<PageLocation> chain_locations;  // In the order of writing.
+  std::vector<PageLocation> map_page_locations;
+};
+
+// Opens and creates checkpoints. PageStore states the contracts of the public functions.
 class Checkpointer {
  public:
+  // Loads the last committed checkpoint into the empty components. Suspends.
   Checkpointer(Scheduler& scheduler, PageFile& file, PageMap& map, BufferPool& pool, TreeSet& trees,
-               PageReclaimer& reclaimer)
-      : scheduler_(scheduler),
-        file_(file),
-        map_(map),
-        pool_(pool),
-        trees_(trees),
-        reclaimer_(reclaimer) {}
+               PageReclaimer& reclaimer, DiskSpace& disk_space);
 
-  // Loads the last committed checkpoint into the empty components and returns its metadata.
-  std::string open_checkpoint();
+  std::string take_opened_metadata(std::size_t min_size);
   void begin_checkpoint();
-  void write_checkpoint(std::string_view metadata, std::string_view metadata_tail,
+  bool write_checkpoint(std::string_view metadata, const MetadataSerializer& serialize_tail,
                         const std::function<bool()>& should_pace);
   void commit_checkpoint();
 
-  [[nodiscard]] const Superblock& get_committed_superblock() const { return committed_superblock_; }
+  [[nodiscard]] const std::shared_ptr<const CheckpointStructure>& get_committed_structure() const {
+    return committed_structure_;
+  }
   [[nodiscard]] Generation get_committed_generation() const { return committed_generation_; }
 
  private:
+  void open_checkpoint();
+  void stage_pages(std::string_view metadata, const MetadataSerializer& serialize_tail,
+                   const std::function<bool()>& should_pace);
+  void pause_after_page();
+
   Scheduler& scheduler_;
   PageFile& file_;
   PageMap& map_;
   BufferPool& pool_;
   TreeSet& trees_;
   PageReclaimer& reclaimer_;
-  Superblock committed_superblock_;
+  DiskSpace& disk_space_;
+  std::shared_ptr<const CheckpointStructure> committed_structure_;
   Generation committed_generation_ = 0;
   // Also counts commits that were cancelled, since their superblock may have reached the disk.
   std::uint64_t last_sequence_number_ = 0;
+  // The metadata that has not been taken: these bytes, and then those of the reader.
+  std::string opened_metadata_;
+  std::optional<ChainReader> opened_reader_;
   std::optional<Manifest> begun_manifest_;
-  std::optional<PageLocation> written_manifest_location_;
+  CheckpointStructure new_structure_;  // Has a manifest location once it is written.
 };
 
 }  // namespace holdfast::storage

@@ -1,6 +1,6 @@
 #include "storage/data_verification.h"
 
-#include <absl/cleanup/cleanup.h>
+#include <absl/functional/function_ref.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -14,8 +14,11 @@ namespace {
 constexpr Duration kDelayPerPage = std::chrono::milliseconds(1);
 constexpr std::size_t kMaxReadPageCount = 32;
 
+// Returns the current location of the page with the given index, or block 0 if there is none.
+using LocationGetter = absl::FunctionRef<PageLocation(std::size_t)>;
+
 struct StoredPage {
-  PageId page_id;
+  std::size_t index;
   PageLocation location;
 };
 
@@ -26,30 +29,12 @@ void verify_file_exists(Disk& disk) {
   }
 }
 
-// A running store never reads these structures; only a restart or a copy would find the damage.
-void verify_checkpoint_structure(StoreComponents& store) {
-  verify_superblock(store.file.get_file());
-  const Generation generation = store.checkpointer.get_committed_generation();
-  store.file.pin_checkpoint(generation);
-  const auto unpin = absl::MakeCleanup([&] { store.file.unpin_checkpoint(generation); });
-  const Manifest manifest =
-      read_manifest(store.file, store.checkpointer.get_committed_superblock().manifest_location)
-          .manifest;
-  const AlignedBuffer buffer(kPageSize);
-  for (const PageLocation& location : manifest.map_page_locations) {
-    if (location.block == 0) continue;
-    store.file.read_page(location, buffer.get_data());
-    store.scheduler.sleep_for(kDelayPerPage);
-  }
-}
-
-// Returns the stored pages of one map page, in block order.
-std::vector<StoredPage> list_stored_pages(const PageMap& map, std::size_t map_page_index) {
+// Returns the stored pages with the indexes from `first_index`, in block order.
+std::vector<StoredPage> list_stored_pages(std::size_t first_index, LocationGetter get_location) {
   std::vector<StoredPage> pages;
-  for (std::size_t index = 0; index < kPagesPerMapPage; ++index) {
-    const auto page_id = static_cast<PageId>(map_page_index * kPagesPerMapPage + index);
-    const PageLocation location = map.get_location(page_id);
-    if (location.block != 0) pages.push_back({page_id, location});
+  for (std::size_t index = first_index; index < first_index + kPagesPerMapPage; ++index) {
+    const PageLocation location = get_location(index);
+    if (location.block != 0) pages.push_back({index, location});
   }
   std::ranges::sort(pages, {}, [](const StoredPage& page) { return page.location.block; });
   return pages;
@@ -57,7 +42,8 @@ std::vector<StoredPage> list_stored_pages(const PageMap& map, std::size_t map_pa
 
 // The blocks are not pinned, because a pin for a whole pass would stop the reuse of blocks for
 // hours. A page that has moved since it was listed is left to the next pass.
-void verify_adjacent_pages(StoreComponents& store, std::span<const StoredPage> pages) {
+void verify_adjacent_pages(StoreComponents& store, std::span<const StoredPage> pages,
+                           LocationGetter get_location) {
   const AlignedBuffer buffer(pages.size() * kPageSize);
   std::vector<char*> contents(pages.size());
   for (std::size_t index = 0; index < pages.size(); ++index) {
@@ -67,7 +53,7 @@ void verify_adjacent_pages(StoreComponents& store, std::span<const StoredPage> p
   for (std::size_t index = 0; index < pages.size(); ++index) {
     const StoredPage& page = pages[index];
     const auto is_current = [&] {
-      const PageLocation location = store.map.get_location(page.page_id);
+      const PageLocation location = get_location(page.index);
       return location.block == page.location.block && location.checksum == page.location.checksum;
     };
     if (!is_current() || is_page_intact(page.location, contents[index])) continue;
@@ -77,24 +63,44 @@ void verify_adjacent_pages(StoreComponents& store, std::span<const StoredPage> p
   }
 }
 
-}  // namespace
-
-void verify_data_file(StoreComponents& store) {
-  verify_file_exists(store.disk);
-  verify_checkpoint_structure(store);
-  for (std::size_t index = 0; index < store.map.get_map_page_count(); ++index) {
-    const std::vector<StoredPage> pages = list_stored_pages(store.map, index);
+// `page_count` is a multiple of kPagesPerMapPage, or `get_location` accepts any index.
+void verify_pages(StoreComponents& store, std::size_t page_count, LocationGetter get_location) {
+  for (std::size_t first_index = 0; first_index < page_count; first_index += kPagesPerMapPage) {
+    const std::vector<StoredPage> pages = list_stored_pages(first_index, get_location);
     for (std::size_t start = 0, end = 0; start < pages.size(); start = end) {
       end = start + 1;
       while (end < std::min(pages.size(), start + kMaxReadPageCount) &&
              pages[end].location.block == pages[end - 1].location.block + 1) {
         ++end;
       }
-      verify_adjacent_pages(store, std::span(pages).subspan(start, end - start));
+      verify_adjacent_pages(store, std::span(pages).subspan(start, end - start), get_location);
       store.scheduler.sleep_for(kDelayPerPage * static_cast<int>(end - start));
     }
     store.scheduler.yield_if_due();
   }
+}
+
+// A running store never reads these pages; only a restart or a copy would find the damage.
+void verify_structure_pages(StoreComponents& store,
+                            std::vector<PageLocation> CheckpointStructure::* member) {
+  const auto get_locations = [&]() -> const std::vector<PageLocation>& {
+    return *store.checkpointer.get_committed_structure().*member;
+  };
+  verify_pages(store, get_locations().size(), [&](std::size_t index) {
+    return index < get_locations().size() ? get_locations()[index] : PageLocation{};
+  });
+}
+
+}  // namespace
+
+void verify_data_file(StoreComponents& store) {
+  verify_file_exists(store.disk);
+  verify_superblock(store.file.get_file());
+  verify_structure_pages(store, &CheckpointStructure::map_page_locations);
+  verify_pages(store, store.map.get_map_page_count() * kPagesPerMapPage, [&](std::size_t index) {
+    return store.map.get_location(static_cast<PageId>(index));
+  });
+  verify_structure_pages(store, &CheckpointStructure::chain_locations);
 }
 
 }  // namespace holdfast::storage

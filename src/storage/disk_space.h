@@ -1,6 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <optional>
+#include <utility>
 
 #include "common/disk.h"
 #include "common/scheduler.h"
@@ -10,6 +13,7 @@ namespace holdfast {
 namespace storage {
 class BufferPool;
 class PageFile;
+class PageMap;
 }  // namespace storage
 
 // The available space relative to the reserve, in descending order.
@@ -23,10 +27,11 @@ enum class SpaceLevel : std::uint8_t {
 // Keeps a reserve in the file system of a PageStore; see journal/disk-reserve.md.
 class DiskSpace {
  public:
-  DiskSpace(Scheduler& scheduler, Disk& disk, storage::PageFile& file,
+  DiskSpace(Scheduler& scheduler, Disk& disk, storage::PageFile& file, const storage::PageMap& map,
             const storage::BufferPool& pool, std::uint64_t max_reserve_size)
       : disk_(disk),
         file_(file),
+        map_(map),
         pool_(pool),
         max_reserve_size_(max_reserve_size),
         measured_(scheduler) {}
@@ -34,36 +39,82 @@ class DiskSpace {
   // Asks the file system. Must be called periodically; until the first call, space is ample.
   // `unwritten_log_size` is the part of the counted bytes that is still in memory. Suspends.
   void measure_free_size(std::uint64_t unwritten_log_size);
+  void wait_for_measurement() { measured_.wait_for_notification(); }
   // Counts bytes that are appended to the WAL.
   void count_log_bytes(std::uint64_t size) { log_size_ += size; }
-  // Returns some free blocks of the data file to the file system, or returns false if it has
-  // returned all. Suspends.
-  bool release_free_blocks();
+  // `get_undo_size`, unless it is null, returns the size of the undo that a checkpoint would store.
+  void set_undo_size_source(std::function<std::uint64_t()> get_undo_size) {
+    get_undo_size_ = std::move(get_undo_size);
+  }
   // The standby must store every write too.
   void set_standby_level(SpaceLevel level) { standby_level_ = level; }
 
-  // Throws SQLSTATE 53100 if this node or its standby has reached `refused_level`.
-  void check_level(SpaceLevel refused_level) const;
-  // For changes that cannot be refused, such as a rollback's. While space is exhausted, suspends
-  // until a checkpoint has freed the old versions of the changed pages.
-  void wait_for_checkpoint_if_exhausted();
+  // Returns whether space would be low without the free blocks of the data file.
+  [[nodiscard]] bool should_release_blocks() const;
+  // Returns some free blocks of the data file to the file system, or returns false if it has
+  // returned all. Suspends.
+  bool release_free_blocks();
+  // Releases free blocks, such as those of an unfinished checkpoint, until the file system has
+  // space for new WAL files. Suspends.
+  void release_blocks_for_startup();
 
-  // Returns the free bytes that remain once all changes so far are written. It errs low.
+  // Throws SQLSTATE 53100 if this node, with `added_undo_size` more bytes of undo, or its standby
+  // has reached `refused_level`.
+  void check_level(SpaceLevel refused_level, std::uint64_t added_undo_size = 0) const;
+  // For changes that cannot be refused, such as a rollback's. Returns false if they must wait until
+  // a checkpoint has freed the old versions of the changed pages.
+  [[nodiscard]] bool can_change_pages() const;
+
+  // Returns the free bytes that remain once all changes so far are written, and two consecutive
+  // checkpoints hold the current undo. It errs low.
   [[nodiscard]] std::uint64_t get_available_size() const;
   [[nodiscard]] std::uint64_t get_reserve_size() const { return reserve_size_; }
-  [[nodiscard]] SpaceLevel get_level() const;
+  [[nodiscard]] SpaceLevel get_level(std::uint64_t added_undo_size = 0) const;
   // Returns whether a checkpoint would free more than it takes.
   [[nodiscard]] bool has_reclaimable_pages() const;
+  // Returns whether a checkpoint that began now would fit into the file system.
+  [[nodiscard]] bool has_checkpoint_space() const;
+
+  // The following serve the Checkpointer.
+
+  void record_opened_checkpoint(std::uint64_t metadata_size) {
+    committed_undo_size_ = static_cast<std::int64_t>(metadata_size);
+  }
+  void begin_checkpoint() { checkpoint_ = {get_undo_size(), 0}; }
+  void count_metadata_page();
+  // Suspends while free blocks must be released for the checkpoint's next page. Returns false if
+  // that page would take the last space of the WAL.
+  [[nodiscard]] bool wait_for_checkpoint_space();
+  void abandon_checkpoint() { checkpoint_.reset(); }
+  void commit_checkpoint();
+  // Returns whether there is space for a second copy of an unchanged page.
+  [[nodiscard]] bool can_relocate_pages() const;
 
  private:
+  struct CheckpointProgress {
+    std::int64_t undo_size;
+    std::int64_t staged_metadata_size;
+  };
+
+  [[nodiscard]] std::int64_t get_undo_size() const;
+  [[nodiscard]] std::int64_t get_punchable_size() const;
+  [[nodiscard]] std::int64_t compute_free_size() const;
+  [[nodiscard]] std::int64_t compute_undo_reservation(std::int64_t undo_size) const;
+  [[nodiscard]] std::int64_t compute_available_size(std::int64_t undo_size) const;
+  [[nodiscard]] std::int64_t compute_log_margin(std::int64_t undo_size) const;
+
   Disk& disk_;
   storage::PageFile& file_;
+  const storage::PageMap& map_;
   const storage::BufferPool& pool_;
   std::uint64_t max_reserve_size_;
-  std::uint64_t reserve_size_ = 0;
+  std::int64_t reserve_size_ = 0;
   std::uint64_t log_size_ = 0;
   // The total size of staged pages and log bytes at which the file system would be full.
-  std::uint64_t max_written_size_ = 0;
+  std::optional<std::uint64_t> max_written_size_;
+  std::function<std::uint64_t()> get_undo_size_;
+  std::int64_t committed_undo_size_ = 0;
+  std::optional<CheckpointProgress> checkpoint_;  // Begun and not committed.
   SpaceLevel standby_level_ = SpaceLevel::kAmple;
   Signal measured_;
 };

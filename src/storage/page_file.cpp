@@ -175,16 +175,10 @@ void PageFile::retire_block(BlockNumber block, Generation generation) {
   retired_blocks_[generation].push_back(block);
 }
 
-void PageFile::retire_manifest_block(BlockNumber block, Generation generation) {
-  if (std::exchange(manifest_generation_, generation) != generation) manifest_block_count_ = 0;
-  ++manifest_block_count_;
-  retire_block(block, generation);
-}
-
 std::size_t PageFile::count_replaced_blocks() const {
   std::size_t count = 0;
   for (const auto& [generation, blocks] : retired_blocks_) count += blocks.size();
-  return count - std::min(count, manifest_block_count_);
+  return count;
 }
 
 bool PageFile::punch_free_blocks() {

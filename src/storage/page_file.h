@@ -60,25 +60,31 @@ class PageFile {
   // Records a block of the opened checkpoint. Throws CorruptionError if the block is already
   // recorded or ends after `file_size`.
   void mark_used(BlockNumber block, std::uint64_t file_size);
+  // Records the size of the opened file, which may end with the blocks of an unfinished checkpoint.
+  void record_file_size(std::uint64_t file_size) {
+    allocator_.extend_to_block(static_cast<BlockNumber>((file_size - 1) / kPageSize));
+  }
   // Frees a block that no checkpoint refers to.
   void release_block(BlockNumber block);
   // Frees a block once no checkpoint before `generation` is needed.
   void retire_block(BlockNumber block, Generation generation);
-  // Like retire_block, for a block of the latest manifest, which the next checkpoint replaces.
-  void retire_manifest_block(BlockNumber block, Generation generation);
   [[nodiscard]] bool is_in_sparse_extent(BlockNumber block) const {
     return allocator_.is_in_sparse_extent(block);
   }
   // Frees the retired blocks of checkpoints before `committed_generation`. Yields.
   void release_retired_blocks(Generation committed_generation);
-  // Returns the number of retired blocks, apart from those of the latest manifest.
+  // Returns the number of retired blocks.
   [[nodiscard]] std::size_t count_replaced_blocks() const;
   // Returns a range of free blocks to the file system, or returns false if none is left. Suspends.
   bool punch_free_blocks();
+  [[nodiscard]] std::size_t get_punchable_count() const { return allocator_.get_punchable_count(); }
   // Keeps the blocks of a committed checkpoint allocated until unpin_checkpoint.
   void pin_checkpoint(Generation generation) { pinned_generations_.insert(generation); }
   void unpin_checkpoint(Generation generation) {
     pinned_generations_.erase(pinned_generations_.find(generation));
+  }
+  [[nodiscard]] bool is_pinned(Generation generation) const {
+    return pinned_generations_.contains(generation);
   }
 
  private:
@@ -106,8 +112,6 @@ class PageFile {
   BlockAllocator allocator_;
   PageFileStatistics statistics_;
   std::map<Generation, std::vector<BlockNumber>> retired_blocks_;
-  Generation manifest_generation_ = 0;
-  std::size_t manifest_block_count_ = 0;
   std::multiset<Generation> pinned_generations_;
   std::list<Batch> open_batches_;  // At most one, which is not full.
   std::list<Batch> queued_batches_;

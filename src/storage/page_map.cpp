@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <utility>
 
 #include "storage/storage_error.h"
 
@@ -75,7 +76,7 @@ void PageMap::set_location(PageId page_id, PageLocation location, Generation gen
   }
   chunk.locations[index] = location;
   chunk.version_generations[index] = generation;
-  chunk.differs_from_stored = true;
+  if (!std::exchange(chunk.differs_from_stored, true)) ++changed_chunk_count_;
 }
 
 bool PageMap::should_relocate(PageId page_id) const {
@@ -95,6 +96,7 @@ PageLocation PageMap::capture_map_page(std::size_t index) {
     }
     chunk.stored_location = file_.stage_page(get_object_bytes(locations).data());
     chunk.differs_from_stored = is_frozen(chunk);
+    if (!chunk.differs_from_stored) --changed_chunk_count_;
   }
   chunk.captured_generation = generation;
   chunk.frozen_locations.reset();

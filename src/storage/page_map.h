@@ -44,6 +44,7 @@ class PageMap {
   void begin_generation() { ++generation_; }
 
   [[nodiscard]] std::size_t get_map_page_count() const { return chunks_.size(); }
+  [[nodiscard]] std::size_t get_changed_map_page_count() const { return changed_chunk_count_; }
   // Returns the map page as of the end of the preceding generation, and stages it if it changed.
   // Precondition: every page version of that generation is staged.
   PageLocation capture_map_page(std::size_t index);
@@ -76,6 +77,7 @@ class PageMap {
   PageFile& file_;
   std::vector<std::unique_ptr<Chunk>> chunks_;
   std::vector<PageId> free_page_ids_;
+  std::size_t changed_chunk_count_ = 0;  // Of those with `differs_from_stored`.
   Generation generation_ = 1;
 };
 

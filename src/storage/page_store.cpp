@@ -32,10 +32,11 @@ storage::StoreComponents::StoreComponents(Scheduler& task_scheduler, Disk& data_
       overflow_store(scheduler, pool),
       reclaimer(scheduler, file, pool, overflow_store),
       trees(pool, overflow_store, reclaimer),
-      checkpointer(scheduler, file, map, pool, trees, reclaimer),
       residency_mirror(scheduler, pool, trees),
-      disk_space(scheduler, disk, file, pool, options.disk_reserve_size),
-      opened_metadata(checkpointer.open_checkpoint()) {}
+      disk_space(scheduler, disk, file, map, pool, options.disk_reserve_size),
+      checkpointer(scheduler, file, map, pool, trees, reclaimer, disk_space) {
+  disk_space.release_blocks_for_startup();
+}
 
 PageStore::PageStore(Scheduler& scheduler, Disk& disk, const PageStoreOptions& options)
     : components_(std::make_unique<storage::StoreComponents>(scheduler, disk, options)) {}
@@ -56,15 +57,16 @@ std::uint64_t PageStore::get_entry_count(TreeId tree_id) const {
   return components_->trees.get_entry_count(tree_id);
 }
 
-std::string PageStore::take_opened_metadata() {
-  return std::exchange(components_->opened_metadata, {});
+std::string PageStore::take_opened_metadata(std::size_t min_size) {
+  return components_->checkpointer.take_opened_metadata(min_size);
 }
 
 void PageStore::begin_checkpoint() { components_->checkpointer.begin_checkpoint(); }
 
-void PageStore::write_checkpoint(std::string_view metadata, std::string_view metadata_tail,
+bool PageStore::write_checkpoint(std::string_view metadata,
+                                 const MetadataSerializer& serialize_tail,
                                  const std::function<bool()>& should_pace) {
-  components_->checkpointer.write_checkpoint(metadata, metadata_tail, should_pace);
+  return components_->checkpointer.write_checkpoint(metadata, serialize_tail, should_pace);
 }
 
 void PageStore::commit_checkpoint() { components_->checkpointer.commit_checkpoint(); }

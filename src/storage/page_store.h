@@ -76,6 +76,10 @@ struct TreeKey {
   std::string_view key;
 };
 
+// Passes a byte string to `prepend_bytes` in parts, from its end to its start. Both may suspend.
+using MetadataSerializer =
+    std::function<void(const std::function<void(std::string_view)>& prepend_bytes)>;
+
 // Ordered trees of byte strings in a bounded buffer pool, with copy-on-write checkpoints. After a
 // crash the store reopens exactly as of its last committed checkpoint.
 //
@@ -109,18 +113,19 @@ class PageStore {
   // Returns the exact number of entries.
   [[nodiscard]] std::uint64_t get_entry_count(TreeId tree_id) const;
 
-  // Returns the metadata of the checkpoint that was opened, or an empty string for a new store.
-  [[nodiscard]] std::string take_opened_metadata();
+  // Returns the next `min_size` or more bytes of the metadata of the checkpoint that was opened, or
+  // all that remain. A new store has none. Suspends. Precondition: no checkpoint has begun.
+  [[nodiscard]] std::string take_opened_metadata(std::size_t min_size = std::string::npos);
   // Fixes the content of the next checkpoint as the trees stand now, in bounded time.
   // Abandons an earlier checkpoint that was not committed. Precondition: no call of the next two
   // functions is in progress.
   void begin_checkpoint();
   // Writes and syncs the changed pages and `metadata`, beside traffic. Suspends and yields.
-  // The stored metadata is `metadata` followed by `metadata_tail`. While `should_pace` returns
-  // true,
-  // pages are written at about 64 MB/s, which leaves the disk to the WAL.
-  void write_checkpoint(
-      std::string_view metadata, std::string_view metadata_tail = {},
+  // The stored metadata is `metadata` followed by the output of `serialize_tail`, if that is set.
+  // While `should_pace` returns true, pages are written at about 64 MB/s, which leaves the disk to
+  // the WAL. Returns false, and abandons the checkpoint, if DiskSpace has no space for it.
+  bool write_checkpoint(
+      std::string_view metadata, const MetadataSerializer& serialize_tail = {},
       const std::function<bool()>& should_pace = [] { return false; });
   // Atomically makes the written checkpoint the one that a restart opens. Suspends.
   void commit_checkpoint();

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <string>
-
 #include "storage/buffer_pool.h"
 #include "storage/checkpointer.h"
 #include "storage/disk_space.h"
@@ -26,10 +24,9 @@ struct StoreComponents {
   OverflowStore overflow_store;
   PageReclaimer reclaimer;
   TreeSet trees;
-  Checkpointer checkpointer;
   ResidencyMirror residency_mirror;
   DiskSpace disk_space;
-  std::string opened_metadata;
+  Checkpointer checkpointer;
 };
 
 }  // namespace holdfast::storage

@@ -172,6 +172,15 @@ WalDirectory::RecoveredLog WalDirectory::recover_log() {
   RecoveredLog log{open_segment_chain(disk_, numbers)};
   log.end_position = discard_torn_tail(scheduler_, log.segments.back());
 
+  // Retention counts only records, so each restart would otherwise add a whole segment file. On a
+  // full disk, the unused parts make room for the new segment.
+  const WalSegment& closed_segment = *log.segments.back();
+  closed_segment.file->set_size(align_up(closed_segment.size));
+  for (auto number = numbers.upper_bound(closed_segment.number); number != numbers.end();
+       ++number) {
+    disk_.open_file(format_segment_name(*number))->set_size(align_up(kFirstRecordOffset));
+  }
+
   // Appending resumes in a segment with a new number, because the old tail, and any inactive
   // segment, may hold intact records that were never synced.
   last_number_ = *numbers.rbegin();
@@ -181,9 +190,6 @@ WalDirectory::RecoveredLog WalDirectory::recover_log() {
   activate_segment(*segment, log.segments.back().get());
   segment->file->sync_data();
   segment->synced_size = segment->size;
-  // Retention counts only records, so each restart would otherwise add a whole segment file.
-  const WalSegment& closed_segment = *log.segments.back();
-  closed_segment.file->set_size(align_up(closed_segment.size));
   log.segments.push_back(std::move(segment));
 
   std::set<std::string> kept_names;

@@ -24,6 +24,12 @@ std::shared_ptr<const std::string> EntryAssembler::take_entry(SessionId session_
   return node.mapped().bytes;
 }
 
+std::size_t EntryAssembler::count_received_bytes() const {
+  std::size_t size = 0;
+  for (const auto& [session_id, entry] : entries_) size += entry.received_size;
+  return size;
+}
+
 void EntryAssembler::visit_fragments(
     const std::function<void(SessionId, const WriteFragmentRecord&)>& visit) const {
   for (const auto& [session_id, entry] : entries_) {

@@ -17,6 +17,7 @@ class EntryAssembler {
   // Returns the encoded Version. Precondition: all of its fragments were applied.
   [[nodiscard]] std::shared_ptr<const std::string> take_entry(SessionId session_id);
   void discard_entry(SessionId session_id) { entries_.erase(session_id); }
+  [[nodiscard]] std::size_t count_received_bytes() const;
 
   // A copy of the assembler is cheap, and later fragments do not change what it visits.
   void visit_fragments(

@@ -52,6 +52,7 @@ void TransactionTable::restore_write_set(std::shared_ptr<WriteSet> write_set) {
   write_set->capture_number_ = capture_number_;
   index_.insert_write_set(write_set);
   memory_size_ += write_set->get_memory_size();
+  checkpoint_size_ += write_set->get_checkpoint_size();
   if (write_set->has_written_system_tree(kCatalogTree)) ++catalog_writer_count_;
   if (write_set->state == WriteState::kRolledBack) return;
   if (write_set->state == WriteState::kReserved) {
@@ -139,7 +140,9 @@ void TransactionTable::set_state(Transaction& transaction, WriteState state, Lsn
 void TransactionTable::set_state(WriteSet& write_set, WriteState state, Lsn commit_lsn) {
   capture_write_set(write_set);
   const std::lock_guard lock(index_.get_latch(write_set.id));
+  checkpoint_size_ -= write_set.get_checkpoint_size();
   write_set.state = state;
+  checkpoint_size_ += write_set.get_checkpoint_size();
   write_set.commit_lsn = commit_lsn;
 }
 
@@ -213,7 +216,9 @@ void TransactionTable::add_to_capture(WriteSet& write_set) {
   const bool needs_records = write_set.state != WriteState::kPublished || write_set.has_tombstones;
   if (!needs_records && write_set.dropped_ids.empty()) return;
   if (const std::shared_ptr<WriteSetCapture> capture = capture_.lock()) {
-    capture->push_back({write_set, needs_records ? write_set.get_undo_log().get_record_count() : 0,
+    const std::size_t record_count =
+        write_set.get_undo_log().get_record_count() - write_set.cleaned_record_count_;
+    capture->push_back({write_set, write_set.uncleaned_cursor_, needs_records ? record_count : 0,
                         index_.find_next_write_set(write_set.id)});
   }
 }
@@ -233,18 +238,29 @@ void TransactionTable::forget_write_set(WriteSet& write_set) {
     ++catalog_version_;
   }
   memory_size_ -= write_set.get_memory_size();
+  checkpoint_size_ -= write_set.get_checkpoint_size();
   index_.erase_write_set(write_set.id);
 }
 
-void TransactionTable::remember_write(WriteSet& write_set, const UndoRecord& record) {
+void TransactionTable::remember_write(WriteSet& write_set, const UndoRecord& record,
+                                      bool is_tombstone) {
   const std::size_t previous_size = write_set.get_memory_size();
   const std::lock_guard lock(index_.get_latch(write_set.id));
-  write_set.remember_write(record);
+  checkpoint_size_ -= write_set.get_checkpoint_size();
+  write_set.remember_write(record, is_tombstone);
+  checkpoint_size_ += write_set.get_checkpoint_size();
   const std::size_t added_size = write_set.get_memory_size() - previous_size;
   memory_size_ += added_size;
   (write_set.state == WriteState::kPublished ? retained_size_
                                              : get_transaction(write_set.session_id).memory_size) +=
       added_size;
+}
+
+void TransactionTable::skip_cleaned_record(WriteSet& write_set) {
+  capture_write_set(write_set);
+  checkpoint_size_ -= write_set.get_checkpoint_size();
+  write_set.skip_cleaned_record();
+  checkpoint_size_ += write_set.get_checkpoint_size();
 }
 
 std::size_t TransactionTable::get_session_memory_size(SessionId session_id) const {

@@ -33,10 +33,11 @@ struct Transaction {
   [[nodiscard]] bool is_committing() const { return state == WriteState::kCommitting; }
 };
 
-// A write set as it was when a capture started. Undo logs only grow, so a record count fixes their
-// content without a copy.
+// A write set as it was when a capture started. Undo logs only grow, so a cursor and a record count
+// fix their content without a copy.
 struct CapturedWriteSet {
   WriteSetHeader header;
+  RecordLog<UndoRecord>::Cursor first_record;
   std::size_t record_count;
   std::shared_ptr<const WriteSet> source;
 };
@@ -100,7 +101,11 @@ class TransactionTable {
                         absl::FunctionRef<void(const std::shared_ptr<WriteSet>&)> visit) const;
 
   // Calls WriteSet::remember_write() and accounts for the memory.
-  void remember_write(WriteSet& write_set, const UndoRecord& record);
+  void remember_write(WriteSet& write_set, const UndoRecord& record, bool is_tombstone = false);
+  // Notes that the key of WriteSet::find_uncleaned_record() is clean, so checkpoints omit it.
+  void skip_cleaned_record(WriteSet& write_set);
+  // The sum of WriteSet::get_checkpoint_size().
+  [[nodiscard]] std::size_t get_checkpoint_size() const { return checkpoint_size_; }
   // Of all write sets, including published ones that a snapshot still needs.
   [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
   // Of the published write sets that are not yet purged.
@@ -160,6 +165,7 @@ class TransactionTable {
   std::uint32_t capture_number_ = 0;
   std::size_t memory_size_ = 0;
   std::size_t retained_size_ = 0;
+  std::size_t checkpoint_size_ = 0;
   std::size_t catalog_writer_count_ = 0;
   std::uint64_t catalog_version_ = 0;
 };

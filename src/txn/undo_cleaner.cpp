@@ -1,6 +1,7 @@
 #include "txn/undo_cleaner.h"
 
 #include <algorithm>
+#include <map>
 
 #include "storage/disk_space.h"
 #include "storage/tree_access.h"
@@ -13,8 +14,7 @@ constexpr std::size_t kMaxImmediateBatchSize = 64;
 constexpr std::size_t kMaxImmediateRecordCount = 64;
 
 bool can_forget_immediately(const std::shared_ptr<WriteSet>& write_set) {
-  return write_set->state == WriteState::kPublished && !write_set->has_tombstones &&
-         write_set->dropped_ids.empty() &&
+  return !write_set->has_tombstones && write_set->dropped_ids.empty() &&
          write_set->get_undo_log().get_record_count() <= kMaxImmediateRecordCount;
 }
 
@@ -27,114 +27,151 @@ UndoCleaner::UndoCleaner(Scheduler& scheduler, PageStore& store, TransactionTabl
       table_(table),
       drop_id_(std::move(drop_id)),
       changed_(scheduler),
-      task_(scheduler.start_task([this] { run_batches(); })) {}
+      rollback_task_(scheduler.start_task([this] { run_rollbacks(); })),
+      scan_task_(scheduler.start_task([this] { run_scans(); })),
+      purge_task_(scheduler.start_task([this] { run_purges(); })) {}
 
-void UndoCleaner::enqueue_batch(WriteSetList batch) {
+void UndoCleaner::enqueue_rollback(WriteSetList batch) {
   if (batch.empty()) return;
-  batches_.push_back(std::move(batch));
+  rollback_batches_.push_back(std::move(batch));
   changed_.notify_all();
 }
 
 void UndoCleaner::start_purge(Lsn lsn) {
   purged_lsn_ = lsn;
-  if (!is_purging_) enqueue_next_purge();
+  if (!is_purging()) take_purged_sets();
 }
 
-void UndoCleaner::enqueue_next_purge() {
-  WriteSetList batch = table_.purge_write_sets(purged_lsn_, kMaxPurgeBatchSize);
+void UndoCleaner::take_purged_sets() {
+  purged_sets_ = table_.purge_write_sets(purged_lsn_, kMaxPurgeBatchSize);
   // Most commits leave nothing to clean, and waking the task would cost a loop iteration.
-  if (batches_.empty() && batch.size() <= kMaxImmediateBatchSize &&
-      std::ranges::all_of(batch, can_forget_immediately)) {
-    for (const auto& write_set : batch) table_.forget_write_set(*write_set);
-    batch.clear();
-  }
-  is_purging_ = !batch.empty();
-  enqueue_batch(std::move(batch));
-}
-
-void UndoCleaner::wait_until_idle() {
-  changed_.wait_until([this] { return batches_.empty(); });
-}
-
-void UndoCleaner::run_batches() {
-  while (true) {
-    changed_.wait_until([this] { return !batches_.empty(); });
-    WriteSetList& batch = batches_.front();
-    const bool is_purge = batch.front()->state == WriteState::kPublished;
-    clean_batch(batch);
-    for (std::shared_ptr<WriteSet>& write_set : batch) {
-      table_.forget_write_set(*write_set);
-      while (write_set->release_index_slice()) scheduler_.yield_if_due();
-      write_set.reset();
-      scheduler_.yield_if_due();
-    }
-    batches_.pop_front();
-    if (is_purge) enqueue_next_purge();
+  if (purged_sets_.size() <= kMaxImmediateBatchSize &&
+      std::ranges::all_of(purged_sets_, can_forget_immediately)) {
+    for (const auto& write_set : purged_sets_) table_.forget_write_set(*write_set);
+    purged_sets_.clear();
+  } else {
     changed_.notify_all();
   }
 }
 
-void UndoCleaner::clean_batch(const WriteSetList& batch) {
-  const bool is_rollback = batch.front()->state == WriteState::kRolledBack;
-  for (const auto& write_set : batch) {
-    for (const TreeId id : is_rollback ? write_set->allocated_ids : write_set->dropped_ids) {
-      drop_id_(id);
-    }
-  }
-
-  // One scan per tree serves the whole batch: the pieces of a bulk load overlap in every index.
-  std::vector<InsertedRange> ranges;
-  WriteId newest_write_id{};
-  for (const auto& write_set : batch) {
-    scheduler_.yield_if_due();
-    if (!is_rollback && !write_set->has_tombstones) continue;
-    newest_write_id = std::max(newest_write_id, write_set->id);
-    for (const InsertedRange& range : write_set->inserted_ranges) {
-      include_key(ranges, range.tree_id, range.first_key);
-      include_key(ranges, range.tree_id, range.last_key);
-    }
-    RecordLog<UndoRecord>::Cursor cursor;
-    while (const auto record = write_set->get_undo_log().read_record(cursor)) {
-      clean_entry(record->tree_id, record->key, record->previous_entry.size());
-      scheduler_.yield_if_due();
-    }
-  }
-  for (const InsertedRange& range : ranges) clean_range(range, newest_write_id);
+void UndoCleaner::wait_until_idle() {
+  changed_.wait_until(
+      [this] { return rollback_batches_.empty() && scan_batches_.empty() && !is_purging(); });
 }
 
-void UndoCleaner::clean_range(const InsertedRange& range, WriteId newest_write_id) {
-  TreeCursor cursor(store_, range.tree_id);
-  std::string key;
-  for (bool has_entry = cursor.seek_at_or_after(range.first_key);
-       has_entry && cursor.get_key() <= range.last_key; has_entry = cursor.move_next()) {
-    const WriteId write_id = decode_version(cursor.get_value()).write_id;
-    if (write_id <= newest_write_id && table_.find_write_set(write_id) != nullptr) {
-      key = cursor.get_key();
-      clean_entry(range.tree_id, key, 0);
-    }
-    scheduler_.yield_if_due();
-  }
-}
-
-void UndoCleaner::clean_entry(TreeId tree_id, std::string_view key, std::size_t max_entry_size) {
-  store_.get_disk_space().wait_for_checkpoint_if_exhausted();
+void UndoCleaner::run_rollbacks() {
   while (true) {
-    TreeSlot slot(store_, tree_id, key, max_entry_size);
+    changed_.wait_until([this] { return !rollback_batches_.empty(); });
+    WriteSetList& batch = rollback_batches_.front();
+    for (const auto& write_set : batch) std::ranges::for_each(write_set->allocated_ids, drop_id_);
+    for (const auto& write_set : batch) clean_records(*write_set);
+    const auto inserting_sets = std::ranges::partition(
+        batch, [](const auto& write_set) { return write_set->inserted_ranges.empty(); });
+    if (!inserting_sets.empty()) {
+      if (scan_batches_.size() < 2) scan_batches_.emplace_back();
+      std::ranges::move(inserting_sets, std::back_inserter(scan_batches_.back()));
+      batch.erase(inserting_sets.begin(), inserting_sets.end());
+    }
+    forget_write_sets(batch);
+    rollback_batches_.pop_front();
+    changed_.notify_all();
+  }
+}
+
+void UndoCleaner::run_scans() {
+  while (true) {
+    changed_.wait_until([this] { return !scan_batches_.empty(); });
+    clean_ranges(scan_batches_.front());
+    forget_write_sets(scan_batches_.front());
+    scan_batches_.pop_front();
+    changed_.notify_all();
+  }
+}
+
+// Every tombstone has an undo record, so a purge scans no inserted range.
+void UndoCleaner::run_purges() {
+  while (true) {
+    changed_.wait_until([this] { return is_purging(); });
+    for (const auto& write_set : purged_sets_) {
+      std::ranges::for_each(write_set->dropped_ids, drop_id_);
+    }
+    for (const auto& write_set : purged_sets_) {
+      if (write_set->has_tombstones) clean_records(*write_set);
+    }
+    forget_write_sets(purged_sets_);
+    take_purged_sets();
+    changed_.notify_all();
+  }
+}
+
+void UndoCleaner::forget_write_sets(WriteSetList& write_sets) {
+  for (std::shared_ptr<WriteSet>& write_set : write_sets) {
+    table_.forget_write_set(*write_set);
+    while (write_set->release_index_slice()) scheduler_.yield_if_due();
+    write_set.reset();
+    scheduler_.yield_if_due();
+  }
+}
+
+void UndoCleaner::clean_records(WriteSet& write_set) {
+  scheduler_.yield_if_due();
+  while (const std::optional<UndoRecord> record = write_set.find_uncleaned_record()) {
+    clean_entry(record->tree_id, record->key);
+    table_.skip_cleaned_record(write_set);
+    scheduler_.yield_if_due();
+  }
+}
+
+// Overlapping ranges are scanned once: the pieces of a bulk load overlap in every index, and so do
+// repeated attempts.
+void UndoCleaner::clean_ranges(const WriteSetList& write_sets) {
+  std::multimap<std::pair<TreeId, std::string_view>, std::string_view> last_keys_by_start;
+  for (const auto& write_set : write_sets) {
+    for (const InsertedRange& range : write_set->inserted_ranges) {
+      last_keys_by_start.insert({{range.tree_id, range.first_key}, range.last_key});
+    }
+    scheduler_.yield_if_due();
+  }
+  std::pair<TreeId, std::string_view> scanned_end;
+  for (const auto& [start, last_key] : last_keys_by_start) {
+    const std::pair end(start.first, last_key);
+    if (end <= scanned_end) continue;
+    clean_range(start.first, std::max(start, scanned_end).second, last_key);
+    scanned_end = end;
+  }
+}
+
+void UndoCleaner::clean_range(TreeId tree_id, std::string_view first_key,
+                              std::string_view last_key) {
+  TreeCursor cursor(store_, tree_id);
+  for (bool has_entry = cursor.seek_at_or_after(first_key);
+       has_entry && cursor.get_key() <= last_key; has_entry = cursor.move_next()) {
+    const WriteSet* writer = table_.find_write_set(decode_version(cursor.get_value()).write_id);
+    if (writer != nullptr && writer->state == WriteState::kRolledBack) {
+      clean_entry(tree_id, cursor.get_key());
+    }
+    scheduler_.yield_if_due();
+  }
+}
+
+// Waits for disk space only if the entry must change, so that DROP and TRUNCATE end the wait.
+void UndoCleaner::clean_entry(TreeId tree_id, std::string_view key) {
+  for (DiskSpace& space = store_.get_disk_space();; space.wait_for_measurement()) {
+    TreeSlot slot(store_, tree_id, key, kMaxValueSize);
     const std::optional<std::string_view> entry = slot.get_value();
     if (!entry) return;
     const WriteSet* writer = table_.find_write_set(decode_version(*entry).write_id);
     if (writer != nullptr && writer->state == WriteState::kReserved) return;
     const std::string_view clean_entry = table_.skip_rolled_back_versions(tree_id, key, *entry);
-    if (clean_entry.empty() || is_purged_tombstone(decode_version(clean_entry))) {
+    const bool is_absent = clean_entry.empty() || is_purged_tombstone(decode_version(clean_entry));
+    if (!is_absent && clean_entry.data() == entry->data()) return;
+    if (!space.can_change_pages()) continue;
+    if (is_absent) {
       slot.erase_entry();
-      return;
-    }
-    if (clean_entry.data() == entry->data()) return;
-    if (clean_entry.size() <= max_entry_size) {
+    } else {
       slot.put_value(clean_entry);
-      return;
     }
-    max_entry_size = clean_entry.size();
+    return;
   }
 }
 

@@ -8,6 +8,7 @@
 #include "common/large_strings.h"
 #include "common/overloaded.h"
 #include "common/sql_error.h"
+#include "storage/disk_space.h"
 
 namespace holdfast {
 
@@ -22,7 +23,11 @@ VersionStore::VersionStore(Scheduler& scheduler, PageStore& pages,
       }) {
   if (!checkpoint.empty()) restore_checkpoint(checkpoint);
   shared_state_.purged_lsn = state_.purged_lsn;
+  pages_.get_disk_space().set_undo_size_source(
+      [this] { return table_.get_checkpoint_size() + assembler_.count_received_bytes(); });
 }
+
+VersionStore::~VersionStore() { pages_.get_disk_space().set_undo_size_source(nullptr); }
 
 void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
   std::visit(
@@ -75,7 +80,10 @@ void VersionStore::remember_write(const TreeSlot& slot, const WriteRecord& recor
   const std::string_view previous_entry = table_.skip_rolled_back_versions(
       record.tree_id, record.key, slot.get_value().value_or(std::string_view()));
   if (previous_entry.empty() || decode_version(previous_entry).write_id != record.write_id) {
-    table_.remember_write(write_set, {record.tree_id, record.key, previous_entry});
+    table_.remember_write(write_set, {record.tree_id, record.key, previous_entry}, !record.payload);
+  } else if (!record.payload && !write_set.inserted_ranges.empty() &&
+             write_set.find_previous_entry(record.tree_id, record.key).empty()) {
+    table_.remember_write(write_set, {record.tree_id, record.key, {}}, true);
   }
   if (!record.payload || previous_entry.empty() || decode_version(previous_entry).is_tombstone) {
     table_.mark_key_change(write_set, record.tree_id);

@@ -26,9 +26,11 @@ namespace holdfast {
 // whether the node is executing statements, following a primary or replaying its WAL.
 class VersionStore {
  public:
-  // `checkpoint` is a result of capture_checkpoint(), or empty. Must be called from a task.
+  // `checkpoint`, followed by the opened metadata that remains in `pages`, is the output of
+  // capture_checkpoint(), or empty. Must be called from a task.
   VersionStore(Scheduler& scheduler, PageStore& pages, const MemoryBudget& memory_budget,
                std::string_view checkpoint);
+  ~VersionStore();
 
   // Applies a record of the frame `lsn`. Only one that changes a tree can suspend.
   void apply_record(const DataRecord& record, Lsn lsn);
@@ -88,8 +90,9 @@ class VersionStore {
   [[nodiscard]] PageStore& get_pages() const { return pages_; }
 
   // See ReplicatedState for both. Implemented in version_store_checkpoint.cpp.
-  [[nodiscard]] std::function<std::string()> capture_checkpoint();
-  // Returns the published LSN of a result of capture_checkpoint(), or 0 if it is empty.
+  [[nodiscard]] MetadataSerializer capture_checkpoint();
+  // Returns the published LSN of the output of capture_checkpoint(), or 0 if it is empty. Throws
+  // DecodeError if `checkpoint` is too short a prefix of it.
   [[nodiscard]] static Lsn read_published_lsn(std::string_view checkpoint);
   void add_to_digest(Digest& digest);
 

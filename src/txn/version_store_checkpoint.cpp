@@ -1,7 +1,9 @@
 // Serializes, restores and hashes the state of VersionStore.
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 
+#include "common/chunked_decoder.h"
 #include "txn/version_store.h"
 
 namespace holdfast {
@@ -13,46 +15,69 @@ struct StoredFragment {
   WriteFragmentRecord record;
 };
 
+using BytePrepender = std::function<void(std::string_view)>;
+
+constexpr std::size_t kRecordGroupSize = std::size_t{64} << 10;
+
+// An undo log can be read only forward, so its records are passed in groups, last group first.
+void prepend_write_set(Scheduler& scheduler, const CapturedWriteSet& write_set,
+                       const BytePrepender& prepend_bytes) {
+  struct RecordGroup {
+    RecordLog<UndoRecord>::Cursor cursor;
+    std::size_t record_count = 0;
+    std::size_t size = 0;
+  };
+  const RecordLog<UndoRecord>& undo_log = write_set.source->get_undo_log();
+  std::vector<RecordGroup> groups;
+  RecordLog<UndoRecord>::Cursor cursor = write_set.first_record;
+  for (std::size_t index = 0; index < write_set.record_count; ++index) {
+    if (groups.empty() || groups.back().size >= kRecordGroupSize) groups.push_back({cursor});
+    const UndoRecord record = *undo_log.read_record(cursor);
+    ++groups.back().record_count;
+    groups.back().size += sizeof(UndoRecord) + record.key.size() + record.previous_entry.size();
+    scheduler.yield_if_due();
+  }
+
+  std::string bytes;
+  for (RecordGroup& group : boost::adaptors::reverse(groups)) {
+    for (; group.record_count > 0; --group.record_count) {
+      UndoRecord record = *undo_log.read_record(group.cursor);
+      if (write_set.header.state == WriteState::kPublished) record.previous_entry = {};
+      append_encoded(bytes, record);
+    }
+    prepend_bytes(bytes);
+    bytes.clear();
+    scheduler.yield_if_due();
+  }
+  prepend_bytes(encode_value(write_set.record_count));
+  prepend_bytes(encode_value(write_set.header));
+}
+
 }  // namespace
 
 // Format: ScalarState, then for each write set its header, its record count and its undo records.
 // Those of a published write set only name the keys that may have a tombstone. Any StoredFragments
 // follow.
-std::function<std::string()> VersionStore::capture_checkpoint() {
+MetadataSerializer VersionStore::capture_checkpoint() {
   return [this, prefix = encode_value(state_), end_id = state_.next_write_id,
-          capture = table_.start_capture(), assembler = assembler_] {
+          capture = table_.start_capture(),
+          assembler = assembler_](const BytePrepender& prepend_bytes) {
     table_.visit_write_sets(end_id, [&](const std::shared_ptr<WriteSet>& write_set) {
       table_.capture_write_set(*write_set);
       scheduler_.yield_if_due();
     });
-    std::string output = prefix;
-    std::size_t size_bound = output.size();
-    for (const CapturedWriteSet& write_set : *capture) {
-      size_bound += sizeof(WriteSetHeader) + write_set.source->get_undo_log().get_memory_size();
-      scheduler_.yield_if_due();
-    }
-    assembler.visit_fragments([&](SessionId, const WriteFragmentRecord& record) {
-      size_bound += sizeof(StoredFragment) + record.bytes.size();
-    });
-    output.reserve(size_bound);
-    for (; !capture->empty(); capture->pop_front()) {
-      const CapturedWriteSet& write_set = capture->front();
-      append_encoded(output, write_set.header);
-      append_encoded(output, write_set.record_count);
-      RecordLog<UndoRecord>::Cursor cursor;
-      for (std::size_t index = 0; index < write_set.record_count; ++index) {
-        UndoRecord record = *write_set.source->get_undo_log().read_record(cursor);
-        if (write_set.header.state == WriteState::kPublished) record.previous_entry = {};
-        append_encoded(output, record);
-        scheduler_.yield_if_due();
-      }
-      scheduler_.yield_if_due();
-    }
+    std::vector<StoredFragment> fragments;
     assembler.visit_fragments([&](SessionId session_id, const WriteFragmentRecord& record) {
-      append_encoded(output, StoredFragment{.session_id = session_id, .record = record});
-      scheduler_.yield_now();
+      fragments.push_back({.session_id = session_id, .record = record});
     });
-    return output;
+    for (const StoredFragment& fragment : boost::adaptors::reverse(fragments)) {
+      prepend_bytes(encode_value(fragment));
+    }
+    for (; !capture->empty(); capture->pop_back()) {
+      prepend_write_set(scheduler_, capture->back(), prepend_bytes);
+      scheduler_.yield_if_due();
+    }
+    prepend_bytes(prefix);
   };
 }
 
@@ -61,12 +86,13 @@ Lsn VersionStore::read_published_lsn(std::string_view checkpoint) {
 }
 
 void VersionStore::restore_checkpoint(std::string_view checkpoint) {
-  Decoder decoder(checkpoint);
-  decoder.read_into(state_);
+  ChunkedDecoder decoder(
+      checkpoint, [this](std::size_t min_size) { return pages_.take_opened_metadata(min_size); });
+  state_ = decoder.read_value<ScalarState>();
   restored_lsn_ = state_.published_lsn;
   WriteSetList write_sets;
   while (!decoder.is_at_end()) {
-    if (Decoder(decoder).read_value<WriteId>() == WriteId{}) {
+    if (decoder.peek_value<WriteId>() == WriteId{}) {
       const auto fragment = decoder.read_value<StoredFragment>();
       assembler_.apply_fragment(fragment.session_id, fragment.record);
       continue;

@@ -10,6 +10,8 @@ constexpr std::size_t kMaxUnindexedRecordCount = 16;
 constexpr std::size_t kMaxRecordCountForInserts = 4096;
 constexpr std::size_t kMaxRecordCountForContinuedInserts = 64;
 constexpr std::size_t kMaxRecordOverhead = 16;
+constexpr std::size_t kTypicalRecordOverhead = 6;
+constexpr std::size_t kTypicalHeaderSize = 48;
 constexpr std::size_t kIndexEntrySize = 56;
 constexpr std::ptrdiff_t kIndexSliceSize = 64;
 
@@ -26,10 +28,11 @@ void include_key(std::vector<InsertedRange>& ranges, TreeId tree_id, std::string
   }
 }
 
-void WriteSet::remember_write(const UndoRecord& record) {
+void WriteSet::remember_write(const UndoRecord& record, bool is_tombstone) {
   const std::size_t max_record_count =
       continues_bulk_insert_ ? kMaxRecordCountForContinuedInserts : kMaxRecordCountForInserts;
-  if (record.previous_entry.empty() && undo_log_.get_record_count() >= max_record_count) {
+  if (record.previous_entry.empty() && !is_tombstone &&
+      undo_log_.get_record_count() >= max_record_count) {
     include_key(inserted_ranges, record.tree_id, record.key);
   } else {
     add_undo_record(record);
@@ -39,6 +42,8 @@ void WriteSet::remember_write(const UndoRecord& record) {
 void WriteSet::add_undo_record(const UndoRecord& record) {
   const std::string_view encoding = undo_log_.append_record(
       record, record.key.size() + record.previous_entry.size() + kMaxRecordOverhead);
+  uncleaned_key_size_ += record.key.size() + kTypicalRecordOverhead;
+  uncleaned_entry_size_ += record.previous_entry.size();
   if (undo_log_.get_record_count() == kMaxUnindexedRecordCount + 1) {
     RecordLog<UndoRecord>::Cursor cursor;
     while (const auto stored_record = undo_log_.read_record(cursor)) index_record(*stored_record);
@@ -71,6 +76,24 @@ std::string_view WriteSet::find_previous_entry(TreeId tree_id, std::string_view 
 std::size_t WriteSet::get_memory_size() const {
   return sizeof(WriteSet) + undo_log_.get_memory_size() +
          previous_entries_.size() * kIndexEntrySize;
+}
+
+std::size_t WriteSet::get_checkpoint_size() const {
+  const std::size_t size = kTypicalHeaderSize + uncleaned_key_size_;
+  if (state != WriteState::kPublished) return size + uncleaned_entry_size_;
+  return has_tombstones ? size : 0;
+}
+
+std::optional<UndoRecord> WriteSet::find_uncleaned_record() const {
+  RecordLog<UndoRecord>::Cursor cursor = uncleaned_cursor_;
+  return undo_log_.read_record(cursor);
+}
+
+void WriteSet::skip_cleaned_record() {
+  const UndoRecord record = *undo_log_.read_record(uncleaned_cursor_);
+  ++cleaned_record_count_;
+  uncleaned_key_size_ -= record.key.size() + kTypicalRecordOverhead;
+  uncleaned_entry_size_ -= record.previous_entry.size();
 }
 
 bool WriteSet::release_index_slice() {

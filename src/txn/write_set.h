@@ -102,8 +102,8 @@ class WriteSet : public WriteSetHeader {
   }
 
   // Remembers the first write to a key. Beyond a few thousand records, an insert only widens a
-  // range.
-  void remember_write(const UndoRecord& record);
+  // range, unless it is of a tombstone, which the purge must find.
+  void remember_write(const UndoRecord& record, bool is_tombstone);
   void add_undo_record(const UndoRecord& record);
   // Returns the entry that this write set replaced, or an empty view if the key was absent.
   [[nodiscard]] std::string_view find_previous_entry(TreeId tree_id, std::string_view key) const;
@@ -114,6 +114,10 @@ class WriteSet : public WriteSetHeader {
   }
   [[nodiscard]] const RecordLog<UndoRecord>& get_undo_log() const { return undo_log_; }
   [[nodiscard]] std::size_t get_memory_size() const;
+  // Returns about the number of bytes that a checkpoint stores of it.
+  [[nodiscard]] std::size_t get_checkpoint_size() const;
+  // Returns the first undo record whose key has not been cleaned, if any.
+  [[nodiscard]] std::optional<UndoRecord> find_uncleaned_record() const;
 
   // Frees part of the lookup index, and returns false once it is empty. Only for a write set that
   // nobody reads any more.
@@ -123,10 +127,16 @@ class WriteSet : public WriteSetHeader {
   friend class TransactionTable;
 
   void index_record(const UndoRecord& stored_record);
+  void skip_cleaned_record();
 
   RecordLog<UndoRecord> undo_log_;
   // Built only when the log is too long to search linearly.
   absl::btree_map<std::pair<TreeId, std::string_view>, std::string_view> previous_entries_;
+  // No tree entry needs the records before this cursor. The two sizes are of the others.
+  RecordLog<UndoRecord>::Cursor uncleaned_cursor_;
+  std::size_t cleaned_record_count_ = 0;
+  std::size_t uncleaned_key_size_ = 0;
+  std::size_t uncleaned_entry_size_ = 0;
   bool continues_bulk_insert_ = false;
   std::uint32_t capture_number_ = 0;  // Of the last capture that has it or precedes it.
 };

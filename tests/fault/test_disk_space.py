@@ -7,7 +7,7 @@ import psycopg
 import pytest
 from disk_faults import limit_disk_capacity, preload_injector
 from holdfast_tools.cluster import wait_until
-from node_tools import fetch_role, kill_nodes, make_case, wait_until_settled
+from node_tools import expect_log_text, fetch_role, kill_nodes, make_case, wait_until_settled
 
 CAPACITY = 300 << 20
 INSERT_ROWS = (
@@ -138,3 +138,64 @@ def test_member_that_is_short_of_space_yields_to_the_spare(cluster, role):
     wait_until(lambda: fetch_role(cluster, node) == "spare")
     connection.execute("INSERT INTO sales VALUES (2); COMMIT")
     assert (fetch_role(cluster, node), count_rows(cluster, "sales")) == ("spare", 2)
+
+
+def load_rows(connection, row_size, total_size):
+    """Return the number of rows."""
+    batch_row_count = (4 << 20) // row_size
+    row_count = total_size // row_size // batch_row_count * batch_row_count
+    for first_id in range(0, row_count, batch_row_count):
+        wait_until_accepted(
+            connection,
+            f"INSERT INTO imports SELECT n, repeat('x', {row_size}) "
+            f"FROM generate_series({first_id}, {first_id + batch_row_count - 1}) n",
+        )
+    return row_count
+
+
+@pytest.mark.parametrize("row_size", [1000, 96_000])
+def test_undo_of_a_large_delete_does_not_fill_the_disk(cluster, row_size):
+    """The checkpoints of the open transaction would need more than the free space."""
+    connection, other_connection = cluster.open_connection(), cluster.open_connection()
+    row_count = load_rows(connection, row_size, CAPACITY // 2)
+    connection.execute("BEGIN")
+    with pytest.raises(psycopg.errors.DiskFull):
+        for _ in range(20):
+            connection.execute(
+                f"DELETE FROM imports WHERE id IN (SELECT id FROM imports LIMIT {row_count // 20})"
+            )
+        # The deleted rows make room for checkpoints, so the transaction may get this far.
+        connection.execute(INSERT_ROWS.format(1, 1_000_000))
+    connection.execute("ROLLBACK")
+    wait_until_accepted(other_connection, INSERT_ROWS.format(-1000, -1))
+    wait_until_settled(cluster)
+    query = f"SELECT count(*) FROM imports WHERE length(body) = {row_size}"
+    assert connection.execute(query).fetchone() == (row_count,)
+
+
+def test_spare_postpones_a_checkpoint_for_which_it_has_no_space(cluster):
+    spare = cluster.find_node("spare")
+    for role in "primary", "standby":
+        limit_disk_capacity(cluster.find_node(role), 4 * CAPACITY)
+    connection = cluster.open_connection()
+    load_rows(connection, 96_000, CAPACITY * 3 // 5)
+    connection.execute("BEGIN; DELETE FROM imports")
+    expect_log_text(cluster, spare, "postponing the checkpoint")
+    connection.execute("COMMIT")
+    wait_until(lambda: spare.fetch_status()["disk"]["available_size"] > CAPACITY // 2)
+    wait_until_settled(cluster)
+
+
+def test_nodes_restart_on_disks_that_an_unfinished_checkpoint_has_filled(cluster):
+    cluster.open_connection().execute(INSERT_ROWS.format(1, 100))
+    nodes = cluster.fetch_pair().nodes
+    kill_nodes(cluster, nodes)
+    for node in nodes:
+        path = occupy_disk(node, remaining_size=0)
+        free_size = path.stat().st_size
+        path.unlink()
+        with path.with_name("data").open("r+b") as file:
+            os.posix_fallocate(file.fileno(), file.seek(0, os.SEEK_END), free_size)
+    cluster.start_processes()
+    wait_until_accepted(cluster.open_connection(), INSERT_ROWS.format(101, 10_000))
+    assert count_rows(cluster, "imports") == 10_000

@@ -2,6 +2,7 @@
 
 #include "common/large_strings.h"
 #include "common/overloaded.h"
+#include "support/checkpoint_state.h"
 
 namespace holdfast::testing {
 
@@ -138,7 +139,7 @@ void EnginePair::take_over(EpochKind kind) {
   apply_task_ = scheduler.start_task([this] { apply_frames(); });
   wait_for_standby();
   run_task([&] {
-    const std::string checkpoint = standby_->state->capture_checkpoint()();
+    const std::string checkpoint = testing::collect_metadata(standby_->state->capture_checkpoint());
     standby_->state.reset();
     standby_->state = standby_->create_state(standby_->pages, checkpoint);
   });

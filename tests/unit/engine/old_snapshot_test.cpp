@@ -6,6 +6,7 @@
 
 #include <sstream>
 
+#include "support/checkpoint_state.h"
 #include "unit/engine/test_session.h"
 
 namespace holdfast::testing {
@@ -110,7 +111,9 @@ TEST_F(OldSnapshotTest, OmitsRetainedUndoFromCheckpointsAndSendsItInTheImageRoun
   write_undo(kMemoryLimit / 4);
   writer.run_query("UPDATE seats SET owner = id; DELETE FROM trains WHERE id > 5");
   writer.run_query("INSERT INTO trains VALUES (6, -1, ''), (11, -1, ''); DROP TABLE fares");
-  pair.run_task([&] { EXPECT_LT(pair.get_primary().capture_checkpoint()().size(), 2000U); });
+  pair.run_task([&] {
+    EXPECT_LT(testing::collect_metadata(pair.get_primary().capture_checkpoint()).size(), 2000U);
+  });
 
   for (int count = 0; count < 3; ++count) {
     pair.take_over();

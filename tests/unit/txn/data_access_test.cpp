@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "support/checkpoint_state.h"
 #include "support/simulated_disk.h"
 #include "support/virtual_event_loop.h"
 
@@ -25,7 +26,7 @@ struct Node {
     manager.reset();
     pages.reset();
     pages.emplace(scheduler, disk, PageStoreOptions{.buffer_pool_size = std::size_t{1} << 20});
-    manager.emplace(scheduler, *pages, pages->take_opened_metadata());
+    manager.emplace(scheduler, *pages, pages->take_opened_metadata(1));
   }
   std::uint64_t compute_digest() {
     Digest digest;
@@ -85,7 +86,7 @@ class DataAccessTest : public ::testing::Test, public testing::TaskRunner {
   void restart_follower_from_checkpoint() {
     seal_frame();
     follower->pages->begin_checkpoint();
-    follower->pages->write_checkpoint(follower->manager->versions.capture_checkpoint()());
+    follower->pages->write_checkpoint({}, follower->manager->versions.capture_checkpoint());
     follower->pages->commit_checkpoint();
     follower->open_store(scheduler);
     get_versions().append_undo_images([this](std::size_t) { seal_frame(); });
@@ -382,7 +383,8 @@ TEST_F(DataAccessTest, SerializesACheckpointAsOfItsCapture) {
     start_statement(kSecond).put_entry(kTree, "b", "1");
     DataAccess access = start_statement(kFirst);
     access.put_entry(kTree, "c", "1");
-    const std::string expected_checkpoint = get_versions().capture_checkpoint()();
+    const std::string expected_checkpoint =
+        testing::collect_metadata(get_versions().capture_checkpoint());
 
     const auto serialize_checkpoint = get_versions().capture_checkpoint();
     snapshot.reset();
@@ -391,7 +393,90 @@ TEST_F(DataAccessTest, SerializesACheckpointAsOfItsCapture) {
     primary->manager->roll_back_transaction(kSecond);
     access.put_entry(kTree, "d", "1");
     commit_transaction(kFirst);
-    EXPECT_EQ(serialize_checkpoint(), expected_checkpoint);
+    EXPECT_EQ(testing::collect_metadata(serialize_checkpoint), expected_checkpoint);
+  });
+}
+
+// A table of ten times the buffer pool, and inserts of keys that are scattered over it.
+class ScatteredInsertTest : public DataAccessTest {
+ protected:
+  static constexpr int kRowCount = 10'000;
+
+  ScatteredInsertTest() {
+    run_task([&] {
+      DataAccess access = start_statement(kFirst);
+      for (int row = 0; row < kRowCount; ++row) {
+        access.put_entry(kTree, fmt::format("{:05}", row), std::string(1000, 'x'));
+      }
+    });
+    run_task([&] {
+      commit_transaction(kFirst);
+      primary->compute_digest();  // Waits for the purge.
+    });
+  }
+
+  // The first and the last key are beyond the number that gets undo records.
+  static void insert_keys(DataAccess& access) {
+    for (int row = 0; row < 5000; ++row) access.put_entry(kTree, fmt::format("00000/{}", row), "");
+    access.put_entry(kTree, "last", "");
+  }
+  std::size_t get_undo_size() { return get_versions().get_table().get_memory_size(); }
+};
+
+TEST_F(ScatteredInsertTest, ThePurgeDoesNotWaitForTheScanOfARollback) {
+  run_task([&] {
+    {
+      DataAccess access = start_statement(kFirst);
+      insert_keys(access);
+    }
+    const std::uint64_t read_count = primary->disk.read_count;
+    primary->manager->roll_back_transaction(kFirst);
+    while (primary->disk.read_count < read_count + 5) scheduler.sleep_for(Duration(10));
+    primary->disk.set_stalled(true);
+    const std::size_t undo_size = get_undo_size();
+    for (int count = 0; count < 10; ++count) {
+      start_statement(kSecond).put_entry(kDeferredCheckTree, "key", "value");
+      commit_transaction(kSecond);
+    }
+    EXPECT_EQ(get_undo_size(), undo_size);
+    primary->disk.set_stalled(false);
+    EXPECT_EQ(primary->compute_digest(), follower->compute_digest());
+    EXPECT_EQ(primary->pages->get_entry_count(kTree), kRowCount);
+  });
+}
+
+TEST_F(ScatteredInsertTest, ThePurgeFindsTombstonesWithoutAScan) {
+  run_task([&] {
+    {
+      DataAccess access = start_statement(kFirst);
+      insert_keys(access);
+      access.erase_entry(kTree, "00000/4999");
+    }
+    const std::uint64_t miss_count = primary->pages->get_statistics().miss_count;
+    commit_transaction(kFirst);
+    while (get_undo_size() > 0) scheduler.sleep_for(Duration(1000));
+    EXPECT_LT(primary->pages->get_statistics().miss_count, miss_count + 10);
+    EXPECT_EQ(primary->pages->get_entry_count(kTree), kRowCount + 5000);
+  });
+}
+
+TEST_F(ScatteredInsertTest, ACheckpointOmitsTheUndoThatARollbackHasRestored) {
+  run_task([&] {
+    const Rows expected = scan_rows(start_statement(kSecond));
+    for (DataAccess access = start_statement(kFirst); const auto& [key, value] : expected) {
+      access.erase_entry(kTree, key);
+    }
+    primary->manager->roll_back_transaction(kFirst);
+    seal_frame();
+    const TransactionTable& table = follower->manager->versions.get_table();
+    const std::size_t size = table.get_checkpoint_size();
+    while (table.get_checkpoint_size() > size / 2) scheduler.sleep_for(Duration(10));
+    const std::size_t remaining_size = table.get_checkpoint_size();
+    EXPECT_GT(remaining_size, size / 4);
+    EXPECT_LE(testing::collect_metadata(follower->manager->versions.capture_checkpoint()).size(),
+              remaining_size);
+    restart_follower_from_checkpoint();
+    EXPECT_EQ(primary->compute_digest(), follower->compute_digest());
   });
 }
 
