@@ -65,7 +65,7 @@ bool can_resume_after(const WriteSet& write_set, ReadMode mode) {
 void check_disk_space(const DiskSpace& space, const WriteRecord& record, std::size_t stored_size) {
   constexpr std::size_t kMaxCatalogGrowthSize = 64;
   if (record.tree_id >= kFirstUserTree) {
-    space.check_level(record.payload ? SpaceLevel::kFull : SpaceLevel::kExhausted);
+    space.check_level(record.payload ? SpaceLevel::kFull : SpaceLevel::kExhausted, stored_size);
   } else if (record.tree_id == kCatalogTree && record.payload &&
              record.payload->size() > stored_size + kMaxCatalogGrowthSize) {
     space.check_level(SpaceLevel::kFull);
@@ -253,6 +253,7 @@ InsertResult DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string
       }
     }
     check_disk_space(manager_.versions.get_pages().get_disk_space(), record, stored_entry.size());
+    if (is_present && !entry.is_from_current_command) account_for_undo(entry.value.size());
     const bool is_new_key = kind != WriteKind::kInsert ||
                             table.skip_rolled_back_versions(tree_id, key, stored_entry).empty();
     manager_.versions.write_entry(slot, record);
@@ -486,8 +487,18 @@ void DataAccess::account_for_record(std::size_t size) {
   } else if (!is_first_record) {
     return;
   }
+  check_memory_limits(0);
+}
+
+// A small record may move a large row to the undo. Does not suspend.
+void DataAccess::account_for_undo(std::size_t size) {
+  unchecked_record_size_ += size;
+  if (size >= kRecordSizePerCheck) check_memory_limits(size);
+}
+
+void DataAccess::check_memory_limits(std::size_t added_size) {
   const std::size_t memory_size =
-      manager_.versions.get_table().get_session_memory_size(session_id_) +
+      added_size + manager_.versions.get_table().get_session_memory_size(session_id_) +
       manager_.locks.get_memory_size(session_id_);
   if (memory_size > manager_.transaction_memory_limit) {
     throw SqlException(
@@ -498,6 +509,8 @@ void DataAccess::account_for_record(std::size_t size) {
          .hint = "Split the work into several transactions."});
   }
   manager_.charge_memory();
+  MemoryCharge added_charge(manager_.memory_budget);
+  added_charge.set_size(added_size);
   manager_.memory_budget.check_growth("transaction", memory_size);
 }
 

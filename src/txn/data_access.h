@@ -333,6 +333,8 @@ class DataAccess {
   [[nodiscard]] bool wait_for_grant(std::optional<Duration> timeout);
   [[noreturn]] static void throw_lock_timeout();
   void account_for_record(std::size_t size);
+  void account_for_undo(std::size_t size);
+  void check_memory_limits(std::size_t added_size);
 
   TransactionManager& manager_;
   ThreadState thread_;

@@ -317,7 +317,7 @@ TEST_F(DataAccessTest, CountsReservedWritesTowardTheTransactionMemoryLimit) {
     write_row();
     commit_transaction(kFirst);
     primary->manager->transaction_memory_limit = 250'000;
-    for (int count = 0; count < 3; ++count) {
+    for (int count = 0; count < 2; ++count) {
       write_row();
       get_versions().reserve_writes(kFirst, WriteId{});
     }
@@ -395,6 +395,28 @@ TEST_F(DataAccessTest, SerializesACheckpointAsOfItsCapture) {
     commit_transaction(kFirst);
     EXPECT_EQ(testing::collect_metadata(serialize_checkpoint), expected_checkpoint);
   });
+}
+
+TEST_F(DataAccessTest, TheUndoOfLargeRowsStaysWithinTheMemoryLimit) {
+  for (const std::size_t row_size : {20'000, 400'000}) {
+    run_task([&] {
+      constexpr std::size_t kLimit = 1'000'000;
+      const std::size_t row_count = 3 * kLimit / row_size;
+      for (std::size_t row = 0; row < row_count; ++row) {
+        start_statement(kFirst).put_entry(kTree, std::to_string(row), std::string(row_size, 'x'));
+        commit_transaction(kFirst);
+      }
+      primary->manager->transaction_memory_limit = kLimit;
+      const auto erase_rows = [&] {
+        DataAccess access = start_statement(kFirst);
+        for (std::size_t row = 0; row < row_count; ++row)
+          access.erase_entry(kTree, std::to_string(row));
+      };
+      EXPECT_THROW(erase_rows(), SqlException);
+      EXPECT_LT(get_versions().get_table().get_session_memory_size(kFirst), kLimit * 11 / 10);
+      primary->manager->roll_back_transaction(kFirst);
+    });
+  }
 }
 
 // A table of ten times the buffer pool, and inserts of keys that are scattered over it.
