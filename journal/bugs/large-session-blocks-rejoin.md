@@ -28,10 +28,11 @@ The old round also waited until its follower was within 2 MiB of the end of the 
 
 **Result.** Single runs on a shared machine. With the 400 MB cursor on 1 Gbit/s links, the slowest small request took 0.2 s. With
 500 MB, the primary peaked at 1,209 MB. The images of a 1,000 MB cursor took 10.3 s beside commits that all stayed under 3 s.
+Without a spare, on loopback, a killed member was back in the pair beside that cursor after 1.4 to 2.3 s (three kills).
 
 **What remains.** One piece is as large as a session's request, reply and settings together, or as one row, and is copied in one step.
 A pair without a standby refuses commits until the images have arrived, which takes as long as the link needs for them.
 The stream format changed.
 
-**Tests.** `LargeImageTest`, and in `tests/fault/test_rejoin.py`
+**Tests.** `LargeImageTest`, `LargeSessionTest`, and in `tests/fault/test_rejoin.py`
 `test_standby_rejoins_beside_a_session_that_exceeds_the_frame_buffer` and `test_images_for_the_spare_do_not_stall_commits`.

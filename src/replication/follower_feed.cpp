@@ -14,6 +14,7 @@ namespace {
 constexpr std::size_t kBatchSize = std::size_t{256} << 10;
 constexpr std::uint64_t kMinWindowSize = std::uint64_t{512} << 10;
 constexpr std::uint64_t kMaxWindowSize = std::uint64_t{4} << 20;
+constexpr unsigned kMaxStalledTickCount = 20;
 
 std::string encode_durable_only_frame(Position position, std::string_view records,
                                       bool is_wal_entry) {
@@ -76,7 +77,9 @@ void FollowerFeed::handle_tick() {
     close_connection();
     return;
   }
-  is_responsive_ = channel_->get_silence() < context_.options.failure_timeout;
+  stalled_tick_count_ = progress_.is_congested ? stalled_tick_count_ + 1 : 0;
+  is_progressing_ = channel_->get_silence() < context_.options.failure_timeout &&
+                    stalled_tick_count_ <= kMaxStalledTickCount;
   std::shift_right(tick_byte_counts_.begin(), tick_byte_counts_.end(), 1);
   tick_byte_counts_.front() = progress_.received_byte_count;
   retain_frames();
@@ -113,6 +116,7 @@ void FollowerFeed::handle_acknowledgement(std::string_view message) {
                                   to_integer(sent_lsn_)));
   }
   const bool was_blocked = !has_window();
+  if (progress.applied_lsn > progress_.applied_lsn) stalled_tick_count_ = 0;
   progress_ = progress;
   if (progress_.has_volatile_state) has_requested_images_ = false;
   if (was_blocked) {

@@ -42,8 +42,9 @@ class FollowerFeed {
   [[nodiscard]] bool is_live() const;
   [[nodiscard]] bool needs_images() const { return is_live() && !progress_.has_volatile_state; }
   [[nodiscard]] bool is_receiving_images() const { return needs_images() && has_requested_images_; }
-  // Returns whether the follower was heard within failure_timeout, as of the last tick.
-  [[nodiscard]] bool is_responsive() const { return is_open() && is_responsive_; }
+  // Returns whether waiting for the follower can help: as of the last tick it was neither silent,
+  // nor congested without advancing, as on a stalled or full disk.
+  [[nodiscard]] bool is_progressing() const { return is_open() && is_progressing_; }
   // Returns the limit for the bytes in transit: about what the follower has received in two ticks.
   [[nodiscard]] std::uint64_t get_window_size() const;
   // Precondition: is_open().
@@ -70,7 +71,8 @@ class FollowerFeed {
   std::uint64_t sent_byte_count_ = 0;
   // The received byte count at each of the last ticks, latest first.
   std::array<std::uint64_t, 3> tick_byte_counts_{};
-  bool is_responsive_ = true;
+  bool is_progressing_ = true;
+  unsigned stalled_tick_count_ = 0;
   Lsn last_durable_only_lsn_{};
   bool has_requested_images_ = false;
   bool has_sent_since_tick_ = false;

@@ -13,8 +13,8 @@ constexpr std::uint64_t kMaxRequestLagSize = std::uint64_t{3} << 20;
 // many times failure_timeout.
 constexpr int kMaxWaitFactor = 4;
 
-// While a spare is further behind the mirror, bulk writers pause for a part of each cycle. So it
-// catches up unless it is several times slower, and even then it cannot stop them.
+// Once a spare has been further behind the mirror for two cycles, bulk writers pause for a part of
+// each. So it catches up unless it is several times slower, and even then it cannot stop them.
 constexpr std::uint64_t kMaxSpareLagSize = std::uint64_t{8} << 20;
 constexpr std::uint64_t kCycleTickCount = 18;
 constexpr std::uint64_t kPauseTickCount = 12;
@@ -72,8 +72,9 @@ bool StreamPacer::must_pace_bulk_writer(Lsn start_lsn) const {
              get_lag_size(progress.received_lsn) <= kMaxBulkLagSize;
     });
   }
-  if (is_permit_expired() || (tick_count_ % kCycleTickCount < kPauseTickCount && is_spare_behind()))
-    return true;
+  const bool is_pause_due = spare_lag_tick_count_ >= 2 * kCycleTickCount &&
+                            spare_lag_tick_count_ % kCycleTickCount < kPauseTickCount;
+  if (is_permit_expired() || (is_pause_due && is_spare_behind())) return true;
   // Other sessions' replies wait for the backlog, so it is limited to what the link soon delivers.
   const Lsn received_lsn = mirror_->progress.received_lsn;
   return received_lsn < start_lsn &&
@@ -102,7 +103,7 @@ bool StreamPacer::are_all_followers_behind(
     absl::FunctionRef<bool(const FollowerFeed&)> is_ready) const {
   bool has_follower = false;
   for (const auto& [node_name, feed] : source_.get_feeds()) {
-    if (feed->is_mirror() || !feed->is_responsive()) continue;
+    if (feed->is_mirror() || !feed->is_progressing()) continue;
     if (is_ready(*feed)) return false;
     has_follower = true;
   }
@@ -124,7 +125,7 @@ void StreamPacer::handle_progress() {
 }
 
 void StreamPacer::handle_tick() {
-  ++tick_count_;
+  spare_lag_tick_count_ = mirror_ && is_spare_behind() ? spare_lag_tick_count_ + 1 : 0;
   bulk_capacity_changed_.notify_all();
   request_capacity_changed_.notify_all();
   follower_progressed_.notify_all();

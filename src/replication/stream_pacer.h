@@ -37,7 +37,7 @@ class StreamPacer {
   [[nodiscard]] bool must_pace_bulk_writer(Lsn start_lsn) const;
   [[nodiscard]] bool is_permit_expired() const;
   [[nodiscard]] bool is_spare_behind() const;
-  // Returns whether there are responsive followers, and `is_ready` holds for none of them.
+  // Returns whether there are progressing followers, and `is_ready` holds for none of them.
   [[nodiscard]] bool are_all_followers_behind(
       absl::FunctionRef<bool(const FollowerFeed&)> is_ready) const;
   // Includes the frame being built.
@@ -49,7 +49,7 @@ class StreamPacer {
   const StreamSource& source_;
   const std::optional<Mirror>& mirror_;
   const RecordWriter& writer_;
-  std::uint64_t tick_count_ = 0;
+  std::uint64_t spare_lag_tick_count_ = 0;  // Consecutive ticks with is_spare_behind().
   std::size_t image_batch_size_ = 0;
   Lsn image_batch_lsn_{};  // Of the frame in which the previous batch of images ends.
   Signal bulk_capacity_changed_{context_.scheduler};

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from threading import Event
 
 import pytest
-from disk_faults import Operation, delay_disk_operations, preload_injector
+from disk_faults import STALL, Operation, delay_disk_operations, inject_disk_fault, preload_injector
 from holdfast_tools.cluster import SLOWDOWN_FACTOR, wait_until
 from large_table import LargeTable
 from node_tools import kill_and_restart, make_case, wait_until_settled
@@ -154,6 +154,20 @@ def test_spare_is_admitted_under_a_load_that_saturates_its_link(networked_cluste
         assert time.monotonic() - start_time < MAX_STALL_S
     finally:
         is_finished.set()
+
+
+def test_nobody_waits_for_a_follower_with_a_stalled_disk(create_cluster, monkeypatch):
+    preload_injector(monkeypatch)
+    cluster = create_cluster(spares=0)
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE archive (note text)")
+    with inject_disk_fault(cluster.find_node("standby"), Operation.ALL, STALL):
+        insertion = start_call(connection.execute, "BEGIN; " + BULK_INSERT.format(60_000))
+        insertion.result(timeout=20 * SLOWDOWN_FACTOR)
+        start_time = time.monotonic()
+        for _ in range(10):
+            connection.execute("SELECT 1")
+        assert time.monotonic() - start_time < MAX_STALL_S
 
 
 def test_spare_that_falls_behind_keeps_its_sessions(create_cluster, monkeypatch):
