@@ -9,6 +9,20 @@
 #include "replication/superseded_data.h"
 
 namespace holdfast {
+namespace {
+
+// Returns whether data with `log` may be removed before its replacement is complete. Intact data
+// may be the second copy of commits, so two other nodes must have all of those on disk.
+bool is_data_dispensable(const LogDescription& log, const auto& live_peers) {
+  if (log.condition != DataCondition::kIntact) return log.condition != DataCondition::kClosed;
+  return std::ranges::count_if(live_peers, [&](const PeerStatus& peer) {
+           return peer.log.condition == DataCondition::kIntact && peer.log.data_id == log.data_id &&
+                  peer.log.durable_lsn >= log.end_position.lsn &&
+                  peer.log.end_position >= log.end_position && !log.has_diverged_commits(peer.log);
+         }) >= 2;
+}
+
+}  // namespace
 
 // The data is created only after the record has fixed its id, and recovery then starts it.
 void RoleController::execute_transition(const transition::Bootstrap&) {
@@ -94,9 +108,17 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
       spdlog::level::info);
   resources_.stop_following();
   tracker_.set_polling(false);
-  const std::unique_ptr<CheckpointImporter> importer = fetch_data_copy(context_, copy.source, [&] {
+  const auto is_source_alive = [&] {
     return std::ranges::count(peers_.get_live_statuses(), copy.source, &PeerStatus::member) > 0;
-  });
+  };
+  const auto can_remove_old_data = [&] {
+    return !copy.keeps_old_files &&
+           is_data_dispensable(resources_.describe_log(), peers_.get_live_statuses());
+  };
+  const std::unique_ptr<CheckpointImporter> importer = fetch_data_copy(
+      context_, copy.source,
+      {is_source_alive, can_remove_old_data, [this] { discard_state(); },
+       [this](const std::string& message) { set_activity(message, spdlog::level::err); }});
   if (!importer) {
     context_.scheduler.sleep_for(context_.options.failure_timeout);
     return;

@@ -1,8 +1,11 @@
 #include "replication/data_copy.h"
 
+#include <fmt/core.h>
+
 #include <deque>
 
 #include "storage/storage_error.h"
+#include "storage/wal_directory.h"
 #include "storage/worker_group.h"
 
 namespace holdfast {
@@ -12,6 +15,33 @@ constexpr std::uint64_t kMaxUnconfirmedChunkCount = 32;
 // The number of concurrent reads on the sender, and of concurrent writes on the receiver.
 constexpr std::size_t kQueueDepth = 4;
 constexpr std::uint64_t kProgressLogInterval = std::uint64_t{256} << 20;
+// For the file system's own blocks, and for the first WAL files.
+constexpr std::uint64_t kMinFreeSize = std::uint64_t{16} << 20;
+// After this wait for space, the copy is tried again, because the source's data may have shrunk.
+constexpr Duration kMaxSpaceWaitTime = std::chrono::minutes(1);
+
+std::uint64_t measure_usable_size(Disk& disk) {
+  const std::uint64_t free_size = disk.measure_space().free_size;
+  return free_size - std::min(free_size, kMinFreeSize + free_size / 128);
+}
+
+// The result is too high for a file with holes.
+std::uint64_t measure_old_data_size(Disk& disk) {
+  std::uint64_t size = 0;
+  for (const std::string& name : disk.list_files()) {
+    if (name == storage::kDataFileName || name.starts_with(storage::kWalNamePrefix))
+      size += disk.open_file(name)->get_size();
+  }
+  return size;
+}
+
+// After a crash, an empty data file counts as corrupt, so the node does not pass for a new one.
+void remove_old_data(Disk& disk) {
+  const std::unique_ptr<File> file = disk.open_file(storage::kDataFileName);
+  file->set_size(0);
+  file->sync_data();
+  WriteAheadLog::reset_log(disk, Position{});
+}
 
 // Either end may wait for a busy disk between two messages.
 bool is_transferring(const NodeContext& context, const PeerChannel& channel) {
@@ -21,10 +51,10 @@ bool is_transferring(const NodeContext& context, const PeerChannel& channel) {
 class CopyReceiver {
  public:
   // Suspends.
-  CopyReceiver(NodeContext& context, const Member& source)
+  CopyReceiver(NodeContext& context, const Member& source, bool is_sparse)
       : context_(context),
         source_name_(source.node_name),
-        importer_(std::make_unique<CheckpointImporter>(context.disk)),
+        importer_(create_importer(context.disk, is_sparse)),
         channel_(PeerChannel::connect_to(context, source.node_name,
                                          CopyRequest{context.self.node_name, source.incarnation})) {
     channel_->set_handlers({.on_message = [this](std::string_view chunk) {
@@ -52,6 +82,12 @@ class CopyReceiver {
   }
 
  private:
+  static std::unique_ptr<CheckpointImporter> create_importer(Disk& disk, bool is_sparse) {
+    storage::create_temporary_data_file(disk);  // Frees the space of an interrupted copy.
+    return std::make_unique<CheckpointImporter>(
+        disk, ImportOptions{measure_usable_size(disk), is_sparse});
+  }
+
   void write_queued_chunks() {
     while (!chunks_.empty() && !has_last_chunk_ && !has_invalid_chunk_) {
       const std::string chunk = std::move(chunks_.front());
@@ -137,8 +173,37 @@ void CopySender::send_next_chunk() {
 }
 
 std::unique_ptr<CheckpointImporter> fetch_data_copy(NodeContext& context, const Member& source,
-                                                    const std::function<bool()>& is_source_alive) {
-  return CopyReceiver(context, source).wait_for_copy(is_source_alive);
+                                                    const CopyTarget& target) {
+  auto importer = CopyReceiver(context, source, false).wait_for_copy(target.is_source_alive);
+  if (!importer || !importer->has_skipped_pages()) return importer;
+  importer->discard_file();
+  const std::uint64_t copy_size = importer->get_received_size();
+
+  const TimePoint deadline = context.loop.get_time() + kMaxSpaceWaitTime;
+  for (std::uint64_t usable_size = 0;
+       (usable_size = measure_usable_size(context.disk)) < copy_size;) {
+    const bool would_fit = usable_size + measure_old_data_size(context.disk) >= copy_size;
+    if (!target.is_source_alive() || context.loop.get_time() > deadline) return nullptr;
+    if (would_fit && target.can_remove_old_data()) {
+      context.logger.warn("removing the old data to make room for the copy of {} MiB",
+                          copy_size >> 20);
+      target.close_old_data();
+      remove_old_data(context.disk);
+      break;
+    }
+    target.report_lack_of_space(fmt::format(
+        "cannot copy the data from node {}: the disk has no space for its {} MiB{}",
+        source.node_name, copy_size >> 20,
+        would_fit ? ", and the old data may still be needed; enlarge the file system, or move "
+                    "the old data elsewhere"
+                  : "; enlarge the file system"));
+    context.scheduler.sleep_for(context.options.failure_timeout);
+  }
+
+  importer = CopyReceiver(context, source, true).wait_for_copy(target.is_source_alive);
+  if (!importer || !importer->has_skipped_pages()) return importer;
+  importer->discard_file();
+  return nullptr;
 }
 
 }  // namespace holdfast

@@ -36,9 +36,20 @@ class CopySender {
   std::vector<Task> tasks_;  // Each reads one chunk at a time.
 };
 
-// Fetches the checkpoint of `source` into a file beside the current data file. Returns null if the
-// transfer fails, or once `is_source_alive` returns false. Suspends.
+// The node that receives a copy. Only `close_old_data` may suspend.
+struct CopyTarget {
+  std::function<bool()> is_source_alive;
+  // Returns whether other nodes hold all that the old files do, so that they may make room.
+  std::function<bool()> can_remove_old_data;
+  std::function<void()> close_old_data;
+  std::function<void(const std::string& message)> report_lack_of_space;
+};
+
+// Fetches the checkpoint of `source` into a file beside the current data file. If the disk cannot
+// hold both, it removes the old files, but only after a whole transfer has shown that the source's
+// pages are intact. Returns null if the transfer fails or has no space, or once the source is not
+// alive. Suspends.
 std::unique_ptr<CheckpointImporter> fetch_data_copy(NodeContext& context, const Member& source,
-                                                    const std::function<bool()>& is_source_alive);
+                                                    const CopyTarget& target);
 
 }  // namespace holdfast

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "common/background_job.h"
+#include "common/check.h"
 #include "common/encoding.h"
 #include "storage/checksum.h"
 #include "storage/store_components.h"
@@ -131,8 +132,8 @@ std::string CheckpointExporter::read_chunk() {
   });
 }
 
-CheckpointImporter::CheckpointImporter(Disk& disk)
-    : disk_(disk), file_(storage::create_temporary_data_file(disk)) {}
+CheckpointImporter::CheckpointImporter(Disk& disk, const ImportOptions& options)
+    : disk_(disk), options_(options), file_(storage::create_temporary_data_file(disk)) {}
 
 void CheckpointImporter::write_chunk(std::string_view chunk) {
   Decoder decoder(chunk);
@@ -162,14 +163,26 @@ void CheckpointImporter::write_chunk(std::string_view chunk) {
   superblock_ = header.superblock;
   ++chunk_count_;
   is_complete_ = header.is_last;
-  if (locations.empty()) return;
-  const std::size_t block_count = locations.back().block - locations.front().block + 1;
-  file_->write_at(locations.front().block * kPageSize,
-                  buffer.get_bytes(0, block_count * kPageSize));
+  received_size_ += pages.size();
+  std::vector<FileRange> ranges;
+  for (std::size_t start = 0, end = 0; start < locations.size(); start = end) {
+    end = start + 1;
+    while (end < locations.size() &&
+           (!options_.is_sparse || locations[end].block == locations[end - 1].block + 1)) {
+      ++end;
+    }
+    const std::size_t first_block = locations[start].block;
+    const std::size_t size = (locations[end - 1].block - first_block + 1) * kPageSize;
+    ranges.push_back({first_block * kPageSize,
+                      buffer.get_bytes((first_block - locations.front().block) * kPageSize, size)});
+    written_size_ += size;
+  }
+  if (!ranges.empty() && !has_skipped_pages()) file_->write_ranges(ranges);
 }
 
 void CheckpointImporter::install_file() {
   if (!is_complete_) throw DecodeError("checkpoint copy ended before its last chunk");
+  HOLDFAST_CHECK(!has_skipped_pages());
   install_data_file(disk_, *file_, *superblock_);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string>
@@ -45,12 +46,19 @@ class CheckpointExporter {
   bool is_finished_ = false;
 };
 
+struct ImportOptions {
+  // Beyond this many written bytes, the importer only verifies and counts the chunks.
+  std::uint64_t max_written_size = std::numeric_limits<std::uint64_t>::max();
+  // Leaves holes between pages, which saves space and takes more writes than zeros do.
+  bool is_sparse = false;
+};
+
 // Builds a data file from an exporter's chunks, beside the current one. Opening a PageStore
 // removes the file of an unfinished import.
 class CheckpointImporter {
  public:
   // Suspends.
-  explicit CheckpointImporter(Disk& disk);
+  explicit CheckpointImporter(Disk& disk, const ImportOptions& options = {});
 
   // Suspends. Throws DecodeError if `chunk` is invalid. Calls may overlap if they start in order.
   void write_chunk(std::string_view chunk);
@@ -58,9 +66,18 @@ class CheckpointImporter {
   // Throws DecodeError if the last chunk has not been written.
   void install_file();
 
+  [[nodiscard]] bool has_skipped_pages() const { return written_size_ > options_.max_written_size; }
+  // Returns the size of all pages that were received.
+  [[nodiscard]] std::uint64_t get_received_size() const { return received_size_; }
+  // Frees the space of the new file. Suspends.
+  void discard_file() { file_->set_size(0); }
+
  private:
   Disk& disk_;
+  ImportOptions options_;
   std::unique_ptr<File> file_;
+  std::uint64_t received_size_ = 0;
+  std::uint64_t written_size_ = 0;  // Includes what was skipped.
   std::uint64_t chunk_count_ = 0;
   std::optional<storage::Superblock> superblock_;
   bool is_complete_ = false;

@@ -179,8 +179,8 @@ def test_spare_postpones_a_checkpoint_for_which_it_has_no_space(cluster):
         limit_disk_capacity(cluster.find_node(role), 4 * CAPACITY)
     connection = cluster.open_connection()
     load_rows(connection, 96_000, CAPACITY * 3 // 5)
-    connection.execute("BEGIN; DELETE FROM imports")
-    expect_log_text(cluster, spare, "postponing the checkpoint")
+    with expect_log_text(cluster, spare, "postponing the checkpoint"):
+        connection.execute("BEGIN; DELETE FROM imports")
     connection.execute("COMMIT")
     wait_until(lambda: spare.fetch_status()["disk"]["available_size"] > CAPACITY // 2)
     wait_until_settled(cluster)
