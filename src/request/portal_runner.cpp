@@ -32,6 +32,10 @@ class LimitedConsumer final : public RowConsumer {
   [[nodiscard]] bool is_full() const override {
     return is_at_limit() || (target_ != nullptr && target_->is_full());
   }
+  [[nodiscard]] bool has_row_limit() const override {
+    return max_row_count_ != std::numeric_limits<std::uint64_t>::max() ||
+           (target_ != nullptr && target_->has_row_limit());
+  }
 
   [[nodiscard]] bool is_at_limit() const { return row_count_ == max_row_count_; }
   [[nodiscard]] std::uint64_t get_row_count() const { return row_count_; }
@@ -130,6 +134,7 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
                    consumer.is_full() ? Pausing::kNever : Pausing::kWhenFull);
   sink.expect_columns_of(source);
   if (position == nullptr) sink.stage_when_full(portal);
+  if (position != nullptr) sink.set_candidates(position->stored_rows);
   sql::ExecutionResult execution;
   try {
     execution = environment_.sql.execute_statement(
@@ -149,8 +154,10 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
                  .command_tag = std::string(execution.command_tag),
                  .has_row_count = execution.row_count.has_value(),
                  .returns_rows = sink.returns_rows()}};
+  sink.erase_candidates(/*keeps_unread=*/execution.resume_position.has_value());
   description_ = sink.take_description();
   if (execution.resume_position) {
+    if (!result.position.stored_rows) result.position.stored_rows = sink.get_candidates();
     result.position.view = scope->get_view();
     result.position.resume_position = std::move(*execution.resume_position);
   } else if (position == nullptr && !result.position.stored_rows) {

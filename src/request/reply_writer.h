@@ -26,6 +26,7 @@ class ReplyWriter final : public RowConsumer {
   void start_result(const DescriptionPointer& description, sql::ExecutionContext& context) override;
   bool add_row(std::span<const sql::Value> row) override;
   [[nodiscard]] bool is_full() const override { return is_at_row_limit() || is_reply_full(); }
+  [[nodiscard]] bool has_row_limit() const override { return max_row_count_ != 0; }
 
   // Answers the Describe of a statement that has not called start_result().
   void finish_description();

@@ -20,6 +20,8 @@ class RowConsumer {
   // Returns !is_full().
   virtual bool add_row(std::span<const sql::Value> row) = 0;
   [[nodiscard]] virtual bool is_full() const = 0;
+  // Returns whether the client has asked for a number of rows.
+  [[nodiscard]] virtual bool has_row_limit() const = 0;
 };
 
 }  // namespace holdfast

@@ -32,6 +32,41 @@ bool StoringSink::write_row(std::span<const sql::Value> row) {
   append_encoded(chunk_, locked_rows_);
   append_varint(chunk_, row.size());
   for (const sql::Value& value : row) sql::append_stored_value(chunk_, value);
+  store_chunk_if_full();
+}
+
+void StoringSink::store_candidate(std::string_view candidate) {
+  append_encoded(chunk_, candidate);
+  store_chunk_if_full();
+}
+
+std::optional<std::string_view> StoringSink::read_candidate() {
+  if (!candidates_ || candidates_->first_chunk_id == candidates_->end_chunk_id) return std::nullopt;
+  context_.access.check_interrupts();
+  if (candidate_chunk_.empty()) {
+    run_on_owner(
+        [&] { candidate_chunk_ = *session_.row_chunks.find(candidates_->first_chunk_id); });
+  }
+  Decoder decoder(candidate_chunk_.substr(candidates_->offset));
+  const auto candidate = decoder.read_value<std::string_view>();
+  candidates_->offset = candidate_chunk_.size() - decoder.get_remaining_bytes().size();
+  if (decoder.is_at_end()) {
+    ++candidates_->first_chunk_id;
+    candidates_->offset = 0;
+    candidate_chunk_ = {};
+  }
+  return candidate;
+}
+
+void StoringSink::erase_candidates(bool keeps_unread) {
+  if (!candidates_) return;
+  const std::uint64_t end_id =
+      keeps_unread ? candidates_->first_chunk_id : candidates_->end_chunk_id;
+  for (std::uint64_t id = first_candidate_chunk_id_; id < end_id; ++id)
+    session_.row_chunks.erase(id);
+}
+
+void StoringSink::store_chunk_if_full() {
   if (chunk_.size() >= kChunkSize) {
     stage_string(environment_, session_, chunk_, &context_.access);
     store_chunk();
@@ -51,14 +86,16 @@ bool StoringSink::write_row(std::span<const sql::Value> row) {
 
 void StoringSink::store_chunk() {
   stored_size_ += chunk_.size();
-  const auto move_chunk = [&] {
+  run_on_owner([&] {
     session_.row_chunks.edit(session_.counters->row_chunk_count + chunk_count_++) =
         std::exchange(chunk_, {});
     environment_.mark_changed(session_);
-  };
-  context_.access.is_on_write_thread()
-      ? environment_.directory.run_on_owner(session_.id, move_chunk)
-      : move_chunk();
+  });
+}
+
+void StoringSink::run_on_owner(absl::FunctionRef<void()> function) {
+  context_.access.is_on_write_thread() ? environment_.directory.run_on_owner(session_.id, function)
+                                       : function();
 }
 
 std::optional<StoredRows> StoringSink::finish_storing(bool must_keep_columns) {

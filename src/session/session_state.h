@@ -98,6 +98,7 @@ struct PortalPosition {
   // Present while the query has more rows to compute.
   std::optional<ReadView> view;
   std::string resume_position;
+  // With `view`, they are the candidates of sql/planner/deferred_locks.h.
   std::optional<StoredRows> stored_rows;
   // For a FETCH that has paused: the rows that it has moved over.
   std::optional<std::uint64_t> fetched_row_count;

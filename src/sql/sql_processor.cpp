@@ -280,8 +280,7 @@ SqlProcessor::BoundPlan SqlProcessor::bind_plan(const StatementData& statement,
                                                 std::optional<TreeId> resumed_tree_id,
                                                 ExecutionContext& context) {
   BoundPlan bound{plans_->get_plan(statement, parameter_types, context)};
-  const ScanNode* scan = bound.plan->get_plan().resumable_scan;
-  if ((!resumed_tree_id || (scan != nullptr && get_scanned_tree(*scan) == resumed_tree_id)) &&
+  if ((!resumed_tree_id || find_resumed_tree(bound.plan->get_plan()) == resumed_tree_id) &&
       bound.plan->parse_literals(statement, context.get_literal_settings(), bound.literals)) {
     return bound;
   }

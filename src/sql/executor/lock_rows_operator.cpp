@@ -12,7 +12,9 @@ namespace {
 class LockRowsOperator final : public NodeOperator<LockRowsNode> {
  public:
   LockRowsOperator(const LockRowsNode& node, PlanExecutor& executor)
-      : NodeOperator(node, executor), input_(executor.build_operator(*node.input)) {
+      : NodeOperator(node, executor),
+        input_(executor.build_operator(*node.input)),
+        candidates_(runtime_) {
     for (const LockRowsNode::Target& target : node.targets) {
       decoders_.push_back(make_slot_decoder(*target.slots.table, target.slots.columns));
       skips_locked_rows_ |= target.lock.wait_action == WaitAction::kSkipLocked;
@@ -21,11 +23,13 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
 
   void start_rows() override {
     input_values_.clear();
-    input_.start_rows();
+    candidate_source_ =
+        &node_ == executor_.get_plan().deferrable_lock ? executor_.get_candidate_source() : nullptr;
+    if (candidate_source_ == nullptr) input_.start_rows();
   }
 
   bool read_next() override {
-    for (restore_input_row(); input_.read_next(); restore_input_row()) {
+    for (restore_input_row(); read_input_row(); restore_input_row()) {
       // A row that no longer qualifies is not returned, so SKIP LOCKED must not lock it.
       if (skips_locked_rows_ &&
           runtime_.get_concurrency_mode() != ConcurrencyMode::kTransactionSnapshot) {
@@ -37,7 +41,34 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
     return false;
   }
 
-  void finish_execution() override { input_values_.clear(); }
+  void finish_execution() override {
+    input_values_.clear();
+    candidates_.clear();
+    candidate_index_ = 0;
+  }
+
+  bool store_candidates(DeferringRowSink& sink, std::optional<std::size_t> max_size) override {
+    restore_input_row();
+    // A sort has computed and buffered its rows already.
+    const bool is_bounded = max_size && !std::holds_alternative<SortNode>(node_.input->operation);
+    // Two-phase locking would lock all that the input scans.
+    if (is_bounded && !skips_locked_rows_ &&
+        runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
+      return false;
+    }
+    std::string candidate;
+    for (std::size_t size = 0; input_.read_next();) {
+      candidate.clear();
+      append_slots(candidate, slots_, node_.kept_slots);
+      is_bounded ? candidates_.append_row(candidate) : sink.store_candidate(candidate);
+      size += candidate.size();
+      if (is_bounded && size > *max_size) return false;
+    }
+    for (std::size_t index = 0; index < candidates_.get_row_count(); ++index) {
+      sink.store_candidate(candidates_.get_row(index));
+    }
+    return true;
+  }
 
   void append_locked_rows(std::string& locked_rows) const override {
     for (const LockRowsNode::Target& target : node_.targets) {
@@ -49,6 +80,19 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
   }
 
  private:
+  bool read_input_row() {
+    std::optional<std::string_view> candidate;
+    if (candidate_source_ != nullptr) {
+      candidate = candidate_source_->read_candidate();
+    } else if (candidate_index_ < candidates_.get_row_count()) {
+      candidate = candidates_.get_row(candidate_index_++);
+    } else {
+      return input_.read_next();
+    }
+    if (candidate) restore_slots(*candidate, slots_, node_.kept_slots);
+    return candidate.has_value();
+  }
+
   // Returns whether the row of each target still exists, and they pass the recheck.
   bool load_latest_rows(bool takes_locks) {
     for (std::size_t index = 0; index < node_.targets.size(); ++index) {
@@ -62,13 +106,20 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
                                            ? lock_latest_row(table, key_, target.lock, runtime_)
                                            : read_latest_row(table, key_, runtime_);
       if (!row) return false;
-      if (!row->is_newer_than_snapshot) continue;
+      if (!row->is_newer_than_snapshot && !has_lost_snapshot(target)) continue;
       save_input_row();
       decoders_[index].decode_row(key_, row->value, slots_);
       key.assign_string(key_);
       if (is_outdated_by_own_write(table)) return false;
     }
     return input_values_.empty() || evaluator_.test_condition(node_.recheck);
+  }
+
+  // Two-phase locking keeps no snapshot between fetches, so a row that it read without a lock may
+  // have changed in any way.
+  [[nodiscard]] bool has_lost_snapshot(const LockRowsNode::Target& target) const {
+    return candidate_source_ != nullptr && target.lock.wait_action == WaitAction::kSkipLocked &&
+           runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking;
   }
 
   bool is_outdated_by_own_write(const TableDefinition& table) {
@@ -92,6 +143,9 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
   std::vector<RowDecoder> decoders_;
   bool skips_locked_rows_ = false;
   std::string key_;
+  DeferringRowSink* candidate_source_ = nullptr;  // Replaces the input in a resumed execution.
+  RowBuffer candidates_;  // Input rows that store_candidates() has read and not stored.
+  std::size_t candidate_index_ = 0;
   // Parallel to LockRowsNode::modified_slots once a newer version is loaded, and otherwise empty.
   std::vector<Value> input_values_;
 };

@@ -8,6 +8,7 @@
 
 namespace holdfast::sql {
 
+class DeferringRowSink;
 class PlanExecutor;
 
 // An iterator that leaves each row in the executor's slots. It is built once and then serves many
@@ -27,6 +28,14 @@ class Operator {
   // Appends the table rows that were locked for the current row, unless an operator has buffered
   // the row since. See locked_rows.h.
   virtual void append_locked_rows(std::string& /*locked_rows*/) const {}
+
+  // For StatementPlan::deferrable_lock. Passes the remaining input rows to `sink`, and returns
+  // true. If they exceed `max_size` bytes, it returns false instead, and the iteration can
+  // continue.
+  virtual bool store_candidates(DeferringRowSink& /*sink*/,
+                                std::optional<std::size_t> /*max_size*/) {
+    return false;
+  }
 
   // Hints for prefetching, which an operator may pass to the input that drives it.
 

@@ -78,6 +78,10 @@ Operator& PlanExecutor::build_operator(const PlanNode& node) {
   check_stack_depth();
   OperatorPtr result = std::visit(
       [this](const auto& operation) { return make_operator(operation, *this); }, node.operation);
+  if (const auto* lock = std::get_if<LockRowsNode>(&node.operation);
+      lock != nullptr && lock == plan_->deferrable_lock) {
+    deferrable_lock_ = result.get();
+  }
   return *operators_.emplace_back(std::move(result));
 }
 
@@ -109,11 +113,44 @@ std::uint64_t PlanExecutor::run_execution(RowSink& sink, std::optional<ResumePos
   return row_count;
 }
 
-std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosition>* position) {
-  const bool can_pause = position != nullptr && plan_->resumable_scan != nullptr;
-  is_resuming_ = can_pause && position->has_value();
+bool PlanExecutor::prepare_pause(RowSink& sink, std::optional<ResumePosition>* position) {
+  is_resuming_ = position != nullptr && position->has_value();
   if (is_resuming_) position_ = *std::exchange(*position, std::nullopt);
+  deferring_sink_ = nullptr;
+  if (position == nullptr) return false;
+  if (plan_->deferrable_lock == nullptr) return plan_->resumable_scan != nullptr;
 
+  const LockRowsNode& lock = *plan_->deferrable_lock;
+  deferring_sink_ = dynamic_cast<DeferringRowSink*>(&sink);
+  if (is_resuming_ &&
+      (deferring_sink_ == nullptr || position_.candidate_slots != lock.kept_slots)) {
+    throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
+                    "the query can no longer be resumed from its position");
+  }
+  return is_resuming_ || (deferring_sink_ != nullptr && deferring_sink_->has_row_limit());
+}
+
+PlanExecutor::Pause PlanExecutor::pause_execution() {
+  position_.tree_id = *find_resumed_tree(*plan_);
+  if (plan_->resumable_scan != nullptr) {
+    position_.last_key = current_key_;
+    return Pause::kPaused;
+  }
+  if (position_.remaining_row_count == 0) return Pause::kFinished;
+  if (is_resuming_) return Pause::kPaused;
+  // Under a LIMIT, the input may be far larger than what the query would ever read. If so, the
+  // query locks its remaining rows now.
+  constexpr std::size_t kMaxLimitedCandidateSize = std::size_t{1} << 20;
+  position_.candidate_slots = plan_->deferrable_lock->kept_slots;
+  return deferrable_lock_->store_candidates(
+             *deferring_sink_,
+             position_.remaining_row_count ? std::optional(kMaxLimitedCandidateSize) : std::nullopt)
+             ? Pause::kPaused
+             : Pause::kImpossible;
+}
+
+std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosition>* position) {
+  bool can_pause = prepare_pause(sink, position);
   std::uint64_t row_count = 0;
   root_->start_rows();
   while (root_->read_next()) {
@@ -123,10 +160,10 @@ std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosi
     if (!can_pause) {
       write_or_buffer_row(sink);
     } else if (!sink.write_row(output_row_)) {
-      position_.tree_id = get_scanned_tree(*plan_->resumable_scan);
-      position_.last_key = current_key_;
-      *position = position_;
-      break;
+      const Pause pause = pause_execution();
+      if (pause == Pause::kPaused) *position = position_;
+      if (pause != Pause::kImpossible) break;
+      can_pause = false;
     }
   }
   if (is_limit_reached_.has_value()) write_limited_rows(sink);

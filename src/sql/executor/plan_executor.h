@@ -19,6 +19,7 @@ struct ResumePosition {
   std::string last_key;                              // Of the last entry that produced a row.
   std::optional<std::uint64_t> remaining_row_count;  // Under LIMIT.
   std::string key_values;                            // See KeyRangeIterator::start_ranges().
+  std::vector<Slot> candidate_slots;                 // With kStoredCandidates.
 };
 
 // The rows of a CTE, computed on demand.
@@ -84,6 +85,10 @@ class PlanExecutor final : private SubqueryEvaluator {
   // The key of the resumable scan's row. It must stay valid until that scan is advanced.
   void set_current_key(std::string_view key) { current_key_ = key; }
   [[nodiscard]] bool is_resuming() const { return is_resuming_; }
+  // Returns the sink that has the stored input of StatementPlan::deferrable_lock, if is_resuming().
+  [[nodiscard]] DeferringRowSink* get_candidate_source() const {
+    return is_resuming_ ? deferring_sink_ : nullptr;
+  }
   // A LIMIT calls this from append_locked_rows(), if it counts locked rows.
   void report_limit(bool is_reached) {
     is_limit_reached_ = is_reached || is_limit_reached_ == true;
@@ -93,6 +98,11 @@ class PlanExecutor final : private SubqueryEvaluator {
   Value evaluate_subquery(const Expression& expression) override;
   std::uint64_t run_execution(RowSink& sink, std::optional<ResumePosition>* position);
   std::uint64_t produce_rows(RowSink& sink, std::optional<ResumePosition>* position);
+  enum class Pause : std::uint8_t { kPaused, kFinished, kImpossible };
+
+  // Returns whether the execution stops when `sink` is full.
+  bool prepare_pause(RowSink& sink, std::optional<ResumePosition>* position);
+  Pause pause_execution();
   void evaluate_output_row();
   void write_or_buffer_row(RowSink& sink);
   void write_row_with_locks(RowSink& sink, std::span<const Value> row);
@@ -119,6 +129,8 @@ class PlanExecutor final : private SubqueryEvaluator {
   std::optional<bool> is_limit_reached_;
   std::vector<OperatorPtr> operators_;
   Operator* root_ = nullptr;
+  Operator* deferrable_lock_ = nullptr;
+  DeferringRowSink* deferring_sink_ = nullptr;  // Set if the execution may pause at that operator.
 };
 
 // The base of operators: their node, and shortcuts to the parts of the executor.

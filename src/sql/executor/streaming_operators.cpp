@@ -155,9 +155,9 @@ class LimitOperator final : public NodeOperator<LimitNode> {
   LimitOperator(const LimitNode& node, PlanExecutor& executor)
       : NodeOperator(node, executor),
         input_(executor.build_operator(*node.input)),
-        remaining_row_count_(executor.get_plan().resumable_scan != nullptr
-                                 ? executor.get_position().remaining_row_count
-                                 : own_remaining_row_count_) {}
+        is_resumable_(executor.get_plan().resumable_limit == &node),
+        remaining_row_count_(is_resumable_ ? executor.get_position().remaining_row_count
+                                           : own_remaining_row_count_) {}
 
   void append_locked_rows(std::string& locked_rows) const override {
     const std::size_t initial_size = locked_rows.size();
@@ -169,7 +169,7 @@ class LimitOperator final : public NodeOperator<LimitNode> {
 
   void start_rows() override {
     skipped_row_count_ = 0;
-    if (!executor_.is_resuming()) {
+    if (!is_resumable_ || !executor_.is_resuming()) {
       skipped_row_count_ =
           evaluate_count(node_.offset, "OFFSET", sqlstate::kInvalidRowCountInResultOffsetClause)
               .value_or(0);
@@ -202,6 +202,7 @@ class LimitOperator final : public NodeOperator<LimitNode> {
   }
 
   Operator& input_;
+  const bool is_resumable_;
   std::optional<std::uint64_t> own_remaining_row_count_;
   std::optional<std::uint64_t>& remaining_row_count_;
   std::uint64_t skipped_row_count_ = 0;

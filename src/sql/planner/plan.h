@@ -311,6 +311,7 @@ struct LockRowsNode {
   // Those of the targets, and those that `recheck` assigns. They get the input's values back before
   // it is advanced.
   std::vector<Slot> modified_slots;
+  std::vector<Slot> kept_slots;   // Of the input, as far as this node and those above it read them.
   bool skips_own_writes = false;  // As in ScanNode.
 };
 
@@ -412,8 +413,13 @@ struct PlanEffects {
   bool locks_rows = false;
   // False if two-phase locking makes at most one request for a key or a range.
   bool may_read_many_ranges = false;
+  // A second run of a subquery or a CTE could have other rows or effects.
+  bool has_unrepeatable_subquery = false;
   bool scans_range = false;  // False if every scan is a lookup of unique keys.
 };
+
+// Stands for the scanned tree of a query that resumes at StatementPlan::deferrable_lock.
+inline constexpr TreeId kStoredCandidates{};
 
 struct StatementPlan {
   CommandKind command = CommandKind::kSelect;
@@ -438,6 +444,10 @@ struct StatementPlan {
   // Set if `root` is a ScanNode under at most one LimitNode, and the statement has no CTE and no
   // subquery. Execution can then stop after any row and continue from that row's key.
   const ScanNode* resumable_scan = nullptr;
+  // Otherwise, set if execution can stop after any row and continue from the stored input rows of
+  // this node. See deferred_locks.h.
+  const LockRowsNode* deferrable_lock = nullptr;
+  const LimitNode* resumable_limit = nullptr;  // The one above either node, if any.
   // The plan is resumable, and its output depends only on its parameters and the rows that it sees.
   // It locks the same keys in each run, however many rows the run takes.
   bool is_repeatable = false;
@@ -445,6 +455,12 @@ struct StatementPlan {
 
   std::vector<std::string> slot_names;  // For EXPLAIN. Empty unless PlanOptions::is_for_explain.
 };
+
+// Returns the tree that a position in the result of `plan` refers to, if it can pause.
+inline std::optional<TreeId> find_resumed_tree(const StatementPlan& plan) {
+  if (plan.resumable_scan != nullptr) return get_scanned_tree(*plan.resumable_scan);
+  return plan.deferrable_lock != nullptr ? std::optional(kStoredCandidates) : std::nullopt;
+}
 
 using StatementPlanPtr = std::shared_ptr<const StatementPlan>;
 

@@ -46,7 +46,7 @@ class Finalizer {
     const Position start = get_position();
     RowSource source = plan_source(*cte.query, kAllRows);
     const bool was_in_write = std::exchange(is_in_write_, is_in_write_ || cte.query->has_write());
-    finalize_source(source);
+    finalize_nested_source(source, *cte.query);
     is_in_write_ = was_in_write;
     plan_.ctes[cte.index] = {cte.name, std::move(source), cte.query->has_write()};
     if (!cte.is_correlated) discard_accesses(start);
@@ -105,6 +105,15 @@ class Finalizer {
     return {std::move(plan), query.outputs};
   }
 
+  void finalize_nested_source(RowSource& source, const BoundQuery& query) {
+    PlanEffects& effects = plan_.effects;
+    const bool had_locks = std::exchange(effects.locks_rows, false);
+    finalize_source(source);
+    effects.has_unrepeatable_subquery |=
+        effects.locks_rows || query.is_volatile || query.has_write();
+    effects.locks_rows |= had_locks;
+  }
+
   ExpressionPtr lower_subquery(const Expression& call) {
     const BoundSubquery& subquery = state_.statement.subqueries[call.index];
     if (plan_.subqueries[call.index].source.plan == nullptr) {
@@ -114,7 +123,7 @@ class Finalizer {
       plan.source = plan_source(*subquery.query, is_exists ? 1 : kAllRows);
       if (is_exists) plan.source.outputs.clear();
       const bool was_caching = std::exchange(is_caching_, true);
-      finalize_source(plan.source);
+      finalize_nested_source(plan.source, *subquery.query);
       is_caching_ = was_caching;
       discard_accesses(start);
       plan_.subqueries[call.index] = std::move(plan);
@@ -383,7 +392,7 @@ class Finalizer {
       record_read(*target.slots.key_slot);
       remove_unneeded_columns(target.slots);
     }
-    finalize_input(node.input);
+    node.kept_slots = finalize_buffered_input(node.input, {});
   }
 
   void finalize_node(InsertNode& node) {

@@ -8,6 +8,7 @@
 #include "sql/binder/query_binder.h"
 #include "sql/catalog/enums.h"
 #include "sql/planner/cost_model.h"
+#include "sql/planner/deferred_locks.h"
 #include "sql/planner/plan_finalizer.h"
 #include "sql/planner/query_planner.h"
 #include "sql/types/type_info.h"
@@ -71,9 +72,9 @@ CommandKind get_command_kind(const BoundQuery& query) {
   return CommandKind::kSelect;
 }
 
-const ScanNode* find_resumable_scan(const StatementPlan& plan) {
-  if (!plan.ctes.empty() || !plan.subqueries.empty()) return nullptr;
-  const PlanNode* node = plan.root.plan.get();
+const ScanNode* find_resumable_scan(const BoundStatement& statement, const PlanNode& root) {
+  if (!statement.ctes.empty() || !statement.subqueries.empty()) return nullptr;
+  const PlanNode* node = &root;
   if (const auto* limit = std::get_if<LimitNode>(&node->operation)) node = limit->input.get();
   return std::get_if<ScanNode>(&node->operation);
 }
@@ -102,12 +103,16 @@ bool is_plan_repeatable(const StatementPlan& plan) {
 StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& options) {
   BoundStatement& statement = binder.statement;
   BoundQuery& query = *statement.query;
+  const bool has_candidates = options.resumed_tree_id == kStoredCandidates;
   PlannerState state{.statement = statement,
                      .access = binder.context.execution.access,
-                     .resumed_tree_id = options.resumed_tree_id};
+                     .resumed_tree_id = has_candidates ? std::nullopt : options.resumed_tree_id};
   auto plan = std::make_shared<StatementPlan>();
   const Path path = plan_query(state, query, options.is_for_cursor ? kCursorRowGoal : kAllRows);
-  finalize_plan(state, {path.plan, query.outputs}, *plan);
+  const bool can_resume_by_key =
+      !has_candidates && find_resumable_scan(statement, *path.plan) != nullptr;
+  finalize_plan(
+      state, {can_resume_by_key ? path.plan : separate_scan_lock(path.plan), query.outputs}, *plan);
 
   plan->command = get_command_kind(query);
   if (!query.has_write() || !query.columns.empty()) plan->columns = query.columns;
@@ -119,7 +124,12 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
   plan->table_locks = statement.table_locks;
   plan->required_privileges = statement.required_privileges;
   plan->table_sizes = std::move(state.table_sizes);
-  plan->resumable_scan = find_resumable_scan(*plan);
+  plan->resumable_scan = find_resumable_scan(statement, *plan->root.plan);
+  if (plan->resumable_scan != nullptr) {
+    plan->resumable_limit = std::get_if<LimitNode>(&plan->root.plan->operation);
+  } else if (!plan->effects.has_unrepeatable_subquery) {
+    find_deferrable_lock(*plan);
+  }
   plan->is_repeatable = !binder.has_regclass_constant && is_plan_repeatable(*plan);
   if (options.is_for_explain) {
     for (const SlotDescription& slot : statement.slots) plan->slot_names.push_back(slot.name);
@@ -148,7 +158,7 @@ StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& opti
     if (is_bound) {
       StatementPlanPtr plan = plan_bound_statement(binder, options);
       if (!mark_constant_literals(binder.literals)) {
-        if (!options.resumed_tree_id || plan->resumable_scan != nullptr) return plan;
+        if (!options.resumed_tree_id || find_resumed_tree(*plan)) return plan;
         throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
                         "the query can no longer be resumed from its position");
       }

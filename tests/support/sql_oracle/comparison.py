@@ -20,6 +20,7 @@ class Outcome:
     rows: tuple = ()
     transaction_status: int = 0
     message: str = field(default="", compare=False)
+    context: str = field(default="", compare=False)  # Of an error.
 
 
 @dataclass(frozen=True)
@@ -49,6 +50,7 @@ def read_outcome(connection, result):
             sqlstate=sqlstate.decode(),
             transaction_status=connection.transaction_status,
             message=result.error_message.decode().partition("\n")[0],
+            context=(result.error_field(pq.DiagnosticField.CONTEXT) or b"").decode(),
         )
     columns = range(result.nfields)
     return Outcome(

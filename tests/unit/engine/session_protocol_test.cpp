@@ -237,9 +237,10 @@ TEST_P(SessionProtocolTest, TakesThePortalSnapshotAtBind) {
 }
 
 TEST_P(SessionProtocolTest, FailsALockingCursorWhoseOtherRowsDependOnAWrittenRow) {
-  for (const std::string_view query : {"SELECT id FROM t ORDER BY id + 0 LIMIT 2 FOR UPDATE",
-                                       "SELECT id FROM generate_series(1, 2) n LEFT JOIN LATERAL "
-                                       "(SELECT id FROM t WHERE id = n FOR UPDATE) s ON true"}) {
+  for (const std::string_view query :
+       {"SELECT id FROM t, (SELECT FROM t LIMIT 1) s LIMIT 2 FOR UPDATE OF t",
+        "SELECT id FROM generate_series(1, 2) n LEFT JOIN LATERAL "
+        "(SELECT id FROM t WHERE id = n FOR UPDATE) s ON true"}) {
     session.run_query(fmt::format("BEGIN; DECLARE c CURSOR FOR {}", query));
     EXPECT_EQ(session.run_query("FETCH c"), "T:id|D:1|C:FETCH 1|Z:T") << query;
     session.run_query("DELETE FROM t WHERE id = 2");
