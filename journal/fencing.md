@@ -87,7 +87,8 @@ Replaced members that reached etcd acknowledged 106 commits in 55 s, because a h
 stop them, and also every pair during an etcd outage. The lease is therefore on the *attempt*: a primary replies for 2.5 s after
 the start of its last finished read, answered or not, and the promoted node waits 3 s. Plain polling is not enough, because a
 resumed process answers the requests in its sockets before its next read. Promotions are compared by `forced_epoch` rather than by
-epoch, since after a restore of etcd the replaced primary can have the higher epoch.
+epoch, since after a restore of etcd the replaced primary can have the higher epoch. A pair with a spare
+[now also has a real lease](bugs/cut-off-pair-after-promotion.md).
 
 ## An etcd that answers but cannot take writes
 

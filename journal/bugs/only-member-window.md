@@ -60,7 +60,8 @@ spares that follow a standby on any old record, and demotion in place. All runs 
 |---|---|---|---|---|
 | 2 | 5 | 2, one with an empty disk | 3,727,724 | pass |
 | 3 | 3 | 1 | 16,460,884 | pass |
-| 3 | 4 | 0 | 22,567,957 | pass |
+| 3 | 3 | 2, one with an empty disk | 97,909,145 | pass |
+| 3 | 4 | 1 | 146,854,804 | pass |
 
 | rule removed (3 nodes, 3 epochs, 1 crash) | result |
 |---|---|
@@ -69,7 +70,7 @@ spares that follow a standby on any old record, and demotion in place. All runs 
 | Replies wait for the candidate | The same |
 | A spare follows a standby only without truncation | A commit is acknowledged with one durable log |
 | The candidate keeps `published_lsn` | No counterexample at these bounds |
-| The admission waits for the candidate's sync | No counterexample at these bounds |
+| The admission waits for the candidate's sync | No counterexample, also with two crashes and an empty disk |
 
 The model's first counterexample was its own error: it let a node truncate its log and keep its incarnation.
 

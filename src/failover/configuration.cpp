@@ -16,14 +16,16 @@ Json format_member(const Member& member) {
   return {{"node_name", member.node_name},
           {"incarnation", member.incarnation},
           {"directory_id", member.resources.directory_id},
-          {"socket_id", member.resources.socket_id}};
+          {"socket_id", member.resources.socket_id},
+          {"address_id", member.resources.address_id}};
 }
 
-// Here and below, a field with a default value is absent from the records of the first release.
+// Here and below, a field with a default value is absent from the records of earlier releases.
 Member parse_member(const Json& json) {
   return {json.at("node_name"),
           json.at("incarnation"),
-          {json.value("directory_id", std::uint64_t{}), json.value("socket_id", std::uint64_t{})}};
+          {json.value("directory_id", std::uint64_t{}), json.value("socket_id", std::uint64_t{}),
+           json.value("address_id", std::uint64_t{})}};
 }
 
 }  // namespace
@@ -40,6 +42,7 @@ std::string format_configuration(const Configuration& configuration) {
             {"published_epoch", configuration.published_epoch},
             {"forced_epoch", configuration.forced_epoch},
             {"write_time", configuration.write_time.time_since_epoch() / std::chrono::seconds(1)}};
+  if (configuration.voided_epoch != Epoch{}) json["voided_epoch"] = configuration.voided_epoch;
   if (configuration.candidate) json["candidate"] = format_member(*configuration.candidate);
   return json.dump();
 }
@@ -64,6 +67,7 @@ Configuration parse_configuration(std::string_view text) {
         .published_lsn = json.at("published_lsn"),
         .published_epoch = json.value("published_epoch", Epoch{}),
         .forced_epoch = json.at("forced_epoch"),
+        .voided_epoch = json.value("voided_epoch", Epoch{}),
         .write_time = WallTime(std::chrono::seconds(json.at("write_time").get<std::int64_t>()))};
   } catch (const Json::exception& error) {
     throw std::runtime_error(

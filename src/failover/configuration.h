@@ -40,6 +40,9 @@ struct Configuration {
   Epoch published_epoch{};  // That of the frame at published_lsn, or 0 if it is unknown.
   // The epoch of the last forced promotion, or 0. An older log that diverges is kept aside.
   Epoch forced_epoch{};
+  // The last epoch whose record an only member recovered from without its start position, or 0. The
+  // pair's history may lack epochs up to this one, whose commit records are then void.
+  Epoch voided_epoch{};
   WallTime write_time;  // In whole seconds. Only for operators.
 
   friend bool operator==(const Configuration&, const Configuration&) = default;

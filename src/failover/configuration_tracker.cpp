@@ -6,6 +6,8 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kProbeInterval = std::chrono::seconds(2);
+// A store cannot take a write, return to a snapshot from before it and answer again in less time.
+constexpr Duration kMinRestoreDuration = std::chrono::milliseconds(500);
 constexpr std::int64_t kUnusedRevision = std::numeric_limits<std::int64_t>::max();
 
 }  // namespace
@@ -42,20 +44,35 @@ void ConfigurationTracker::learn_promotion(DataId data_id, Epoch forced_epoch) {
   context_.role_event.notify_all();
 }
 
+// Only the named incarnation is sure to know every record that it has written.
+void ConfigurationTracker::learn_echo(const Member& sender, TimePoint echo_time) {
+  if (latest_ &&
+      (latest_->configuration.primary == sender || latest_->configuration.get_mirror() == sender)) {
+    up_to_date_time_ = std::max(up_to_date_time_.value_or(echo_time), echo_time);
+  }
+}
+
+bool ConfigurationTracker::may_have_missed_epoch() const {
+  return !up_to_date_time_ || context_.loop.get_time() - *up_to_date_time_ >= kMinRestoreDuration;
+}
+
 bool ConfigurationTracker::read_record(Duration timeout) {
   return handle_answer(store_.read_value(timeout));
 }
 
-bool ConfigurationTracker::check_availability() {
-  const bool has_recent_proof = writable_time_ && context_.loop.get_time() - *writable_time_ <
-                                                      get_tick_interval(context_.options);
-  return has_recent_proof || !probe_write(context_.options.store_timeout);
+// A late answer would not do for a slow store, because the probe changes with each progress write.
+bool ConfigurationTracker::check_availability(Duration max_age) {
+  return was_writable_within(max_age) ||
+         !probe_write(std::max(context_.options.store_timeout, 2 * get_latency()));
 }
 
 void ConfigurationTracker::probe_periodically() {
   while (true) {
     context_.scheduler.sleep_for(write_failure_ ? kProbeInterval / 4 : kProbeInterval);
+    const TimePoint start_time = context_.loop.get_time();
     std::optional<std::string> failure = probe_write(kProbeInterval);
+    if (!failure)
+      probe_durations_ = {probe_durations_[1], context_.clock.get_time_since(start_time)};
     if (failure && !write_failure_) {
       // An election must not raise an alert.
       context_.scheduler.sleep_for(kProbeInterval);
@@ -88,9 +105,10 @@ std::optional<std::string> ConfigurationTracker::probe_write(Duration timeout) {
   return std::nullopt;
 }
 
-bool ConfigurationTracker::write_configuration(Configuration next, Epoch replaced_epoch) {
+bool ConfigurationTracker::write_configuration(Configuration next, Epoch replaced_epoch,
+                                               std::optional<Epoch> unused_epoch) {
   set_write_time(next);
-  const std::string value = format_configuration(next);
+  const Configuration first_version = next;
   bool has_warned = false;
   while (get_epoch() <= replaced_epoch) {
     // No earlier attempt can still land, because it expected an earlier revision.
@@ -99,8 +117,10 @@ bool ConfigurationTracker::write_configuration(Configuration next, Epoch replace
         next.start_position < latest_->configuration.start_position) {
       return false;
     }
+    if (unused_epoch && may_have_missed_epoch()) next.epoch = *unused_epoch;
     const StoredValue expected = stored_;
-    handle_answer(store_.compare_and_swap(expected, value, context_.options.store_timeout));
+    handle_answer(store_.compare_and_swap(expected, format_configuration(next),
+                                          context_.options.store_timeout));
     if (stored_.revision != expected.revision) continue;
     if (!std::exchange(has_warned, true)) {
       context_.record_mark(CoverageMark::kCompareAndSwapRepeated);
@@ -110,7 +130,7 @@ bool ConfigurationTracker::write_configuration(Configuration next, Epoch replace
     }
     context_.scheduler.sleep_for(get_tick_interval(context_.options));
   }
-  if (latest_->configuration != next) return false;
+  if (latest_->configuration != next && latest_->configuration != first_version) return false;
   writable_time_ = context_.loop.get_time();
   return true;
 }
@@ -138,6 +158,10 @@ bool ConfigurationTracker::handle_answer(const std::optional<StoredValue>& answe
       stored_ = *answer;
     }
   }
+  // Whoever replaces an only member skips epochs.
+  const bool is_only_member = latest_ && latest_->configuration.primary == context_.self &&
+                              !latest_->configuration.get_mirror();
+  if (is_only_member || !may_have_missed_epoch()) up_to_date_time_ = answer_time_;
   return true;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <optional>
 
 #include "failover/configuration.h"
@@ -21,15 +23,20 @@ class ConfigurationTracker {
   // Likewise. A promotion may be known before its record, or without it.
   void learn_promotion(DataId data_id, Epoch forced_epoch);
 
+  // Notes that a status of `sender` echoes one that this node sent at `echo_time`.
+  void learn_echo(const Member& sender, TimePoint echo_time);
+
   // Reads the record. Suspends, and returns whether the store answered within `timeout`.
   bool read_record(Duration timeout);
   // Returns whether the record can be written, which a node checks before it gives up anything for
-  // a change. Suspends, unless that has just been shown.
-  bool check_availability();
+  // a change. Suspends, unless that has been shown within `max_age`.
+  bool check_availability(Duration max_age);
   // Writes `next` over the record of `replaced_epoch`, and returns whether it took effect.
   // Suspends until that is certain, however long it takes: an unanswered write may land later.
   // Fails if the record is of other data, or a pair's start position has passed that of `next`.
-  bool write_configuration(Configuration next, Epoch replaced_epoch);
+  // Once the store may have returned to a snapshot, the attempts have `unused_epoch`, if given.
+  bool write_configuration(Configuration next, Epoch replaced_epoch,
+                           std::optional<Epoch> unused_epoch = std::nullopt);
   // Makes one attempt to replace the latest record with `next`, of the same epoch. Suspends, and
   // returns whether the store answered within `timeout`.
   bool amend_configuration(Configuration next, Duration timeout);
@@ -38,6 +45,11 @@ class ConfigurationTracker {
   [[nodiscard]] const std::optional<std::string>& get_write_failure() const {
     return write_failure_;
   }
+  [[nodiscard]] bool was_writable_within(Duration max_age) const {
+    return writable_time_ && context_.loop.get_time() - *writable_time_ < max_age;
+  }
+  // Returns the shorter duration of the last two periodic probes that succeeded.
+  [[nodiscard]] Duration get_latency() const { return std::ranges::min(probe_durations_); }
   // Returns whether the store has ever answered. Only then does an absent record mean anything.
   [[nodiscard]] bool has_answer() const { return answer_time_.has_value(); }
   [[nodiscard]] const std::optional<VersionedConfiguration>& get_latest() const { return latest_; }
@@ -56,6 +68,7 @@ class ConfigurationTracker {
   // Returns why a write would fail. Suspends.
   std::optional<std::string> probe_write(Duration timeout);
   void set_write_time(Configuration& configuration) const;
+  [[nodiscard]] bool may_have_missed_epoch() const;
   bool handle_answer(const std::optional<StoredValue>& answer);
   void learn_configuration(VersionedConfiguration versioned);
 
@@ -65,8 +78,11 @@ class ConfigurationTracker {
   StoredValue stored_;  // The stored form of latest_.
   Epoch forced_epoch_{};
   std::optional<TimePoint> answer_time_;
+  // As of this time, the other member had started no epoch that this node has not heard of.
+  std::optional<TimePoint> up_to_date_time_;
   std::optional<TimePoint> writable_time_;  // Of the last successful probe or change.
   std::optional<std::string> write_failure_;
+  std::array<Duration, 2> probe_durations_{};
   bool is_polling_ = true;
   Signal polling_started_;
   Task poll_task_;

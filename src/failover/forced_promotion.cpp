@@ -14,7 +14,7 @@ using Inspections = std::vector<NodeInspection>;
 
 // Without a current record, an absent node may have seen any number of epochs that the others have
 // not. Logs and clients order primaries by epoch, so the new one must exceed those too.
-constexpr std::uint64_t kUnseenEpochAllowance = 1'000'000'000;
+constexpr std::uint64_t kUnseenEpochAllowance = 1'000'000'000'000;
 
 void check_node(const std::optional<Configuration>& record, const NodeInspection& inspection) {
   const PeerStatus& node = inspection.status;

@@ -154,6 +154,7 @@ void PeerMonitor::handle_status_message(const std::string& node_name, Peer& peer
   const auto echo = std::ranges::find(message.echoes, context_.self, &StatusEcho::peer);
   if (echo != message.echoes.end()) {
     peer.echo_time = echo->send_time;
+    tracker_.learn_echo(message.status.member, echo->send_time);
     if (echo->first_send_time) {
       peer.round_trips.add_sample(context_.clock.get_time_since(*echo->first_send_time) -
                                   echo->hold_time);

@@ -35,9 +35,11 @@ struct AdmissionBackoff {
 struct PeerStatus {
   Member member;
   std::optional<VersionedConfiguration> configuration;  // The newest that it knows.
-  Epoch forced_epoch{};  // Of the last forced promotion that it has heard of.
+  Epoch forced_epoch{};        // Of the last forced promotion that it has heard of.
+  Duration remaining_lease{};  // See PromotionFence.
   bool is_primary = false;
   std::uint32_t heard_client_count = 0;  // Within failure_timeout.
+  bool has_unreliable_clients = false;   // See SwitchoverPolicy.
   LatencyRange sync_latency;
   std::vector<PeerLatency> peer_latencies;
   std::vector<AdmissionBackoff> backoffs;

@@ -14,10 +14,12 @@ constexpr int kExitAttemptCount = 2;
 }  // namespace
 
 ProgressRecorder::ProgressRecorder(NodeContext& context, const ReplicaResources& resources,
-                                   ConfigurationTracker& tracker)
+                                   ConfigurationTracker& tracker,
+                                   const SwitchoverPolicy& switchover)
     : context_(context),
       resources_(resources),
       tracker_(tracker),
+      switchover_(switchover),
       task_(context.scheduler.start_task([this] { record_periodically(); })) {}
 
 void ProgressRecorder::record_periodically() {
@@ -25,7 +27,8 @@ void ProgressRecorder::record_periodically() {
   while (true) {
     const TimePoint next_time = context_.loop.get_time() + context_.options.progress_interval;
     const std::optional<Configuration> record = make_current_record();
-    if (record && *record != tracker_.get_latest()->configuration) {
+    // A write that lands during a handover makes the standby repeat its own.
+    if (record && !switchover_.get_cause() && *record != tracker_.get_latest()->configuration) {
       timeout = tracker_.amend_configuration(*record, timeout)
                     ? std::max(timeout * 3 / 4, kMinWriteTimeout)
                     : std::min(2 * timeout, kMaxWriteTimeout);

@@ -2,6 +2,7 @@
 
 #include "failover/configuration_tracker.h"
 #include "failover/replica_resources.h"
+#include "failover/switchover_policy.h"
 
 namespace holdfast {
 
@@ -11,7 +12,7 @@ namespace holdfast {
 class ProgressRecorder {
  public:
   ProgressRecorder(NodeContext& context, const ReplicaResources& resources,
-                   ConfigurationTracker& tracker);
+                   ConfigurationTracker& tracker, const SwitchoverPolicy& switchover);
 
   // Records the last commit, and that this incarnation has ended, unless the store does not answer.
   // Suspends. Precondition: the node will never serve again.
@@ -24,6 +25,7 @@ class ProgressRecorder {
   NodeContext& context_;
   const ReplicaResources& resources_;
   ConfigurationTracker& tracker_;
+  const SwitchoverPolicy& switchover_;
   Task task_;
 };
 

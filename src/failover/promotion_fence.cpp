@@ -21,11 +21,13 @@ PromotionFence::PromotionFence(NodeContext& context, const ReplicaResources& res
     : context_(context),
       resources_(resources),
       tracker_(tracker),
+      attempt_deadline_(context.loop.get_time() + kReplyPeriod),
       task_(context.scheduler.start_task([this] { check_periodically(); }, TaskPriority::kHigh)) {
-  context.reply_deadline = context.loop.get_time() + kReplyPeriod;
+  update_reply_deadline();
 }
 
-void PromotionFence::handle_tick() {
+void PromotionFence::handle_tick(const PeerMonitor& peers) {
+  renew_lease(peers);
   const Epoch forced_epoch = tracker_.get_forced_epoch();
   if (std::exchange(announced_epoch_, forced_epoch) == forced_epoch) return;
   pending_end_time_ = context_.loop.get_time() + kPromotionDelay;
@@ -37,14 +39,64 @@ bool PromotionFence::is_pending() const {
          context_.loop.get_time() < pending_end_time_;
 }
 
+Duration PromotionFence::get_remaining_lease() const {
+  return std::max(own_lease_end_time_ - context_.loop.get_time(), Duration{});
+}
+
+// The status with an echo would have told of a promotion that its sender had heard of. The echoed
+// time is on this node's clock, and precedes that status.
+void PromotionFence::renew_lease(const PeerMonitor& peers) {
+  if (!tracker_.get_latest() || is_replaced_primary()) return;
+  const Configuration& record = tracker_.get_latest()->configuration;
+  std::optional<TimePoint> spare_end_time;
+  for (const PeerAddress& peer : context_.options.peers) {
+    if (record.has_member(peer.node_name)) continue;
+    const std::optional<TimePoint> echo_time = peers.get_echo_time(peer.node_name);
+    const TimePoint end_time = echo_time ? *echo_time + kReplyPeriod : TimePoint{};
+    spare_end_time = std::min(spare_end_time.value_or(end_time), end_time);
+  }
+  own_lease_end_time_ = std::max(own_lease_end_time_, spare_end_time.value_or(TimePoint{}));
+  if (resources_.get_primary() != nullptr) {
+    for (const PeerStatus& peer : peers.get_live_statuses()) {
+      const std::optional<TimePoint> echo_time = peers.get_echo_time(peer.member.node_name);
+      if (peer.member != record.get_mirror() || !echo_time) continue;
+      relayed_lease_end_time_ =
+          std::max(relayed_lease_end_time_, *echo_time + peer.remaining_lease);
+    }
+  }
+  update_reply_deadline();
+  const bool is_expired = resources_.get_primary() != nullptr &&
+                          context_.loop.get_time() > context_.reply_deadline + kCheckInterval &&
+                          context_.reply_deadline < attempt_deadline_;
+  if (!std::exchange(has_warned_, is_expired) && is_expired) {
+    context_.logger.error(
+        "holding all replies, because neither member reaches etcd or every spare");
+  }
+}
+
+void PromotionFence::update_reply_deadline() {
+  const bool has_spare = context_.options.peers.size() > 1;
+  context_.reply_deadline =
+      has_spare
+          ? std::min(attempt_deadline_, std::max(own_lease_end_time_, relayed_lease_end_time_))
+          : attempt_deadline_;
+}
+
 void PromotionFence::check_periodically() {
   while (true) {
     const TimePoint start_time = context_.loop.get_time();
+    bool has_answer = read_record();
     // After a pause of the process, the first answer may be that of a request from before it.
-    if (read_record() && start_time >= context_.reply_deadline) read_record();
-    if (!is_replaced_primary()) context_.reply_deadline = start_time + kReplyPeriod;
+    if (has_answer && start_time >= attempt_deadline_) has_answer = read_record();
+    if (!is_replaced_primary()) {
+      attempt_deadline_ = start_time + kReplyPeriod;
+      if (has_answer) own_lease_end_time_ = std::max(own_lease_end_time_, attempt_deadline_);
+      update_reply_deadline();
+    }
+    // A lease must not expire after an election has ended.
+    const Duration interval = has_answer ? kCheckInterval : kCheckInterval / kRequestsPerCheck;
     context_.scheduler.sleep_for(
-        std::max(start_time + kCheckInterval - context_.loop.get_time(), Duration{}));
+        std::max(start_time + interval - context_.loop.get_time(), Duration{}));
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "failover/configuration_tracker.h"
+#include "failover/peer_monitor.h"
 #include "failover/replica_resources.h"
 
 namespace holdfast {
@@ -9,20 +10,25 @@ namespace holdfast {
 // cannot fence it, because that is replaced too.
 //
 // A primary replies only for a limited time after the start of its last finished attempt to read
-// the record. An attempt without an answer counts, so a pair does not depend on the store. The
-// promoted node waits for longer than that, while nodes and clients pass the promotion on.
+// the record. In a pair with a spare it also needs a lease, which lasts as long: it or its mirror
+// must have had an answer from the store, or from every spare. The promoted node waits for longer
+// than that, while nodes and clients pass the promotion on.
 class PromotionFence {
  public:
   PromotionFence(NodeContext& context, const ReplicaResources& resources,
                  ConfigurationTracker& tracker);
 
-  void handle_tick();
+  void handle_tick(const PeerMonitor& peers);
+  // Returns how much longer this node's own contacts give the pair a lease.
+  [[nodiscard]] Duration get_remaining_lease() const;
   // Returns whether a primary that the last forced promotion replaced may not have stopped yet.
   [[nodiscard]] bool is_pending() const;
 
  private:
   void check_periodically();
   bool read_record();
+  void renew_lease(const PeerMonitor& peers);
+  void update_reply_deadline();
   [[nodiscard]] bool is_replaced_primary() const;
 
   NodeContext& context_;
@@ -30,6 +36,10 @@ class PromotionFence {
   ConfigurationTracker& tracker_;
   Epoch announced_epoch_{};
   TimePoint pending_end_time_;
+  TimePoint attempt_deadline_;
+  TimePoint own_lease_end_time_;
+  TimePoint relayed_lease_end_time_;
+  bool has_warned_ = false;
   Task task_;
 };
 

@@ -14,7 +14,9 @@ using namespace transition;
 // log.
 constexpr int kSilentPeerTimeoutCount = 4;
 constexpr int kOpeningPeerTimeoutCount = 40;
-constexpr std::uint64_t kMaxSkippedEpochCount = 100'000;
+// A lost history that skipped no epochs ends below the minimum.
+constexpr std::uint64_t kMinSkippedEpochCount = 1'000'000;
+constexpr std::uint64_t kSkippedEpochRange = 1'000'000'000;
 
 Remain wait_for(std::string activity) {
   return {.activity = std::move(activity), .needs_polling = true};
@@ -40,6 +42,12 @@ bool is_new_pair(const Configuration& configuration) {
 
 Remain refuse_recovery(std::string_view cause) {
   return wait_for_operator(fmt::format("cannot recover: {}; see `holdfast promote`", cause));
+}
+
+Remain refuse_source(const PeerStatus& source, Position commit_position) {
+  return wait_for_operator(
+      fmt::format("cannot follow node {}: it lacks the commit at {}; see `holdfast promote`",
+                  source.member.node_name, format_position(commit_position)));
 }
 
 std::string describe_missing_commit(const PeerStatus& node) {
@@ -79,6 +87,7 @@ bool has_succeeded_member(const PeerStatus& node, const Member& member) {
   return member.resources == ExclusiveResources{} ||
          (held.socket_id != 0 && held.socket_id == member.resources.socket_id) ||
          (held.directory_id == member.resources.directory_id &&
+          (held.address_id == member.resources.address_id || member.resources.address_id == 0) &&
           node.log.condition != DataCondition::kEmpty);
 }
 
@@ -123,9 +132,11 @@ Transition select_catch_up(const Observation& observation, const PeerStatus& sou
   const Configuration& configuration = observation.self.configuration->configuration;
   if (is_binding({log.data_id, log.get_published_position()}, configuration) &&
       log.has_diverged_commits(source.log)) {
-    return wait_for_operator(
-        fmt::format("cannot follow node {}: it lacks the commit at {}; see `holdfast promote`",
-                    source.member.node_name, format_position(log.get_published_position())));
+    return refuse_source(source, log.get_published_position());
+  }
+  if (const auto commit = find_bypassed_commit(log, observation.self.member.node_name, source.log);
+      commit && is_binding(*commit, configuration)) {
+    return refuse_source(source, commit->position);
   }
   if (is_superseded(log, source.log, configuration.forced_epoch)) {
     return CopyData{
@@ -266,8 +277,8 @@ Transition select_solo_recovery(const Observation& observation, const Configurat
   if (!is_new_pair(configuration) &&
       !has_succeeded_member(observation.self, configuration.primary)) {
     return refuse_recovery(
-        "the only member had this node's name but another data directory, and may still be "
-        "running");
+        "the only member had this node's name but another data directory or peer address, and may "
+        "still be running");
   }
   if (has_published_commits(log, configuration)) {
     if (!observation.self.missing_commits.empty())
@@ -341,7 +352,8 @@ Transition select_pair_recovery(const Observation& observation, const Configurat
   if (!has_succeeded_member(*peer, partner) &&
       !has_succeeded_member(observation.self,
                             was_primary ? configuration.primary : *configuration.standby)) {
-    return refuse_recovery("both members had other data directories, and may still be running");
+    return refuse_recovery(
+        "both members had other data directories or peer addresses, and may still be running");
   }
   if (is_awaiting_witnesses(observation, timeouts)) return wait_for_witnesses();
   if (was_primary && peer->log.end_position == log.end_position &&
@@ -423,11 +435,11 @@ bool covers_published_commits(const LogDescription& log, const Configuration& co
            log.published_lsn <= configuration.published_lsn));
 }
 
-Epoch choose_recovery_epoch(const Configuration& current, Random& random) {
+Epoch choose_unused_epoch(const Configuration& current, Random& random) {
   const Epoch next_epoch = get_successor(current.epoch);
   if (is_new_pair(current)) return next_epoch;
-  return Epoch{to_integer(next_epoch) +
-               random.generate_value<std::uint64_t>() % kMaxSkippedEpochCount};
+  return Epoch{to_integer(next_epoch) + kMinSkippedEpochCount +
+               random.generate_value<std::uint64_t>() % kSkippedEpochRange};
 }
 
 // The history forgets old epochs, so an unchanged position is taken from `current`.

@@ -29,9 +29,9 @@ bool has_published_position(const LogDescription& log, const Configuration& conf
 // member.
 bool covers_published_commits(const LogDescription& log, const Configuration& configuration);
 
-// Returns the epoch of a recovery from `current`. If that record comes from a snapshot, its direct
-// successors may already exist in other logs, so a random number of epochs is skipped.
-Epoch choose_recovery_epoch(const Configuration& current, Random& random);
+// Returns an epoch to follow `current`, which may come from a snapshot of the store. Its direct
+// successors may then exist in other logs, so a random number of epochs is skipped.
+Epoch choose_unused_epoch(const Configuration& current, Random& random);
 
 // Completes `next`, which the node with `log` is about to write over `current`.
 void set_published_epoch(Configuration& next, const Configuration& current,

@@ -80,7 +80,7 @@ class Replica::Implementation {
   ClientServer clients_;
   ReplicaResources resources_;
   ConfigurationTracker tracker_;
-  ProgressRecorder progress_recorder_{context_, resources_, tracker_};
+  ProgressRecorder progress_recorder_{context_, resources_, tracker_, switchover_};
   PromotionFence fence_{context_, resources_, tracker_};
   RecordFile record_file_{context_, resources_, tracker_};
   WitnessedCommits witnessed_commits_;
@@ -89,6 +89,7 @@ class Replica::Implementation {
   std::optional<PeerListener> listener_;
   std::optional<RoleController> controller_;
   std::optional<AdminServer> admin_server_;
+  Task store_check_task_;
   Task shutdown_task_;
   Task exit_task_;
 };
@@ -143,8 +144,10 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .member = context_.self,
       .configuration = tracker_.get_latest(),
       .forced_epoch = tracker_.get_forced_epoch(),
+      .remaining_lease = fence_.get_remaining_lease(),
       .is_primary = resources_.get_primary() != nullptr,
       .heard_client_count = heard_client_count_,
+      .has_unreliable_clients = switchover_.has_unreliable_clients(),
       .sync_latency = sync_latencies_.get_range(),
       .peer_latencies = peers_ ? peers_->list_latencies() : std::vector<PeerLatency>{},
       .backoffs = admission_.list_backoffs(),
@@ -313,8 +316,11 @@ void Replica::Implementation::handle_tick() {
   heard_client_count_ = clients_.count_heard_clients([&](TimePoint receive_time) {
     return context_.clock.get_time_since(receive_time) < options_.failure_timeout;
   });
+  switchover_.observe_clients(heard_client_count_, clients_.count_heard_clients([](TimePoint) {
+    return true;
+  }) - heard_client_count_);
+  fence_.handle_tick(*peers_);
   resources_.handle_tick(peers_->get_needed_lsn());
-  fence_.handle_tick();
   peers_->handle_tick();
   listener_->handle_tick();
   admin_server_->handle_tick();
@@ -350,9 +356,17 @@ void Replica::Implementation::handle_verification_failure() {
   if (self.log.condition != DataCondition::kIntact) return;
   const ReplicaStatus status = get_status();
   const bool is_member =
-      status.primary_name == options_.node_name || status.standby_name == options_.node_name;
+      self.configuration && self.configuration->configuration.has_member(options_.node_name);
   if (is_member && !status.is_in_sync &&
       !should_repair_only_member(self, peers_->get_live_statuses())) {
+    return;
+  }
+  // The pair would stand still until the record can be changed.
+  if (is_member && !tracker_.was_writable_within(options_.failure_timeout)) {
+    if (status.is_store_writable && !store_check_task_.is_active()) {
+      store_check_task_ =
+          context_.scheduler.start_task([this] { tracker_.check_availability({}); });
+    }
     return;
   }
   // The copy outlives the data, which the handler closes.

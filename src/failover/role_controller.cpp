@@ -9,7 +9,6 @@ namespace holdfast {
 namespace {
 
 // Multiples of failure_timeout.
-constexpr int kStoreWaitFactor = 4;
 constexpr int kSuspicionFactor = 40;
 constexpr int kReplacementRetryFactor = 40;
 
@@ -48,10 +47,18 @@ bool RoleController::is_in_sync() const {
   return !health.is_known_dead && health.silence < context_.options.failure_timeout;
 }
 
+// A node whose write is stuck leaves the spares to its partner.
+bool RoleController::is_seeking_candidate() const {
+  return search_.is_active() &&
+         (!write_start_time_ || context_.clock.get_time_since(*write_start_time_) <
+                                    context_.options.failure_timeout + 2 * tracker_.get_latency());
+}
+
 bool RoleController::requests_takeover() const {
   return resources_.get_primary() != nullptr && store_wait_epoch_ == tracker_.get_epoch() &&
+         context_.loop.get_time() < store_wait_end_time_ &&
          context_.clock.get_time_since(store_wait_start_time_) >=
-             kStoreWaitFactor * context_.options.failure_timeout;
+             kStoreWaitFactor * context_.options.failure_timeout + 2 * tracker_.get_latency();
 }
 
 void RoleController::run_transitions() {
@@ -223,7 +230,8 @@ void RoleController::execute_transition(const transition::Remain& remain) {
   const bool has_lost_source =
       resources_.get_receiver() != nullptr &&
       (health.is_known_dead || health.silence > context_.options.failure_timeout / 2);
-  tracker_.set_polling(remain.needs_polling || has_lost_source);
+  // Frequent answers also show that the store has not been restored meanwhile.
+  tracker_.set_polling(remain.needs_polling || has_lost_source || probe_.has_value());
   if (remain.mark && remain.activity != activity_) context_.record_mark(*remain.mark);
   set_activity(remain.activity, remain.needs_operator  ? spdlog::level::err
                                 : remain.needs_polling ? spdlog::level::info
@@ -233,7 +241,7 @@ void RoleController::execute_transition(const transition::Remain& remain) {
 
 void RoleController::execute_transition(const transition::SeekCandidate& seek) {
   if (!search_.is_active()) {
-    if (!confirm_transition<transition::SeekCandidate>()) return;
+    if (!confirm_transition(seek)) return;
     if (seek.preferred_candidate) {
       admission_.prefer_candidate(*seek.preferred_candidate, context_.options.failure_timeout);
     }
@@ -252,7 +260,7 @@ void RoleController::execute_transition(const transition::SeekCandidate& seek) {
 }
 
 void RoleController::execute_transition(const transition::TakeOver& take_over) {
-  if (!confirm_transition<transition::TakeOver>()) return;
+  if (!confirm_transition(take_over)) return;
   context_.record_mark(CoverageMark::kTakeoverStarted);
   set_activity("taking over");
   const PartnerHealth health = observe_partner();
@@ -275,7 +283,7 @@ void RoleController::execute_transition(const transition::TakeOver& take_over) {
 }
 
 void RoleController::execute_transition(const transition::Evict& evict) {
-  if (!confirm_transition<transition::Evict>()) return;
+  if (!confirm_transition(evict)) return;
   context_.record_mark(CoverageMark::kEvictionStarted);
   set_activity("evicting the standby");
   const std::optional<Mirror> candidate = search_.find_candidate(make_admission_filter());
@@ -293,11 +301,12 @@ void RoleController::execute_transition(const transition::Evict& evict) {
 }
 
 void RoleController::execute_transition(const transition::Admit&) {
-  if (configuration_.candidate) record_store_wait();
-  if (!confirm_transition<transition::Admit>()) return;
+  // Replies already wait for a candidate, so nothing is lost if the store is unavailable.
+  if (!configuration_.candidate && !confirm_transition(transition::Admit{})) return;
   context_.record_mark(CoverageMark::kAdmissionStarted);
   PrimaryStream& primary = *resources_.get_primary();
   if (configuration_.candidate) {
+    record_store_wait();
     write_admission(*configuration_.candidate, primary.get_epoch_start());
   } else if (const FollowerFeed* feed = primary.find_candidate(make_admission_filter())) {
     admit_follower(*feed);
@@ -333,33 +342,6 @@ void RoleController::write_admission(const Member& member, Position barrier) {
                        get_elapsed_milliseconds());
 }
 
-// The standby's takeover is the same as after a crash, so it needs no safety argument of its own.
-// If it does not happen, this node takes the role back with the compare-and-swap of an eviction.
-void RoleController::execute_transition(const transition::HandOver& hand_over) {
-  if (!confirm_transition<transition::HandOver>()) {
-    switchover_.record_failure("etcd does not accept writes, or the standby did not answer");
-    return;
-  }
-  const std::string standby_name = configuration_.standby->node_name;
-  context_.record_mark(CoverageMark::kHandoverStarted);
-  set_activity("handing over to node " + standby_name);
-  HandoverOffer offer{configuration_.epoch, hand_over.cause};
-  if (const auto replacement = begin_replacement(context_.self))
-    offer.successor = replacement->successor;
-  resources_.demote_primary();
-  if (!offer_handover(offer) && reclaim_role()) {
-    context_.record_mark(CoverageMark::kHandoverAbandoned);
-    switchover_.record_failure(fmt::format("node {} did not take over", standby_name));
-    return;
-  }
-  resources_.get_source()->set_mirror(nullptr);
-  context_.record_mark(CoverageMark::kHandoverFinished);
-  switchover_.record_success();
-  role_log_.record_role(Role::kSpare, tracker_.get_epoch(),
-                        fmt::format("handed over to node {} in {:.1f} ms, because {}", standby_name,
-                                    get_elapsed_milliseconds(), hand_over.cause));
-}
-
 void RoleController::execute_transition(const transition::StepDown&) {
   context_.record_mark(CoverageMark::kPrimaryDeposed);
   role_log_.record_role(Role::kSpare, configuration_.epoch,
@@ -373,16 +355,18 @@ void RoleController::execute_transition(const transition::Stop& stop) {
 
 // Returns whether the store is writable and the same step is still due afterwards. A member that
 // began a change without the store would stop a pair that might have continued.
-template <typename Step>
-bool RoleController::confirm_transition() {
-  if (!tracker_.check_availability()) {
+bool RoleController::confirm_transition(const Transition& step) {
+  // A search starts with this check.
+  const Duration max_age =
+      search_.is_active() ? context_.options.failure_timeout : get_tick_interval(context_.options);
+  if (!is_offered_role() && !tracker_.check_availability(max_age)) {
     set_activity("waiting for the configuration store", spdlog::level::warn);
     cancel_search();
     sleep_for_tick();
     return false;
   }
   return tracker_.get_epoch() == configuration_.epoch &&
-         std::holds_alternative<Step>(select_transition(observe_node(), get_timeouts()));
+         select_transition(observe_node(), get_timeouts()).index() == step.index();
 }
 
 void RoleController::start_search() {
@@ -407,26 +391,35 @@ bool RoleController::start_epoch(Position start_position, Lsn published_lsn, Epo
   Configuration next =
       make_solo_configuration(configuration_, context_.self, start_position, published_lsn);
   if (candidate) next.candidate = candidate->member;
-  if (kind == EpochKind::kRecovery)
-    next.epoch = choose_recovery_epoch(configuration_, context_.random);
+  const Epoch unused_epoch = choose_unused_epoch(configuration_, context_.random);
+  if (kind == EpochKind::kRecovery) next.epoch = unused_epoch;
+  if (kind == EpochKind::kRecovery &&
+      !resources_.describe_log().contains_position(configuration_.start_position)) {
+    next.voided_epoch = configuration_.epoch;
+  }
   set_published_epoch(next, configuration_, resources_.describe_log());
-  const bool is_written = tracker_.write_configuration(next, configuration_.epoch);
+  write_start_time_ = context_.loop.get_time();
+  const bool is_written = tracker_.write_configuration(next, configuration_.epoch, unused_epoch);
+  write_start_time_.reset();
   search_.finish_search();
   if (!is_written) {
     context_.record_mark(CoverageMark::kCompareAndSwapLost);
-    context_.logger.info("the record changed before this node wrote epoch {}",
-                         to_integer(next.epoch));
+    context_.logger.info("the record changed before this node replaced epoch {}",
+                         to_integer(configuration_.epoch));
     return false;
   }
   if (candidate) context_.record_mark(CoverageMark::kCandidateNamed);
-  resources_.start_epoch(next.epoch, kind, next.published_lsn, candidate);
+  resources_.start_epoch(tracker_.get_epoch(), kind, next.published_lsn, candidate);
   return true;
 }
 
-void RoleController::record_store_wait() {
-  if (std::exchange(store_wait_epoch_, configuration_.epoch) != configuration_.epoch) {
-    store_wait_start_time_ = context_.loop.get_time();
-  }
+// The wait counts until `end_time`, or until the epoch changes.
+void RoleController::record_store_wait(TimePoint end_time) {
+  const TimePoint now = context_.loop.get_time();
+  if (store_wait_epoch_ != configuration_.epoch || now >= store_wait_end_time_)
+    store_wait_start_time_ = now;
+  store_wait_epoch_ = configuration_.epoch;
+  store_wait_end_time_ = end_time;
 }
 
 void RoleController::start_silence_backoff(const Member& partner) {
@@ -457,62 +450,6 @@ bool RoleController::wait_for_barrier(Position barrier) {
     context_.role_event.wait_for_notification();
   }
   return true;
-}
-
-// Returns whether the epoch has ended. The offer waits until the standby has the last frame, so
-// that this node's log is a prefix of the next primary's and its state stays usable.
-bool RoleController::offer_handover(const HandoverOffer& offer) {
-  StreamSource& source = *resources_.get_source();
-  const Member standby = *configuration_.standby;
-  const auto has_epoch_ended = [&] { return tracker_.get_epoch() > configuration_.epoch; };
-  const auto wait_until = [&](Duration timeout, const auto& is_done) {
-    const TimePoint start_time = context_.loop.get_time();
-    context_.role_event.wait_until([&] {
-      return is_done() || has_epoch_ended() || peers_.is_known_dead(standby) ||
-             context_.clock.get_time_since(start_time) > timeout;
-    });
-    return is_done();
-  };
-
-  const bool is_drained = wait_until(context_.options.failure_timeout, [&] {
-    return source.get_mirror()->progress.received_lsn ==
-           resources_.get_data()->get_log().get_end_lsn();
-  });
-  if (!is_drained) return has_epoch_ended();
-  resources_.start_following(standby);
-  switchover_.set_offer(offer);
-  peers_.broadcast_status();
-  return wait_until(4 * context_.options.failure_timeout, has_epoch_ended);
-}
-
-// Returns whether this node is the primary again after a handover that the standby did not accept.
-// Taking the role back is an eviction, and so has the same delays.
-bool RoleController::reclaim_role() {
-  const Member standby = *configuration_.standby;
-  probe_.emplace(context_, peers_, standby);
-  context_.role_event.wait_until([&] {
-    if (tracker_.get_epoch() > configuration_.epoch) return true;
-    const Observation observation = observe_node();
-    if (!may_replace_partner(observation, get_timeouts())) return false;
-    if (observation.search.has_candidate || may_continue_alone(observation, get_timeouts()))
-      return true;
-    if (!search_.is_active()) {
-      start_search();
-      admission_.observe_pair(configuration_, observation.live_peers, true);
-    }
-    return false;
-  });
-  if (tracker_.get_epoch() > configuration_.epoch) return false;
-  const std::optional<Mirror> candidate = search_.find_candidate(make_admission_filter());
-  const Lsn published_lsn = resources_.get_data()->get_state()->get_published_lsn();
-  if (start_epoch(resources_.prepare_promotion(), published_lsn, EpochKind::kContinuation,
-                  candidate)) {
-    return true;
-  }
-  if (tracker_.get_latest()->configuration.get_mirror() == context_.self) {
-    resources_.start_following(standby);
-  }
-  return false;
 }
 
 // Freeing a large state blocks the loop, so the peers and the clients are told first.

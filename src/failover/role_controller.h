@@ -32,10 +32,13 @@ class RoleController {
   // Returns whether this node is a member whose partner answers and, on a primary, can commit.
   [[nodiscard]] bool is_in_sync() const;
   // See PeerStatus.
-  [[nodiscard]] bool is_seeking_candidate() const { return search_.is_active(); }
+  [[nodiscard]] bool is_seeking_candidate() const;
   [[nodiscard]] bool requests_takeover() const;
 
  private:
+  // How many failure timeouts a primary waits for the store before it asks for a takeover.
+  static constexpr int kStoreWaitFactor = 4;
+
   void run_transitions();
   [[nodiscard]] Observation observe_node() const;
   [[nodiscard]] Timeouts get_timeouts() const;
@@ -65,8 +68,8 @@ class RoleController {
   void execute_transition(const transition::CopyData& copy);
   [[noreturn]] static void execute_transition(const transition::Stop& stop);
 
-  template <typename Step>
-  bool confirm_transition();
+  [[nodiscard]] bool is_offered_role() const;
+  bool confirm_transition(const Transition& step);
   void start_search();
   void cancel_search();
   bool start_epoch(Position start_position, Lsn published_lsn, EpochKind kind,
@@ -76,7 +79,7 @@ class RoleController {
   bool wait_for_barrier(Position barrier);
   bool offer_handover(const HandoverOffer& offer);
   bool reclaim_role();
-  void record_store_wait();
+  void record_store_wait(TimePoint end_time = TimePoint::max());
   std::optional<MemberReplacement> begin_replacement(const Member& member);
   void start_silence_backoff(const Member& partner);
   void discard_state();
@@ -103,12 +106,13 @@ class RoleController {
 
   bool is_standby_ = false;  // In configuration_.
   TimePoint next_admission_time_;
-  TimePoint next_replacement_time_;  // Of a member that still works.
-  TimePoint suspicion_end_time_;     // See PartnerLoss::is_repeated.
-  // The last epoch in which a change waited for the store while commits were stopped, and since
-  // when.
+  TimePoint next_replacement_time_;            // Of a member that still works.
+  TimePoint suspicion_end_time_;               // See PartnerLoss::is_repeated.
+  std::optional<TimePoint> write_start_time_;  // Of the record that starts an epoch.
+  // The last wait for the store during which clients were not served.
   Epoch store_wait_epoch_{};
   TimePoint store_wait_start_time_;
+  TimePoint store_wait_end_time_;
   std::optional<ReplacementProbe> probe_;  // While the partner is lost.
   CandidateSearch search_{context_, resources_};
   Task task_;

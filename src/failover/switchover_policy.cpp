@@ -18,6 +18,11 @@ constexpr Duration kSpaceResignationInterval = std::chrono::minutes(1);
 // After a partition heals, a client's connections return up to its silence_timeout (1 s) apart.
 constexpr Duration kMaxReconnectionSpread = std::chrono::milliseconds(1500);
 
+// Less than the time after which the sessions of a client that the primary does not hear end.
+constexpr Duration kUnreliableDeficitTime = std::chrono::seconds(6);
+constexpr Duration kHandoverMemoryTime = std::chrono::minutes(10);
+constexpr Duration kResumptionMemoryTime = std::chrono::seconds(30);
+
 // Among many clients, some are always starting or stopping.
 bool hears_more_clients(const PeerStatus& standby, const PeerStatus& primary) {
   const unsigned factor = standby.heard_client_count > kMaxFastClientCount ? 2 : 1;
@@ -60,6 +65,7 @@ void SwitchoverPolicy::observe_pair(const Configuration& configuration, const Pe
                                   ? find_live_member(live_peers, *configuration.standby)
                                   : nullptr;
   cause_ = compare_client_counts(self, standby);
+  is_due_for_clients_ = cause_.has_value();
   if (requested_epoch_) cause_ = kRequestCause;
   if (replacement_cause && context_.loop.get_time() >= backoff_end_time_) {
     cause_ = replacement_cause;
@@ -108,8 +114,9 @@ std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerSta
     is_deficit_from_new_client_ = !has_lost_client && self.heard_client_count > 0;
   }
   const Duration min_duration =
-      std::max(context_.options.failure_timeout,
-               is_deficit_from_new_client_ ? kMaxReconnectionSpread : Duration{});
+      std::max({context_.options.failure_timeout,
+                is_deficit_from_new_client_ ? kMaxReconnectionSpread : Duration{},
+                standby->has_unreliable_clients ? kUnreliableDeficitTime : Duration{}});
   if (now < backoff_end_time_ ||
       context_.clock.get_time_since(*client_deficit_time_) <= min_duration) {
     return std::nullopt;
@@ -119,9 +126,33 @@ std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerSta
                      self.heard_client_count);
 }
 
-void SwitchoverPolicy::record_success() { end_attempt(); }
+void SwitchoverPolicy::record_success() {
+  if (is_due_for_clients_)
+    handover_memory_end_time_ = context_.loop.get_time() + kHandoverMemoryTime;
+  end_attempt();
+}
+
+// A connection that is cut does not resume, but one that loses some packets does so again and
+// again.
+void SwitchoverPolicy::observe_clients(std::uint32_t heard_count, std::uint32_t silent_count) {
+  const TimePoint now = context_.loop.get_time();
+  if (heard_count > tick_heard_count_ && silent_count < tick_silent_count_ &&
+      now - resumption_times_[1] > 2 * context_.options.failure_timeout) {
+    resumption_times_ = {resumption_times_[1], now};
+  }
+  tick_heard_count_ = heard_count;
+  tick_silent_count_ = silent_count;
+  if (has_unreliable_clients()) handover_memory_end_time_ = now + kHandoverMemoryTime;
+}
+
+bool SwitchoverPolicy::has_unreliable_clients() const {
+  const TimePoint now = context_.loop.get_time();
+  return now < handover_memory_end_time_ && now - resumption_times_[0] < kResumptionMemoryTime;
+}
 
 void SwitchoverPolicy::record_failure(std::string cause) {
+  // If the store was the obstacle, the difference has lasted long enough already.
+  const std::optional<TimePoint> deficit_time = offer_ ? std::nullopt : client_deficit_time_;
   // A stopping node tries again at every tick.
   if (requested_epoch_ || offer_ || cause != last_failure_) {
     context_.logger.warn("abandoned the handover, because {}", cause);
@@ -132,6 +163,7 @@ void SwitchoverPolicy::record_failure(std::string cause) {
         context_.loop.get_time() + kBackoffFactor * context_.options.failure_timeout;
   }
   end_attempt();
+  client_deficit_time_ = deficit_time;
 }
 
 void SwitchoverPolicy::end_attempt() {

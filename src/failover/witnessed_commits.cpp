@@ -15,7 +15,8 @@ bool has_binding_commits(const LogDescription& log, const Configuration& record)
 
 bool is_binding(const WitnessedCommit& commit, const Configuration& record) {
   return commit.data_id == record.data_id && commit.position.epoch != Epoch{} &&
-         commit.position.epoch >= record.forced_epoch;
+         commit.position.epoch >= record.forced_epoch &&
+         (!commit.is_publication_unknown || commit.position.epoch > record.voided_epoch);
 }
 
 WitnessedCommit get_last_commit(const LogDescription& log, const std::string& node_name) {
@@ -26,6 +27,19 @@ bool has_commits_beyond(const LogDescription& log, const LogDescription& other,
                         const Configuration& record) {
   return has_binding_commits(log, record) &&
          (other.lacks_position(log.get_published_position()) || log.has_diverged_commits(other));
+}
+
+std::optional<WitnessedCommit> find_bypassed_commit(const LogDescription& log,
+                                                    const std::string& node_name,
+                                                    const LogDescription& other) {
+  const Position position = log.history.get_position(log.last_commit_lsn);
+  if (position.epoch == Epoch{} || other.end_position.epoch <= position.epoch ||
+      other.history.epoch_starts.empty() ||
+      position.epoch < other.history.epoch_starts.front().epoch ||
+      std::ranges::count(other.history.epoch_starts, position.epoch, &Position::epoch) > 0) {
+    return std::nullopt;
+  }
+  return WitnessedCommit{log.data_id, position, "the WAL of node " + node_name, true};
 }
 
 // Nothing is published without a standby.
@@ -52,6 +66,7 @@ void WitnessedCommits::add_commit(const WitnessedCommit& commit) {
 void WitnessedCommits::add_log(const LogDescription& log, const std::string& node_name,
                                const LogDescription& own_log) {
   add_commit(get_last_commit(log, node_name));
+  if (const auto commit = find_bypassed_commit(log, node_name, own_log)) add_commit(*commit);
   // A restored etcd issues epochs again, so two histories may both have the last position.
   if (own_log.condition == DataCondition::kIntact && log.has_diverged_commits(own_log)) {
     add_commit({log.data_id, log.history.get_position(get_successor(log.find_common_lsn(own_log))),

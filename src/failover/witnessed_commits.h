@@ -4,6 +4,7 @@
 // commit, unless disks or etcd went back in time. A node that lacks one therefore does not serve
 // until an operator forces a promotion, which cancels everything seen in earlier epochs.
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,8 +15,9 @@ namespace holdfast {
 
 struct WitnessedCommit {
   DataId data_id{};
-  Position position;    // The stream up to here is published.
-  std::string witness;  // For messages, such as "node a".
+  Position position;                    // The stream up to here is published.
+  std::string witness;                  // For messages, such as "node a".
+  bool is_publication_unknown = false;  // See find_bypassed_commit().
 };
 
 // Returns whether the pair with `record` must have `commit`.
@@ -28,6 +30,13 @@ WitnessedCommit get_last_commit(const LogDescription& log, const std::string& no
 // lacks.
 bool has_commits_beyond(const LogDescription& log, const LogDescription& other,
                         const Configuration& record);
+
+// Returns the last commit record in the `log` of node `node_name` if `other` has reached a later
+// epoch without any frame of that record's epoch. Commits need both members to have the start of
+// their epoch, so `other` does not continue the history in which it may have been acknowledged.
+std::optional<WitnessedCommit> find_bypassed_commit(const LogDescription& log,
+                                                    const std::string& node_name,
+                                                    const LogDescription& other);
 
 // Returns whether `log` proves that the pair has had a later epoch than that of `record`.
 bool is_record_outdated(const Configuration& record, const LogDescription& log);

@@ -41,7 +41,10 @@ std::uint64_t identify_socket(const std::string& address) {
 
 ExclusiveResources identify_resources(const NodeRegistration& node,
                                       const std::filesystem::path& data_directory) {
-  return {identify_directory(node.machine, data_directory), identify_socket(node.peer_address)};
+  Digest address_digest;
+  address_digest.add_values(node.peer_address);
+  return {identify_directory(node.machine, data_directory), identify_socket(node.peer_address),
+          address_digest.get_hash()};
 }
 
 }  // namespace holdfast

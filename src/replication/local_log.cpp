@@ -17,18 +17,19 @@ constexpr std::uint64_t kRetentionSizeFactor = 8;
 // Times failure_timeout. It covers a takeover and the follower's next connection.
 constexpr int kRetentionTimeFactor = 12;
 
-// Returns the LSN up to which the records of `entry` publish commits, or 0.
-Lsn find_published_lsn(const WalEntry& entry) {
-  Lsn published_lsn{};
+// Advances published_lsn and last_commit_lsn of `description` by the records of `entry`.
+void scan_commits(const WalEntry& entry, LogDescription& description) {
+  Lsn& published_lsn = description.published_lsn;
   for (Decoder decoder(entry.payload); !decoder.is_at_end();) {
     const auto record = decode_value<DataRecord>(decoder.read_value<Record>().body);
     if (const auto* publication = std::get_if<PublishRecord>(&record)) {
       published_lsn = std::max(published_lsn, publication->lsn);
     } else if (const auto* epoch_start = std::get_if<EpochStartRecord>(&record)) {
       published_lsn = std::max(published_lsn, epoch_start->published_lsn);
+    } else if (std::holds_alternative<CommitRecord>(record)) {
+      description.last_commit_lsn = entry.position.lsn;
     }
   }
-  return published_lsn;
 }
 
 }  // namespace
@@ -83,7 +84,7 @@ bool LocalLog::scan_entries(Position checkpoint_position) {
   if (!first || first->position != checkpoint_position) return false;
   while (const std::optional<WalEntry> entry = reader.read_entry()) {
     description_.history.record_frame(entry->position);
-    description_.published_lsn = std::max(description_.published_lsn, find_published_lsn(*entry));
+    scan_commits(*entry, description_);
     context_.scheduler.yield_if_due();
   }
   return true;
@@ -150,6 +151,7 @@ Lsn LocalLog::get_retained_lsn() const {
 
 void LocalLog::truncate_after(Lsn lsn) {
   requested_lsn_ = {};
+  if (description_.last_commit_lsn > lsn) description_.last_commit_lsn = {};
   wal_->truncate_after(lsn);
   adopt_wal_end();
 }

@@ -63,6 +63,9 @@ struct LogDescription {
   Position end_position;
   Lsn published_lsn{};  // The log shows that the commits up to this LSN were published.
   std::optional<RestorePoint> restore_point;
+  // Of the last commit record that the WAL had when it was opened, or 0. The commit may have been
+  // acknowledged although the log does not show its publication.
+  Lsn last_commit_lsn{};
 };
 
 }  // namespace holdfast

@@ -15,6 +15,9 @@ enum class DataId : std::uint64_t {};
 struct ExclusiveResources {
   std::uint64_t directory_id = 0;  // The locked data directory. A copy of it has another id.
   std::uint64_t socket_id = 0;     // The bound peer address. A reboot changes the id.
+  // The configured peer address. A block-level clone has the directory_id of the original, so that
+  // counts only together with this.
+  std::uint64_t address_id = 0;
 
   friend bool operator==(const ExclusiveResources&, const ExclusiveResources&) = default;
 };

@@ -143,7 +143,8 @@ void PrimaryStream::handle_tick() {
     seal_sync_frame();
   }
   const bool is_stalled =
-      mirror_ && source_.get_mirror_silence() > 4 * context_.options.failure_timeout;
+      (mirror_ && source_.get_mirror_silence() > 4 * context_.options.failure_timeout) ||
+      context_.loop.get_time() - 4 * context_.options.failure_timeout > context_.reply_deadline;
   clients_.set_status(
       {is_stalled ? ServingState::kStalled : ServingState::kServing, epoch_start_.epoch});
 }

@@ -1,6 +1,8 @@
 """Damage to the files of one node is detected, never served, and repaired from a peer."""
 
 import os
+import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -128,6 +130,24 @@ def test_verification_finds_damage_that_no_statement_reads(create_table, role, d
         with expect_log_text(cluster, node, VERIFICATION_MESSAGE, COPY_MESSAGE):
             damage(Path(node.data_directory))
         promote_node(cluster, node)
+    table.check_content()
+
+
+def test_repair_of_a_member_waits_for_etcd(create_table):
+    table = create_table(verification_interval="100ms")
+    cluster = table.cluster
+    node = cluster.find_node("standby")
+    etcd_pid = cluster.fetch_status()["etcd"]["pid"]
+    with cluster.open_connection() as connection, expect_log_text(cluster, node, COPY_MESSAGE):
+        os.kill(etcd_pid, signal.SIGSTOP)
+        try:
+            with expect_log_text(cluster, node, VERIFICATION_MESSAGE):
+                damage_cold_page(Path(node.data_directory))
+            time.sleep(1)
+            assert node.fetch_status()["role"] == "standby"
+            connection.execute("CREATE TABLE sales (sale_id int)")
+        finally:
+            os.kill(etcd_pid, signal.SIGCONT)
     table.check_content()
 
 

@@ -1,18 +1,21 @@
 """A healthy pair does not need etcd, and a role change needs only a majority of its members."""
 
+import subprocess
 import time
 from contextlib import ExitStack
 
 import pytest
 from etcd_proxy import run_etcd_proxy
 from history_checker import Allowances
-from holdfast_tools.cluster import wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
 from network_namespaces import list_two_way_links
 from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
 from recorded_workload import run_recorded_workload
 
 # More than the nodes' etcd_timeout of 250 ms.
 SLOW_ETCD_DELAY_S = 0.3
+# Longer than the interval of the progress writes.
+VERY_SLOW_ETCD_DELAY_S = 1.1
 
 
 @pytest.fixture
@@ -122,3 +125,35 @@ def test_former_sole_member_does_not_recover_on_a_stale_record(create_proxied_cl
             check_stale_reads_cause_no_promotion(cluster, proxy, primary.name)
         cluster.wait_until_all_nodes_follow()
         assert cluster.find_node("primary").name == standby.name
+
+
+def test_primary_hands_over_while_etcd_is_very_slow(create_proxied_cluster):
+    cluster, proxies = create_proxied_cluster()
+    primary = cluster.find_node("primary").name
+    with run_recorded_workload(cluster.open_connection, Allowances(missing_standby=True)):
+        for proxy in proxies:
+            proxy.delay_s = VERY_SLOW_ETCD_DELAY_S
+        # Two periodic probes measure the delay.
+        time.sleep(2 * (OBSERVATION_S + VERY_SLOW_ETCD_DELAY_S) + 1)
+        command = [HOLDFAST_PROGRAM, "switchover", "--all"]
+        command += cluster.list_common_options("administrator-local")
+        with cluster.network.enter_host(GATEWAYS[0]):
+            subprocess.run(command, cwd=cluster.directory, check=True, timeout=60)
+        successor = cluster.find_node("primary").name
+        assert successor != primary
+        cluster.processes[successor].terminate()
+        cluster.processes[successor].wait()
+        assert (
+            "stopping as primary" not in (cluster.directory / f"logs/{successor}.log").read_text()
+        )
+        for proxy in proxies:
+            proxy.delay_s = 0
+
+
+def test_pair_keeps_serving_when_the_spare_is_lost_with_the_etcd_leader(networked_cluster):
+    cluster = networked_cluster
+    with run_recorded_workload(cluster.open_connection) as workload:
+        lost_hosts = [cluster.find_node("spare").name, cluster.find_etcd_leader()]
+        cluster.network.set_dropped_links(list_two_way_links(lost_hosts, cluster.hosts))
+        time.sleep(2 * OBSERVATION_S)
+        workload.wait_for_progress()

@@ -5,27 +5,14 @@
 #include "replication/epoch_history.h"
 
 namespace holdfast::testing {
-namespace {
-
-// Returns whether a node wrote `next` directly over `previous`. A recovery skips epochs, and an
-// admission followed by an eviction takes two.
-bool is_next_record(const Configuration& previous, const Configuration& next) {
-  const bool is_recovery = !next.standby && next.start_position.epoch <= previous.epoch &&
-                           to_integer(next.epoch) > to_integer(previous.epoch) + 2;
-  return next.forced_epoch == previous.forced_epoch &&
-         (is_recovery || next.epoch == get_successor(previous.epoch));
-}
-
-}  // namespace
 
 void InvariantMonitor::check_invariants() {
   const std::optional<Configuration> previous =
       std::exchange(configuration_, world_.etcd.get_configuration());
   if (!configuration_) return;
   check_published_commits(*configuration_);
-  if (previous && is_next_record(*previous, *configuration_)) {
-    check_transition(*previous, *configuration_);
-  }
+  if (previous && previous->epoch != configuration_->epoch)
+    check_transitions_since(previous->epoch);
   for (const auto& node : pair_.nodes) {
     const std::optional<ReplicaStatus> status = node->get_status();
     if (!status || status->role != Role::kPrimary) continue;
@@ -73,6 +60,20 @@ void InvariantMonitor::check_solo_primary(const ReplicaStatus& primary,
     world_.report_violation(fmt::format("LSN {} is published, but etcd settles commits at {}",
                                         to_integer(primary.published_lsn),
                                         to_integer(configuration.published_lsn)));
+  }
+}
+
+// Several records may follow each other between two checks.
+void InvariantMonitor::check_transitions_since(Epoch epoch) {
+  const SimulatedEtcd::Snapshot history = world_.etcd.take_snapshot();
+  for (std::size_t index = history.size() - 1; index > 0 && history[index - 1].revision != 0;
+       --index) {
+    const Configuration next = parse_configuration(history[index].value);
+    if (next.epoch <= epoch) return;
+    const Configuration previous = parse_configuration(history[index - 1].value);
+    if (next.epoch != previous.epoch && next.forced_epoch == previous.forced_epoch) {
+      check_transition(previous, next);
+    }
   }
 }
 

@@ -19,6 +19,7 @@ class InvariantMonitor {
   void check_published_commits(const Configuration& configuration);
   void check_durability(const ReplicaStatus& primary);
   void check_solo_primary(const ReplicaStatus& primary, const Configuration& configuration);
+  void check_transitions_since(Epoch epoch);
   void check_transition(const Configuration& previous, const Configuration& next);
 
   SimulatedWorld& world_;

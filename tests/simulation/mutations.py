@@ -8,6 +8,7 @@ PUBLICATION = "replication/publication_rule.cpp"
 CONTROLLER = "failover/role_controller.cpp"
 RESOURCES = "failover/replica_resources.cpp"
 TRANSITIONS = "failover/transitions.cpp"
+FENCE = "failover/promotion_fence.cpp"
 SEARCH = "failover/candidate_search.cpp"
 RECOVERY = "failover/recovery.cpp"
 RECOVERY_STEPS = "failover/role_controller_recovery.cpp"
@@ -224,7 +225,7 @@ MUTATIONS = {
         )
     ],
     "a role change first checks that etcd answers": [
-        (CONTROLLER, "if (!tracker_.check_availability())", "if (false)")
+        (CONTROLLER, "!tracker_.check_availability(max_age)", "false && max_age > Duration{}")
     ],
     "a follower that loses its primary reads etcd": [
         (
@@ -238,14 +239,31 @@ MUTATIONS = {
     ],
     "a promoted node waits for the fence": [(TRANSITIONS, "observation.is_fence_pending", "false")],
     "replies wait for a recent read of the record": [
-        (STREAM, "context_.reply_deadline", "TimePoint::max()")
+        (STREAM, "expiry_time, context_.reply_deadline", "expiry_time, TimePoint::max()")
+    ],
+    "a pair with a spare needs a lease": [(FENCE, "context_.options.peers.size() > 1", "false")],
+    "a lease needs an answer of etcd": [(FENCE, "if (has_answer) own_lease", "own_lease")],
+    "the standby passes its lease on": [
+        (FENCE, "*echo_time + peer.remaining_lease", "TimePoint{}")
+    ],
+    "a member that may have missed an epoch skips some": [
+        ("failover/configuration_tracker.cpp", "if (unused_epoch &&", "if (false &&")
+    ],
+    "a commit record in a bypassed epoch is a witness": [
+        ("replication/local_log.cpp", "description.last_commit_lsn = entry.position.lsn;", "")
+    ],
+    "a repair voids the epochs that it bypasses": [
+        (CONTROLLER, "next.voided_epoch = configuration_.epoch;", "")
+    ],
+    "a data directory proves nothing at another address": [
+        (RECOVERY, "member.resources.address_id == 0", "true")
     ],
     "a handover offer is valid only in its epoch": [
         (TRANSITIONS, "&& primary->handover->epoch == configuration.epoch", "")
     ],
     "an abandoned handover keeps the published commits": [
         (
-            CONTROLLER,
+            "failover/role_controller_handover.cpp",
             "published_lsn = resources_.get_data()->get_state()->get_published_lsn();",
             "published_lsn = Lsn{};",
         )

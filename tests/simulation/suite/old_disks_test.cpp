@@ -187,6 +187,46 @@ TEST_P(OldDisksTest, RecoveryOnARestoredEtcdDoesNotRepeatALostEpoch) {
   expect_wait_for_operator(spare->get_name() + " has seen");
 }
 
+// The primary has missed a takeover, and finds the record as it knew it. The standby dies before it
+// has synced the publication of its commit.
+TEST_P(OldDisksTest, EvictionOnARestoredEtcdDoesNotRepeatALostEpoch) {
+  run_monitored(seconds(1));
+  const SimulatedEtcd::Snapshot snapshot = cluster.world.etcd.take_snapshot();
+  const Epoch lost_epoch = get_successor(get_configuration().epoch);
+  cluster.world.network.isolate_host(primary->get_name(), CutMode::kLoss);
+  cluster.world.etcd.faults.unreachable_hosts = {primary->get_name()};
+  commit_sale(2);
+  standby->kill_process();
+  spare->kill_process();
+  run_monitored(milliseconds(300));
+  cluster.world.etcd.restore_snapshot(snapshot);
+  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.network.heal_all();
+  spare->disk_content = {};
+  spare->start_process();
+  for (int id = 3; id < 10; ++id) commit_sale(id);
+  EXPECT_GT(primary->get_status()->end_position.epoch, lost_epoch);
+
+  standby->start_process();
+  expect_wait_for_operator(standby->get_name() + " has seen");
+  EXPECT_TRUE(force_promotion(primary->get_name()).lost_commit);
+  EXPECT_THAT(standby->disk_content.list_files(),
+              ::testing::Contains(::testing::StartsWith("superseded-")));
+}
+
+TEST_P(OldDisksTest, OrdinaryRoleChangesSkipNoEpoch) {
+  for (const Role role : {Role::kPrimary, Role::kStandby}) {
+    const Epoch epoch = get_configuration().epoch;
+    SimulatedNode& member = *cluster.pair.find_node(role);
+    member.set_paused(true);
+    run_monitored(seconds(1));
+    member.set_paused(false);
+    ASSERT_TRUE(cluster.wait_until_healthy());
+    EXPECT_EQ(to_integer(get_configuration().epoch), to_integer(epoch) + 2);
+    run_monitored(seconds(1));
+  }
+}
+
 TEST_P(OldDisksTest, MembersMoveToOtherMachinesOnlyAfterAShutdown) {
   for (const auto& node : cluster.pair.nodes) node->start_shutdown();
   run_monitored(seconds(1));

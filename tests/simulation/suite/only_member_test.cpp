@@ -74,6 +74,31 @@ TEST_P(OnlyMemberTest, KeepsItsCommitsWhenEtcdServesTheRecordFromBeforeARepair) 
   EXPECT_THAT(list_sales(), ElementsAre(1, 2));
 }
 
+// The repair bypasses the epoch of the standby's commit record, which an eviction has voided.
+TEST_P(OnlyMemberTest, StandbyWithARefusedCommitFollowsARepairFromAnOlderEpoch) {
+  spare->start_process();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  run_monitored(seconds(1));
+  standby->kill_process();
+  run_monitored(seconds(1));
+  std::swap(standby, spare);
+  primary->set_disk_stalled(true);
+  const Task task = cluster.world.scheduler.start_task([&] {
+    cluster.world.scheduler.sleep_for(milliseconds(400));
+    primary->set_disk_stalled(false);
+  });
+  ASSERT_FALSE(kill_standby_during_commit(milliseconds(200)));
+  remove_primary_disk();
+  primary->start_process();
+  spare->start_process();
+  run_monitored(seconds(3));
+  ASSERT_TRUE(cluster.pair.has_primary());
+
+  standby->start_process();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_THAT(list_sales(), ElementsAre(1));
+}
+
 TEST_P(OnlyMemberTest, IsRepairedAfterRestartsWithItsDisk) {
   std::vector<std::int64_t> expected_ids{1};
   if (kill_standby_during_commit(Duration(20 * GetParam() * GetParam())))

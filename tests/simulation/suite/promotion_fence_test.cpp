@@ -52,6 +52,14 @@ class PromotionFenceTest : public SalesFixture {
     EXPECT_NE(primary->get_status()->role, Role::kPrimary);
   }
 
+  void expect_steady_replies() {
+    for (int count = 0; count < 200; ++count) {
+      cluster.world.clock.run_for(milliseconds(50));
+      ASSERT_LT(cluster.world.clock.get_time() - last_reply_time.value(), milliseconds(20));
+    }
+    commit_sale(2);
+  }
+
   std::optional<ClientProcess> process;
   std::optional<SqlConnection> connection;
   std::optional<TimePoint> last_reply_time;
@@ -108,13 +116,48 @@ TEST_P(PromotionFenceTest, PrimaryThatSharesAClientWithTheSuccessorStopsFirst) {
   expect_no_reply_after(wait_for_successor());
 }
 
-TEST_P(PromotionFenceTest, PairServesWithoutEtcdAndTheSpare) {
+TEST_P(PromotionFenceTest, PrimaryThatReachesOnlyItsStandbyStopsFirst) {
   cut_members_from_etcd();
-  for (int count = 0; count < 200; ++count) {
-    cluster.world.clock.run_for(milliseconds(50));
-    ASSERT_LT(cluster.world.clock.get_time() - last_reply_time.value(), milliseconds(20));
+  write_promotion();
+  const TimePoint successor_time = wait_for_successor();
+  cluster.world.clock.run_for(seconds(5));
+  EXPECT_LT(last_reply_time.value(), successor_time);
+}
+
+TEST_P(PromotionFenceTest, PairServesWithoutTheSpare) { expect_steady_replies(); }
+
+TEST_P(PromotionFenceTest, PairServesWithoutEtcd) {
+  cluster.world.network.heal_all();
+  cut_members_from_etcd();
+  expect_steady_replies();
+}
+
+TEST_P(PromotionFenceTest, PairServesWhileOnlyTheStandbyReachesEtcd) {
+  cluster.world.etcd.faults.unreachable_hosts = {primary->get_name()};
+  expect_steady_replies();
+}
+
+TEST_P(PromotionFenceTest, PairServesWhileOnlyTheStandbyReachesTheSpare) {
+  cluster.world.network.heal_link(standby->get_name(), spare->get_name());
+  cut_members_from_etcd();
+  expect_steady_replies();
+}
+
+TEST_P(PromotionFenceTest, PairWithoutASpareServesWithoutEtcd) {
+  for (const auto& [node, partner] : {std::pair(primary, standby), std::pair(standby, primary)}) {
+    node->set_peers({{partner->get_name(), partner->get_name() + ":2"}});
   }
-  commit_sale(2);
+  cut_members_from_etcd();
+  expect_steady_replies();
+}
+
+TEST_P(PromotionFenceTest, PairResumesWhenEtcdReturns) {
+  cut_members_from_etcd();
+  cluster.world.clock.run_for(seconds(5));
+  ASSERT_GT(cluster.world.clock.get_time() - last_reply_time.value(), seconds(3));
+  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.clock.run_for(milliseconds(600));
+  expect_steady_replies();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PromotionFenceTest, ::testing::Range<std::uint64_t>(1, 6));

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "simulation/suite/cluster.h"
 
 namespace holdfast::testing {
@@ -130,6 +132,35 @@ TEST_F(SwitchoverTest, ClientThatLosesOnlyThePrimaryCausesOneHandover) {
   cluster.world.clock.run_for(seconds(30));
   EXPECT_THAT(role_lines[standby->get_name()],
               ElementsAre(HasSubstr("because the standby heard 2 clients and the primary 1")));
+}
+
+TEST_F(SwitchoverTest, StandbyReplacesAPrimaryThatLosesTheClientsAndEtcd) {
+  cluster.world.clock.run_for(seconds(1));
+  cluster.world.etcd.faults.unreachable_hosts.insert(primary->get_name());
+  cut_link("app", primary->get_name());
+  expect_commit_within(seconds(2));
+}
+
+TEST_F(SwitchoverTest, ClientWithPacketLossCausesAtMostOneHandover) {
+  std::list<BlockingClient> lossy_clients;
+  for (int count = 0; count < 4; ++count) lossy_clients.emplace_back(cluster, "lossy");
+  cluster.world.clock.run_for(seconds(1));
+  cluster.world.network.set_link_faults("lossy", {.loss_probability = 0.1});
+  const Epoch epoch = cluster.world.etcd.get_configuration()->epoch;
+  cluster.world.clock.run_for(seconds(90));
+  EXPECT_LE(to_integer(cluster.world.etcd.get_configuration()->epoch), to_integer(epoch) + 2);
+  expect_commit_within(milliseconds(100));
+}
+
+TEST_F(SwitchoverTest, EachOfSeveralCutsFromThePrimaryCausesAPromptHandover) {
+  for (int count = 0; count < 4; ++count) {
+    cluster.world.clock.run_for(seconds(2));
+    cut_link("app", cluster.pair.find_node(Role::kPrimary)->get_name());
+    const TimePoint start_time = cluster.world.clock.get_time();
+    ASSERT_EQ(client.run_query("SELECT 1").command_tag, "SELECT 1");
+    EXPECT_LT(cluster.world.clock.get_time() - start_time, seconds(1));
+    cluster.world.network.heal_all();
+  }
 }
 
 TEST_F(SwitchoverTest, ClientThatReturnsToTheStandbyFirstCausesNoHandover) {

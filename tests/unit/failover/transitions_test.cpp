@@ -215,6 +215,19 @@ TEST_F(TransitionsTest, OnlyMemberIsRepairedOnlyFromALogWithEveryPublishedCommit
   EXPECT_TRUE(select_step<Stop>());
 }
 
+TEST_F(TransitionsTest, CloneOfTheDataDirectoryAtAnotherAddressNeedsAForcedPromotion) {
+  configuration.standby.reset();
+  configuration.primary.resources = {.directory_id = 1, .socket_id = 1, .address_id = 1};
+  observation.self = make_status(make_restarted("a"));
+  observation.self.member.resources = {.directory_id = 1, .socket_id = 2, .address_id = 1};
+  EXPECT_TRUE(select_step<Recover>());
+  observation.self.member.resources.address_id = 2;
+  EXPECT_TRUE(select_step<Remain>().value().needs_operator);
+  // An earlier release has recorded no address.
+  observation.self.configuration->configuration.primary.resources.address_id = 0;
+  EXPECT_TRUE(select_step<Recover>());
+}
+
 TEST_F(TransitionsTest, OnlyMemberKeepsALogThatIsNewerThanTheRecord) {
   configuration.standby.reset();
   observation.self = make_status(make_restarted("a"), make_log(100, Epoch{4}));

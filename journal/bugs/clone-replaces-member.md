@@ -1,0 +1,21 @@
+# A clone of a disk replaced a member that still served
+
+**Found by** an independent tester of failover (a model).
+
+**How it showed.** Both members were cut off. A block-level clone of the primary's disk started on another machine, beside an empty node
+with the standby's name. The two recovered the pair, and both pairs sold the same seat.
+
+**Cause.** Holding the member's data directory counted as proof that the member had ended. A block-level clone has the same inode and
+creation time, and its configuration has the same `machine`.
+
+**Fix.** The record also has a hash of each member's `peer_address`, and the directory counts only at that address. A record of an earlier
+release has no hash, and is treated as before until the next role change.
+
+A clone with the same address cannot be told from a reboot. The [lease](cut-off-pair-after-promotion.md) then stops a pair that reaches
+neither etcd nor its spare, but a recovery does not wait for it to expire.
+
+**Cost.** If the only member, or both members, change their addresses after a crash, the pair needs `holdfast promote --force`. After an
+orderly stop it does not.
+
+**Tests.** `TransitionsTest.CloneOfTheDataDirectoryAtAnotherAddressNeedsAForcedPromotion`, and
+`test_data_directory_at_another_address_does_not_replace_the_only_member`.

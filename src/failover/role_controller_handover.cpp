@@ -1,0 +1,106 @@
+// The steps of RoleController in which a working primary gives up its role.
+
+#include <fmt/core.h>
+
+#include "failover/role_controller.h"
+
+namespace holdfast {
+
+// The standby's takeover is the same as after a crash, so it needs no safety argument of its own.
+// If it does not happen, this node takes the role back with the compare-and-swap of an eviction.
+void RoleController::execute_transition(const transition::HandOver& hand_over) {
+  // While the handover stays due, a check of the store that fails is repeated.
+  if (switchover_.is_due_for_clients()) {
+    record_store_wait(context_.loop.get_time() + context_.options.store_timeout +
+                      kStoreWaitFactor * context_.options.failure_timeout);
+  }
+  if (!confirm_transition(hand_over)) {
+    switchover_.record_failure("etcd does not accept writes, or the standby did not answer");
+    return;
+  }
+  const std::string standby_name = configuration_.standby->node_name;
+  context_.record_mark(CoverageMark::kHandoverStarted);
+  set_activity("handing over to node " + standby_name);
+  HandoverOffer offer{configuration_.epoch, hand_over.cause};
+  if (const auto replacement = begin_replacement(context_.self))
+    offer.successor = replacement->successor;
+  resources_.demote_primary();
+  if (!offer_handover(offer) && reclaim_role()) {
+    context_.record_mark(CoverageMark::kHandoverAbandoned);
+    switchover_.record_failure(fmt::format("node {} did not take over", standby_name));
+    return;
+  }
+  resources_.get_source()->set_mirror(nullptr);
+  context_.record_mark(CoverageMark::kHandoverFinished);
+  switchover_.record_success();
+  role_log_.record_role(Role::kSpare, tracker_.get_epoch(),
+                        fmt::format("handed over to node {} in {:.1f} ms, because {}", standby_name,
+                                    get_elapsed_milliseconds(), hand_over.cause));
+}
+
+// Returns whether the epoch has ended. The offer waits until the standby has the last frame, so
+// that this node's log is a prefix of the next primary's and its state stays usable.
+bool RoleController::offer_handover(const HandoverOffer& offer) {
+  StreamSource& source = *resources_.get_source();
+  const Member standby = *configuration_.standby;
+  const auto has_epoch_ended = [&] { return tracker_.get_epoch() > configuration_.epoch; };
+  const auto wait_until = [&](Duration timeout, const auto& is_done) {
+    const TimePoint start_time = context_.loop.get_time();
+    context_.role_event.wait_until([&] {
+      return is_done() || has_epoch_ended() || peers_.is_known_dead(standby) ||
+             context_.clock.get_time_since(start_time) > timeout;
+    });
+    return is_done();
+  };
+
+  const bool is_drained = wait_until(context_.options.failure_timeout, [&] {
+    return source.get_mirror()->progress.received_lsn ==
+           resources_.get_data()->get_log().get_end_lsn();
+  });
+  if (!is_drained) return has_epoch_ended();
+  resources_.start_following(standby);
+  switchover_.set_offer(offer);
+  peers_.broadcast_status();
+  return wait_until(4 * context_.options.failure_timeout + 2 * tracker_.get_latency(),
+                    has_epoch_ended);
+}
+
+// Returns whether this node is the primary again after a handover that the standby did not accept.
+// Taking the role back is an eviction, and so has the same delays.
+bool RoleController::reclaim_role() {
+  const Member standby = *configuration_.standby;
+  probe_.emplace(context_, peers_, standby);
+  context_.role_event.wait_until([&] {
+    if (tracker_.get_epoch() > configuration_.epoch) return true;
+    const Observation observation = observe_node();
+    if (!may_replace_partner(observation, get_timeouts())) return false;
+    if (observation.search.has_candidate || may_continue_alone(observation, get_timeouts()))
+      return true;
+    if (!search_.is_active()) {
+      start_search();
+      admission_.observe_pair(configuration_, observation.live_peers, true);
+    }
+    return false;
+  });
+  if (tracker_.get_epoch() > configuration_.epoch) return false;
+  const std::optional<Mirror> candidate = search_.find_candidate(make_admission_filter());
+  const Lsn published_lsn = resources_.get_data()->get_state()->get_published_lsn();
+  if (start_epoch(resources_.prepare_promotion(), published_lsn, EpochKind::kContinuation,
+                  candidate)) {
+    return true;
+  }
+  if (tracker_.get_latest()->configuration.get_mirror() == context_.self) {
+    resources_.start_following(standby);
+  }
+  return false;
+}
+
+// The primary has just checked the store, and continues if this node cannot write to it.
+bool RoleController::is_offered_role() const {
+  const std::vector<PeerStatus> live_peers = peers_.get_live_statuses();
+  const PeerStatus* primary = find_live_member(live_peers, configuration_.primary);
+  return primary != nullptr && primary->handover &&
+         primary->handover->epoch == configuration_.epoch && !tracker_.get_write_failure();
+}
+
+}  // namespace holdfast
