@@ -12,7 +12,8 @@ a `NOT VALID` key, and waited for the referenced row.
 
 **Fix.** The scan takes a snapshot after the referenced row is locked, which therefore has every reference that can commit. It locks each
 row through [`RowTracker`](row-identity.md) and tests its latest version. An update of a primary key checks unchanged references only if
-the transaction has written the row before, since a pending check names its row by the key. A range lock was rejected, because it would
+the transaction has written the row before, since a pending check names its row by the key. The first version also counted the
+session's committed writes that were not yet purged, which a tester of the fix found. A range lock was rejected, because it would
 deadlock with updates of the rows that the scan waits for.
 
 **Cost.** A serializable statement holds a snapshot during this scan, so under memory pressure it can fail with 72000. Speed was not measured.

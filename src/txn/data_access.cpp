@@ -171,8 +171,8 @@ bool DataAccess::has_written_key(TreeId tree_id, std::string_view key, WriteId f
   const std::string_view entry = table.skip_rolled_back_versions(tree_id, key, cursor.get_value());
   const WriteSet* write_set =
       entry.empty() ? nullptr : table.find_write_set(decode_version(entry).write_id);
-  return write_set != nullptr && write_set->session_id == session_id_ &&
-         write_set->id >= first_write_id;
+  return write_set != nullptr && write_set->state != WriteState::kPublished &&
+         write_set->session_id == session_id_ && write_set->id >= first_write_id;
 }
 
 InsertResult DataAccess::try_insert_entry(TreeId tree_id, std::string_view key,
@@ -247,6 +247,12 @@ InsertResult DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string
       const bool is_own_entry =
           last_writer != nullptr &&
           (last_writer->state == WriteState::kOpen || last_writer->state == WriteState::kReserved);
+      // The lock would outlast an insert that finds a duplicate after the wait, and the turn does
+      // not.
+      if (!is_own_entry && kind == WriteKind::kInsert && !holds_key_lock(tree_id, key)) {
+        wait_for_turn(tree_id, key);
+        continue;
+      }
       if (!is_own_entry) {
         is_locked = acquire_lock(request, WaitPolicy::kWait);
         continue;
@@ -304,6 +310,8 @@ void DataAccess::wait_for_turn(TreeId tree_id, std::string_view key) {
 // All waiters for a transaction wake at once, so only the first in the key's queue waits for it.
 void DataAccess::wait_for_writer(TreeId tree_id, std::string_view key, const WriteSet& write_set) {
   if (holds_key_lock(tree_id, key)) {
+    if (!manager_.locks.get_state().is_held(session_id_, make_turn(tree_id, key)))
+      manager_.locks.release_turn(session_id_);
     wait_for_transaction(write_set.transaction_id, ReadMode::kCurrent);
     return;
   }

@@ -88,6 +88,20 @@ TEST_F(KeyReuseTest, SerializableInsertsOfAKeyThatIsDeletedMeanwhileDoNotDeadloc
             "INSERT 0 0");
 }
 
+TEST_F(KeyReuseTest, AnUpsertThatFindsADuplicateAfterAWaitKeepsNoLockOnTheKey) {
+  third.default_isolation_level = IsolationLevel::kReadCommitted;
+  run_sql("BEGIN; SELECT FROM ticket WHERE seat = 7");
+  other.start_script("INSERT INTO ticket VALUES (3, 7)");
+  third.start_script("BEGIN; INSERT INTO ticket VALUES (4, 7) ON CONFLICT (seat) DO NOTHING");
+  run_sql("COMMIT");
+  EXPECT_EQ(other.finish_sql(), "INSERT 0 1");
+  EXPECT_EQ(third.finish_sql(), "INSERT 0 0");
+  other.start_script("DELETE FROM ticket WHERE id = 3");
+  EXPECT_FALSE(other.is_waiting());
+  third.run_sql("COMMIT");
+  EXPECT_EQ(other.finish_sql(), "DELETE 1");
+}
+
 TEST_F(KeyReuseTest, SerializableSkipLockedAboveAJoinReturnsARowWhoseEntryMovesOnce) {
   set_up_database(
       "CREATE TABLE job (id int PRIMARY KEY, priority int, ticket_id int);"
