@@ -1,3 +1,5 @@
+from contextlib import contextmanager
+
 import pytest
 from holdfast_tools.cluster import run_cluster
 from postgres_server import run_postgres
@@ -10,8 +12,8 @@ POSTGRES_SETTINGS = [f"enable_{name}=off" for name in ("indexscan", "bitmapscan"
 POSTGRES_SETTINGS.append("autovacuum=off")
 
 
-@pytest.fixture(scope="module")
-def server_uris(tmp_path_factory):
+@contextmanager
+def run_servers(tmp_path_factory):
     directory = tmp_path_factory.mktemp("cluster")
     with run_postgres(*POSTGRES_SETTINGS) as postgres_uri, run_cluster(
         directory, spares=0
@@ -19,8 +21,25 @@ def server_uris(tmp_path_factory):
         yield postgres_uri, cluster.uri
 
 
+@pytest.fixture(scope="module")
+def server_uris(tmp_path_factory):
+    with run_servers(tmp_path_factory) as uris:
+        yield uris
+
+
+@pytest.fixture
+def empty_servers(tmp_path_factory):
+    """Like `servers`, without the objects that earlier tests have left."""
+    with run_servers(tmp_path_factory) as uris:
+        yield from open_servers(uris)
+
+
 @pytest.fixture
 def servers(server_uris):
+    yield from open_servers(server_uris)
+
+
+def open_servers(server_uris):
     pair = ServerPair(*server_uris)
     yield pair
     try:

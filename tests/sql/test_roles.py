@@ -269,3 +269,12 @@ def test_invalid_role_statement_names_its_cause(admin):
         with pytest.raises(psycopg.Error, match=expected_text) as error:
             admin.execute(statement)
         assert error.value.sqlstate == expected_sqlstate, statement
+
+
+def test_sequence_function_checks_before_it_locks(admin, app):
+    app.execute("BEGIN; ALTER ROLE app SET lock_timeout = '1s'; SAVEPOINT start")
+    for call in ["currval('seats')", "nextval('ticket_numbers')", "setval('ticket_numbers', 1)"]:
+        with pytest.raises((InsufficientPrivilege, psycopg.errors.WrongObjectType)):
+            app.execute(f"SELECT {call}")
+        app.execute("ROLLBACK TO start")
+    admin.execute("SET lock_timeout = '1s'; DROP SEQUENCE ticket_numbers; TRUNCATE seats")

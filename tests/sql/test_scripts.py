@@ -10,7 +10,8 @@ SCRIPT_PATHS = sorted(Path(__file__).with_name("scripts").glob("*.sql"))
 
 
 @pytest.mark.parametrize("path", SCRIPT_PATHS, ids=lambda path: path.stem)
-def test_script_matches_postgres(servers, path):
+def test_script_matches_postgres(empty_servers, path):
+    servers = empty_servers
     for line in path.read_text().splitlines():
         if line and not line.startswith("--"):
             servers.compare_statement(line, EXACT_ORDER)

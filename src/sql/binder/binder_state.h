@@ -35,6 +35,8 @@ struct BinderState {
   // Set once an expression can yield records with different field types (record_fields.h).
   std::optional<SqlError> record_key_error;
   bool is_in_view = false;  // Names are resolved without the search path, and need no privilege.
+  std::vector<ObjectId> open_view_ids;  // The views whose queries are being bound.
+  bool is_describing_view = false;      // The query will not run, so a cycle of views is no error.
 };
 
 // Nested views can multiply the size of a statement, so the total is limited.

@@ -130,6 +130,11 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
   if (record != nullptr && target == TypeId::kRegtype) {
     record->has_user_regtype |= is_user_type(static_cast<TypeId>(value.get_integer()));
   }
+  if (record != nullptr && target == TypeId::kRegnamespace) {
+    for (const SchemaDefinition& schema : state.context.catalog.list_schemas()) {
+      if (to_integer(schema.id) == value.get_integer()) record->schema_names.insert(schema.name);
+    }
+  }
   return make_expression(std::move(call));
 }
 
@@ -180,6 +185,10 @@ ExpressionPtr coerce_unknown(BinderState& state, const ExpressionPtr& expression
 ExpressionPtr coerce_type(BinderState& state, const ExpressionPtr& expression, TypeId target,
                           CastContext context) {
   if (expression->type_id == target) return expression;
+  if (state.context.record != nullptr && expression->kind == ExpressionKind::kConstant &&
+      expression->location != ast::kNoLocation) {
+    state.context.record->literal_types.emplace(expression->location, target);
+  }
   if (expression->type_id == TypeId::kUnknown && (expression->kind == ExpressionKind::kConstant ||
                                                   expression->kind == ExpressionKind::kParameter)) {
     return call_with_location(expression->location, [&] {

@@ -70,10 +70,20 @@ ScopeRelation make_query_relation(Scope& scope, BoundQueryPtr query, std::string
           .relation = make_relation(std::move(node))};
 }
 
-ScopeRelation bind_view(Scope& scope, const TableDefinition& view, std::string_view name) {
-  const ScopedAssignment guard(scope.state.is_in_view, true);
-  Scope view_scope{.state = scope.state, .view = &view};
+ScopeRelation bind_view(Scope& scope, const TablePtr& view_pointer, std::string_view name) {
+  const TableDefinition& view = *view_pointer;
+  BinderState& state = scope.state;
+  if (std::ranges::count(state.open_view_ids, view.id) > 0) {
+    if (state.is_describing_view) return bind_table(scope, view_pointer, name);
+    throw_sql_error(
+        sqlstate::kInvalidObjectDefinition,
+        fmt::format("infinite recursion detected in rules for relation \"{}\"", view.name));
+  }
+  const ScopedAssignment guard(state.is_in_view, true);
+  Scope view_scope{.state = state, .view = &view};
+  state.open_view_ids.push_back(view.id);
   BoundQueryPtr query = bind_query(view_scope, *parse_query(view.view_query));
+  state.open_view_ids.pop_back();
   for (std::size_t index = 0; index < view.columns.size(); ++index) {
     ResultColumn& column = query->columns.at(index);
     column.name = view.columns[index].name;
@@ -130,7 +140,7 @@ ScopeRelation bind_cte_reference(Scope& scope, const Scope& owner, ScopeCte& ent
           .relation = make_relation(std::move(node))};
 }
 
-// A view does not see the columns that were added to its tables after it was created.
+// A view does not see the columns and the names that its tables have gained since it was created.
 void hide_newer_columns(const TableDefinition& view, const TableDefinition& table,
                         ScopeRelation& relation) {
   const auto dependency =
@@ -141,6 +151,9 @@ void hide_newer_columns(const TableDefinition& view, const TableDefinition& tabl
   });
   relation.newer_columns.assign(first_newer, relation.columns.end());
   relation.columns.erase(first_newer, relation.columns.end());
+  for (ScopeColumn& column : relation.columns) {
+    column.name = view.get_original_name(table.id, *table.find_column(column.name));
+  }
 }
 
 void hide_generated_columns(const TableDefinition& table,
@@ -179,7 +192,7 @@ ScopeRelation bind_node(Scope& scope, const ast::TableReference& node, const ast
     record->from_items[node.name.location] = {table->id, alias};
   }
   ScopeRelation relation = table->kind == RelationKind::kView
-                               ? bind_view(scope, *table, name)
+                               ? bind_view(scope, table, name)
                                : bind_table(scope, table, alias.name);
   if (node.copied_column_names) hide_generated_columns(*table, *node.copied_column_names, relation);
   if (scope.view != nullptr) hide_newer_columns(*scope.view, *table, relation);

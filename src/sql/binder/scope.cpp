@@ -144,10 +144,12 @@ void record_star_expansion(const Scope& owner, const ScopeRelation* only_relatio
       continue;
     for (const ScopeColumn& column : relation.columns) {
       std::optional<std::string> reference = format_column_reference(owner, relation, column);
+      record->has_unexpanded_star |= !reference;
       if (!reference) return;
       references.push_back(std::move(*reference));
     }
   }
+  record->has_unexpanded_star |= references.empty();
   record->star_expansions[location] = absl::StrJoin(references, ", ");
 }
 

@@ -59,7 +59,7 @@ StandaloneExpression bind_standalone_expression(const ast::Expression& expressio
                                        get_start_location(expression));
   if (options.construct != "EXECUTE parameters") record.check_storable();
   result.slot_count = static_cast<Slot>(state.statement.slots.size());
-  result.resolved_literals = std::move(record.resolved_literals);
+  result.record = std::move(record);
   result.volatility = result.expression->volatility;
   for (const Slot slot : get_slots(*result.expression)) {
     result.referenced_columns.push_back(static_cast<ColumnNumber>(slot + 1));

@@ -36,6 +36,9 @@ struct BindingRecord {
   std::map<ast::Location, ObjectId> regclass_literals;
   std::map<ast::Location, TypeId> user_types;  // What a name stands for, without any [] after it.
   std::map<ast::Location, std::string> star_expansions;  // Only in a view.
+  std::set<std::string> schema_names;                    // Those of regnamespace literals.
+  std::map<ast::Location, TypeId> literal_types;  // The first type that each literal is cast to.
+  bool has_unexpanded_star = false;  // A star of a view stands for a column without a unique name.
   bool has_user_regtype = false;
 
   // Throws 0A000 if the bound text cannot be stored.
@@ -67,8 +70,8 @@ struct StandaloneExpression {
   ExpressionPtr expression;
   Slot slot_count = 0;
   Volatility volatility = Volatility::kImmutable;
-  std::vector<ColumnNumber> referenced_columns;            // Sorted, without duplicates.
-  std::map<ast::Location, std::string> resolved_literals;  // See BindingRecord.
+  std::vector<ColumnNumber> referenced_columns;  // Sorted, without duplicates.
+  BindingRecord record;
 };
 
 // Rejects subqueries, aggregates, window functions, set-returning functions and parameters.

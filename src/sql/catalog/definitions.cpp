@@ -57,6 +57,14 @@ std::string_view get_kind_name(RelationKind kind) {
   return kNames[to_integer(kind)];
 }
 
+const std::string& TableDefinition::get_original_name(ObjectId table_id,
+                                                      const ColumnDefinition& column) const {
+  const auto names = extension->original_column_names->find(table_id);
+  if (names == extension->original_column_names->end()) return column.name;
+  const auto entry = names->second.find(column.number);
+  return entry == names->second.end() ? column.name : entry->second;
+}
+
 Annotations TableDefinition::get_annotations(ObjectId object_id) const {
   const auto entry = extension->annotations.find(object_id);
   return entry == extension->annotations.end() ? Annotations() : entry->second;

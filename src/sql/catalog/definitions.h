@@ -149,7 +149,14 @@ struct TableExtension {
   std::map<ObjectId, Annotations> annotations;
   std::vector<GeneratedColumn> generated_columns;
 
-  bool operator==(const TableExtension&) const = default;
+  // For a view: the names that columns had when it was created, if they were renamed since.
+  Trailing<std::map<ObjectId, std::map<ColumnNumber, std::string>>> original_column_names;
+
+  bool operator==(const TableExtension& other) const {
+    return schema == other.schema && annotations == other.annotations &&
+           generated_columns == other.generated_columns &&
+           original_column_names.value == other.original_column_names.value;
+  }
 };
 
 // A table, a view, or a virtual table: a read-only relation of pg_catalog that has no tree, and
@@ -173,6 +180,9 @@ struct TableDefinition {
   Trailing<TableExtension> extension;
 
   [[nodiscard]] std::string_view get_schema_name() const { return extension->schema; }
+  // The name by which this view's query knows a column of the table `table_id`.
+  [[nodiscard]] const std::string& get_original_name(ObjectId table_id,
+                                                     const ColumnDefinition& column) const;
   // `object_id` is that of the table, or of one of its indexes or constraints.
   [[nodiscard]] Annotations get_annotations(ObjectId object_id) const;
   void set_annotations(ObjectId object_id, Annotations annotations);

@@ -44,11 +44,32 @@ bool should_set_again(const SequenceDefinition& sequence, SequencePosition posit
   return (position.value > current_position.value) == (sequence.increment > 0);
 }
 
+// Excludes DDL on the sequence until the transaction ends, and returns its definition after the
+// wait.
+SequenceDefinition lock_sequence(ObjectId id, PrivilegeSet privileges, ExecutionContext& context) {
+  DataAccess& access = context.access;
+  const auto catalog_version = access.get_stable_catalog_version();
+  SequenceDefinition sequence = read_sequence(id, access);
+  check_sequence_privilege(sequence, privileges, context);
+  lock_table(access, id, LockMode::kRowExclusive);
+  if (catalog_version && catalog_version == access.get_stable_catalog_version()) return sequence;
+  sequence = read_sequence(id, access);
+  check_sequence_privilege(sequence, privileges, context);
+  return sequence;
+}
+
 }  // namespace
 
+void check_sequence_privilege(const SequenceDefinition& sequence, PrivilegeSet privileges,
+                              const ExecutionContext& context) {
+  // A role that may insert into a table needs no grant for the table's serial columns.
+  if ((privileges & kUsagePrivilege) == 0 ||
+      !has_any_privilege(context, sequence.owner_table_id, kInsertPrivilege)) {
+    check_any_privilege(context, sequence.id, privileges);
+  }
+}
+
 SequenceDefinition read_sequence(ObjectId id, DataAccess& access) {
-  // Waits for an uncommitted ALTER SEQUENCE. While the catalog is stable there is none.
-  if (!access.get_stable_catalog_version()) lock_table(access, id, LockMode::kRowExclusive);
   if (const auto entry =
           access.read_entry(kCatalogTree, make_definition_key(id), ReadMode::kLatest)) {
     auto stored = decode_value<StoredDefinition>(entry->value);
@@ -65,15 +86,22 @@ SequencePosition get_sequence_position(const SequenceDefinition& sequence, DataA
   return read_position(sequence, access);
 }
 
-std::int64_t advance_sequence(const SequenceDefinition& sequence, ExecutionContext& context) {
+SequencePosition read_sequence_position(ObjectId id, ExecutionContext& context) {
+  if (context.locks_read_tables) lock_table(context.access, id, LockMode::kAccessShare);
+  SequencePtr sequence = CatalogReader(context, ReadMode::kLatest).find_sequence(id);
+  // The counters of a dropped sequence last as long as a snapshot can see it.
+  if (!sequence && !context.locks_read_tables) sequence = CatalogReader(context).find_sequence(id);
+  return get_sequence_position(sequence ? *sequence : read_sequence(id, context.access),
+                               context.access);
+}
+
+std::int64_t advance_sequence(ObjectId id, ExecutionContext& context) {
   if (!context.access.is_on_write_thread()) {
-    return context.access.run_on_write_thread([&] { return advance_sequence(sequence, context); });
+    return context.access.run_on_write_thread([&] { return advance_sequence(id, context); });
   }
   check_writable(context, "nextval");
-  // A role that may insert into a table needs no grant for the table's serial columns.
-  if (!has_any_privilege(context, sequence.owner_table_id, kInsertPrivilege)) {
-    check_any_privilege(context, sequence.id, kUsagePrivilege | kUpdatePrivilege);
-  }
+  const SequenceDefinition sequence =
+      lock_sequence(id, kUsagePrivilege | kUpdatePrivilege, context);
   const SequencePosition position = get_sequence_position(sequence, context.access);
   const std::int64_t value =
       position.is_called ? compute_successor(sequence, position.value) : position.value;
@@ -82,14 +110,14 @@ std::int64_t advance_sequence(const SequenceDefinition& sequence, ExecutionConte
   return value;
 }
 
-void set_sequence_position(const SequenceDefinition& sequence, std::int64_t value, bool is_called,
+void set_sequence_position(ObjectId id, std::int64_t value, bool is_called,
                            ExecutionContext& context) {
   if (!context.access.is_on_write_thread()) {
     return context.access.run_on_write_thread(
-        [&] { set_sequence_position(sequence, value, is_called, context); });
+        [&] { set_sequence_position(id, value, is_called, context); });
   }
   check_writable(context, "setval");
-  check_any_privilege(context, sequence.id, kUpdatePrivilege);
+  const SequenceDefinition sequence = lock_sequence(id, kUpdatePrivilege, context);
   if (value < sequence.minimum || value > sequence.maximum) {
     throw_sql_error(sqlstate::kNumericValueOutOfRange,
                     fmt::format("setval: value {} is out of bounds for sequence \"{}\" ({}..{})",

@@ -1,6 +1,7 @@
 #pragma once
 
-// The sequence functions. They ignore transactions, as in PostgreSQL.
+// The sequence functions. As in PostgreSQL, a rollback does not undo them, and nextval and setval
+// lock the sequence in ROW EXCLUSIVE mode.
 
 #include "sql/catalog/catalog_reader.h"
 
@@ -10,12 +11,18 @@ namespace holdfast::sql {
 SequenceDefinition read_sequence(ObjectId id, DataAccess& access);
 
 SequencePosition get_sequence_position(const SequenceDefinition& sequence, DataAccess& access);
+// For a query that has the sequence in FROM. A snapshot reader takes no lock.
+SequencePosition read_sequence_position(ObjectId id, ExecutionContext& context);
+
+// Throws 42501 unless the role has one of `privileges`.
+void check_sequence_privilege(const SequenceDefinition& sequence, PrivilegeSet privileges,
+                              const ExecutionContext& context);
 
 // nextval. Throws 2200H at the end of the range, and 25006 in a read-only transaction.
-std::int64_t advance_sequence(const SequenceDefinition& sequence, ExecutionContext& context);
+std::int64_t advance_sequence(ObjectId id, ExecutionContext& context);
 
 // setval. Throws 22003 if `value` is out of range.
-void set_sequence_position(const SequenceDefinition& sequence, std::int64_t value, bool is_called,
+void set_sequence_position(ObjectId id, std::int64_t value, bool is_called,
                            ExecutionContext& context);
 
 }  // namespace holdfast::sql

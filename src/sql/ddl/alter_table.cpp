@@ -1,6 +1,5 @@
 #include "sql/ddl/alter_table.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -62,13 +61,10 @@ void rename_column(CatalogEditor& editor, TableDefinition& table, const std::str
   for (const TablePtr& view : find_column_views(editor, table, column.number)) {
     throw_rename_under_view(view->name);
   }
-  // The new name could capture a reference to a column of another table.
+  // The new name could capture a reference to a column of another table, or change a NATURAL JOIN.
   for (const ObjectId view_id : table.dependent_view_ids) {
-    const TableDefinition& view = editor.edit_table(view_id, LockMode::kAccessShare);
-    if (absl::AsciiStrToLower(view.view_query).find(absl::AsciiStrToLower(new_name)) !=
-        std::string::npos) {
-      throw_rename_under_view(view.name);
-    }
+    TableDefinition& view = editor.edit_table(view_id, LockMode::kAccessShare);
+    view.extension->original_column_names.value[table.id].emplace(column.number, old_name);
   }
   column.name = new_name;
   const auto rename_in = [&](std::string& text) {
@@ -82,12 +78,16 @@ void rename_column(CatalogEditor& editor, TableDefinition& table, const std::str
   }
 }
 
+void reject_regclass_views(CatalogEditor& editor, ObjectId id, const std::string& name) {
+  for (const TablePtr& view : find_regclass_views(editor, id, name)) {
+    throw_rename_under_view(view->name);
+  }
+}
+
 void rename_relation(CatalogEditor& editor, const RelationEntry& entry,
                      const ast::RelationName& new_name) {
   const std::string& name = new_name.name;
-  for (const TablePtr& view : find_regclass_views(editor, entry.id, entry.name)) {
-    throw_rename_under_view(view->name);
-  }
+  reject_regclass_views(editor, entry.id, entry.name);
   editor.rename_relation(entry, new_name);
   if (entry.kind == RelationKind::kSequence) {
     SequenceDefinition& sequence = editor.edit_sequence(entry.id);
@@ -189,6 +189,9 @@ void rename_object(CatalogEditor& editor, const ast::Rename& statement) {
   if (statement.target == ast::Rename::Target::kColumn) {
     rename_column(editor, table, statement.old_name, statement.new_name);
   } else {
+    for (const IndexDefinition& index : table.indexes) {
+      if (index.name == statement.old_name) reject_regclass_views(editor, index.id, index.name);
+    }
     rename_constraint(editor, table, statement.old_name, statement.new_name);
   }
 }

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/enums.h"
+#include "sql/system_catalog/definition_text.h"
 
 namespace holdfast::sql {
 
@@ -79,6 +80,23 @@ std::optional<RelationEntry> CatalogEditor::lock_existing_relation(const ast::Re
   if (!if_exists) throw_undefined_relation({name.schema, name.name});
   send_notice(fmt::format("relation \"{}\" does not exist, skipping", name.name));
   return std::nullopt;
+}
+
+void CatalogEditor::lock_referenced_relation(ObjectId id) const {
+  if (id < kFirstUserTree) return;
+  const auto find_relation = [&] {
+    return CatalogReader(context_, ReadMode::kLatest).find_relation(id);
+  };
+  const std::optional<RelationEntry> relation = find_relation();
+  if (relation) lock_table(get_access(), relation->table_id, LockMode::kAccessShare);
+  if (find_relation()) return;
+  throw_undefined_relation({.name = relation ? relation->name : std::to_string(to_integer(id))});
+}
+
+std::string CatalogEditor::store_expression(const ast::Expression& expression,
+                                            const BindingRecord& record) {
+  for (const ObjectId id : record.regclass_ids) lock_referenced_relation(id);
+  return make_stored_expression(expression, record, open_reader());
 }
 
 void CatalogEditor::reject_if_in_use(TreeId id, std::string_view command_name,

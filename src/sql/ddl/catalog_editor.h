@@ -41,6 +41,12 @@ class CatalogEditor {
   std::optional<RelationEntry> lock_existing_relation(const ast::RelationName& name, LockMode mode,
                                                       bool if_exists = false);
 
+  // For a relation that a definition names in a literal. Blocks DROP and RENAME, which could not
+  // see the uncommitted definition. Throws 42P01 if DROP came first.
+  void lock_referenced_relation(ObjectId id) const;
+  // Locks those of `record`, and returns make_stored_expression().
+  std::string store_expression(const ast::Expression& expression, const BindingRecord& record);
+
   // Throws 55006 if an open cursor of the session reads `id`, a table or the tree of an index.
   void reject_if_in_use(TreeId id, std::string_view command_name, std::string_view name) const;
 

@@ -90,20 +90,15 @@ void set_column_default(CatalogEditor& editor, ColumnDefinition& column,
   // As in PostgreSQL, an untyped string keeps its type if that of the column changes. The fields of
   // an interval type are part of how it reads the string.
   if (literal != nullptr && literal->kind == ast::Literal::Kind::kString) {
-    const bool is_array = is_array_type(column.type_id);
-    const TypeId type = is_array ? get_element_type(column.type_id) : column.type_id;
-    ast::Cast cast{expression,
-                   {.name = std::string(get_type_info(type).name), .is_array = is_array}};
-    if (is_user_type(type)) cast.type = make_enum_reference(column.type_id, editor.open_reader());
+    ast::Cast cast{expression, make_stored_type_name(column.type_id, editor.open_reader())};
     if (column.type_id == TypeId::kInterval) {
       const Value value = evaluate_standalone_expression(bound, editor.get_context());
-      cast.operand =
-          ast::make_expression(ast::Literal{literal->kind, format_text_value(type, value, {})});
+      cast.operand = ast::make_expression(
+          ast::Literal{literal->kind, format_text_value(column.type_id, value, {})});
     }
     stored.node = std::move(cast);
   }
-  column.default_expression =
-      make_stored_expression(stored, bound.resolved_literals, editor.open_reader());
+  column.default_expression = editor.store_expression(stored, bound.record);
 }
 
 void check_column_name_unused(const TableDefinition& table, std::string_view name) {

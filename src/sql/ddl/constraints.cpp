@@ -28,8 +28,7 @@ void add_check(CatalogEditor& editor, TableDefinition& table, const ast::Constra
       condition, {.construct = "check constraints", .table = &table, .target_type = TypeId::kBool},
       editor.open_binding_context());
   check.referenced_columns = bound.referenced_columns;
-  check.expression =
-      make_stored_expression(condition, bound.resolved_literals, editor.open_reader());
+  check.expression = editor.store_expression(condition, bound.record);
   if (check.name.empty()) {
     std::vector<std::string> column_names;
     if (check.referenced_columns.size() == 1) {

@@ -25,6 +25,11 @@ QueryDescription describe_locked_query(CatalogEditor& editor, const ast::Query& 
     for (const ViewDependency& dependency : description.dependencies) {
       lock_table(editor.get_access(), dependency.table_id, LockMode::kAccessShare);
     }
+    if (record == nullptr) return;
+    for (const ObjectId id : record->regclass_ids) editor.lock_referenced_relation(id);
+    for (const std::string& name : record->schema_names) {
+      editor.get_access().lock_key(kCatalogTree, make_schema_key(name), LockMode::kForKeyShare);
+    }
   });
   return description;
 }
@@ -117,6 +122,7 @@ void create_view(CatalogEditor& editor, const ast::CreateView& statement) {
   view.view_query = make_stored_view_query(statement, record, editor.open_reader());
 
   clear_view_dependencies(editor, view);
+  view.extension->original_column_names->clear();
   for (const ViewDependency& dependency : description.dependencies) {
     if (dependency.table_id < kFirstUserTree) continue;
     view.view_dependencies.push_back(dependency);

@@ -59,10 +59,15 @@ class ObjectDropper {
     TableDefinition& table = editor_.edit_table(id);
     if (table.kind == RelationKind::kTable) editor_.reject_if_in_use(id, "DROP TABLE", table.name);
     const std::string description = describe_relation(table.kind, table.name);
-    const std::vector<TablePtr> regclass_views = find_regclass_views(editor_, id, table.name);
+    std::vector<TablePtr> regclass_views = find_regclass_views(editor_, id, table.name);
+    for (const IndexDefinition& index : table.indexes) {
+      std::ranges::copy(find_regclass_views(editor_, index.id, index.name),
+                        std::back_inserter(regclass_views));
+    }
     editor_.remove_definition(id);
     clear_view_dependencies(editor_, table);
     drop_dependent_views(regclass_views, description);
+    drop_relation_uses(id, description);
     for (const ObjectId view_id : std::vector(table.dependent_view_ids)) {
       drop_dependent_view(view_id, description);
     }
@@ -81,17 +86,9 @@ class ObjectDropper {
   void drop_sequence(ObjectId id) {
     if (editor_.is_removed(id)) return;
     SequenceDefinition& sequence = editor_.edit_sequence(id);
-    for (const TablePtr& table : editor_.open_reader().list_tables()) {
-      if (named_ids_.contains(table->id)) continue;
-      for (const ColumnDefinition& column : table->columns) {
-        if (!get_relation_references(column.default_expression).contains(id)) continue;
-        require_cascade("default value for " + describe_column(*table, column.name),
-                        describe_relation(RelationKind::kSequence, sequence.name));
-        editor_.edit_table(table->id).get_column(column.number).default_expression.clear();
-      }
-    }
-    drop_dependent_views(find_regclass_views(editor_, id, sequence.name),
-                         describe_relation(RelationKind::kSequence, sequence.name));
+    const std::string description = describe_relation(RelationKind::kSequence, sequence.name);
+    drop_relation_uses(id, description);
+    drop_dependent_views(find_regclass_views(editor_, id, sequence.name), description);
     clear_sequence_owner(editor_, sequence);
     editor_.remove_definition(id);
     editor_.get_access().drop_id(sequence.counter_id);
@@ -173,6 +170,7 @@ class ObjectDropper {
 
   // An object may have been renamed, moved or dropped by the time that its lock is granted.
   void drop_schema_contents(const std::string& schema) {
+    drop_dependent_views(find_regnamespace_views(editor_, schema), target_);
     for (const RelationEntry& listed : editor_.open_reader().list_relations()) {
       if (listed.get_schema_name() != schema || listed.kind == RelationKind::kIndex) continue;
       lock_table(editor_.get_access(), listed.id, LockMode::kAccessExclusive);
@@ -196,6 +194,24 @@ class ObjectDropper {
   }
 
  private:
+  // Drops the defaults and CHECK constraints that name the relation `id` in a literal.
+  void drop_relation_uses(ObjectId id, const std::string& dependency) {
+    for (const TablePtr& table : editor_.open_reader().list_tables()) {
+      if (named_ids_.contains(table->id)) continue;
+      for (const ColumnDefinition& column : table->columns) {
+        if (!get_relation_references(column.default_expression).contains(id)) continue;
+        require_cascade("default value for " + describe_column(*table, column.name), dependency);
+        editor_.edit_table(table->id).get_column(column.number).default_expression.clear();
+      }
+      for (const CheckDefinition& check : table->checks) {
+        if (!get_relation_references(check.expression).contains(id)) continue;
+        require_cascade(describe_constraint(*table, check.name), dependency);
+        std::erase_if(editor_.edit_table(table->id).checks,
+                      [&](const CheckDefinition& other) { return other.id == check.id; });
+      }
+    }
+  }
+
   void drop_enum_uses(TableDefinition& table, ObjectId enum_id) {
     const auto names_enum = [&](const std::string& text) {
       return find_enum_references(text).contains(enum_id);

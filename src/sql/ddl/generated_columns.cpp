@@ -24,8 +24,7 @@ void add_generation(CatalogEditor& editor, TableDefinition& table, ColumnNumber 
       expression, make_binding_options(table, number), editor.open_binding_context());
   table.get_column(number).default_id = editor.get_access().allocate_id();
   table.extension->generated_columns.push_back(
-      {number, make_stored_expression(expression, bound.resolved_literals, editor.open_reader()),
-       bound.referenced_columns});
+      {number, editor.store_expression(expression, bound.record), bound.referenced_columns});
   for (const GeneratedColumn& column : table.extension->generated_columns) {
     if (find_dependent_columns(table, column.number).empty()) continue;
     throw_sql_error(

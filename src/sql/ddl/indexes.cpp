@@ -45,8 +45,7 @@ IndexKey make_index_key(CatalogEditor& editor, const TableDefinition& table,
       bound.referenced_columns.size() == 1) {
     key.column_number = bound.referenced_columns.front();
   } else {
-    key.expression =
-        make_stored_expression(*item.expression, bound.resolved_literals, editor.open_reader());
+    key.expression = editor.store_expression(*item.expression, bound.record);
   }
   return key;
 }
@@ -151,8 +150,7 @@ void create_index(CatalogEditor& editor, const ast::CreateIndex& statement) {
   if (statement.predicate) {
     const auto bound =
         bind_index_expression(editor, table, *statement.predicate, /*is_predicate=*/true);
-    index.predicate =
-        make_stored_expression(*statement.predicate, bound.resolved_literals, editor.open_reader());
+    index.predicate = editor.store_expression(*statement.predicate, bound.record);
   }
   add_index(editor, table, std::move(index), statement.included_column_names, is_concurrent);
   table.set_annotations(table.indexes.back().id, make_annotations(statement, table.indexes.back()));

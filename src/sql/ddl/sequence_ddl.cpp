@@ -66,6 +66,11 @@ void apply_type_and_bounds(SequenceDefinition& sequence, const ast::SequenceOpti
                    sequence.maximum);
 }
 
+bool changes_generation(const ast::SequenceOptions& options) {
+  return options.type || options.increment || options.minimum || options.maximum || options.start ||
+         options.cache_size || options.is_cyclic;
+}
+
 void set_sequence_owner(SequenceDefinition& sequence, TableDefinition& table, ColumnNumber number) {
   sequence.owner_table_id = table.id;
   sequence.owner_column_number = number;
@@ -161,6 +166,11 @@ void apply_sequence_options(CatalogEditor& editor, SequenceDefinition& sequence,
   if (is_new || options.restart) {
     restart_sequence(access, sequence,
                      options.restart.value_or(std::nullopt).value_or(sequence.start));
+  } else if (changes_generation(options)) {
+    // With new counters, a rollback restores the position together with the options.
+    const SequencePosition position = get_sequence_position(sequence, access);
+    restart_sequence(access, sequence, position.value);
+    if (position.is_called) access.set_counter(sequence.counter_id, position.value);
   }
   check_within_bounds(sequence, "RESTART", get_sequence_position(sequence, access).value);
 }

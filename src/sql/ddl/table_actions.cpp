@@ -10,6 +10,7 @@
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/generated_columns.h"
+#include "sql/ddl/implicit_casts.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/sequence_ddl.h"
@@ -73,6 +74,7 @@ class ActionRunner {
     }
     using enum Pass;
     for (const Pass pass : {kDrop, kType, kColumn, kNotNull, kKey, kAddition, kLast}) {
+      if (pass == kType && !new_types_.empty()) make_casts_explicit(editor_, table_, new_types_);
       for (const auto& constraints : column_constraints_[pass]) {
         add_constraints(editor_, table_, constraints);
       }
@@ -238,6 +240,11 @@ class ActionRunner {
     const ColumnDefinition& column = old_table_.get_column(action.column_name);
     const ResolvedType type = resolve_type_name(action.type, editor_.open_reader());
     check_column_type(column.name, type.type_id);
+    // Text and varchar have the same operators.
+    if (type.type_id != column.type_id &&
+        !is_widening_conversion(column, {type.type_id, kNoTypeModifier})) {
+      new_types_[column.number] = type.type_id;
+    }
     conversions_.push_back({column.number, bind_conversion(action, column, type)});
   }
 
@@ -326,6 +333,7 @@ class ActionRunner {
   const TableDefinition old_table_;
   std::vector<ColumnConversion> conversions_;
   std::vector<ColumnNumber> converted_columns_;  // Those whose constraints need a new check.
+  std::map<ColumnNumber, TypeId> new_types_;
   bool needs_rewrite_ = false;
   // For each pass, the constraints of each new column.
   std::map<Pass, std::vector<std::vector<ast::Constraint>>> column_constraints_;

@@ -11,14 +11,26 @@
 namespace holdfast::sql {
 namespace {
 
-BindingRecord try_record_binding(CatalogEditor& editor, const TableDefinition& view) {
-  try {
-    return record_view_binding(view, editor.open_reader(), editor.get_context());
-  } catch (const SqlException& exception) {
-    // The statement may already have dropped another relation that the view needs.
-    if (!exception.get_error().sqlstate.code.starts_with("42")) throw;
+BindingRecord record_binding(CatalogEditor& editor, const TableDefinition& view) {
+  return record_view_binding(view, editor.open_reader(), editor.get_context());
+}
+
+// Binds only the views whose text may have `name` in a literal.
+template <typename Predicate>
+std::vector<TablePtr> find_literal_views(CatalogEditor& editor, const std::string& name,
+                                         const Predicate& is_dependent) {
+  std::vector<TablePtr> views;
+  CatalogReader& catalog = editor.open_reader();
+  for (const RelationEntry& entry : catalog.list_relations()) {
+    if (entry.kind == RelationKind::kView) views.push_back(catalog.find_table(entry.id));
   }
-  return {};
+  const std::string prefix = ascii::convert_to_lower(name.substr(0, name.find_first_of("'\"\\")));
+  std::erase_if(views, [&](const TablePtr& view) {
+    return view == nullptr ||
+           ascii::convert_to_lower(view->view_query).find(prefix) == std::string::npos ||
+           !is_dependent(*view);
+  });
+  return views;
 }
 
 }  // namespace
@@ -42,7 +54,7 @@ std::vector<TablePtr> find_primary_key_views(CatalogEditor& editor, const TableD
   std::vector<TablePtr> views;
   for (const ObjectId view_id : table.dependent_view_ids) {
     TablePtr view = editor.open_reader().find_table(view_id);
-    if (view && try_record_binding(editor, *view).grouped_table_ids.contains(table.id)) {
+    if (view && record_binding(editor, *view).grouped_table_ids.contains(table.id)) {
       views.push_back(std::move(view));
     }
   }
@@ -51,19 +63,15 @@ std::vector<TablePtr> find_primary_key_views(CatalogEditor& editor, const TableD
 
 std::vector<TablePtr> find_regclass_views(CatalogEditor& editor, ObjectId id,
                                           const std::string& name) {
-  std::vector<TablePtr> views;
-  CatalogReader& catalog = editor.open_reader();
-  for (const RelationEntry& entry : catalog.list_relations()) {
-    if (entry.kind == RelationKind::kView) views.push_back(catalog.find_table(entry.id));
-  }
-  const std::string lowercase_name = ascii::convert_to_lower(name);
-  std::erase_if(views, [&](const TablePtr& view) {
-    return view == nullptr || view->id == id ||
-
-           ascii::convert_to_lower(view->view_query).find(lowercase_name) == std::string::npos ||
-           !try_record_binding(editor, *view).regclass_ids.contains(id);
+  return find_literal_views(editor, name, [&](const TableDefinition& view) {
+    return view.id != id && record_binding(editor, view).regclass_ids.contains(id);
   });
-  return views;
+}
+
+std::vector<TablePtr> find_regnamespace_views(CatalogEditor& editor, const std::string& schema) {
+  return find_literal_views(editor, schema, [&](const TableDefinition& view) {
+    return record_binding(editor, view).schema_names.contains(schema);
+  });
 }
 
 }  // namespace holdfast::sql

@@ -17,5 +17,7 @@ std::vector<TablePtr> find_primary_key_views(CatalogEditor& editor, const TableD
 // Returns the views that name the relation `id` in a regclass literal, as nextval('name') does.
 std::vector<TablePtr> find_regclass_views(CatalogEditor& editor, ObjectId id,
                                           const std::string& name);
+// Returns the views that name `schema` in a regnamespace literal.
+std::vector<TablePtr> find_regnamespace_views(CatalogEditor& editor, const std::string& schema);
 
 }  // namespace holdfast::sql

@@ -28,17 +28,14 @@ bool get_optional_flag(Arguments arguments, std::size_t index) {
 
 // Sequences.
 
-SequenceDefinition read_sequence_argument(Arguments arguments, const CallContext& context) {
-  return read_sequence(get_object_id(arguments[0]), context.execution->access);
-}
-
 Value evaluate_nextval(Arguments arguments, const CallContext& context) {
-  return Value::from_integer(
-      advance_sequence(read_sequence_argument(arguments, context), *context.execution));
+  return Value::from_integer(advance_sequence(get_object_id(arguments[0]), *context.execution));
 }
 
 Value evaluate_currval(Arguments arguments, const CallContext& context) {
-  const SequenceDefinition sequence = read_sequence_argument(arguments, context);
+  const SequenceDefinition sequence =
+      read_sequence(get_object_id(arguments[0]), context.execution->access);
+  check_sequence_privilege(sequence, kSelectPrivilege | kUsagePrivilege, *context.execution);
   if (const auto value = context.execution->session.get_sequence_value(sequence.id)) {
     return Value::from_integer(*value);
   }
@@ -56,7 +53,7 @@ Value evaluate_lastval(Arguments /*arguments*/, const CallContext& context) {
 }
 
 Value evaluate_setval(Arguments arguments, const CallContext& context) {
-  set_sequence_position(read_sequence_argument(arguments, context), arguments[1].get_integer(),
+  set_sequence_position(get_object_id(arguments[0]), arguments[1].get_integer(),
                         arguments.size() == 2 || arguments[2].get_bool(), *context.execution);
   return arguments[1];
 }

@@ -5,8 +5,6 @@
 #include <array>
 
 #include "sql/catalog/enums.h"
-#include "sql/catalog/oid_input.h"
-#include "sql/parser/name_text.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
 #include "sql/system_catalog/constant_text.h"
@@ -34,13 +32,6 @@ std::optional<ObjectId> find_relation_reference(const ast::Expression& expressio
   const ast::Literal* literal = find_regclass_literal(expression, ast::Literal::Kind::kInteger);
   if (literal == nullptr) return std::nullopt;
   return static_cast<ObjectId>(std::stoi(literal->text));
-}
-
-ObjectId resolve_relation_literal(const ast::Literal& literal, CatalogReader& catalog) {
-  const ast::RelationName name = parse_relation_name(literal.text);
-  const std::optional<RelationEntry> relation = catalog.find_relation(name.schema, name.name);
-  if (!relation) throw_undefined_relation(name);
-  return relation->id;
 }
 
 std::string format_relation_reference(ObjectId id) {
@@ -110,13 +101,13 @@ OptionalText format_foreign_key(const TableDefinition& table, const ForeignKeyDe
 
 }  // namespace
 
-std::string make_stored_expression(const ast::Expression& expression,
-                                   const std::map<ast::Location, std::string>& resolved_literals,
+std::string make_stored_expression(const ast::Expression& expression, const BindingRecord& record,
                                    CatalogReader& catalog) {
   return format_expression(expression, [&](const ast::Expression& node) -> OptionalText {
     constexpr auto kString = ast::Literal::Kind::kString;
-    if (find_literal(node, kString) != nullptr && resolved_literals.contains(node.location)) {
-      return format_string_literal(resolved_literals.at(node.location));
+    if (find_literal(node, kString) != nullptr &&
+        record.resolved_literals.contains(node.location)) {
+      return format_string_literal(record.resolved_literals.at(node.location));
     }
     if (const auto* column = std::get_if<ast::ColumnReference>(&node.node)) {
       if (column->is_star) throw_unsupported("a whole-row reference in a stored expression");
@@ -126,25 +117,27 @@ std::string make_stored_expression(const ast::Expression& expression,
       const TypeId type = get_type(cast->type.schema, cast->type.name, catalog);
       if (is_user_type(type)) {
         const ast::TypeName name = make_enum_reference(type, catalog);
-        return fmt::format("{}::{}{}",
-                           make_stored_expression(*cast->operand, resolved_literals, catalog),
+        return fmt::format("{}::{}{}", make_stored_expression(*cast->operand, record, catalog),
                            format_qualified_name(name.schema, name.name),
                            name.is_array || cast->type.is_array ? "[]" : "");
       }
     }
-    if (const ast::Literal* literal = find_regclass_literal(node, kString)) {
-      return format_relation_reference(resolve_relation_literal(*literal, catalog));
-    }
-    const auto* call = std::get_if<ast::FunctionCall>(&node.node);
-    if (call != nullptr && (call->name == "nextval" || call->name == "currval") &&
-        call->arguments.size() == 1) {
-      if (const ast::Literal* literal = find_literal(*call->arguments.front(), kString)) {
-        return fmt::format("{}({})", call->name,
-                           format_relation_reference(resolve_relation_literal(*literal, catalog)));
-      }
+    const ast::Expression& operand = find_regclass_literal(node, kString) != nullptr
+                                         ? *std::get<ast::Cast>(node.node).operand
+                                         : node;
+    if (find_literal(operand, kString) != nullptr &&
+        record.regclass_literals.contains(operand.location)) {
+      return format_relation_reference(record.regclass_literals.at(operand.location));
     }
     return std::nullopt;
   });
+}
+
+ast::TypeName make_stored_type_name(TypeId type, CatalogReader& catalog) {
+  if (is_user_type(type)) return make_enum_reference(type, catalog);
+  const bool is_array = is_array_type(type);
+  return {.name = std::string(get_type_info(is_array ? get_element_type(type) : type).name),
+          .is_array = is_array};
 }
 
 std::string make_nextval_expression(ObjectId sequence_id) {
@@ -162,6 +155,7 @@ std::string rename_expression_column(const std::string& stored_text, std::string
 
 std::set<ObjectId> get_relation_references(const std::string& stored_text) {
   std::set<ObjectId> ids;
+  if (stored_text.find("regclass") == std::string::npos) return ids;
   reformat_expression(stored_text, [&](const ast::Expression& node) -> OptionalText {
     if (const std::optional<ObjectId> id = find_relation_reference(node)) ids.insert(*id);
     return std::nullopt;

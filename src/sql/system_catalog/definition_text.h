@@ -5,21 +5,20 @@
 // A stored expression names columns without a qualifier, and relations by OID (`16390::regclass`),
 // so that only RENAME COLUMN has to rewrite it.
 
-#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
-#include "sql/catalog/catalog_reader.h"
+#include "sql/binder/table_expressions.h"
 #include "sql/types/format_settings.h"
 
 namespace holdfast::sql {
 
-// `resolved_literals` comes from binding `expression`. They replace the string literals at their
-// locations, so that the stored text has the same meaning in every session.
-std::string make_stored_expression(const ast::Expression& expression,
-                                   const std::map<ast::Location, std::string>& resolved_literals,
+// `record` comes from binding `expression`. Its values and relations replace the string literals at
+// their locations, so that the stored text has the same meaning in every session.
+std::string make_stored_expression(const ast::Expression& expression, const BindingRecord& record,
                                    CatalogReader& catalog);
+ast::TypeName make_stored_type_name(TypeId type, CatalogReader& catalog);
 std::string make_nextval_expression(ObjectId sequence_id);
 
 // An empty `stored_text` gives an empty result.

@@ -65,6 +65,9 @@ void emit_table_dependencies(VirtualScan& scan, const TableDefinition& table) {
   for (const CheckDefinition& check : table.checks) {
     emit_column_dependencies(scan, {"pg_constraint", check.id}, table.id, check.referenced_columns,
                              "a");
+    for (const ObjectId id : get_relation_references(check.expression)) {
+      emit_dependency(scan, {"pg_constraint", check.id}, {"pg_class", id}, "n");
+    }
   }
   for (const ForeignKeyDefinition& key : table.foreign_keys) {
     const ObjectAddress address{"pg_constraint", key.id};
@@ -85,6 +88,7 @@ void emit_view_dependencies(VirtualScan& scan, const TableDefinition& view) {
     emit_dependency(scan, rule, {"pg_constraint", table->find_primary_key()->constraint_id}, "n");
   }
   for (const ObjectId id : record.regclass_ids) emit_dependency(scan, rule, {"pg_class", id}, "n");
+  for (const std::string& name : record.schema_names) emit_schema_dependency(scan, rule, name);
 }
 
 ObjectAddress make_enum_address(ObjectId id) {

@@ -1,6 +1,7 @@
 #include "sql/system_catalog/view_text.h"
 #include <fmt/format.h>
 #include <algorithm>
+#include <ranges>
 #include "sql/binder/query_binder.h"
 #include "sql/catalog/enums.h"
 #include "sql/catalog/standard_functions.h"
@@ -45,16 +46,26 @@ class TokenEditor {
 
   [[nodiscard]] bool has_unqualified_word(const std::string& word) const {
     for (std::size_t index = 0; index < tokens_.size(); ++index) {
-      if (get_token(index - 1) != "." &&
-          parse_identifier_list(get_token(index), '.') == std::vector{word})
-        return true;
+      if (get_token(index - 1) != "." && is_word(index, word)) return true;
     }
     return false;
   }
 
+  // Discards earlier replacements within the range.
   void replace_tokens(std::size_t first_index, std::size_t end_index, std::string text) {
-    replacements_[tokens_[first_index].offset] = {tokens_.at(end_index - 1).end_offset,
-                                                  std::move(text)};
+    const std::size_t offset = tokens_[first_index].offset;
+    const std::size_t end_offset = tokens_.at(end_index - 1).end_offset;
+    replacements_.erase(replacements_.lower_bound(offset), replacements_.lower_bound(end_offset));
+    replacements_[offset] = {end_offset, std::move(text)};
+  }
+  // Turns schema.table.column into table.column, which is valid for an alias too.
+  void remove_schema_from_columns(const TableDefinition& table) {
+    for (std::size_t index = 0; index < tokens_.size(); ++index) {
+      if (is_word(index, table.extension->schema) && get_token(index + 1) == "." &&
+          is_word(index + 2, table.name) && get_token(index + 3) == ".") {
+        replace_tokens(index, index + 2, "");
+      }
+    }
   }
   void replace_item(std::size_t index, std::string text) {
     replace_tokens(index, skip_item(index), std::move(text));
@@ -89,6 +100,10 @@ class TokenEditor {
     std::string text;
   };
 
+  [[nodiscard]] bool is_word(std::size_t index, const std::string& word) const {
+    return parse_identifier_list(get_token(index), '.') == std::vector{word};
+  }
+
   std::string_view text_;
   ast::Location text_location_;
   std::vector<converter::Token> tokens_;
@@ -112,74 +127,129 @@ void replace_relation_names(TokenEditor& editor, const BindingRecord& record,
   });
 }
 
-// Gives the newer columns of the table at `index` aliases that the text does not use.
-void alias_newer_columns(TokenEditor& editor, std::size_t index, const TableDefinition& table,
-                         ColumnNumber visible_count, const ast::Alias& alias) {
-  const bool has_natural_join = editor.has_unqualified_word("natural");
-  bool has_conflict = false;
-  std::vector<std::string> names;
-  for (const ColumnDefinition& column : table.columns) {
-    if (column.is_dropped) continue;
-    std::string name =
-        names.size() < alias.column_names.size() ? alias.column_names[names.size()] : column.name;
-    if (column.number > visible_count && (has_natural_join || editor.has_unqualified_word(name))) {
-      name = fmt::format("unused_column_{}_{}", index, column.number);
-      has_conflict = true;
-    }
-    names.push_back(format_identifier(name));
+// A reference to a table that has gained or renamed columns since the view was created.
+struct ChangedTable {
+  const TableDefinition& view;
+  const TableDefinition& table;
+  ColumnNumber visible_count;
+  const ast::Alias& alias;
+};
+
+// Returns the table's original columns under their original names.
+std::string format_original_rows(const ChangedTable& item) {
+  std::vector<std::string> outputs;
+  for (const ColumnDefinition& column : item.table.columns) {
+    if (column.is_dropped || column.number > item.visible_count) continue;
+    const std::string& name = item.view.get_original_name(item.table.id, column);
+    outputs.push_back(format_identifier(column.name) +
+                      (name == column.name ? "" : " AS " + format_identifier(name)));
   }
-  if (!has_conflict) return;
-  std::size_t end_index = editor.skip_item(index);
-  if (editor.get_token(end_index) == "*") ++end_index;
-  if (!alias.name.empty())
-    end_index = editor.skip_item(end_index + (editor.get_token(end_index) == "as" ? 1 : 0));
-  if (!alias.column_names.empty()) end_index += 2 * alias.column_names.size() + 1;
-  editor.replace_tokens(
-      index, end_index,
-      fmt::format("{} {}({})", format_qualified_name(table.get_schema_name(), table.name),
-                  format_identifier(alias.name.empty() ? table.name : alias.name),
-                  fmt::join(names, ", ")));
+  return fmt::format("SELECT {} FROM", fmt::join(outputs, ", "));
 }
 
-// Makes the text ignore the columns that the view's tables have gained since it was created.
+// Replaces the FROM item at `index`, and its alias, with `source` and an alias for `column_names`.
+void replace_from_item(TokenEditor& editor, std::size_t index, const ChangedTable& item,
+                       const std::string& source, const std::vector<std::string>& column_names) {
+  const ast::Alias& alias = item.alias;
+  std::size_t end_index = editor.skip_item(index);
+  if (editor.get_token(index - 1) == "(" && editor.get_token(index - 2) == "only") {
+    --index;
+    ++end_index;
+  }
+  if (editor.get_token(index - 1) == "only") --index;
+  if (editor.get_token(end_index) == "*") ++end_index;
+  if (alias.name.empty()) {
+    editor.remove_schema_from_columns(item.table);
+  } else {
+    end_index = editor.skip_item(end_index + (editor.get_token(end_index) == "as" ? 1 : 0));
+  }
+  if (!alias.column_names.empty()) end_index += 2 * alias.column_names.size() + 1;
+  std::string text =
+      source + " " + format_identifier(alias.name.empty() ? item.table.name : alias.name);
+  if (!column_names.empty()) {
+    text += fmt::format("({})",
+                        fmt::join(column_names | std::views::transform(format_identifier), ", "));
+  }
+  editor.replace_tokens(index, end_index, text);
+}
+
+// Gives the columns of the table at `index` their original names, and the newer ones aliases that
+// the text does not use.
+void alias_changed_columns(TokenEditor& editor, std::size_t index, const ChangedTable& item) {
+  const bool has_natural_join = editor.has_unqualified_word("natural");
+  const auto is_significant = [&](const std::string& name) {
+    return has_natural_join || editor.has_unqualified_word(name);
+  };
+  bool has_conflict = false;
+  std::vector<std::string> names = item.alias.column_names;
+  std::size_t column_index = 0;
+  for (const ColumnDefinition& column : item.table.columns) {
+    if (column.is_dropped || column_index++ < item.alias.column_names.size()) continue;
+    std::string name = item.view.get_original_name(item.table.id, column);
+    if (column.number > item.visible_count) {
+      name = is_significant(column.name) || std::ranges::count(names, column.name) > 0
+                 ? fmt::format("unused_column_{}_{}", index, column.number)
+                 : column.name;
+    }
+    has_conflict |= name != column.name && is_significant(column.name);
+    names.push_back(name);
+  }
+  if (!has_conflict) return;
+  replace_from_item(editor, index, item,
+                    format_qualified_name(item.table.get_schema_name(), item.table.name), names);
+}
+
+// Makes the text ignore the columns and the names that the view's tables have gained since it was
+// created.
 void hide_newer_columns(TokenEditor& editor, const TableDefinition& view,
                         const BindingRecord& record, CatalogReader& catalog) {
-  bool has_newer_column = false;
-  editor.visit_entries(
-      record.from_items, [&](std::size_t index, const BindingRecord::FromItem& item) {
-        const auto dependency =
-            std::ranges::find(view.view_dependencies, item.relation_id, &ViewDependency::table_id);
-        const TablePtr table = catalog.find_table(item.relation_id);
-        if (dependency == view.view_dependencies.end() ||
-            std::ssize(table->columns) == dependency->column_count)
-          return;
-        has_newer_column = true;
-        const std::size_t keyword_index = index - (editor.get_token(index - 1) == "only" ? 2 : 1);
-        if (editor.get_token(keyword_index) != "table") {
-          alias_newer_columns(editor, index, *table, dependency->column_count, item.alias);
-          return;
-        }
-        std::vector<ColumnNumber> numbers;
-        for (const ColumnDefinition& column : table->columns) {
-          if (!column.is_dropped && column.number <= dependency->column_count)
-            numbers.push_back(column.number);
-        }
-        editor.replace_item(keyword_index,
-                            fmt::format("SELECT {} FROM", format_column_names(*table, numbers)));
-      });
-  if (!has_newer_column) return;
+  bool has_changed_table = false;
+  editor.visit_entries(record.from_items, [&](std::size_t index,
+                                              const BindingRecord::FromItem& from_item) {
+    const auto dependency =
+        std::ranges::find(view.view_dependencies, from_item.relation_id, &ViewDependency::table_id);
+    const TablePtr table = catalog.find_table(from_item.relation_id);
+    if (dependency == view.view_dependencies.end() ||
+        (std::ssize(table->columns) == dependency->column_count &&
+         !view.extension->original_column_names->contains(table->id)))
+      return;
+    has_changed_table = true;
+    const ChangedTable item{view, *table, dependency->column_count, from_item.alias};
+    const std::size_t keyword_index = index - (editor.get_token(index - 1) == "only" ? 2 : 1);
+    if (editor.get_token(keyword_index) == "table") {
+      editor.replace_item(keyword_index, format_original_rows(item));
+    } else if (record.has_unexpanded_star) {
+      replace_from_item(editor, index, item,
+                        fmt::format("({} {})", format_original_rows(item),
+                                    format_qualified_name(table->get_schema_name(), table->name)),
+                        item.alias.column_names);
+    } else {
+      alias_changed_columns(editor, index, item);
+    }
+  });
+  if (!has_changed_table || record.has_unexpanded_star) return;
   editor.visit_entries(record.star_expansions, [&](std::size_t index, const std::string& text) {
     editor.replace_item(index, text);
   });
 }
 
-// Returns the columns as the query itself names them.
-std::vector<ResultColumn> bind_view_query(const TableDefinition& view,
-                                          const BindingContext& context) {
+// Returns the columns as the query itself names them, or nothing if a relation or a schema that it
+// names is missing, as it may be in the middle of a DROP.
+std::optional<std::vector<ResultColumn>> bind_view_query(const TableDefinition& view,
+                                                         const BindingContext& context) {
   const std::vector<ParsedStatement> statements = parse_statements(view.view_query);
-  BinderState state{.context = context, .is_in_view = true};
+  BinderState state{.context = context,
+                    .is_in_view = true,
+                    .open_view_ids = {view.id},
+                    .is_describing_view = true};
   Scope scope{.state = state, .view = &view};
-  return bind_query(scope, *std::get<ast::QueryPtr>(statements.at(0).statement.node))->columns;
+  try {
+    return bind_query(scope, *std::get<ast::QueryPtr>(statements.at(0).statement.node))->columns;
+  } catch (const SqlException& exception) {
+    const SqlState sqlstate = exception.get_error().sqlstate;
+    if (!sqlstate.code.starts_with("42") && sqlstate != sqlstate::kInvalidSchemaName) throw;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -208,22 +278,23 @@ std::string make_stored_view_query(const ast::CreateView& statement, const Bindi
 BindingRecord record_view_binding(const TableDefinition& view, CatalogReader& catalog,
                                   ExecutionContext& context) {
   BindingRecord record;
-  bind_view_query(view, {get_function_registry(), catalog, context, &record});
+  if (!bind_view_query(view, {get_function_registry(), catalog, context, &record})) return {};
   return record;
 }
 
 std::string format_view_query(const TableDefinition& view, CatalogReader& catalog,
                               ExecutionContext& context) {
   BindingRecord record;
-  const std::vector<ResultColumn> columns =
-      bind_view_query(view, {get_function_registry(), catalog, context, &record});
+  const auto columns = bind_view_query(view, {get_function_registry(), catalog, context, &record});
+  if (!columns) return replace_enum_references(view.view_query, catalog);
   TokenEditor editor(view.view_query, 0);
   replace_relation_names(editor, record, catalog, [&](const RelationEntry& relation) {
     return format_relation_name(relation, catalog);
   });
   hide_newer_columns(editor, view, record, catalog);
   std::string text = replace_enum_references(editor.make_text(), catalog);
-  if (std::ranges::equal(columns, view.columns, {}, &ResultColumn::name, &ColumnDefinition::name)) {
+  if (std::ranges::equal(*columns, view.columns, {}, &ResultColumn::name,
+                         &ColumnDefinition::name)) {
     return text;
   }
   std::vector<ColumnNumber> numbers;

@@ -12,12 +12,13 @@ namespace holdfast::sql {
 std::string make_stored_view_query(const ast::CreateView& statement, const BindingRecord& record,
                                    CatalogReader& catalog);
 
-// Binds the stored query. Locations in the result refer to it.
+// Binds the stored query. Locations in the result refer to it. The result is empty if the query
+// names a missing object.
 BindingRecord record_view_binding(const TableDefinition& view, CatalogReader& catalog,
                                   ExecutionContext& context);
 
 // Returns a query that defines the same view in this session, although the view may have its own
-// column names, and its tables may have gained columns.
+// column names, and its tables may have gained or renamed columns.
 std::string format_view_query(const TableDefinition& view, CatalogReader& catalog,
                               ExecutionContext& context);
 

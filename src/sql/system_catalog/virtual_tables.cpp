@@ -118,8 +118,7 @@ void generate_virtual_rows(const TableDefinition& table, std::span<const ColumnN
                            const std::function<void(std::span<const Value>)>& consume_row) {
   VirtualScan scan(table, used_columns, context, consume_row);
   if (table.id >= kFirstUserTree) {
-    const SequencePosition position =
-        get_sequence_position(read_sequence(table.id, context.access), context.access);
+    const SequencePosition position = read_sequence_position(table.id, context);
     scan.emit_row({{"last_value", position.value}, {"is_called", position.is_called}});
   } else if (const auto generate_rows =
                  get_virtual_catalog().entries_by_id.at(table.id).second->generate_rows) {

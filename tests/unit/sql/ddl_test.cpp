@@ -79,7 +79,7 @@ TEST_F(DdlTest, StoredLiteralsKeepTheTimeZoneOfTheirCreation) {
 
 TEST_F(DdlTest, RecursiveViewFailsAndCanBeDropped) {
   set_up_database("CREATE VIEW v AS SELECT 1 AS a; CREATE OR REPLACE VIEW v AS SELECT a FROM v");
-  EXPECT_EQ(get_sql_error("SELECT * FROM v").sqlstate.code, "54001");
+  EXPECT_EQ(get_sql_error("SELECT * FROM v").sqlstate.code, "42P17");
   EXPECT_EQ(run_sql("DROP VIEW v"), "DROP VIEW");
 }
 
@@ -87,10 +87,11 @@ TEST_F(DdlTest, RefusesRenamesThatWouldChangeAView) {
   set_up_database(
       "CREATE TABLE t (key int, other int); CREATE TABLE u (key int, fare int);"
       "CREATE VIEW v AS SELECT fare FROM t JOIN u USING (key)");
-  for (const char* rename : {"TO renamed", "key TO renamed", "other TO fare"}) {
+  for (const char* rename : {"TO renamed", "key TO renamed"}) {
     EXPECT_EQ(get_sql_error(std::string("ALTER TABLE t RENAME ") + rename).sqlstate.code, "0A000");
   }
-  EXPECT_EQ(run_sql("ALTER TABLE t RENAME other TO renamed"), "ALTER TABLE");
+  EXPECT_EQ(run_sql("ALTER TABLE t RENAME other TO fare"), "ALTER TABLE");
+  EXPECT_EQ(run_sql("SELECT count(fare) FROM v"), "0");
 }
 
 TEST_F(DdlTest, RefusesTypeChangeOfKeyWithPendingChecks) {

@@ -1,0 +1,44 @@
+"""A view whose tables and types have changed since its creation has the same rows after a dump."""
+
+import pytest
+from dump_tools import read_contents
+
+TABLES = """
+    CREATE TYPE status AS ENUM ('sold');
+    CREATE TABLE trains (id int PRIMARY KEY, state text); INSERT INTO trains VALUES (7, 'late');
+    CREATE TABLE seats (id int, passenger text, phase text);
+    INSERT INTO seats VALUES (7, 'Ada', 'held'), (7, NULL, 'free')"""
+CHANGES = """
+    ALTER TABLE trains ADD passenger text DEFAULT 'nobody';
+    ALTER TABLE trains RENAME state TO phase;
+    ALTER TABLE trains ADD state int; ALTER TABLE seats ADD platform int DEFAULT 12"""
+VIEWS = """
+    CREATE VIEW natural_join AS SELECT passenger FROM trains NATURAL JOIN seats;
+    CREATE VIEW unqualified AS SELECT phase, passenger FROM ONLY (trains), ONLY seats s;
+    CREATE VIEW qualified AS SELECT public.trains.id AS passenger FROM public.trains;
+    CREATE VIEW equal_names (id, passenger, phase, seat_count, sold_count) AS
+      SELECT * FROM seats, (SELECT count(*), count(passenger) FROM seats) totals"""
+
+
+@pytest.fixture
+def check_dump(tools, holdfast_uri, tmp_path):
+    def compare_copy(views, changes):
+        tools.run_psql(holdfast_uri, f"-c{TABLES}; {views}")
+        expected = read_contents(holdfast_uri)
+        tools.run_psql(holdfast_uri, f"-c{changes}")
+        copy_uri = tools.copy_database(holdfast_uri, tools.create_database(), tmp_path / "dump.sql")
+        for uri in (holdfast_uri, copy_uri):
+            contents = read_contents(uri)
+            for name in expected.keys() - {"public.trains", "public.seats"}:
+                assert contents[name] == expected[name], name
+
+    return compare_copy
+
+
+def test_added_and_renamed_columns(check_dump):
+    check_dump(VIEWS, CHANGES)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the dumped column takes the type's new name")
+def test_renamed_enum_type(check_dump):
+    check_dump("CREATE VIEW states AS SELECT 'sold'::status", "ALTER TYPE status RENAME TO outcome")
