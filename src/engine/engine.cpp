@@ -129,11 +129,16 @@ class Engine final : public ReplicatedState {
 
     if (kind == EpochKind::kTakeoverAfterSilence) count_stall(host.get_record_writer());
     transactions_.versions.start_epoch({published_lsn, is_recovery});
+    const bool has_lost_member = !server_ || commits_.are_commits_enabled();
     commits_.set_commits_enabled(false);
 
     if (!server_) {
       server_.emplace(SessionServer::Resources{host, options_, random_, transactions_, commits_,
                                                sessions_, processors_, statement_pools_});
+    }
+    if (has_lost_member) {
+      commits_.postpone_refusals();
+      server_->postpone_idle_timeouts();
     }
   }
 

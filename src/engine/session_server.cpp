@@ -15,6 +15,16 @@ namespace {
 // For each worker. A restart maps two stacks, so this many take a quarter of a saturated thread.
 constexpr std::size_t kWaiterCountPerRound = 2;
 
+// Returns whether the session's commit step has nothing left to read, to write or to wait for.
+bool is_commit_finished(const Session& session, const TransactionManager& transactions) {
+  const auto is_unread_held_cursor = [&](const auto& entry) {
+    return entry.second.value.view && session.portals.find(entry.first)->is_held;
+  };
+  return session.progress->phase == Phase::kCommit &&
+         transactions.versions.get_table().find_transaction(session.id) == nullptr &&
+         std::ranges::none_of(session.portal_positions.get_slots(), is_unread_held_cursor);
+}
+
 }  // namespace
 
 SessionServer::SessionServer(const Resources& resources)
@@ -48,6 +58,27 @@ SessionServer::SessionServer(const Resources& resources)
          .options = options_,
          .random = resources.random});
   }
+  inherit_locks();
+}
+
+// No request may overtake this, so it does not yield.
+void SessionServer::inherit_locks() {
+  for (const Session* session : sessions_.list_sessions()) {
+    const SessionLocks* locks = transactions_.locks.get_state().find_session(session->id);
+    if (locks == nullptr) continue;
+    if (const std::optional<Lsn> lsn = locks->statement_snapshot_lsn) {
+      transactions_.inherited_snapshots.emplace(session->id,
+                                                transactions_.versions.restore_snapshot(*lsn));
+    } else if (is_commit_finished(*session, transactions_)) {
+      // The former primary may have sent the reply before it mirrored the release.
+      transactions_.roll_back_transaction(session->id);
+    }
+  }
+}
+
+void SessionServer::postpone_idle_timeouts() {
+  for (SessionWorker& worker : workers_.get_workers())
+    worker.get_link().post_to_worker([&worker] { worker.postpone_idle_timeouts(); });
 }
 
 void SessionServer::stop_serving() {
@@ -55,6 +86,7 @@ void SessionServer::stop_serving() {
   // The remaining messages may release locks, and the signals of the waiters are destroyed.
   transactions_.locks.get_state().drop_primary_state();
   for (SessionWorker& worker : workers_.get_workers()) worker.get_link().run_remaining_messages();
+  transactions_.inherited_snapshots.clear();
 }
 
 SnapshotHorizon SessionServer::finish_frame() {

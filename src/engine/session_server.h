@@ -38,6 +38,8 @@ class SessionServer {
   void start_image_round(std::function<void(std::size_t)> pause_round);
   [[nodiscard]] bool is_image_round_active() const { return image_task_.is_active(); }
   void stop_serving();
+  // Called at a takeover or an eviction, which has delayed requests and replies.
+  void postpone_idle_timeouts();
 
   [[nodiscard]] SnapshotHorizon finish_frame();
   [[nodiscard]] RequestStatistics sum_statistics() const { return workers_.sum_statistics(); }
@@ -47,6 +49,7 @@ class SessionServer {
   template <typename Call, typename DefaultReply>
   void route_call(Session* session, ClientId client_id, const Call& call, DefaultReply reply);
   [[nodiscard]] Session* find_by_key(SessionId session_id, std::uint32_t secret_key) const;
+  void inherit_locks();
   void resume_sessions();
   void close_abandoned_sessions();
 

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::size_t kMaxPrefetchedReplySize = 4096;
 constexpr Duration kMaxTakeoverBacklogTime = std::chrono::seconds(2);
+constexpr Duration kMaxStallTime = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -142,11 +143,18 @@ void SessionWorker::handle_request(Session& session, ClientId client_id, Request
     if (!session.task.is_active()) start_session_task(session);
   } else if (is_busy) {
     if (!admission.is_inherited_waiter) resume_request(session);
-  } else if (!session.reply.lacks_rows()) {
-    send_reply(session);
-  } else if (!std::exchange(session.is_regenerating_reply, true)) {
-    start_session_task(session);
+  } else {
+    repeat_reply(session);
   }
+}
+
+void SessionWorker::repeat_reply(Session& session) {
+  // The client is not idle while it waits for this reply.
+  if (session.reply.get_status() == ReplyStatus::kComplete && !*session.copy_in)
+    session.request_start_time = loop_.get_time();
+  if (!session.reply.lacks_rows()) return send_reply(session);
+  if (session.idle_timer) session.idle_timer->cancel();
+  if (!std::exchange(session.is_regenerating_reply, true)) start_session_task(session);
 }
 
 void SessionWorker::handle_call(Session& session, ClientId client_id,
@@ -275,21 +283,31 @@ void SessionWorker::send_end_notice(const Session& session, const SqlError& erro
                SessionEndNotice{session.identity->token, make_fatal_payload(error)});
 }
 
+TimePoint SessionWorker::compute_idle_deadline(const Session& session) const {
+  const Duration timeout = session.get_settings().idle_in_transaction_timeout;
+  const TimePoint idle_time = session.request_start_time;
+  if (idle_time > member_loss_time_) return idle_time + timeout;
+  // The stall may have held back the session's last reply, or its next request.
+  const bool may_have_late_reply = member_loss_time_ - idle_time < kMaxStallTime;
+  return std::max((may_have_late_reply ? member_loss_time_ : idle_time) + timeout,
+                  member_loss_time_ + kMaxTakeoverBacklogTime);
+}
+
 void SessionWorker::start_idle_timer(Session& session) {
   const BlockState state = session.transaction->block_state;
   if (state < BlockState::kExplicit || session.reply.get_status() != ReplyStatus::kComplete ||
       *session.copy_in)
     return;
-  const Duration timeout = session.get_settings().idle_in_transaction_timeout;
-  if (timeout == Duration::zero()) return;
+  if (session.get_settings().idle_in_transaction_timeout == Duration::zero()) return;
   if (!session.idle_timer) {
     session.idle_timer = std::make_unique<Timer>(loop_, [this, &session] {
+      if (loop_.get_time() < compute_idle_deadline(session)) return start_idle_timer(session);
       send_end_notice(session, {sqlstate::kIdleInTransactionSessionTimeout,
                                 "terminating connection due to idle-in-transaction timeout"});
       close_session(session);
     });
   }
-  session.idle_timer->start_at(session.request_start_time + timeout);
+  session.idle_timer->start_at(compute_idle_deadline(session));
 }
 
 void SessionWorker::close_session(Session& session) {

@@ -67,12 +67,14 @@ class SessionWorker {
   void adopt_session(Session& session);
   // Starts the task of a request that an earlier primary left, unless it has one.
   void resume_request(Session& session);
+  void postpone_idle_timeouts() { member_loss_time_ = loop_.get_time(); }
   [[nodiscard]] SessionEncoder& get_encoder() { return encoder_; }
 
  private:
   void start_session_task(Session& session);
   void run_requests(Session& session);
   void run_request(Session& session);
+  void repeat_reply(Session& session);
   void regenerate_reply(Session& session);
   void send_reply(const Session& session, bool is_implied_by_commit = false);
   void reject_request(ClientId client_id, const Session& session, SequenceNumber sequence_number);
@@ -80,6 +82,7 @@ class SessionWorker {
   template <typename Message>
   void send_message(ClientId client_id, Message message, bool is_implied_by_commit = false);
   void send_end_notice(const Session& session, const SqlError& error);
+  [[nodiscard]] TimePoint compute_idle_deadline(const Session& session) const;
   void start_idle_timer(Session& session);
   void end_session(Session& session);
   void finish_batch();
@@ -98,6 +101,7 @@ class SessionWorker {
   SessionEnvironment environment_;
   std::vector<WorkerLink::Message> outgoing_messages_;  // They follow the records of their batch.
   SessionPrefetcher prefetcher_;
+  TimePoint member_loss_time_;  // Of the latest takeover or eviction.
   // The latest session task that returned. The next one frees it while it is in the CPU cache.
   Task finished_task_;
 };

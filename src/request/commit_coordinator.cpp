@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace holdfast {
 namespace {
 
@@ -31,6 +33,12 @@ void CommitCoordinator::set_commits_enabled(bool is_enabled) {
   for (const auto& [session_id, signal] : waiters_) signal->notify_all();
 }
 
+void CommitCoordinator::postpone_refusals() {
+  constexpr Duration kMinAdmissionTime = std::chrono::seconds(2);
+  earliest_refusal_time_ = transactions_.scheduler.get_loop().get_time() +
+                           std::min(kMinAdmissionTime, standby_wait_timeout_);
+}
+
 bool CommitCoordinator::commit_transaction(SessionId session_id, Interrupts& interrupts,
                                            TimePoint start_time,
                                            absl::FunctionRef<void()> prepare) {
@@ -44,7 +52,7 @@ bool CommitCoordinator::commit_transaction(SessionId session_id, Interrupts& int
   waiters_[session_id] = &signal;
   const absl::Cleanup unregister = [&] { waiters_.erase(session_id); };
 
-  const TimePoint deadline = transactions_.scheduler.get_loop().get_time() + remaining_time;
+  const TimePoint own_deadline = transactions_.scheduler.get_loop().get_time() + remaining_time;
   while (const Transaction* transaction =
              transactions_.versions.get_table().find_transaction(session_id)) {
     if (transaction->is_committing()) {
@@ -52,6 +60,7 @@ bool CommitCoordinator::commit_transaction(SessionId session_id, Interrupts& int
       continue;
     }
     interrupts.throw_if_raised();
+    const TimePoint deadline = std::max(own_deadline, earliest_refusal_time_);
     if (is_enabled_) {
       transactions_.versions.append_commit(session_id);
     } else if (transactions_.scheduler.get_loop().get_time() < deadline) {

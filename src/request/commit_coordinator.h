@@ -16,6 +16,8 @@ class CommitCoordinator {
   CommitCoordinator(TransactionManager& transactions, Duration standby_wait_timeout);
 
   void set_commits_enabled(bool is_enabled);
+  // Called at a takeover or an eviction. However long that took, a spare gets time to be admitted.
+  void postpone_refusals();
   [[nodiscard]] bool are_commits_enabled() const { return is_enabled_; }
 
   // Write thread. Calls `prepare` unless the transaction is prepared, and ends the transaction.
@@ -35,6 +37,7 @@ class CommitCoordinator {
   TransactionManager& transactions_;
   Duration standby_wait_timeout_;
   bool is_enabled_ = false;
+  TimePoint earliest_refusal_time_;
   absl::btree_map<SessionId, Signal*> waiters_;
 };
 

@@ -69,11 +69,14 @@ void RequestRunner::start_request(Request request) {
   if (session_.reply.get_status() != ReplyStatus::kPartial) {
     session_.request.edit() = std::move(request.payload);
     RequestProgress& progress = session_.progress.edit();
-    progress.initial_age = std::clamp<Duration>(request.age, {}, std::chrono::hours(1));
     // A COPY is one statement, however many requests carry its data.
     if (!*session_.copy_in) {
       session_.request_start_time = loop_.get_time();
       progress.arrival_time = loop_.get_wall_time();
+    }
+    if (request.age > Duration::zero()) {
+      progress.delay_end_offset = loop_.get_time() - session_.request_start_time +
+                                  std::min<Duration>(request.age, std::chrono::hours(1));
     }
   }
   session_.reply.start_reply(request.sequence_number);
@@ -81,28 +84,41 @@ void RequestRunner::start_request(Request request) {
 }
 
 void RequestRunner::inherit_request() {
-  // The takeover counts toward the commit's wait for a standby, as it does for a resent request.
-  // The limit keeps a long execution or lock wait before it from counting too.
-  constexpr Duration kMaxTakeoverTime = std::chrono::milliseconds(500);
-  if (session_.progress->phase != Phase::kCommit) {
-    session_.progress.edit().initial_age +=
-        std::min(loop_.get_time() - session_.last_record_time, kMaxTakeoverTime);
-  }
-  undo_step();
-}
-
-void RequestRunner::undo_step() {
+  bool is_waiting = false;
+  std::size_t restarted_write_size = 0;
   session_.handle->call_write_thread([&](Interrupts&) {
+    TransactionManager& manager = session_.handle->get_link().get_manager();
+    is_waiting = manager.locks.get_state().find_waiter(session_.id) != nullptr;
     if (commits_.is_prepared(session_.id)) return;
-    session_.handle->get_link().get_manager().versions.reserve_writes(
-        session_.id, session_.progress->first_write_id);
+    const WriteId first_write_id = session_.progress->first_write_id;
+    manager.versions.reserve_writes(session_.id, first_write_id);
+    restarted_write_size =
+        manager.versions.get_table().sum_reserved_size(session_.id, first_write_id);
   });
+  session_.progress.edit().restarted_write_size = restarted_write_size;
+  account_for_takeover(is_waiting);
   session_.reply.discard_output();
   session_.discard_unfinished_chunks();
   session_.staged_strings.expire_strings();
   session_.has_unsettled_advisory_locks = true;
   start_repeating_signals(session_);
   environment_.mark_changed(session_);
+}
+
+void RequestRunner::account_for_takeover(bool is_waiting) {
+  // The session's latest record may be much older than the takeover.
+  constexpr Duration kMaxTakeoverTime = std::chrono::milliseconds(500);
+  RequestProgress& progress = session_.progress.edit();
+  const TimePoint now = loop_.get_time();
+  const Duration offset = now - session_.request_start_time;
+  if (is_waiting) {
+    progress.delay_end_offset = {};
+    // A commit that waits for the lock of a deferred check has not begun to wait for a standby.
+    if (progress.phase == Phase::kCommit) progress.timeout_start_offset = offset;
+  } else if (progress.phase != Phase::kCommit) {
+    const Duration delay = std::min(now - session_.last_record_time, kMaxTakeoverTime);
+    progress.delay_end_offset = std::max(progress.delay_end_offset + delay, offset) + delay;
+  }
 }
 
 void RequestRunner::run_request() {
@@ -128,7 +144,7 @@ void RequestRunner::run_request() {
         progress.phase == Phase::kNextCommand && (!progress.query || *session_.copy_in);
     if (needs_input && get_unread_input().empty()) {
       finish_reply(ReplyStatus::kComplete);
-    } else if (progress.phase != Phase::kCommit && !is_reply_implied_by_commit_ &&
+    } else if (progress.phase != Phase::kCommit && !has_run_final_commit_ &&
                session_.reply.get_size_with_output() >= kChunkSize) {
       finish_reply(ReplyStatus::kPartial);
     } else if (!regenerable_rows_) {  // Otherwise the rows could be mirrored after all.
@@ -173,6 +189,9 @@ void RequestRunner::finish_step() {
   progress.message_offset += std::exchange(command_size_, 0);
   progress.first_write_id = session_.handle->get_next_write_id();
   progress.stall_count = 0;
+  const std::uint64_t restarted_write_size = std::exchange(progress.restarted_write_size, 0);
+  if (restarted_write_size > 0 && session_.transaction->keeps_every_lock())
+    session_.transaction.edit().restarted_write_size += restarted_write_size;
 
   command_type_.reset();
   running_portal_name_.reset();

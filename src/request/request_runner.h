@@ -48,7 +48,7 @@ class RequestRunner {
   void stage_request(Request& request);
   void run_step();
   void wait_for_stream_capacity();
-  void undo_step();
+  void account_for_takeover(bool is_waiting);
   void finish_step();
   void finish_reply(ReplyStatus status);
   void handle_error(SqlError error);
@@ -122,6 +122,8 @@ class RequestRunner {
   std::string materialized_cursor_name_;            // The latest one of this commit.
   std::optional<RegenerableRows> regenerable_rows_;
   StatementPointer timed_statement_;
+  // An earlier primary may have sent the whole reply of such a request, so it is never partial.
+  bool has_run_final_commit_ = false;
   bool is_reply_implied_by_commit_ = false;
   bool is_work_refused_ = false;
 };

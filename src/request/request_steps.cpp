@@ -385,9 +385,10 @@ void RequestRunner::commit_transaction() {
     return;
   }
   statement_timer_.cancel();
-  if (session_.handle->get_summary().has_writes && commit_writes()) {
-    is_reply_implied_by_commit_ =
-        is_commit_last_in_request() && !session_.progress->commit.is_chained;
+  const bool has_committed_writes = session_.handle->get_summary().has_writes && commit_writes();
+  has_run_final_commit_ = is_commit_last_in_request();
+  if (has_committed_writes) {
+    is_reply_implied_by_commit_ = has_run_final_commit_ && !session_.progress->commit.is_chained;
     ++environment_.statistics.commit_count;
   }
 
@@ -415,10 +416,9 @@ bool RequestRunner::commit_writes() {
   const std::string encoded_outcome = encode_value(outcome);
   const SessionToken token_hash = session_.identity->token_hash;
   const bool is_refused = find_refusal().has_value();
-  // The time before the request reached a primary counts as waiting; its execution does not.
-  const TimePoint start_time = session_.request_start_time +
-                               session_.progress->timeout_start_offset -
-                               session_.progress->initial_age;
+  const Duration start_offset = session_.progress->timeout_start_offset;
+  const Duration delay = std::max<Duration>(session_.progress->delay_end_offset - start_offset, {});
+  const TimePoint start_time = session_.request_start_time + start_offset - delay;
 
   StatementScope scope(environment_, session_, Purpose::kQuery);
   DataAccess& access = scope.get_context().access;

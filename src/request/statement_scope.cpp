@@ -47,6 +47,10 @@ SavepointNumber choose_savepoint_number(const Session& session) {
   return transaction.get_savepoint_number(session.counters->savepoint_count);
 }
 
+std::size_t sum_restarted_write_size(const Session& session) {
+  return session.transaction->restarted_write_size + session.progress->restarted_write_size;
+}
+
 }  // namespace
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session, Purpose purpose)
@@ -54,7 +58,8 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
                      session.get_settings().search_path,
                      {.snapshot_lsn = session.transaction->snapshot_lsn,
                       .lock_timeout = session.get_settings().lock_timeout,
-                      .savepoint_number = choose_savepoint_number(session)}) {
+                      .savepoint_number = choose_savepoint_number(session),
+                      .restarted_write_size = sum_restarted_write_size(session)}) {
   context_.is_sole_query = purpose == Purpose::kSoleQuery;
   context_.is_sole_ddl = purpose == Purpose::kSoleDdl;
 }
@@ -67,7 +72,8 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
                                           : std::optional(view.snapshot_lsn),
                       .write_id_limit = view.write_id_limit,
                       .lock_timeout = session.get_settings().lock_timeout,
-                      .savepoint_number = view.savepoint_number}) {
+                      .savepoint_number = view.savepoint_number,
+                      .restarted_write_size = sum_restarted_write_size(session)}) {
   context_.pinned_catalog = &portal.pinned_catalog;
   use_literal_analysis(*portal.source);
 }

@@ -127,6 +127,8 @@ struct TransactionState {
   // The value of SessionCounters::savepoint_count at the start. Portals that are not held, or that
   // have a higher serial, belong to this transaction.
   std::uint64_t first_savepoint_serial = 0;
+  // RequestProgress::restarted_write_size of the finished steps, if their reservations are kept.
+  std::uint64_t restarted_write_size = 0;
 
   // The client has seen what each lock protects, even that a key was absent before an insert.
   [[nodiscard]] bool keeps_every_lock() const {
@@ -216,7 +218,11 @@ struct RequestProgress {
   WallTime arrival_time;  // For now() and statement_timestamp().
   // The start of the current statement or commit wait, from Session::request_start_time.
   Duration timeout_start_offset{};
-  Duration initial_age{};  // Of the request when it first ran, plus its takeovers.
+  // A commit that starts before this offset counts the difference as waiting for a standby. That is
+  // the time for which a resend or a takeover has delayed the request, less its execution since
+  // then.
+  Duration delay_end_offset{};
+  std::uint64_t restarted_write_size = 0;  // Of the earlier attempts of the unfinished step.
 };
 
 struct CopyInState {

@@ -370,6 +370,12 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
     ExecutionResult result;
     const auto lock_and_run = [&] {
       if (is_executed && !lock_tables(*bound.plan, syntax, is_resumed, context)) return false;
+      if (syntax.has_write_or_lock &&
+          context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking) {
+        context.access.mirror_snapshot([&] {
+          return bound.plan->get_read_set().is_current(context.access, ReadMode::kSnapshot);
+        });
+      }
       result = run_plan(bound, syntax, position, context, sink);
       return true;
     };

@@ -508,7 +508,8 @@ void DataAccess::check_memory_limits(std::size_t added_size) {
   const std::size_t memory_size =
       added_size + manager_.versions.get_table().get_session_memory_size(session_id_) +
       manager_.locks.get_memory_size(session_id_);
-  if (memory_size > manager_.transaction_memory_limit) {
+  if (memory_size - std::min(memory_size, restarted_write_size_) >
+      manager_.transaction_memory_limit) {
     throw SqlException(
         {.sqlstate = sqlstate::kOutOfMemory,
          .message = "transaction exceeds its memory limit",
@@ -526,6 +527,18 @@ void DataAccess::refresh_snapshot() {
   if (!owns_snapshot_ || (snapshot_lsn_ == kNoSnapshotLsn && !keeps_snapshot_)) return;
   snapshot_lsn_ = get_published_lsn();
   *thread_.snapshot = pin_snapshot();
+}
+
+void DataAccess::mirror_snapshot(absl::FunctionRef<bool()> is_usable) {
+  // A plan that locks rows runs on the write thread.
+  if (!owns_snapshot_ || !is_on_write_thread()) return;
+  const auto inherited = manager_.inherited_snapshots.find(session_id_);
+  if (inherited != manager_.inherited_snapshots.end() &&
+      !manager_.versions.is_snapshot_expired(inherited->second.get_lsn())) {
+    const Lsn new_lsn = std::exchange(snapshot_lsn_, inherited->second.get_lsn());
+    if (!is_usable()) snapshot_lsn_ = new_lsn;
+  }
+  manager_.locks.set_statement_snapshot(session_id_, snapshot_lsn_);
 }
 
 Lsn DataAccess::get_snapshot_lsn() const {

@@ -53,6 +53,9 @@ struct AccessOptions {
   std::optional<WriteId> write_id_limit;
   Duration lock_timeout{};             // Zero: none.
   SavepointNumber savepoint_number{};  // For the statement's transaction-scope locks.
+  // The undo of attempts that a takeover interrupted. It does not count toward the transaction's
+  // limit.
+  std::size_t restarted_write_size = 0;
 };
 
 // The counters of DataAccess, for a function that may outlive the statement. For the write thread.
@@ -168,6 +171,9 @@ class DataAccess {
   void release_snapshot();
   // Makes Entry::is_newer_than_snapshot report at least the commits from now on.
   void keep_snapshot();
+  // Precedes a statement's first row lock. Mirrors its snapshot, if that is its own. A restarted
+  // statement first returns to that of its earlier attempt, if `is_usable()` holds there.
+  void mirror_snapshot(absl::FunctionRef<bool()> is_usable);
   // Returns a reader of the latest snapshot that sees the same writes of the transaction. For the
   // write thread.
   [[nodiscard]] std::unique_ptr<DataAccess> open_latest_snapshot() const;
@@ -346,6 +352,7 @@ class DataAccess {
   WriteId write_id_limit_;
   Duration lock_timeout_;
   SavepointNumber savepoint_number_;
+  std::size_t restarted_write_size_;
   std::optional<WriteId> current_write_id_;
   std::optional<WriteId> second_write_id_;  // See WriteKind::kEraseKeepingVersion.
   std::uint64_t lock_wait_count_ = 0;

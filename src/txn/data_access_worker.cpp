@@ -44,7 +44,8 @@ DataAccess::DataAccess(TransactionManager& manager, TransactionHandle* handle, S
       owns_snapshot_(!options.snapshot_lsn),
       write_id_limit_(options.write_id_limit.value_or(get_next_write_id())),
       lock_timeout_(options.lock_timeout),
-      savepoint_number_(options.savepoint_number) {}
+      savepoint_number_(options.savepoint_number),
+      restarted_write_size_(options.restarted_write_size) {}
 
 const WriteThreadView& DataAccess::get_view() const {
   return thread_.handle->get_link().get_view();

@@ -3,8 +3,10 @@
 // The records of RecordClass::kLock. Applying a grant or an enqueue twice has one effect, so the
 // same records also serve as the image of a session's locks.
 
+#include <optional>
 #include <variant>
 
+#include "common/event_loop.h"
 #include "txn/lock_request.h"
 
 namespace holdfast {
@@ -19,6 +21,7 @@ struct EnqueueRecord {
   Ticket ticket;
   bool may_pass_queue = false;  // It waits only for holders.
   bool is_cycle_free = false;   // Its search for a deadlock has ended, so a new primary needs none.
+  Duration waited_time{};       // In an image, so that lock_timeout continues.
 };
 
 struct DequeueRecord {};
@@ -31,10 +34,16 @@ struct ReleaseSessionLockRecord {
   LockRequest request;
 };
 
+// The snapshot from which the running statement chooses the rows to lock. With another one, a
+// restart could request a row out of order while it holds the locks of its first attempt.
+struct StatementSnapshotRecord {
+  std::optional<Lsn> snapshot_lsn;  // Absent when the statement has ended.
+};
+
 struct LockRecord {
   SessionId session_id;
   std::variant<GrantRecord, EnqueueRecord, DequeueRecord, ReleaseTransactionLocksRecord,
-               ReleaseSessionLockRecord>
+               ReleaseSessionLockRecord, StatementSnapshotRecord>
       change;
 };
 

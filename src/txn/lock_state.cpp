@@ -92,6 +92,9 @@ void LockState::apply_record(const LockRecord& record) {
                  [&](const ReleaseSessionLockRecord& release) {
                    apply_session_release(session_id, locks, release.request);
                  },
+                 [&](const StatementSnapshotRecord& snapshot) {
+                   locks.statement_snapshot_lsn = snapshot.snapshot_lsn;
+                 },
              },
              record.change);
   if (!locks.holds_locks() && !locks.waiter) sessions_.erase_value(session_id);
@@ -176,7 +179,7 @@ void LockState::apply_enqueue(SessionId session_id, SessionLocks& locks,
     waiter.request_bytes = encode_value(record.request);
     waiter.request = decode_value<LockRequest>(waiter.request_bytes);
     waiter.ticket = record.ticket;
-    waiter.enqueue_time = scheduler_.get_loop().get_time();
+    waiter.enqueue_time = scheduler_.get_loop().get_time() - record.waited_time;
     waiter_index_.insert_waiter(waiter);
     next_ticket_ = std::max(next_ticket_, get_successor(record.ticket));
     ++waiter_count_;
@@ -420,11 +423,16 @@ void LockState::produce_image(SessionId session_id,
                               absl::FunctionRef<void(const LockRecord&)> consume) const {
   if (const Waiter* waiter = find_waiter(session_id)) {
     consume({session_id, EnqueueRecord{waiter->request, waiter->ticket, waiter->may_pass_queue,
-                                       waiter->is_cycle_free}});
+                                       waiter->is_cycle_free,
+                                       scheduler_.get_loop().get_time() - waiter->enqueue_time}});
   }
   HeldLockCursor cursor;
   while (const std::optional<LockRequest> lock = read_next_lock(session_id, cursor)) {
     consume({session_id, GrantRecord{*lock}});
+  }
+  if (const SessionLocks* locks = find_session(session_id);
+      locks != nullptr && locks->statement_snapshot_lsn) {
+    consume({session_id, StatementSnapshotRecord{locks->statement_snapshot_lsn}});
   }
 }
 

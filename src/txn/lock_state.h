@@ -49,6 +49,7 @@ struct SessionLocks {
   std::set<std::string> session_requests;   // Encoded LockRequests.
   std::optional<std::string> turn_request;  // The one of those that is a turn; see LockTable.
   std::unique_ptr<Waiter> waiter;
+  std::optional<Lsn> statement_snapshot_lsn;  // See StatementSnapshotRecord.
   // Waiters to reconsider when this session releases a lock or leaves a queue. Not mirrored.
   WaiterList dependents;
   // Earlier requests no longer wait for this session's lock in kTransactionLockSpace. Not mirrored.

@@ -42,6 +42,9 @@ LockResult LockTable::acquire_lock(SessionId session_id, const LockRequest& requ
       return LockResult::kUnavailable;
     }
     enqueue_request(session_id, request);
+  } else if (policy == WaitPolicy::kNoWait && find_blocker(*state_.find_waiter(session_id))) {
+    // The restarted statement will wait for this lock later, and keeps its ticket until then.
+    return LockResult::kUnavailable;
   }
   activate_waiter(session_id, policy, grant_signal);
   if (state_.find_waiter(session_id) == nullptr) return LockResult::kGranted;
@@ -144,18 +147,23 @@ bool LockTable::may_close_cycle(SessionId writer_id, const LockRequest& request)
   return !result.is_complete || !result.path.empty();
 }
 
-void LockTable::reconsider_waiter(Waiter& waiter) {
-  const SessionId session_id = waiter.session_id;
-  waiter.unlink();
+std::optional<SessionId> LockTable::find_blocker(const Waiter& waiter) const {
   // Attaching to a near predecessor makes a queue a chain, so a release reconsiders few waiters.
   std::optional<SessionId> blocker_id;
   if (!waiter.may_pass_queue) blocker_id = state_.find_predecessor(waiter);
   if (!blocker_id) {
-    state_.find_conflicting_holders(session_id, waiter.request, [&](SessionId holder_id) {
+    state_.find_conflicting_holders(waiter.session_id, waiter.request, [&](SessionId holder_id) {
       blocker_id = holder_id;
       return true;
     });
   }
+  return blocker_id;
+}
+
+void LockTable::reconsider_waiter(Waiter& waiter) {
+  const SessionId session_id = waiter.session_id;
+  waiter.unlink();
+  const std::optional<SessionId> blocker_id = find_blocker(waiter);
   if (!blocker_id) {
     // Dependents stay attached: what conflicted with the request conflicts with the lock.
     emit_record({session_id, GrantRecord{waiter.request}});
@@ -259,6 +267,12 @@ void LockTable::release_turn(SessionId session_id) {
   emit_removal({session_id, ReleaseSessionLockRecord{decode_value<LockRequest>(bytes)}});
 }
 
+void LockTable::set_statement_snapshot(SessionId session_id, std::optional<Lsn> snapshot_lsn) {
+  const SessionLocks* locks = state_.find_session(session_id);
+  if (locks != nullptr && locks->statement_snapshot_lsn != snapshot_lsn)
+    emit_record({session_id, StatementSnapshotRecord{snapshot_lsn}});
+}
+
 void LockTable::release_transaction_locks(SessionId session_id, SavepointNumber first_number) {
   const SessionLocks* locks = state_.find_session(session_id);
   if (locks != nullptr && !locks->transaction_locks.empty() &&
@@ -347,7 +361,8 @@ void LockTable::add_to_digest(SessionId session_id, Digest& digest) const {
   // and wider lock of the same mode contains.
   std::vector<std::string> records;
   std::vector<LockRequest> requests;
-  state_.produce_image(session_id, [&](const LockRecord& record) {
+  state_.produce_image(session_id, [&](LockRecord record) {
+    if (auto* enqueue = std::get_if<EnqueueRecord>(&record.change)) enqueue->waited_time = {};
     const auto* grant = std::get_if<GrantRecord>(&record.change);
     if (grant != nullptr && grant->request.scope == LockScope::kTransaction) {
       requests.push_back(grant->request);

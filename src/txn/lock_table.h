@@ -53,6 +53,8 @@ class LockTable {
 
   // These have no effect if there is nothing to remove, and grant what becomes available.
   void cancel_wait(SessionId session_id);
+  // See StatementSnapshotRecord. Has no effect on a session without locks.
+  void set_statement_snapshot(SessionId session_id, std::optional<Lsn> snapshot_lsn);
   void release_turn(SessionId session_id);
   void release_transaction_locks(SessionId session_id, SavepointNumber first_number = {});
   // These two apply to the advisory locks in session scope.
@@ -89,6 +91,7 @@ class LockTable {
   void emit_record(const LockRecord& record);
   void emit_removal(const LockRecord& record);
   // Grants the queued request, or attaches the waiter to a session that blocks it.
+  [[nodiscard]] std::optional<SessionId> find_blocker(const Waiter& waiter) const;
   void reconsider_waiter(Waiter& waiter);
   // Like reconsider_waiter(), but later if the search for a holder would be slow now.
   void reconsider_dependent(Waiter& waiter);

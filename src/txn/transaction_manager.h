@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <functional>
 #include <optional>
 
@@ -31,12 +33,19 @@ struct TransactionManager {
     versions.roll_back_writes(session_id, WriteId{});
     locks.cancel_wait(session_id);
     locks.release_transaction_locks(session_id);
+    forget_statement_snapshot(session_id);
   }
 
   // A queue entry remains after an error, or if a repeated step no longer needed its lock.
   void finish_step(SessionId session_id) {
     locks.cancel_wait(session_id);
     locks.release_turn(session_id);
+    forget_statement_snapshot(session_id);
+  }
+
+  void forget_statement_snapshot(SessionId session_id) {
+    locks.set_statement_snapshot(session_id, std::nullopt);
+    inherited_snapshots.erase(session_id);
   }
 
   // Undoes the writes from `first_write_id` on, and releases the locks from `number` on.
@@ -71,6 +80,8 @@ struct TransactionManager {
   mutable MemoryCharge memory_charge{memory_budget};
   VersionStore versions;
   LockTable locks;
+  // On a primary: the StatementSnapshotRecords of the statements that it has to restart.
+  absl::btree_map<SessionId, Snapshot> inherited_snapshots;
   // Bytes of undo and locks that one transaction may hold; beyond it, 53200.
   std::size_t transaction_memory_limit = std::size_t{4} << 30;
   // Suspends a statement that produces records faster than the stream accepts them.

@@ -41,11 +41,17 @@ void TransactionTable::open_write_set(WriteId write_id, SessionId session_id,
                                       SavepointNumber savepoint_number) {
   const Transaction* transaction = find_transaction(session_id);
   HOLDFAST_CHECK(transaction == nullptr || !transaction->is_committing());
-  restore_write_set(std::make_shared<WriteSet>(
-      WriteSetHeader{.id = write_id,
-                     .transaction_id = transaction != nullptr ? transaction->id : write_id,
-                     .session_id = session_id,
-                     .savepoint_number = savepoint_number}));
+  // The session still holds the lock on the transaction id of its reserved write sets.
+  const auto reservation = reservations_.find(session_id);
+  const WriteId transaction_id = transaction != nullptr ? transaction->id
+                                 : reservation != reservations_.end()
+                                     ? reservation->second.write_sets.back()->transaction_id
+                                     : write_id;
+  restore_write_set(
+      std::make_shared<WriteSet>(WriteSetHeader{.id = write_id,
+                                                .transaction_id = transaction_id,
+                                                .session_id = session_id,
+                                                .savepoint_number = savepoint_number}));
 }
 
 void TransactionTable::restore_write_set(std::shared_ptr<WriteSet> write_set) {
@@ -68,7 +74,7 @@ void TransactionTable::restore_write_set(std::shared_ptr<WriteSet> write_set) {
   if (!transaction.write_sets.empty()) {
     write_set->inherit_bulk_insert(*transaction.write_sets.back());
   } else {
-    transaction.id = write_set->id;
+    transaction.id = write_set->transaction_id;
     transaction.state = write_set->state;
     if (transaction.is_committing()) {
       const std::pair commit(write_set->commit_lsn, write_set->session_id);
@@ -268,6 +274,17 @@ std::size_t TransactionTable::get_session_memory_size(SessionId session_id) cons
   const auto reservation = reservations_.find(session_id);
   return (transaction == nullptr ? 0 : transaction->memory_size) +
          (reservation == reservations_.end() ? 0 : reservation->second.memory_size);
+}
+
+std::size_t TransactionTable::sum_reserved_size(SessionId session_id,
+                                                WriteId first_write_id) const {
+  const auto reservation = reservations_.find(session_id);
+  if (reservation == reservations_.end()) return 0;
+  std::size_t size = 0;
+  for (const auto& write_set : reservation->second.write_sets) {
+    if (write_set->id >= first_write_id) size += write_set->get_memory_size();
+  }
+  return size;
 }
 
 void TransactionTable::mark_key_change(WriteSet& write_set, TreeId tree_id) {

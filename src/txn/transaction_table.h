@@ -22,7 +22,7 @@ using WriteSetList = std::vector<std::shared_ptr<WriteSet>>;
 // A transaction that has writes and is not yet published. It summarizes its write sets, which have
 // usually left the CPU cache by its next statement.
 struct Transaction {
-  WriteId id{};                          // That of its first write set.
+  WriteId id{};                          // That of its first write set, even a reserved one.
   WriteState state = WriteState::kOpen;  // That of all its write sets.
   // The unions of the masks of its write sets, even undone ones.
   std::uint8_t system_tree_mask = 0;
@@ -115,6 +115,8 @@ class TransactionTable {
   [[nodiscard]] Lsn find_purge_lsn(std::size_t size) const;
   // Of the session's unpublished write sets, including reserved ones.
   [[nodiscard]] std::size_t get_session_memory_size(SessionId session_id) const;
+  // Of its reserved write sets from `first_write_id` on.
+  [[nodiscard]] std::size_t sum_reserved_size(SessionId session_id, WriteId first_write_id) const;
 
   // Notes that the open `write_set` has inserted or erased a key, which it locks only implicitly.
   void mark_key_change(WriteSet& write_set, TreeId tree_id);

@@ -211,7 +211,7 @@ void generate_pg_locks(VirtualScan& scan) {
     locks.produce_image(activity.session_id, [&](const LockRecord& record) {
       if (const auto* grant = std::get_if<GrantRecord>(&record.change)) {
         emit_lock(record.session_id, grant->request, nullptr);
-      } else {
+      } else if (std::holds_alternative<EnqueueRecord>(record.change)) {
         const Waiter* waiter = locks.find_waiter(record.session_id);
         emit_lock(record.session_id, waiter->request, waiter);
       }

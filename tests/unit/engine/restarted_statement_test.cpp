@@ -8,6 +8,10 @@
 namespace holdfast::testing {
 namespace {
 
+using namespace std::chrono_literals;
+
+const std::string kBegin = "BEGIN ISOLATION LEVEL READ COMMITTED;";
+
 class RestartedStatementTest : public ::testing::Test {
  protected:
   RestartedStatementTest() {
@@ -21,7 +25,7 @@ class RestartedStatementTest : public ::testing::Test {
               fmt::format("T:nextval|D:{}|C:SELECT 1|Z:I", value));
   }
 
-  EnginePair pair;
+  EnginePair pair{1, {.limits = {.transaction_memory_limit = std::size_t{2} << 20}}};
   TestSession holder{pair};
   TestSession waiter{pair};
   TestSession other{pair};
@@ -53,6 +57,102 @@ TEST_F(RestartedStatementTest, SetsAnotherPositionOnlyIfNoValueRepeats) {
     EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
     expect_next_ticket(expected_ticket);
   }
+}
+
+TEST_F(RestartedStatementTest, LocksNoRowThatItsSnapshotLacked) {
+  const std::string update = kBegin + "UPDATE seats SET fare = fare + 1";
+  holder.run_query(update + " WHERE id = 6");
+  EXPECT_EQ(waiter.run_query(update + "; COMMIT"), "(waiting)");
+  other.run_query("INSERT INTO seats VALUES (1, 0)");
+  EXPECT_EQ(other.run_query(update + "; COMMIT"), "(waiting)");
+  for (int count = 0; count < 4; ++count) {
+    count < 2 ? pair.take_over() : pair.switch_over();
+    EXPECT_TRUE(pair.are_digests_equal());
+  }
+  EXPECT_EQ(holder.run_query("SELECT count(*) FROM pg_locks WHERE NOT granted; COMMIT"),
+            "T:count|D:2|C:SELECT 1|C:COMMIT|Z:I");
+  EXPECT_EQ(waiter.wait_for_result(), "C:BEGIN|C:UPDATE 2|C:COMMIT|Z:I");
+  EXPECT_EQ(other.wait_for_result(), "C:BEGIN|C:UPDATE 3|C:COMMIT|Z:I");
+  EXPECT_EQ(waiter.run_query(update), "C:BEGIN|C:UPDATE 3|Z:T");
+}
+
+TEST_F(RestartedStatementTest, IsChargedForOneAttempt) {
+  holder.run_query(
+      "CREATE TABLE notes (id int PRIMARY KEY, note text);"
+      "INSERT INTO notes SELECT n, repeat('x', 1000) FROM generate_series(1, 1000) n");
+  const std::string update =
+      "UPDATE notes SET note = note WHERE id < 1000 OR pg_advisory_xact_lock(1) IS NOT NULL";
+  holder.run_query("SELECT pg_advisory_lock(1)");
+  EXPECT_EQ(waiter.run_query("BEGIN;" + update), "(waiting)");
+  for (int count = 0; count < 2; ++count) {
+    pair.take_over();
+    EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+  }
+  holder.run_query("SELECT pg_advisory_unlock(1)");
+  EXPECT_EQ(waiter.wait_for_result(), "C:BEGIN|C:UPDATE 1000|Z:T");
+  EXPECT_EQ(waiter.run_query("DELETE FROM seats"), "C:DELETE 2|Z:T");
+  EXPECT_EQ(waiter.run_query(update), "E:53200|Z:E");
+}
+
+TEST_F(RestartedStatementTest, KeepsItsTicketThroughARequestThatDoesNotWait) {
+  const std::string lock = "SELECT id FROM seats WHERE id = 3 FOR UPDATE";
+  holder.run_query("BEGIN;" + lock);
+  EXPECT_EQ(waiter.run_query(fmt::format("BEGIN; SELECT coalesce(({0} SKIP LOCKED), ({0}))", lock)),
+            "(waiting)");
+  EXPECT_EQ(other.run_query("BEGIN;" + lock), "(waiting)");
+  pair.take_over();
+  EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+  holder.run_query("COMMIT");
+  EXPECT_EQ(waiter.wait_for_result(), "C:BEGIN|T:coalesce|D:3|C:SELECT 1|Z:T");
+}
+
+TEST_F(RestartedStatementTest, TakesNoFurtherLock) {
+  holder.run_query("BEGIN; INSERT INTO seats VALUES (1)");
+  EXPECT_EQ(waiter.run_query("INSERT INTO seats VALUES (1)"), "(waiting)");
+  const std::string query = "SELECT count(*), min(waitstart) FROM pg_locks";
+  const std::string expected_result = other.run_query(query);
+  for (int count = 0; count < 3; ++count) {
+    pair.take_over();
+    EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+  }
+  const std::size_t size = expected_result.find('.');  // Without the fraction of the second.
+  EXPECT_EQ(other.run_query(query).substr(0, size), expected_result.substr(0, size));
+}
+
+TEST_F(RestartedStatementTest, KeepsItsLockTimeoutOnANodeThatJoinedLater) {
+  holder.run_query("SELECT pg_advisory_lock(1)");
+  waiter.send_query("SET lock_timeout = '10s'; SELECT pg_advisory_lock(1)");
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(waiter.wait_for_result(3s), "(waiting)");
+    pair.take_over();
+  }
+  EXPECT_TRUE(waiter.wait_for_result(1100ms).ends_with("E:55P03|Z:I"));
+}
+
+TEST_F(RestartedStatementTest, WaitsFiveSecondsForAStandbyAfterItsLockWait) {
+  holder.run_query("BEGIN; SELECT * FROM seats FOR UPDATE");
+  waiter.send_query("UPDATE seats SET fare = 1", 800ms);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+    pair.take_over();
+  }
+  pair.set_commits_enabled(false);
+  holder.run_query("ROLLBACK");
+  EXPECT_EQ(waiter.wait_for_result(4900ms), "(waiting)");
+  EXPECT_EQ(waiter.wait_for_result(200ms), "E:40000|Z:I");
+}
+
+TEST_F(RestartedStatementTest, WaitsFiveSecondsForAStandbyAfterItsDeferredCheck) {
+  holder.run_query("CREATE TABLE sales (id int REFERENCES seats DEFERRABLE INITIALLY DEFERRED)");
+  holder.run_query("BEGIN; SELECT * FROM seats FOR UPDATE");
+  waiter.send_query("INSERT INTO sales VALUES (3)");
+  EXPECT_EQ(waiter.wait_for_result(6s), "(waiting)");
+  pair.set_commits_enabled(false);
+  pair.take_over();
+  EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+  holder.run_query("ROLLBACK");
+  EXPECT_EQ(waiter.wait_for_result(4900ms), "(waiting)");
+  EXPECT_EQ(waiter.wait_for_result(200ms), "E:40000|Z:I");
 }
 
 }  // namespace

@@ -176,13 +176,75 @@ TEST_F(TakeoverTest, RefusesACommitAfterFiveSecondsWithoutAStandby) {
             "C:BEGIN|T:owner|D:|C:SELECT 1|C:COMMIT|Z:I");
 }
 
-TEST_F(TakeoverTest, CountsTheTakeoverButNotTheRepeatedExecutionAsWaitingForAStandby) {
+TEST_F(TakeoverTest, CountsTheTakeoverAsWaitingForAStandbyOnlyIfTheCommitFollowsAtOnce) {
   pair.set_commits_enabled(false);
   first.send_query("SELECT pg_sleep(1);" + make_update("a"));
   EXPECT_EQ(first.wait_for_result(300ms), "(waiting)");
   pair.take_over();
-  EXPECT_EQ(first.wait_for_result(5600ms), "(waiting)");
+  EXPECT_EQ(first.wait_for_result(5900ms), "(waiting)");
   EXPECT_TRUE(first.wait_for_result(200ms).ends_with("E:40000|Z:I"));
+  first.send_query(make_update("a"), 400ms);
+  EXPECT_EQ(first.wait_for_result(4500ms), "(waiting)");
+  EXPECT_EQ(first.wait_for_result(200ms), "E:40000|Z:I");
+}
+
+TEST_F(TakeoverTest, LetsASpareJoinAfterATakeoverThatOutlastedTheCommitTimeout) {
+  pair.is_publication_enabled = false;
+  first.send_query(make_update("a"));
+  EXPECT_EQ(first.wait_for_result(6s), "(waiting)");
+  pair.set_commits_enabled(false);
+  pair.take_over();
+  EXPECT_EQ(first.wait_for_result(), "(waiting)");
+  pair.is_publication_enabled = true;
+  pair.set_commits_enabled(true);
+  EXPECT_EQ(first.wait_for_result(), "C:UPDATE 1|Z:I");
+}
+
+TEST_F(TakeoverTest, ReleasesTheLocksOfAnAcknowledgedCommitFirst) {
+  first.run_query("BEGIN;" + make_update("a") + "; SELECT * FROM seats FOR UPDATE");
+  // The reply leaves with the publication, whose frame the standby never gets.
+  EXPECT_EQ(first.run_query("COMMIT"), "C:COMMIT|Z:I");
+  pair.take_over();
+  EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
+}
+
+TEST_F(TakeoverTest, KeepsTheReplyOfAnAcknowledgedCommitComplete) {
+  // With one of these sizes, the reply reaches a chunk at the tag of COMMIT.
+  for (std::size_t size = kChunkSize - 120; size < kChunkSize - 40; size += 8) {
+    first.run_query("BEGIN;" + make_update("a"));
+    std::string payload;
+    for (const std::string& text :
+         {"SELECT repeat('x', " + std::to_string(size) + ")", std::string("COMMIT")}) {
+      postgres::append_parse(payload, {.text = text});
+      postgres::append_bind(payload, {});
+      postgres::append_execute(payload, {});
+    }
+    postgres::append_message(payload, postgres::FrontendType::kSync);
+    EXPECT_TRUE(first.run_messages(std::move(payload)).ends_with("C:COMMIT|Z:I"));
+    pair.take_over();
+    ASSERT_EQ(first.run_query("SELECT 1 AS one"), "T:one|D:1|C:SELECT 1|Z:I") << size;
+  }
+}
+
+TEST_F(TakeoverTest, GivesAnIdleTransactionTimeToResendItsRequest) {
+  for (TestSession* session : {&first, &second})
+    session->run_query("SET idle_in_transaction_session_timeout = '5s'; BEGIN");
+  pair.loop.run_for(4900ms);
+  pair.take_over();
+  pair.loop.run_for(1s);
+  EXPECT_EQ(first.run_query("COMMIT"), "C:COMMIT|Z:I");
+  EXPECT_TRUE(pair.end_notices.empty());
+  pair.loop.run_for(1100ms);
+  EXPECT_EQ(pair.end_notices.size(), 1U);
+}
+
+TEST_F(TakeoverTest, CountsIdleTimeFromARepeatedReply) {
+  first.run_query("SET idle_in_transaction_session_timeout = '5s'; BEGIN");
+  pair.loop.run_for(4s);
+  pair.take_over();
+  first.repeat_request();
+  pair.loop.run_for(4900ms);
+  EXPECT_EQ(first.run_query("COMMIT"), "C:COMMIT|Z:I");
 }
 
 TEST_F(TakeoverTest, NeverRollsBackAPendingCommitRecord) {
