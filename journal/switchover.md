@@ -41,7 +41,7 @@ takes the role back after 1 s with the compare-and-swap of an eviction, which ra
 | Relay requests through the standby | Covers that case too, but adds a second route to the statement path and to the fencing argument. Not built. |
 | **Hand over if the standby hears strictly more clients** | Chosen. The primary's count rises with each handover, so a fixed set of cuts ends in a fixed primary. |
 
-The tie remains: those sessions wait for their link.
+The tie remains [unless the spare hears more clients](bugs/gateways-tie.md): those sessions wait for their link.
 
 At first the difference had to last only `failure_timeout`. Two fault tests then met a needless handover when a
 gateway's partition healed: its connection attempts time out after 1 s, so it can reach the standby a second before the

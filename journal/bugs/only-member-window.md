@@ -30,6 +30,9 @@ that a node could form a pair.
 The first plan had an evicting primary send the spare its whole log. The spare would then be ahead of the standby, and useless to it if the
 primary was the faulty one. But the spare needs only what the standby has acknowledged, and it gets that anyway.
 
+The first version named a spare that had merely received those frames. A tester of the fix (a model) slowed the spare's reads, and its
+backlog then throttled every statement of the new primary. A candidate must now have applied them, as an admission always required.
+
 ## Safety argument
 
 The *mirror* is the standby or the candidate of a record. Only the primary and the mirror write over that record, apart from a

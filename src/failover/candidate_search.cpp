@@ -26,17 +26,15 @@ SearchProgress CandidateSearch::get_progress(const Filter& is_eligible) const {
 std::optional<Mirror> CandidateSearch::find_candidate(const Filter& is_eligible) const {
   if (!start_time_) return std::nullopt;
   const StreamSource& source = *resources_.get_source();
-  const LogDescription& log = resources_.get_data()->get_log().get_description();
+  const Lsn end_lsn = resources_.get_data()->get_log().get_end_lsn();
   const Lsn required_lsn =
-      source.get_mirror() ? source.get_mirror()->progress.received_lsn : log.end_position.lsn;
-  // The start of an epoch may discard the volatile state, so the report must be from after it.
-  const Epoch required_epoch = log.history.get_position(required_lsn).epoch;
+      source.get_mirror() ? source.get_mirror()->progress.received_lsn : end_lsn;
   for (const auto& [node_name, feed] : source.get_feeds()) {
     const Acknowledgement& progress = feed->get_progress();
-    const bool has_state = feed->is_live() && progress.has_volatile_state &&
-                           log.history.get_position(progress.applied_lsn).epoch >= required_epoch;
-    if (has_state && progress.received_lsn >= required_lsn && is_responsive(*feed) &&
-        progress.disk_wait_time < context_.options.disk_timeout / 2 &&
+    // A follower that cannot apply its backlog would throttle the primary. Nor is its report of the
+    // volatile state final, because the start of an epoch may discard that.
+    if (feed->is_live() && progress.has_volatile_state && progress.applied_lsn >= required_lsn &&
+        is_responsive(*feed) && progress.disk_wait_time < context_.options.disk_timeout / 2 &&
         is_eligible(feed->get_follower())) {
       return Mirror{feed->get_follower(), progress};
     }

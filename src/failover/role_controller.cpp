@@ -206,6 +206,13 @@ std::optional<MemberReplacement> RoleController::find_replacement(
     if (&spare == standby || !admission_.is_suitable(spare) ||
         primary->find_candidate(is_spare) == nullptr)
       continue;
+    if (switchover_.is_closer_to_clients(spare.member)) {
+      if (member != standby->member) return std::nullopt;
+      // The backoff keeps a spare host from resigning to the former standby before its handover.
+      return MemberReplacement{standby->member, spare.member,
+                               fmt::format("node {} hears more clients", spare.member.node_name),
+                               true};
+    }
     if (auto replacement = select_replacement(make_status_(), *standby, spare,
                                               context_.options.failure_timeout / 10)) {
       return replacement->member == member ? replacement : std::nullopt;

@@ -64,6 +64,7 @@ void SwitchoverPolicy::observe_pair(const Configuration& configuration, const Pe
   const PeerStatus* standby = self.is_primary && configuration.standby
                                   ? find_live_member(live_peers, *configuration.standby)
                                   : nullptr;
+  track_spare_clients(configuration, self, live_peers);
   cause_ = compare_client_counts(self, standby);
   is_due_for_clients_ = cause_.has_value();
   if (requested_epoch_) cause_ = kRequestCause;
@@ -99,6 +100,32 @@ void SwitchoverPolicy::resign_if_short_of_space(const Configuration& configurati
   start_resigning();
 }
 
+// The lead of a spare continues to count once it is the standby.
+void SwitchoverPolicy::track_spare_clients(const Configuration& configuration,
+                                           const PeerStatus& self,
+                                           const std::vector<PeerStatus>& live_peers) {
+  const auto is_ahead = [&](const PeerStatus* peer) {
+    return self.is_primary && peer != nullptr && hears_more_clients(*peer, self);
+  };
+  if (spare_lead_ && is_ahead(find_live_member(live_peers, spare_lead_->member))) return;
+  spare_lead_.reset();
+  for (const PeerStatus& peer : live_peers) {
+    if (!configuration.has_member(peer.member.node_name) && peer.has_volatile_state &&
+        is_ahead(&peer)) {
+      spare_lead_ = {peer.member, context_.loop.get_time()};
+    }
+  }
+}
+
+bool SwitchoverPolicy::is_closer_to_clients(const Member& spare) const {
+  return spare_lead_ && spare_lead_->member == spare && !client_deficit_time_ &&
+         context_.loop.get_time() >= backoff_end_time_ &&
+         context_.clock.get_time_since(spare_lead_->start_time) >
+             (has_resuming_clients()
+                  ? kUnreliableDeficitTime
+                  : std::max(kMaxReconnectionSpread, context_.options.failure_timeout));
+}
+
 // The counts differ briefly whenever a client starts or stops, so the difference must last.
 std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerStatus& self,
                                                                    const PeerStatus* standby) {
@@ -112,6 +139,8 @@ std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerSta
   if (!client_deficit_time_) {
     client_deficit_time_ = now;
     is_deficit_from_new_client_ = !has_lost_client && self.heard_client_count > 0;
+    if (spare_lead_ && spare_lead_->member == standby->member)
+      client_deficit_time_ = spare_lead_->start_time;
   }
   const Duration min_duration =
       std::max({context_.options.failure_timeout,
@@ -145,9 +174,12 @@ void SwitchoverPolicy::observe_clients(std::uint32_t heard_count, std::uint32_t 
   if (has_unreliable_clients()) handover_memory_end_time_ = now + kHandoverMemoryTime;
 }
 
+bool SwitchoverPolicy::has_resuming_clients() const {
+  return context_.loop.get_time() - resumption_times_[0] < kResumptionMemoryTime;
+}
+
 bool SwitchoverPolicy::has_unreliable_clients() const {
-  const TimePoint now = context_.loop.get_time();
-  return now < handover_memory_end_time_ && now - resumption_times_[0] < kResumptionMemoryTime;
+  return context_.loop.get_time() < handover_memory_end_time_ && has_resuming_clients();
 }
 
 void SwitchoverPolicy::record_failure(std::string cause) {

@@ -50,6 +50,9 @@ class SwitchoverPolicy {
   [[nodiscard]] bool is_due_for_clients() const { return is_due_for_clients_; }
   // Returns whether this node has handed over toward the clients, and keeps losing some briefly.
   [[nodiscard]] bool has_unreliable_clients() const;
+  // Returns whether `spare` should become the standby, and then the primary, because unlike the
+  // standby it hears more clients than this node.
+  [[nodiscard]] bool is_closer_to_clients(const Member& spare) const;
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }
   [[nodiscard]] bool is_resigning() const {
     return context_.loop.get_time() < resignation_end_time_;
@@ -58,6 +61,14 @@ class SwitchoverPolicy {
  private:
   static constexpr TimePoint kLongAgo = TimePoint{} - std::chrono::hours(1);
 
+  struct SpareLead {
+    Member member;
+    TimePoint start_time;  // Since when it hears more clients than this node.
+  };
+
+  [[nodiscard]] bool has_resuming_clients() const;
+  void track_spare_clients(const Configuration& configuration, const PeerStatus& self,
+                           const std::vector<PeerStatus>& live_peers);
   std::optional<std::string> compare_client_counts(const PeerStatus& self,
                                                    const PeerStatus* standby);
   void resign_if_short_of_space(const Configuration& configuration, const PeerStatus& self,
@@ -73,6 +84,7 @@ class SwitchoverPolicy {
   std::optional<TimePoint> client_deficit_time_;  // Since when the standby hears more clients.
   bool is_deficit_from_new_client_ = false;       // Rather than from one that this node lost.
   std::uint32_t previous_client_count_ = 0;
+  std::optional<SpareLead> spare_lead_;
   bool is_due_for_clients_ = false;
   std::uint32_t tick_heard_count_ = 0;
   std::uint32_t tick_silent_count_ = 0;

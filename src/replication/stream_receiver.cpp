@@ -68,9 +68,11 @@ void StreamReceiver::receive_batch(const FrameBatch& batch) {
   send_acknowledgement();
 }
 
-// Admission waits for these two events, so they do not wait for the next acknowledgement.
+// A role change waits for these events, so they do not wait for the next acknowledgement.
 void StreamReceiver::report_readiness_change() {
-  if (data_.get_applied_epoch() != acknowledged_epoch_ ||
+  const bool has_caught_up =
+      !is_mirror_ && data_.get_applied_lsn() == data_.get_log().get_end_lsn();
+  if (has_caught_up || data_.get_applied_epoch() != acknowledged_epoch_ ||
       data_.has_volatile_state() != acknowledgement_.has_volatile_state) {
     send_acknowledgement();
   }

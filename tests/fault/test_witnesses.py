@@ -240,6 +240,17 @@ def test_gateway_refuses_a_primary_without_a_commit_that_it_saw(create_cluster):
     assert list_sales(cluster) == [1]
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="no running process has seen the last commit")
+def test_members_on_old_disks_do_not_serve_while_every_witness_is_silent(cluster):
+    members = commit_around_member_snapshots(cluster)
+    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    kill_nodes(cluster, [*members, cluster.find_node("spare")])
+    restore_snapshots(cluster)
+
+    with run_nodes(cluster, members):
+        expect_refusal(members[0])
+
+
 def test_late_spare_keeps_the_last_copy(cluster):
     members = commit_around_member_snapshots(cluster)
     spare = cluster.find_node("spare")

@@ -95,10 +95,13 @@ MUTATIONS = {
         (STREAM, "feed->is_live() && has_state &&", "(has_state || feed->is_live()) &&")
     ],
     "a candidate has every frame on which a reply depends": [
-        (SEARCH, "progress.received_lsn >= required_lsn", "required_lsn >= Lsn{}")
+        (SEARCH, "progress.applied_lsn >= required_lsn", "required_lsn >= Lsn{}")
+    ],
+    "a candidate has applied its frames": [
+        (SEARCH, "progress.applied_lsn >=", "progress.received_lsn >=")
     ],
     "a candidate needs the volatile state": [
-        (SEARCH, "if (has_state &&", "if ((has_state || true) &&"),
+        (SEARCH, "feed->is_live() && progress.has_volatile_state &&", ""),
         (TRANSITIONS, "return spare.has_volatile_state &&", "return"),
         (TRANSITIONS, "configuration.candidate && !self.has_volatile_state", "false"),
     ],

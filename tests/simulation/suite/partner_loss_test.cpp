@@ -103,6 +103,25 @@ TEST_P(PartnerLossTest, PrimaryWithoutASpareLosesTheStandbyAndThePool) {
   EXPECT_THAT(client->run_query("SELECT max(id) FROM sales").rows, ElementsAre(ElementsAre(2)));
 }
 
+TEST_P(PartnerLossTest, SpareWithAnUnappliedBacklogDoesNotThrottleTheNewPrimary) {
+  run_query("CREATE TABLE notes (id int PRIMARY KEY, body text)");
+  run_query("INSERT INTO notes SELECT n, repeat('x', 1000) FROM generate_series(1, 6000) n");
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  run_monitored(seconds(2));
+  spare->set_disk_faults({.min_latency = milliseconds(300), .max_latency = milliseconds(400)});
+  client->run_query(
+      "UPDATE notes SET body = '' WHERE id = ANY (ARRAY(SELECT 50 * n FROM generate_series(1, 100) "
+      "n))");
+  run_monitored(milliseconds(6));
+  primary->kill_process();
+  for (int count = 0; count < 20; ++count) {
+    const TimePoint start_time = cluster.world.clock.get_time();
+    ASSERT_EQ(client->run_query("SELECT 1").command_tag, "SELECT 1");
+    ASSERT_LT(cluster.world.clock.get_time() - start_time, milliseconds(500));
+    run_monitored(milliseconds(50));
+  }
+}
+
 TEST_P(PartnerLossTest, PairContinuesAfterAPauseWhileEtcdRefusesWrites) {
   cluster.world.etcd.faults.is_dropping_writes = true;
   expect_commit_after_pauses();

@@ -165,7 +165,7 @@ TEST_F(SwitchoverTest, EachOfSeveralCutsFromThePrimaryCausesAPromptHandover) {
 
 TEST_F(SwitchoverTest, ClientThatReturnsToTheStandbyFirstCausesNoHandover) {
   const BlockingClient other_client(cluster, "other");
-  for (const SimulatedNode* node : {primary, standby}) cut_link("other", node->get_name());
+  for (const SimulatedNode* node : {primary, standby, spare}) cut_link("other", node->get_name());
   cluster.world.clock.run_for(seconds(5));
   cluster.world.network.heal_link("other", standby->get_name());
   cluster.world.clock.run_for(milliseconds(300));
@@ -176,16 +176,30 @@ TEST_F(SwitchoverTest, ClientThatReturnsToTheStandbyFirstCausesNoHandover) {
 
 TEST_F(SwitchoverTest, ClientThatReturnsOnlyToTheStandbyCausesOneHandover) {
   const BlockingClient other_client(cluster, "other");
-  for (const SimulatedNode* node : {primary, standby}) cut_link("app", node->get_name());
+  for (const SimulatedNode* node : {primary, standby, spare}) cut_link("app", node->get_name());
   cluster.world.clock.run_for(seconds(2));
   cluster.world.network.heal_link("app", standby->get_name());
   expect_commit_within(seconds(3));
   EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), standby);
 }
 
-TEST_F(SwitchoverTest, ClientsThatEachLoseAnotherMemberCauseNoHandover) {
+TEST_F(SwitchoverTest, SpareServesClientsThatEachLoseAnotherMember) {
   const BlockingClient other_client(cluster, "other");
   cluster.world.clock.run_for(seconds(1));
+  cut_link("app", primary->get_name());
+  cut_link("other", standby->get_name());
+  expect_commit_within(milliseconds(2500));
+  cluster.world.clock.run_for(seconds(1));
+  EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), spare);
+  role_lines.clear();
+  cluster.world.clock.run_for(seconds(30));
+  EXPECT_THAT(role_lines, IsEmpty());
+}
+
+TEST_F(SwitchoverTest, ClientsThatEachLoseAnotherNodeCauseNoHandover) {
+  const BlockingClient other_client(cluster, "other");
+  cluster.world.clock.run_for(seconds(1));
+  cut_link("app", spare->get_name());
   cut_link("other", primary->get_name());
   cut_link("app", standby->get_name());
   cluster.world.clock.run_for(seconds(30));

@@ -1,0 +1,49 @@
+"""Combinations of two faults that still cost service or a commit."""
+
+import select
+
+import pytest
+from network_namespaces import list_two_way_links
+from networked_cluster import ETCD_MEMBERS, GATEWAYS
+
+REPLY_TIMEOUT_S = 5
+
+
+def expect_reply(connection):
+    connection.pgconn.send_query(b"SELECT 1")
+    is_readable = select.select([connection], [], [], REPLY_TIMEOUT_S)[0]
+    connection.close()
+    assert is_readable
+
+
+@pytest.mark.parametrize(
+    "spares",
+    [
+        1,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="no node relays a gateway's requests to the primary"
+            ),
+        ),
+    ],
+)
+def test_gateways_that_each_lose_another_member_are_served(create_networked_cluster, spares):
+    cluster = create_networked_cluster(spares=spares)
+    primary, standby = (cluster.find_node(role).name for role in ("primary", "standby"))
+    connections = [cluster.open_connection(gateway) for gateway in GATEWAYS]
+    cluster.network.set_dropped_links(
+        list_two_way_links([GATEWAYS[0]], [primary]) + list_two_way_links([GATEWAYS[1]], [standby])
+    )
+    for connection in connections:
+        expect_reply(connection)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only a write to etcd replaces an incarnation")
+def test_replies_resume_when_a_member_restarts_while_etcd_is_down(networked_cluster):
+    cluster = networked_cluster
+    standby = cluster.find_node("standby").name
+    connection = cluster.open_connection()
+    cluster.kill_processes(*ETCD_MEMBERS, standby)
+    cluster.start_process(standby)
+    expect_reply(connection)
