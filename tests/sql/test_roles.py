@@ -29,7 +29,16 @@ GRANTS_BY_STATEMENT = {
     ],
     "SELECT * FROM free_seats": ["SELECT ON free_seats"],
     "SELECT * FROM free_seats, seats": ["SELECT ON free_seats", "SELECT ON seats"],
-    "SELECT * FROM free_seats FOR SHARE": ["SELECT ON free_seats", "UPDATE ON seats"],
+    "SELECT * FROM free_seats FOR SHARE": ["SELECT ON free_seats", "UPDATE ON free_seats"],
+    "LOCK TABLE free_seats, trains IN ACCESS SHARE MODE": [
+        "SELECT ON free_seats",
+        "SELECT ON trains",
+    ],
+    "INSERT INTO trains VALUES (1) ON CONFLICT DO NOTHING": ["INSERT ON trains"],
+    "INSERT INTO trains VALUES (1) ON CONFLICT (train_id) DO NOTHING": [
+        "INSERT ON trains",
+        "SELECT ON trains",
+    ],
     "SELECT * FROM seats FOR UPDATE": ["SELECT ON seats", "UPDATE ON seats"],
     "DECLARE c CURSOR FOR SELECT * FROM seats; FETCH c": ["SELECT ON seats"],
     "PREPARE p AS TABLE seats; EXECUTE p": ["SELECT ON seats"],
@@ -278,3 +287,17 @@ def test_sequence_function_checks_before_it_locks(admin, app):
             app.execute(f"SELECT {call}")
         app.execute("ROLLBACK TO start")
     admin.execute("SET lock_timeout = '1s'; DROP SEQUENCE ticket_numbers; TRUNCATE seats")
+
+
+def test_share_lock_needs_select(admin, app):
+    admin.execute("GRANT INSERT ON trains TO app")
+    assert not is_permitted(app, "LOCK trains IN ACCESS SHARE MODE")
+
+
+@pytest.mark.parametrize(
+    "clause", ['PASSWORD "{}"', "PASSWORD {}", "PASSWORD '{}", "SET PASSWORD '{}'"]
+)
+def test_syntax_error_omits_the_password(admin, clause):
+    with pytest.raises(psycopg.errors.SyntaxError) as error:
+        admin.execute("ALTER USER app " + clause.format("s3cret"))
+    assert "s3cret" not in error.value.diag.message_primary

@@ -91,3 +91,16 @@ def test_unimplemented_expression_is_reported_as_such(server_uris, statement):
     with psycopg.connect(server_uris[1]) as connection:
         with pytest.raises(psycopg.errors.FeatureNotSupported):
             connection.execute(statement)
+
+
+def test_values_has_the_column_limit_of_a_query(servers):
+    for column_count in (1664, 1665):
+        servers.compare_statement(f"VALUES ({', '.join(['1'] * column_count)})")
+    assert (servers.counts["errors"], servers.differences) == (1, [])
+
+
+def test_zone_abbreviations_match_postgres(servers):
+    for (name,) in servers.query_postgres("SELECT abbrev FROM pg_timezone_abbrevs"):
+        for date in ("2012-01-15", "2024-07-15"):
+            servers.compare_statement(f"SELECT timestamptz '{date} 10:00 {name.decode()}'")
+    assert (servers.counts["errors"], servers.differences) == (0, [])

@@ -45,6 +45,7 @@ struct TableRelation {
 struct QueryRelation {
   BoundQueryPtr query;
   std::vector<Slot> slots;  // Parallel to query->outputs.
+  ObjectId view_id = kNoObject;
 };
 
 struct BoundCte {

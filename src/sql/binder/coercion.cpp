@@ -359,6 +359,14 @@ std::vector<TypeId> get_types(const ExpressionList& expressions) {
 }
 
 ExpressionPtr make_call(BinderState& state, const ResolvedCall& call, ExpressionList arguments) {
+  // The cast has the volatility of the operand's type, whereas the polymorphic operator is stable.
+  if (call.function->name == "||" &&
+      std::ranges::count(call.function->parameter_types, TypeId::kAnyNonArray) > 0) {
+    for (ExpressionPtr& argument : arguments) {
+      argument = coerce_explicitly(state, argument, {TypeId::kText}, argument->location);
+    }
+    return make_operator_call(state, "||", arguments[0], arguments[1], ast::kNoLocation);
+  }
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     arguments[index] = coerce_implicitly(state, arguments[index], call.argument_types[index]);
   }

@@ -333,9 +333,19 @@ ExpressionPtr bind_between_test(Scope& scope, const ast::BetweenTest& node,
   const ExpressionList operand = bind_shared_fields(scope, *node.operand, compares_rows, sharing);
   const ExpressionList lower_bound = bind_bound(*node.lower_bound);
   const ExpressionList upper_bound = bind_bound(*node.upper_bound);
+  // The first comparison decides the type of a parameter, and the later ones must see that type.
+  const auto compare_with = [&](std::string_view name, const ExpressionList& bound) {
+    ExpressionList fields = operand;
+    for (ExpressionPtr& field : fields) {
+      if (field->kind != ExpressionKind::kParameter || field->type_id != TypeId::kUnknown ||
+          field->literal_usage != nullptr)
+        continue;
+      field = relabel_expression(field, scope.state.parameter_types[field->index]);
+    }
+    return compare_rows(scope.state, name, fields, bound, location);
+  };
   const auto make_range_test = [&](const ExpressionList& lower, const ExpressionList& upper) {
-    return make_and({compare_rows(scope.state, ">=", operand, lower, location),
-                     compare_rows(scope.state, "<=", operand, upper, location)});
+    return make_and({compare_with(">=", lower), compare_with("<=", upper)});
   };
   ExpressionPtr result = make_range_test(lower_bound, upper_bound);
   if (node.is_symmetric) result = make_or({result, make_range_test(upper_bound, lower_bound)});

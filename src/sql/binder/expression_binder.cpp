@@ -179,27 +179,17 @@ class NodeBinder {
   }
 
   ExpressionPtr operator()(const ast::Subscript& node) {
-    ExpressionPtr operand = bind_expression(scope_, *node.operand);
-    if (operand->type_id == TypeId::kJsonb && !node.is_slice) {
-      return make_function_call(state_, "jsonb_extract_path",
-                                {operand, bind_jsonb_subscript(*node.upper)}, location_);
+    std::vector<const ast::Subscript*> dimensions = {&node};
+    while (dimensions.front()->is_next_dimension) {
+      dimensions.insert(dimensions.begin(),
+                        &std::get<ast::Subscript>(dimensions.front()->operand->node));
     }
-    if (operand->type_id == TypeId::kName && !node.is_slice) {
-      return make_function_call(state_, "name_subscript",
-                                {operand, bind_array_index(node.upper, 0)}, location_);
+    ExpressionPtr result = bind_expression(scope_, *dimensions.front()->operand);
+    if (dimensions.size() > 1 && is_array_type(result->type_id)) {
+      return bind_missing_dimensions(result, dimensions);
     }
-    if (!is_array_type(operand->type_id)) {
-      throw_error_at(get_start_location(*node.operand), sqlstate::kDatatypeMismatch,
-                     fmt::format("cannot subscript type {} because it does not support "
-                                 "subscripting",
-                                 format_type_name(operand->type_id)));
-    }
-    using Limits = std::numeric_limits<std::int32_t>;
-    ExpressionList arguments = {std::move(operand)};
-    if (node.is_slice) arguments.push_back(bind_array_index(node.lower, Limits::min()));
-    arguments.push_back(bind_array_index(node.upper, Limits::max()));
-    return make_function_call(state_, node.is_slice ? "array_slice" : "array_subscript",
-                              std::move(arguments), location_);
+    for (const ast::Subscript* subscript : dimensions) result = bind_subscript(result, *subscript);
+    return result;
   }
 
   ExpressionPtr operator()(const ast::DefaultValue& /*node*/) {
@@ -239,8 +229,13 @@ class NodeBinder {
                                                      arguments[1]->type_id);
     });
     OperandSharing sharing(state_);
-    const ExpressionPtr value =
-        sharing.share_operand(coerce_implicitly(state_, arguments[0], equality.argument_types[0]));
+    // PostgreSQL has an operator for each two of these types, so it converts neither.
+    const bool keeps_type =
+        get_type_info(arguments[0]->type_id).category == TypeCategory::kDateTime &&
+        equality.argument_types[0] != TypeId::kInterval;
+    const ExpressionPtr value = sharing.share_operand(
+        keeps_type ? arguments[0]
+                   : coerce_implicitly(state_, arguments[0], equality.argument_types[0]));
     return sharing.wrap_result(make_typed(ExpressionKind::kCase,
                                           {value->type_id, value->type_modifier},
                                           {make_call(state_, equality, {value, arguments[1]}),
@@ -253,6 +248,48 @@ class NodeBinder {
       if (is_array_type(element->type_id)) throw_unsupported("a multidimensional array");
     }
     return elements;
+  }
+
+  // An array has one dimension, so several subscripts select no element.
+  ExpressionPtr bind_missing_dimensions(const ExpressionPtr& array,
+                                        std::span<const ast::Subscript* const> dimensions) {
+    ExpressionList null_tests;
+    const auto add_null_test = [&](const ExpressionPtr& operand) {
+      null_tests.push_back(make_expression(ExpressionKind::kIsNull, TypeId::kBool, {operand}));
+    };
+    add_null_test(array);
+    for (const ast::Subscript* subscript : dimensions) {
+      add_null_test(bind_array_index(subscript->lower, 1));
+      add_null_test(bind_array_index(subscript->upper, 1));
+    }
+    const bool is_slice = std::ranges::any_of(dimensions, &ast::Subscript::is_slice);
+    const TypeId type = is_slice ? array->type_id : get_element_type(array->type_id);
+    return make_typed(ExpressionKind::kCase, {type},
+                      {make_or(null_tests), make_constant({}, type),
+                       make_constant(is_slice ? Value::from_array({}) : Value(), type)});
+  }
+
+  ExpressionPtr bind_subscript(ExpressionPtr operand, const ast::Subscript& node) {
+    if (operand->type_id == TypeId::kJsonb && !node.is_slice) {
+      return make_function_call(state_, "jsonb_extract_path",
+                                {operand, bind_jsonb_subscript(*node.upper)}, location_);
+    }
+    if (operand->type_id == TypeId::kName && !node.is_slice) {
+      return make_function_call(state_, "name_subscript",
+                                {operand, bind_array_index(node.upper, 0)}, location_);
+    }
+    if (!is_array_type(operand->type_id)) {
+      throw_error_at(get_start_location(*node.operand), sqlstate::kDatatypeMismatch,
+                     fmt::format("cannot subscript type {} because it does not support "
+                                 "subscripting",
+                                 format_type_name(operand->type_id)));
+    }
+    using Limits = std::numeric_limits<std::int32_t>;
+    ExpressionList arguments = {std::move(operand)};
+    if (node.is_slice) arguments.push_back(bind_array_index(node.lower, Limits::min()));
+    arguments.push_back(bind_array_index(node.upper, Limits::max()));
+    return make_function_call(state_, node.is_slice ? "array_slice" : "array_subscript",
+                              std::move(arguments), location_);
   }
 
   // Returns text, which the container reads as a key or as an index.

@@ -92,6 +92,7 @@ ScopeRelation bind_view(Scope& scope, const TablePtr& view_pointer, std::string_
   }
   ScopeRelation relation = make_query_relation(scope, std::move(query), name);
   relation.schema = view.get_schema_name();
+  std::get<QueryRelation>(relation.relation->node).view_id = view.id;
   return relation;
 }
 
@@ -327,10 +328,18 @@ std::vector<ScopeColumn> merge_join_columns(const Scope& scope, const ast::Join&
     const ResolvedType type = coerce_to_common_type(state, values, "JOIN/USING", ast::kNoLocation);
     conditions.push_back(
         make_operator_call(state, "=", original_values[0], original_values[1], ast::kNoLocation));
+    // An inner join prefers the input that needs no conversion.
+    const auto has_common_type = [&](const ExpressionPtr& column) {
+      return column->type_id == type.type_id && column->type_modifier == type.type_modifier;
+    };
+    const bool uses_right_value =
+        join.kind == ast::Join::Kind::kRight ||
+        (join.kind == ast::Join::Kind::kInner && !has_common_type(original_values[0]) &&
+         has_common_type(original_values[1]));
     const ExpressionPtr value =
         join.kind == ast::Join::Kind::kFull
             ? make_expression(ExpressionKind::kCoalesce, type.type_id, values)
-            : values[join.kind == ast::Join::Kind::kRight ? 1 : 0];
+            : values[uses_right_value ? 1 : 0];
     columns.push_back({name, relabel_expression(value, type.type_id, type.type_modifier)});
   }
   columns.insert(columns.end(), left.begin(), left.end());

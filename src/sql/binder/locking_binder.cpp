@@ -36,7 +36,8 @@ RowLock merge_locks(const std::optional<RowLock>& existing, RowLock added) {
   return added;
 }
 
-void lock_relation(BoundStatement& statement, Relation& relation, RowLock lock) {
+// As in PostgreSQL, a lock through a view needs the privilege on the view, and not on its tables.
+void lock_relation(BoundStatement& statement, Relation& relation, RowLock lock, bool is_in_view) {
   check_stack_depth();
   std::visit(Overloaded{
                  [&](TableRelation& node) {
@@ -45,20 +46,24 @@ void lock_relation(BoundStatement& statement, Relation& relation, RowLock lock) 
                    }
                    node.lock = merge_locks(node.lock, lock);
                    require_table_lock(statement, node.table->id, LockMode::kRowShare);
-                   statement.required_privileges[node.table->id] |= kUpdatePrivilege;
+                   if (!is_in_view)
+                     statement.required_privileges[node.table->id] |= kUpdatePrivilege;
                  },
                  [&](QueryRelation& node) {
                    check_lockable(*node.query, lock.mode);
-                   lock_relation(statement, *node.query->from, lock);
+                   const bool is_view = node.view_id != kNoObject;
+                   if (is_view && !is_in_view)
+                     statement.required_privileges[node.view_id] |= kUpdatePrivilege;
+                   lock_relation(statement, *node.query->from, lock, is_in_view || is_view);
                  },
                  [&](InnerJoin& node) {
                    for (const RelationPtr& input : node.inputs) {
-                     lock_relation(statement, *input, lock);
+                     lock_relation(statement, *input, lock, is_in_view);
                    }
                  },
                  [&](OuterJoin& node) {
-                   lock_relation(statement, *node.left, lock);
-                   lock_relation(statement, *node.right, lock);
+                   lock_relation(statement, *node.left, lock, is_in_view);
+                   lock_relation(statement, *node.right, lock, is_in_view);
                  },
                  [](auto&) {},
              },
@@ -91,9 +96,11 @@ void bind_locking_clauses(Scope& scope, const ast::Query& node) {
     check_lockable(query, clause.mode);
     query.has_locking_clause = true;
     const RowLock lock{clause.mode, clause.wait_action};
-    if (clause.tables.empty()) lock_relation(scope.state.statement, *query.from, lock);
+    if (clause.tables.empty())
+      lock_relation(scope.state.statement, *query.from, lock, scope.state.is_in_view);
     for (const ast::RelationName& name : clause.tables) {
-      lock_relation(scope.state.statement, resolve_locked_relation(scope, name, clause.mode), lock);
+      lock_relation(scope.state.statement, resolve_locked_relation(scope, name, clause.mode), lock,
+                    scope.state.is_in_view);
     }
   }
 }

@@ -118,6 +118,7 @@ void inherit_properties(BinderState& state, ScopeColumn& column,
 void bind_values(Scope& scope, const ast::Values& node) {
   const ScopedAssignment guard(scope.clause, {"VALUES"});
   const std::vector<std::vector<RowItem>> rows = expand_values(scope, node);
+  check_output_count(rows[0].size());
   ValuesNode values;
   for (const std::vector<RowItem>& row : rows) {
     ExpressionList& bound_row = values.rows.emplace_back();
@@ -142,20 +143,24 @@ void bind_values(Scope& scope, const ast::Values& node) {
   scope.query->from = make_relation(std::move(values));
 }
 
-void check_recursive_union(const SetRelation& operation, const RecursionTarget& recursion) {
+void check_recursive_union(const SetRelation& operation, const std::vector<ResultColumn>& columns,
+                           const RecursionTarget& recursion) {
   const std::string& name = recursion.node->name;
   if (operation.right->is_aggregated) {
     throw_sql_error(sqlstate::kInvalidRecursion,
                     "aggregate functions are not allowed in a recursive query's recursive term");
   }
   for (std::size_t index = 0; index < operation.slots.size(); ++index) {
-    const TypeId initial_type = recursion.entry->columns[index].type_id;
-    if (initial_type == operation.slots[index].type_id) continue;
-    throw_sql_error(sqlstate::kDatatypeMismatch,
-                    fmt::format("recursive query \"{}\" column {} has type {} in non-recursive "
-                                "term but type {} overall",
-                                name, index + 1, format_type_name(initial_type),
-                                format_type_name(operation.slots[index].type_id)));
+    const ResultColumn& initial = recursion.entry->columns[index];
+    const ResultColumn& column = columns[index];
+    if (initial.type_id == column.type_id && initial.type_modifier == column.type_modifier)
+      continue;
+    throw_sql_error(
+        sqlstate::kDatatypeMismatch,
+        fmt::format("recursive query \"{}\" column {} has type {} in non-recursive "
+                    "term but type {} overall",
+                    name, index + 1, format_type_name(initial.type_id, initial.type_modifier),
+                    format_type_name(column.type_id, column.type_modifier)));
   }
   const ast::Query& query = *recursion.node->query;
   if (!query.order_by.empty() || query.limit != nullptr || query.offset != nullptr) {
@@ -204,7 +209,7 @@ void bind_set_operation(Scope& scope, const ast::SetOperation& node, RecursionTa
   }
   expose_columns(scope, std::move(results));
   if (recursion.entry != nullptr && recursion.entry->work_table_reference_count > 0) {
-    check_recursive_union(operation, recursion);
+    check_recursive_union(operation, columns, recursion);
     operation.recursive_cte = recursion.entry->cte.get();
   }
   scope.query->from = make_relation(std::move(operation));

@@ -23,10 +23,7 @@ constexpr Clause make_output_clause(std::string_view name) { return {name, true,
 
 void add_output(Scope& scope, std::string name, ExpressionPtr value, bool is_column) {
   BoundQuery& query = *scope.query;
-  if (query.outputs.size() == kMaxOutputCount) {
-    throw_sql_error(sqlstate::kTooManyColumns,
-                    fmt::format("target lists can have at most {} entries", kMaxOutputCount));
-  }
+  check_output_count(query.outputs.size() + 1);
   ResultColumn column{.name = std::move(name)};
   if (is_column && value->kind == ExpressionKind::kSlot) {
     const SlotDescription& description = scope.state.statement.slots[value->index];
@@ -202,6 +199,12 @@ void project_volatile_outputs(BoundStatement& statement, BoundQuery& query) {
 }
 
 }  // namespace
+
+void check_output_count(std::size_t count) {
+  if (count <= kMaxOutputCount) return;
+  throw_sql_error(sqlstate::kTooManyColumns,
+                  fmt::format("target lists can have at most {} entries", kMaxOutputCount));
+}
 
 void bind_outputs(Scope& scope, const std::vector<ast::SelectItem>& items, Clause clause) {
   for (const ast::SelectItem& item : items) {

@@ -33,7 +33,10 @@ PrivilegeSet get_required_privileges(const ast::Insert& node) {
   if (node.on_conflict && node.on_conflict->is_update) {
     return kInsertPrivilege | kUpdatePrivilege | kSelectPrivilege;
   }
-  return node.returning.empty() ? kInsertPrivilege : kInsertPrivilege | kSelectPrivilege;
+  const bool has_conflict_target = node.on_conflict && (!node.on_conflict->index_keys.empty() ||
+                                                        !node.on_conflict->constraint_name.empty());
+  return node.returning.empty() && !has_conflict_target ? kInsertPrivilege
+                                                        : kInsertPrivilege | kSelectPrivilege;
 }
 
 PrivilegeSet get_required_privileges(const ast::Update& /*node*/) {

@@ -32,7 +32,9 @@ class CatalogEditor {
   void bind_under_locks(const std::function<void(const BindingContext&)>& bind_and_lock);
 
   // From now on, lock_relation() throws 42501 unless the role has one of `privileges`.
-  void require_any_privilege(PrivilegeSet privileges) { required_privileges_ = privileges; }
+  void require_any_privilege(std::optional<PrivilegeSet> privileges) {
+    required_privileges_ = privileges;
+  }
   // Locks the relation that `name` refers to once the lock is granted; for an index, its table.
   // Returns nothing if there is none. Throws 42501 for a virtual table and 55P03 with kNoWait.
   std::optional<RelationEntry> lock_relation(const ast::RelationName& name, LockMode mode,

@@ -73,7 +73,7 @@ std::string_view get_command_tag(const ast::DdlStatement& statement) {
 PrivilegeSet get_locking_privileges(LockMode mode) {
   constexpr PrivilegeSet kWritePrivileges =
       kUpdatePrivilege | kDeletePrivilege | kTruncatePrivilege;
-  if (mode == LockMode::kAccessShare) return kTablePrivileges;
+  if (mode == LockMode::kAccessShare) return kSelectPrivilege;
   return mode == LockMode::kRowExclusive ? kWritePrivileges | kInsertPrivilege : kWritePrivileges;
 }
 
@@ -93,11 +93,10 @@ void authorize_statement(CatalogEditor& editor, const ast::DdlStatement& stateme
       std::holds_alternative<ast::DropRole>(statement) ||
       (set_owner != nullptr && set_owner->schema == kPublicSchema)) {
     if (!is_administrator(context)) throw_denied("Only a role with SUPERUSER may do that.");
-  } else if (const auto* lock = std::get_if<ast::LockTable>(&statement)) {
-    editor.require_any_privilege(get_locking_privileges(lock->mode));
   } else if (truncate != nullptr && !truncate->is_cascade && !truncate->is_restart_identity) {
     editor.require_any_privilege(kTruncatePrivilege);
   } else if (!std::holds_alternative<ast::Vacuum>(statement) &&
+             !std::holds_alternative<ast::LockTable>(statement) &&
              !std::holds_alternative<ast::SetSessionDefault>(statement) && !is_owner(context)) {
     throw_denied("Only the owner of schema public or a role with SUPERUSER may do that.");
   }
@@ -107,7 +106,12 @@ void authorize_statement(CatalogEditor& editor, const ast::DdlStatement& stateme
 void lock_tables(CatalogEditor& editor, const ast::LockTable& statement) {
   std::vector<ast::RelationName> pending_names(statement.tables.rbegin(), statement.tables.rend());
   std::set<ObjectId> locked_ids;
-  while (!pending_names.empty()) {
+  for (std::size_t listed_count = pending_names.size(); !pending_names.empty();) {
+    // The tables of a view need no privilege.
+    const bool is_listed = pending_names.size() == listed_count;
+    listed_count -= is_listed ? 1 : 0;
+    editor.require_any_privilege(is_listed ? std::optional(get_locking_privileges(statement.mode))
+                                           : std::nullopt);
     const ast::RelationName name{pending_names.back().schema, pending_names.back().name};
     pending_names.pop_back();
     editor.lock_relation(name, statement.mode, statement.wait_policy);

@@ -8,6 +8,7 @@
 #include "sql/types/bytea.h"
 #include "sql/types/utf8.h"
 #include "sql/types/value_errors.h"
+#include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
 namespace {
@@ -123,9 +124,22 @@ Value format_string(Arguments arguments, const CallContext& context) {
       return ascii::parse_number<std::size_t>(ascii::consume_digits(format)).value_or(0);
     };
     std::size_t width = read_number();
-    index = ascii::consume_character(format, '$') ? std::exchange(width, 0) : index + 1;
-    const bool is_left_aligned = ascii::consume_character(format, '-');
-    if (width == 0) width = read_number();
+    std::optional<std::size_t> position;
+    if (ascii::consume_character(format, '$')) position = std::exchange(width, 0);
+    bool is_left_aligned =
+        width == 0 && !ascii::consume_while(format, [](char next) { return next == '-'; }).empty();
+    if (width == 0 && ascii::consume_character(format, '*')) {
+      const std::size_t width_position = read_number();
+      index = ascii::consume_character(format, '$') ? width_position : index + 1;
+      const std::string text = format_specifier('s', arguments, index, context);
+      const std::int64_t signed_width =
+          arguments[index].is_null() ? 0 : parse_text_value(kInt4, text, {}).get_integer();
+      is_left_aligned |= signed_width < 0;
+      width = std::abs(signed_width);
+    } else if (width == 0) {
+      width = read_number();
+    }
+    index = position.value_or(index + 1);
     if (format.find_first_of("sIL") != 0) {
       throw_formatted_error(sqlstate::kInvalidParameterValue,
                             "unrecognized format() type specifier {}",

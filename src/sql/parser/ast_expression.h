@@ -213,6 +213,7 @@ struct Subscript {
   bool is_slice = false;
   ExpressionPtr lower;
   ExpressionPtr upper;
+  bool is_next_dimension = false;  // It follows the subscript `operand` without parentheses.
 };
 
 // `(operand).name`.

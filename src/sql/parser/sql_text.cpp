@@ -209,7 +209,8 @@ class ExpressionFormatter {
   [[nodiscard]] std::string format_node(const ast::Subscript& subscript) const {
     const std::string operand = format_child(subscript.operand);
     const std::string lower = subscript.is_slice ? format_child(subscript.lower) + " : " : "";
-    return fmt::format("({})[{}{}]", operand, lower, format_child(subscript.upper));
+    return fmt::format("{}[{}{}]", subscript.is_next_dimension ? operand : "(" + operand + ")",
+                       lower, format_child(subscript.upper));
   }
 
   [[nodiscard]] std::string format_node(const ast::FieldSelection& selection) const {

@@ -157,7 +157,9 @@ class BinaryReader {
       case kTimestamp:
       case kTimestampTz: {
         const auto time = read_number<std::int64_t>();
-        return Value::from_integer(is_finite_timestamp(time) ? check_timestamp_range(time) : time);
+        // Rounding to a precision can give the first microsecond after the range.
+        if (is_finite_timestamp(time)) check_timestamp_range(time > 0 ? time - 1 : time);
+        return Value::from_integer(time);
       }
       case kInterval:
         return Value::from_interval({read_number<std::int64_t>(), read_number<std::int32_t>(),

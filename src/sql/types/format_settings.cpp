@@ -9,24 +9,21 @@
 #include "sql/types/datetime.h"
 #include "sql/types/interval.h"
 #include "sql/types/value_errors.h"
+#include "sql/types/zone_abbreviations.h"
 
 namespace holdfast::sql {
 namespace {
 
 constexpr std::int64_t kSecondsPerDay = 86400;
 
-struct Abbreviation {
-  std::string_view name;
-  int minutes_east;
-};
-
-constexpr auto kAbbreviations = std::to_array<Abbreviation>(
-    {{"z", 0},      {"zulu", 0},    {"utc", 0},     {"gmt", 0},    {"wet", 0},    {"bst", 60},
-     {"cet", 60},   {"met", 60},    {"cest", 120},  {"eet", 120},  {"eest", 180}, {"msk", 180},
-     {"hkt", 480},  {"awst", 480},  {"jst", 540},   {"kst", 540},  {"acst", 570}, {"aest", 600},
-     {"aedt", 660}, {"nzst", 720},  {"nzdt", 780},  {"adt", -180}, {"ast", -240}, {"edt", -240},
-     {"est", -300}, {"cdt", -300},  {"cst", -360},  {"mdt", -360}, {"mst", -420}, {"pdt", -420},
-     {"pst", -480}, {"akdt", -480}, {"akst", -540}, {"hst", -600}});
+bool has_word(std::string_view words, std::string_view expected_word) {
+  while (!words.empty()) {
+    const std::string_view word = ascii::consume_while(words, ascii::is_letter);
+    if (ascii::equals_ignoring_case(word, expected_word)) return true;
+    ascii::skip_spaces(words);
+  }
+  return false;
+}
 
 // Maps lowercase IANA names to their spelling. Abseil is case-sensitive, accepts file paths and
 // caches every failed lookup, so it only receives names from this index.
@@ -121,13 +118,14 @@ std::optional<NamedTimeZone> find_time_zone(std::string_view name) {
 
 std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view name,
                                                              std::int64_t timestamp) {
-  // Only MSK has changed its offset. Since the end of 2010, it is Moscow's only abbreviation.
+  // Since the end of 2010, MSK has changed its offset, and is Moscow's only abbreviation.
   constexpr std::int64_t kStartOf2011 = 4018 * kMicrosecondsPerDay;
   if (timestamp >= kStartOf2011 && ascii::equals_ignoring_case(name, "msk")) name = "Europe/Moscow";
-  for (const Abbreviation& abbreviation : kAbbreviations) {
-    if (ascii::equals_ignoring_case(name, abbreviation.name)) {
-      return make_fixed_time_zone(abbreviation.minutes_east * 60);
-    }
+  for (const auto& [minutes_east, names] : kOffsetAbbreviations) {
+    if (has_word(names, name)) return make_fixed_time_zone(minutes_east * 60);
+  }
+  for (const auto& [zone_name, names] : kZoneAbbreviations) {
+    if (has_word(names, name)) name = zone_name;
   }
   const auto zone = find_zone_by_name(name);
   return zone ? std::optional(zone->time_zone) : std::nullopt;

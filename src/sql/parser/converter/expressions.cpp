@@ -111,6 +111,17 @@ ast::FrameBound::Kind get_frame_bound_kind(int options) {
 
 std::string_view get_window_name(const WindowDef* window) { return window->name; }
 
+// PostgreSQL prints the path of these functions as an array, also in dumps.
+void expand_variadic_array(ast::FunctionCall& call) {
+  const ast::ExpressionPtr last_argument = call.arguments.back();
+  const auto* array = std::get_if<ast::ArrayConstructor>(&last_argument->node);
+  reject_feature_if(array == nullptr || array->elements.empty() || call.arguments.size() != 2 ||
+                        call.name.find("_extract_path") == std::string::npos,
+                    "a VARIADIC argument");
+  call.arguments.pop_back();
+  call.arguments.insert(call.arguments.end(), array->elements.begin(), array->elements.end());
+}
+
 }  // namespace
 
 ast::ExpressionPtr Converter::convert_expression(const void* node) {
@@ -177,6 +188,12 @@ ast::ExpressionPtr Converter::convert_expression(const void* node) {
       return convert_case(cast_node<CaseExpr>(node));
     case T_TypeCast: {
       const auto& cast = cast_node<TypeCast>(node);
+      // Unlike PostgreSQL's grammar, that of libpg_query accepts INTERVAL $1 MINUTE and DATE $1.
+      if (cast.location < 0 && cast.arg->type == T_ParamRef) {
+        const auto& parameter = cast_node<ParamRef>(cast.arg);
+        throw_error_at(parameter.location, sqlstate::kSyntaxError,
+                       "syntax error at or near \"$" + std::to_string(parameter.number) + "\"");
+      }
       return make_node(ast::Cast{convert_expression(cast.arg), convert_type_name(*cast.typeName)},
                        cast.location >= 0 ? cast.location : cast.typeName->location);
     }
@@ -319,7 +336,6 @@ ast::ExpressionPtr Converter::convert_subquery(const SubLink& link) {
 
 ast::ExpressionPtr Converter::convert_function_call(const FuncCall& call) {
   reject_feature_if(call.agg_within_group, "WITHIN GROUP");
-  reject_feature_if(call.func_variadic, "a VARIADIC argument");
   ast::FunctionCall converted{
       .name = get_builtin_name(call.funcname, "function", sqlstate::kUndefinedFunction),
       .arguments = convert_expressions(call.args),
@@ -328,6 +344,7 @@ ast::ExpressionPtr Converter::convert_function_call(const FuncCall& call) {
       .order_by = convert_sort_items(call.agg_order),
       .filter = convert_expression(call.agg_filter),
       .has_special_syntax = call.funcformat == COERCE_SQL_SYNTAX};
+  if (call.func_variadic) expand_variadic_array(converted);
   if (call.over != nullptr) {
     // Hiding the named windows from the window's own expressions rules out a reference cycle.
     const std::vector<const WindowDef*> windows = std::exchange(named_windows_, {});
@@ -424,8 +441,10 @@ ast::ExpressionPtr Converter::convert_indirection(const A_Indirection& indirecti
     }
     const auto& indices = cast_node<A_Indices>(step);
     result = ast::make_expression(
-        ast::Subscript{result, indices.is_slice, convert_expression(indices.lidx),
-                       convert_expression(indices.uidx)},
+        ast::Subscript{
+            result, indices.is_slice, convert_expression(indices.lidx),
+            convert_expression(indices.uidx),
+            step != steps.front() && std::holds_alternative<ast::Subscript>(result->node)},
         result->location);
   }
   return result;

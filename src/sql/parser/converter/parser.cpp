@@ -1,5 +1,6 @@
 #include "sql/parser/parser.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <memory>
@@ -24,6 +25,13 @@ int convert_character_position(std::string_view text, int character_position) {
   return static_cast<int>(offset) + 1;
 }
 
+// The text may be too malformed for the scanner, so this searches for the keywords as substrings.
+bool may_follow_password(std::string_view script, int position) {
+  const std::string text = absl::AsciiStrToLower(std::string(script.substr(0, position)));
+  return absl::StrContains(text, "password") &&
+         (absl::StrContains(text, "user") || absl::StrContains(text, "role"));
+}
+
 // libpg_query drops the SQLSTATE, so it is derived from the message.
 [[noreturn]] void throw_parse_error(const PgQueryError& raw_error, std::string_view script) {
   SqlError error{.sqlstate = sqlstate::kSyntaxError,
@@ -39,6 +47,9 @@ int convert_character_position(std::string_view text, int character_position) {
   } else if (!absl::StrContains(error.message, " at or near ") &&
              absl::StrContains(error.message, "implemented")) {
     error.sqlstate = sqlstate::kFeatureNotSupported;
+  }
+  if (may_follow_password(script, error.position)) {
+    error.message = error.message.substr(0, error.message.find(" at or near "));
   }
   throw SqlException(std::move(error));
 }
