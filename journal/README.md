@@ -101,3 +101,84 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [PostgreSQL as the oracle, and the plans that it showed to be slow](sql-oracle.md)
 - [Assumptions about etcd, the PostgreSQL protocol, fsync and OpenSSL](external-assumptions.md)
 - [Fuzzing and sanitizers](fuzzing-and-sanitizers.md)
+
+## Bugs
+
+One entry for each cause: who found it, how it showed, the fix, its cost and its test.
+
+- [A rolled-back ALTER SEQUENCE left the sequence behind values that it had issued](bugs/alter-sequence-rollback.md)
+- [ALTER TABLE ran each action to its end, in written order](bugs/alter-table-action-order.md)
+- [A parameter in BETWEEN failed with 42P08 if the bounds had different types](bugs/between-parameter-type.md)
+- [A bulk write kept the healthy spare from being admitted, and commits were refused](bugs/bulk-writers-outrun-followers.md)
+- [One long step on a worker caused a takeover on each node in turn, and all three aborted](bugs/busy-worker-taken-for-silence.md)
+- [Consecutive array subscripts were applied one after the other](bugs/chained-array-subscripts.md)
+- [A checkpoint filled the disks of all three nodes, which then could not restart](bugs/checkpoint-space.md)
+- [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
+- [After a takeover, an acknowledged commit still held its locks](bugs/committed-locks-after-takeover.md)
+- [Concatenating text and an integer was refused in an index or a generated column](bugs/concatenation-not-immutable.md)
+- [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
+- [A cursor over a sort or a join locked rows that it had not returned](bugs/cursor-locked-unfetched-rows.md)
+- [A pair that was cut off acknowledged commits after a forced promotion](bugs/cut-off-pair-after-promotion.md)
+- [A cycle of views could not be dropped, and blocked DDL on other tables](bugs/cycle-of-views.md)
+- [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
+- [A default or a view could name a sequence that was being dropped or renamed](bugs/definition-names-dropped-relation.md)
+- [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
+- [A dumped view could return a newer column under another name, or not be restored](bugs/dumped-view-sees-newer-columns.md)
+- [Deleting a referenced row left orphans if a referencing row moved during the scan](bugs/foreign-key-scan-missed-moved-rows.md)
+- [`format` refused a width that is given as an argument](bugs/format-width-argument.md)
+- [An exception in a built-in function aborted the node](bugs/function-exception-aborts-node.md)
+- [Two gateways that had each lost another member tied, and the sessions of one ended](bugs/gateways-tie.md)
+- [An unrelated UPDATE changed a generated column](bugs/generated-column-recomputed.md)
+- [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)
+- [`INTERVAL $1 MINUTE` was accepted, and read its parameter as seconds](bugs/interval-parameter-loses-unit.md)
+- [The interval `02:30.0` was read as hours and minutes](bugs/interval-zero-fraction.md)
+- [An inner JOIN USING always returned the left input's value](bugs/join-using-returns-left-value.md)
+- [A char(n) comparison on a varchar key column missed rows](bugs/key-suffix-of-another-type.md)
+- [A follower that fell 32 MiB behind lost its sessions and started over](bugs/lagging-follower-loses-sessions.md)
+- [An autocommit SELECT with over 256 KiB of parameters took locks](bugs/large-bind-split-from-execute.md)
+- [A session or old row of over 32 MiB kept every restarted node out of the pair](bugs/large-session-blocks-rejoin.md)
+- [A checkpoint's undo was read a page at a time, and held three times](bugs/large-undo-in-checkpoints.md)
+- [One gateway host with packet loss caused a handover every few seconds](bugs/lossy-gateway-handovers.md)
+- [`11:59:59.9999999 PM` was stored as noon](bugs/meridiem-after-rounding.md)
+- [Most of PostgreSQL's zone abbreviations were invalid input](bugs/missing-zone-abbreviations.md)
+- [A cascade deleted rows that a NO ACTION key protects](bugs/no-action-after-cascades.md)
+- [NULLIF converted a date or a timestamp to the other argument's type](bugs/nullif-converts-time.md)
+- [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
+- [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
+- [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
+- [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
+- [A primary that had lost the gateways and etcd kept its role](bugs/primary-without-gateways-and-etcd.md)
+- [Locks and ON CONFLICT needed other privileges than in PostgreSQL](bugs/privileges-of-locks-and-upserts.md)
+- [The purge waited behind scans of whole tables, until every write failed with 53200](bugs/purge-behind-scans.md)
+- [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
+- [An optional group inside a loop captured wrongly, or aborted the primary](bugs/regex-optional-iterations-in-loop.md)
+- [RENAME COLUMN changed the join of a view with NATURAL JOIN](bugs/rename-changes-natural-join-view.md)
+- [While etcd was down, a repair made a member give up its role](bugs/repair-without-etcd.md)
+- [After a restore of etcd, two histories had the same epoch](bugs/repeated-epoch-after-restore.md)
+- [On a slow link, one bulk write withheld the replies of all sessions](bugs/reply-permits-expire-in-transit.md)
+- [A takeover repeated setval, so nextval returned values twice](bugs/restart-repeated-setval.md)
+- [Open: a member that restarts while etcd is down does not bring the replies back](bugs/restart-without-etcd.md)
+- [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
+- [A resumed commit turned a complete reply into a partial one](bugs/resumed-commit-partial-reply.md)
+- [The code for a definite rollback was also pgjdbc's code for a closed socket](bugs/rollback-code-shared-with-drivers.md)
+- [A request that had committed was answered with "rolled back"](bugs/rollback-reported-for-committed-request.md)
+- [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
+- [A row's identity was only its primary key](bugs/row-identity.md)
+- [DDL on a sequence did not wait for callers of nextval, and the wrong readers locked it](bugs/sequence-functions-take-no-lock.md)
+- [set_config was dropped, unseen or forgotten](bugs/set-config-effects.md)
+- [Open: members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
+- [With a slow etcd, a primary did not hand over](bugs/slow-etcd-handover.md)
+- [Beside DDL, a snapshot saw a row that its own cascade had deleted, or lost its enum type](bugs/snapshot-beside-ddl.md)
+- [A standby with slow reads throttled every request, and the healthy spare did not replace it](bugs/standby-with-slow-reads-stays.md)
+- [A script of SET statements filled the primary's memory with frames](bugs/steps-mirror-without-flow-control.md)
+- [A literal in a CHECK or an index changed its value with the column's type](bugs/stored-literal-follows-column-type.md)
+- [A relation name in a default or a CHECK was resolved at each write](bugs/stored-regclass-resolved-late.md)
+- [A syntax error repeated the password](bugs/syntax-error-repeats-password.md)
+- [A takeover counted as idle time and as waiting for a standby, and lock_timeout started again](bugs/takeover-counted-against-timeouts.md)
+- [The time in `2024-01-15-10:30:00` was taken for a zone offset](bugs/time-after-hyphen.md)
+- [`SET TIME ZONE INTERVAL '2' HOUR` set an offset of two seconds](bugs/time-zone-interval-fields.md)
+- [Long keys in descending order made a tree too tall, and a rollback then aborted every node](bugs/tree-height.md)
+- [One DELETE of large rows passed both memory limits](bugs/undo-of-large-rows.md)
+- [ON CONFLICT looped for ever, dropped a row, or lost the row that it met](bugs/upsert-conflicts.md)
+- [VALUES had no column limit](bugs/values-without-column-limit.md)
+- [A view outlived the schema or the index in its literal, and every dump failed](bugs/view-literal-without-dependency.md)
