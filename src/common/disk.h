@@ -31,7 +31,9 @@ struct FileRange {
 
 // Every operation of File and Disk must be called from a task, suspends that task until it
 // completes, and throws DiskError on failure. Operations of different tasks run concurrently. When
-// a task is cancelled, its operation has ended, with or without effect, before the task unwinds.
+// a task is cancelled, an operation that changes a file or the directory has ended, with or without
+// effect, before the task unwinds. That blocks the thread, so only the closing of a node's data may
+// cancel one. Reads, syncs and queries of sizes are abandoned at once.
 class File {
  public:
   virtual ~File() = default;

@@ -9,8 +9,9 @@
 namespace holdfast {
 
 struct BlockingCallPool::Call {
-  const std::function<void()>& function;
+  std::function<void()> function;
   Signal completion;
+  bool is_abandonable;
   std::exception_ptr failure;
   bool is_running = false;   // Guarded by mutex_.
   bool is_complete = false;  // Used only on the event loop.
@@ -40,7 +41,14 @@ BlockingCallPool::~BlockingCallPool() {
 }
 
 void BlockingCallPool::run_call(const std::function<void()>& function) {
-  const auto call = std::make_shared<Call>(function, Signal(scheduler_));
+  wait_for_call(std::make_shared<Call>(std::cref(function), Signal(scheduler_), false));
+}
+
+void BlockingCallPool::run_abandonable_call(std::function<void()> function) {
+  wait_for_call(std::make_shared<Call>(std::move(function), Signal(scheduler_), true));
+}
+
+void BlockingCallPool::wait_for_call(const std::shared_ptr<Call>& call) {
   const auto withdraw_on_cancellation = absl::MakeCleanup([&] {
     if (!call->is_complete) withdraw_call(call);
   });
@@ -68,7 +76,7 @@ void BlockingCallPool::submit_call(const std::shared_ptr<Call>& call) {
 void BlockingCallPool::withdraw_call(const std::shared_ptr<Call>& call) {
   std::unique_lock lock(mutex_);
   std::erase(queued_calls_, call);
-  call_finished_.wait(lock, [&] { return !call->is_running; });
+  call_finished_.wait(lock, [&] { return call->is_abandonable || !call->is_running; });
 }
 
 void BlockingCallPool::run_worker(Worker& worker) {
@@ -97,6 +105,7 @@ void BlockingCallPool::run_worker(Worker& worker) {
     } catch (const std::exception&) {
       call->failure = std::current_exception();
     }
+    call->function = nullptr;  // It may own the last reference to a file, whose closing blocks.
     loop_.post_callback([call] {
       call->is_complete = true;
       call->completion.notify_all();

@@ -26,11 +26,15 @@ class BlockingCallPool {
   // Suspends the calling task until `function` has returned, and rethrows its exception. If the
   // task is cancelled, it unwinds only when `function` has returned or can no longer start.
   void run_call(const std::function<void()>& function);
+  // Like run_call(), but a cancelled task unwinds at once, without blocking its thread. `function`
+  // must own what it uses, and may end after later calls.
+  void run_abandonable_call(std::function<void()> function);
 
  private:
   struct Call;
   struct Worker;
 
+  void wait_for_call(const std::shared_ptr<Call>& call);
   void submit_call(const std::shared_ptr<Call>& call);
   void withdraw_call(const std::shared_ptr<Call>& call);
   void run_worker(Worker& worker);

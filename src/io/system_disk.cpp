@@ -1,5 +1,6 @@
 #include "io/system_disk.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -7,6 +8,9 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <array>
+#include <cstring>
+#include <mutex>
 
 #include "io/directory.h"
 
@@ -25,24 +29,59 @@ Result check_result(Result result, std::string_view operation, const std::filesy
                               std::generic_category().message(errno)));
 }
 
+struct OpenFile {
+  std::filesystem::path path;
+  FileDescriptor descriptor;
+};
+
+struct ReadDestination {
+  std::span<std::byte> buffer;  // Empty once the reading task has been cancelled.
+  std::mutex mutex;
+};
+
+// The kernel writes into a buffer of this thread, so that the task can be cancelled meanwhile.
+void read_range(const OpenFile& file, std::uint64_t offset, std::size_t size,
+                ReadDestination& destination) {
+  struct alignas(kDiskBlockSize) Chunk {
+    std::array<std::byte, std::size_t{1} << 20> bytes;
+  };
+  thread_local const auto kChunk = std::make_unique_for_overwrite<Chunk>();
+  for (std::size_t total_size = 0; total_size < size;) {
+    const std::size_t read_size =
+        check_result(pread(file.descriptor.get_value(), kChunk->bytes.data(),
+                           std::min(size - total_size, sizeof(Chunk)),
+                           static_cast<off_t>(offset + total_size)),
+                     "read", file.path);
+    const std::scoped_lock lock(destination.mutex);
+    if (destination.buffer.empty()) return;
+    std::memcpy(&destination.buffer[total_size], kChunk->bytes.data(), read_size);
+    total_size += read_size;
+    if (read_size == 0 || read_size % kDiskBlockSize != 0) {  // End of file.
+      std::ranges::fill(destination.buffer.subspan(total_size), std::byte{0});
+      return;
+    }
+  }
+}
+
+void sync_file(const OpenFile& file) {
+  check_result(fdatasync(file.descriptor.get_value()), "sync", file.path);
+}
+
 }  // namespace
 
 class SystemDisk::DirectFile final : public File {
  public:
   DirectFile(SystemDisk& disk, std::filesystem::path path, FileDescriptor descriptor)
-      : disk_(disk), path_(std::move(path)), descriptor_(std::move(descriptor)) {}
+      : disk_(disk), file_(std::make_shared<const OpenFile>(std::move(path), std::move(descriptor))) {}
 
   void read_at(std::uint64_t offset, std::span<std::byte> buffer) override {
-    disk_.read_pool_.run_call([&] {
-      while (!buffer.empty()) {
-        const auto size = check_result(pread(descriptor_.get_value(), buffer.data(), buffer.size(),
-                                             static_cast<off_t>(offset)),
-                                       "read", path_);
-        buffer = buffer.subspan(size);
-        offset += size;
-        if (size == 0 || size % kDiskBlockSize != 0) break;  // End of file.
-      }
-      std::ranges::fill(buffer, std::byte{0});
+    const auto destination = std::make_shared<ReadDestination>(buffer);
+    const auto detach_buffer = absl::MakeCleanup([&] {
+      const std::scoped_lock lock(destination->mutex);
+      destination->buffer = {};
+    });
+    disk_.read_pool_.run_abandonable_call([file = file_, offset, destination, size = buffer.size()] {
+      read_range(*file, offset, size, *destination);
     });
   }
 
@@ -57,37 +96,38 @@ class SystemDisk::DirectFile final : public File {
   }
 
   void sync_data() override {
-    disk_.write_pool_.run_call([&] { sync_blocking(); });
+    disk_.write_pool_.run_abandonable_call([file = file_] { sync_file(*file); });
   }
 
   void write_and_sync_at(std::uint64_t offset, std::span<const std::byte> buffer) override {
     disk_.log_pool_.run_call([&] {
       write_fully(offset, buffer);
-      sync_blocking();
+      sync_file(*file_);
     });
   }
 
   std::uint64_t get_size() override {
-    struct stat status{};
-    disk_.write_pool_.run_call(
-        [&] { check_result(fstat(descriptor_.get_value(), &status), "get the size of", path_); });
-    return status.st_size;
+    const auto status = std::make_shared<struct stat>();
+    disk_.write_pool_.run_abandonable_call([file = file_, status] {
+      check_result(fstat(file->descriptor.get_value(), status.get()), "get the size of", file->path);
+    });
+    return status->st_size;
   }
 
   void set_size(std::uint64_t size) override {
     disk_.write_pool_.run_call([&] {
-      check_result(ftruncate(descriptor_.get_value(), static_cast<off_t>(size)), "resize", path_);
+      check_result(ftruncate(file_->descriptor.get_value(), static_cast<off_t>(size)), "resize", file_->path);
     });
   }
 
   void punch_hole(std::uint64_t offset, std::uint64_t size) override {
     disk_.write_pool_.run_call([&] {
       const int result =
-          fallocate(descriptor_.get_value(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+          fallocate(file_->descriptor.get_value(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                     static_cast<off_t>(offset), static_cast<off_t>(size));
       // Splitting an extent may need a block.
       if (result != 0 && errno != EOPNOTSUPP && errno != ENOSPC) {
-        check_result(result, "punch a hole in", path_);
+        check_result(result, "punch a hole in", file_->path);
       }
     });
   }
@@ -96,18 +136,15 @@ class SystemDisk::DirectFile final : public File {
   void write_fully(std::uint64_t offset, std::span<const std::byte> buffer) {
     while (!buffer.empty()) {
       const auto size = check_result(
-          pwrite(descriptor_.get_value(), buffer.data(), buffer.size(), static_cast<off_t>(offset)),
-          "write", path_);
+          pwrite(file_->descriptor.get_value(), buffer.data(), buffer.size(), static_cast<off_t>(offset)),
+          "write", file_->path);
       buffer = buffer.subspan(size);
       offset += size;
     }
   }
 
-  void sync_blocking() { check_result(fdatasync(descriptor_.get_value()), "sync", path_); }
-
   SystemDisk& disk_;
-  std::filesystem::path path_;
-  FileDescriptor descriptor_;
+  std::shared_ptr<const OpenFile> file_;  // Shared with abandoned calls.
 };
 
 SystemDisk::SystemDisk(SystemEventLoop& loop, Scheduler& scheduler,
@@ -180,17 +217,17 @@ void SystemDisk::rename_file(const std::string& old_name, const std::string& new
 }
 
 void SystemDisk::sync_directory() {
-  write_pool_.run_call(
-      [&] { check_result(fsync(directory_descriptor_.get_value()), "sync", directory_); });
+  write_pool_.run_abandonable_call(
+      [this] { check_result(fsync(directory_descriptor_.get_value()), "sync", directory_); });
 }
 
 FileSystemSpace SystemDisk::measure_space() {
-  struct statvfs status{};
-  write_pool_.run_call([&] {
-    check_result(fstatvfs(directory_descriptor_.get_value(), &status), "get the free space of",
+  const auto status = std::make_shared<struct statvfs>();
+  write_pool_.run_abandonable_call([this, status] {
+    check_result(fstatvfs(directory_descriptor_.get_value(), status.get()), "get the free space of",
                  directory_);
   });
-  return {status.f_blocks * status.f_frsize, status.f_bavail * status.f_frsize};
+  return {status->f_blocks * status->f_frsize, status->f_bavail * status->f_frsize};
 }
 
 }  // namespace holdfast

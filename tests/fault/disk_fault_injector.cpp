@@ -26,7 +26,7 @@
 
 namespace {
 
-enum class Operation : std::uint8_t { kRead = 1, kWrite = 2, kSync = 4 };
+enum class Operation : std::uint8_t { kRead = 1, kWrite = 2, kSync = 4, kDirectorySync = 8 };
 
 struct Space {
   std::int64_t total_size = 0;
@@ -55,7 +55,8 @@ std::optional<Space> measure_limited_space(const std::string& directory) {
 // Returns the errno value with which the operation must fail, or 0. Blocks during a stall.
 int apply_fault(int descriptor, Operation operation) {
   static std::atomic<int> matching_count = 0;
-  const std::string directory = get_path(descriptor).parent_path();
+  const std::filesystem::path path = get_path(descriptor);
+  const std::string directory = operation == Operation::kDirectorySync ? path : path.parent_path();
   if (directory.empty()) return 0;
   if (operation == Operation::kWrite) {
     const std::optional<Space> space = measure_limited_space(directory);
@@ -98,6 +99,7 @@ ssize_t intercept_pread(int descriptor, void* buffer, size_t size, off_t offset)
 ssize_t intercept_pwrite(int descriptor, const void* buffer, size_t size,
                          off_t offset) asm("pwrite");
 int intercept_fdatasync(int descriptor) asm("fdatasync");
+int intercept_fsync(int descriptor) asm("fsync");
 int intercept_fstatvfs(int descriptor, struct statvfs* status) asm("fstatvfs");
 
 int intercept_fstatvfs(int descriptor, struct statvfs* status) {
@@ -118,6 +120,10 @@ ssize_t intercept_pread(int descriptor, void* buffer, size_t size, off_t offset)
 
 ssize_t intercept_pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
   return call_original<ssize_t>("pwrite", Operation::kWrite, descriptor, buffer, size, offset);
+}
+
+int intercept_fsync(int descriptor) {
+  return call_original<int>("fsync", Operation::kDirectorySync, descriptor);
 }
 
 int intercept_fdatasync(int descriptor) {

@@ -18,6 +18,7 @@ class Operation(IntFlag):
     WRITE = 2
     SYNC = 4
     ALL = READ | WRITE | SYNC
+    DIRECTORY_SYNC = 8
 
 
 def preload_injector(monkeypatch):

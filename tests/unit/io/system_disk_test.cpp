@@ -92,6 +92,23 @@ TEST_F(SystemDiskTest, RefusesADirectoryThatIsInUse) {
               ThrowsMessage<std::runtime_error>(HasSubstr("is locked")));
 }
 
+TEST_F(SystemDiskTest, CancelledTaskDoesNotWaitForAnAbandonableCall) {
+  std::atomic<bool> has_started = false;
+  std::latch release(1);
+  BlockingCallPool pool(loop, scheduler, "test", 1);
+  Task task = scheduler.start_task([&] {
+    pool.run_abandonable_call([&] {
+      has_started = true;
+      release.wait();
+    });
+  });
+  run_task([] {});
+  run_until([&] { return has_started.load(); });
+  task = {};
+  release.count_down();
+  run_task([&] { pool.run_call([] {}); });
+}
+
 TEST_F(SystemDiskTest, CancelledTaskUnwindsAfterItsCallAndSkipsAQueuedOne) {
   BlockingCallPool pool(loop, scheduler, "test", 1);
   std::atomic<bool> has_started = false;
