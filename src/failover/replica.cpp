@@ -331,8 +331,8 @@ void Replica::Implementation::handle_tick() {
 void Replica::Implementation::sample_sync_latency() {
   if (const LocalData* data = resources_.get_data()) {
     sync_latencies_.add_sample(data->get_log().take_max_sync_time());
-    // A standby that waits for reads delays every request, as one that waits for a sync does.
-    sync_latencies_.add_sample(data->get_apply_stall_time());
+    // A member that waits for reads delays requests, as one that waits for a sync does.
+    sync_latencies_.add_sample(data->get_disk_stall_time());
   }
   sync_latencies_.advance_time(context_.loop.get_time(), get_latency_interval(options_));
 }

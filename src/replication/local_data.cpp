@@ -216,9 +216,11 @@ bool LocalData::is_congested() const {
   return !is_prefaulting_heap() && get_apply_delay() > kMaxApplyDelay;
 }
 
-Duration LocalData::get_apply_stall_time() const {
+Duration LocalData::get_disk_stall_time() const {
   const Duration delay = get_apply_delay();
-  return delay > kMaxApplyDelay ? std::min(delay, get_disk_wait_time()) : Duration{};
+  const Duration read_time = context_.disk.get_read_wait_time(context_.clock);
+  return std::max(delay > kMaxApplyDelay ? std::min(delay, get_disk_wait_time()) : Duration{},
+                  read_time > context_.options.failure_timeout / 2 ? read_time : Duration{});
 }
 
 Duration LocalData::get_apply_delay() const {

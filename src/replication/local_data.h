@@ -68,8 +68,9 @@ class LocalData {
   [[nodiscard]] Duration get_disk_wait_time() const {
     return context_.disk.get_wait_time(context_.clock);
   }
-  // Returns for how long the disk has delayed the apply queue, if that slows the stream down.
-  [[nodiscard]] Duration get_apply_stall_time() const;
+  // Returns for how long the disk has not answered, if that holds up the stream, or if reads have
+  // waited for longer than load explains.
+  [[nodiscard]] Duration get_disk_stall_time() const;
 
  private:
   struct QueuedFrame {

@@ -72,7 +72,7 @@ class MonitoredDisk::MonitoredFile final : public File {
 
   MonitoredDisk& owner_;
   std::unique_ptr<File> file_;
-  Queue read_queue_;
+  Queue read_queue_{.has_reads = true};
   Queue write_queue_;
   std::uint64_t unsynced_size_ = 0;
 };
@@ -102,15 +102,16 @@ FileSystemSpace MonitoredDisk::measure_space() {
   return time_operation(sync_queue_, [&] { return disk_.measure_space(); });
 }
 
-Duration MonitoredDisk::get_wait_time(const RunningClock& clock) const {
-  if (pending_operations_.empty()) return {};
+Duration MonitoredDisk::measure_wait_time(const RunningClock& clock, bool is_for_reads) const {
   TimePoint oldest_start_time = TimePoint::max();
   TimePoint oldest_progress_time = TimePoint::max();
   for (const auto& [start_time, queue] : pending_operations_) {
+    if (is_for_reads && !queue->has_reads) continue;
     oldest_start_time = std::min(oldest_start_time, start_time);
     oldest_progress_time =
         std::min(oldest_progress_time, std::max(start_time, queue->last_completion_time));
   }
+  if (oldest_start_time == TimePoint::max()) return {};
   return std::max(clock.get_time_since(oldest_progress_time),
                   clock.get_time_since(oldest_start_time) / kMaxQueueingFactor);
 }

@@ -21,7 +21,13 @@ class MonitoredDisk final : public Disk {
 
   // Returns for how long the disk has not answered: the longest time that an operation has waited
   // while no other of its queue completed, but at least a third of the age of any operation.
-  [[nodiscard]] Duration get_wait_time(const RunningClock& clock) const;
+  [[nodiscard]] Duration get_wait_time(const RunningClock& clock) const {
+    return measure_wait_time(clock, false);
+  }
+  // Likewise, for reads alone.
+  [[nodiscard]] Duration get_read_wait_time(const RunningClock& clock) const {
+    return measure_wait_time(clock, true);
+  }
 
  private:
   class MonitoredFile;
@@ -29,12 +35,14 @@ class MonitoredDisk final : public Disk {
   // Operations that may wait for each other: a file's reads, a file's writes, or all syncs.
   struct Queue {
     TimePoint last_completion_time;
+    bool has_reads = false;
   };
   struct PendingOperation {
     TimePoint start_time;  // In the future while a sync has its allowance.
     const Queue* queue;
   };
 
+  [[nodiscard]] Duration measure_wait_time(const RunningClock& clock, bool is_for_reads) const;
   template <typename Operation>
   auto time_operation(const Queue& queue, Operation run_operation, Duration allowance = {});
 

@@ -51,17 +51,18 @@ def test_member_that_is_mostly_paused_is_replaced(create_cluster, role):
         assert is_replaced()
 
 
-def test_standby_with_slow_reads_is_replaced(create_cluster, monkeypatch):
+@pytest.mark.parametrize("role", ["primary", "standby"])
+def test_member_with_slow_reads_is_replaced(create_cluster, monkeypatch, role):
     preload_injector(monkeypatch)
     cluster = create_cluster(buffer_pool="8MB")
     table = LargeTable(cluster, size_mib=24)
     wait_until_settled(cluster)
-    standby, connection = cluster.find_node("standby"), cluster.open_connection()
+    member, connection = cluster.find_node(role), cluster.open_connection()
 
     def update_until_replaced():
         key = random.choice(table.keys)
         connection.execute("UPDATE large SET version = version + 1 WHERE key = %s", [key])
-        return fetch_role(cluster, standby) == "spare"
+        return fetch_role(cluster, member) == "spare"
 
-    with delay_disk_operations(standby, Operation.READ, 400):
+    with delay_disk_operations(member, Operation.READ, 400):
         wait_until(update_until_replaced, timeout_s=3 * REPLACEMENT_LIMIT_S)
