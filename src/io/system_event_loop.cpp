@@ -3,13 +3,11 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 
 #include "common/check.h"
 #include "common/ids.h"
 #include "io/cpu_time_ticker.h"
-#include "io/crash_handler.h"
+#include "io/job_pool.h"
 
 namespace holdfast {
 namespace {
@@ -159,12 +157,6 @@ class SystemEventLoop::CallbackQueue final : public PolledDescriptor {
   std::vector<absl::AnyInvocable<void()>> callbacks_;
 };
 
-struct SystemEventLoop::JobThreads {
-  static constexpr std::size_t kThreadCount = 4;
-
-  boost::asio::thread_pool pool{kThreadCount};
-};
-
 SystemEventLoop::SystemEventLoop(PollingMode polling_mode)
     : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
       polling_policy_(polling_mode, kToleratedInterruption) {
@@ -225,10 +217,9 @@ void SystemEventLoop::cancel_timer(TimerId timer_id) {
 }
 
 void SystemEventLoop::start_job(std::function<void()> job, std::function<void()> on_finished) {
-  if (!job_threads_) job_threads_ = std::make_unique<JobThreads>();
-  boost::asio::post(job_threads_->pool,
+  if (!job_threads_) job_threads_ = std::make_unique<JobPool>();
+  job_threads_->start_job(
                     [this, job = std::move(job), on_finished = std::move(on_finished)]() mutable {
-                      install_signal_stack();
                       std::exchange(job, nullptr)();
                       if (on_finished) post_callback(std::move(on_finished));
                     });

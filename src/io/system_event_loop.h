@@ -22,6 +22,8 @@
 
 namespace holdfast {
 
+class JobPool;
+
 class SystemEventLoop;
 
 enum class PollPriority : std::uint8_t {
@@ -119,7 +121,6 @@ class SystemEventLoop final : public EventLoop {
   friend class PolledDescriptor;
   class BackgroundSet;
   class CallbackQueue;
-  struct JobThreads;
 
   struct DueTimer {
     TimerId timer_id;
@@ -162,7 +163,7 @@ class SystemEventLoop final : public EventLoop {
   std::atomic<Duration> busy_time_{};
   std::atomic<std::uint64_t> iteration_count_ = 0;
   alignas(kFalseSharingSize) std::unique_ptr<CallbackQueue> callback_queue_;
-  std::unique_ptr<JobThreads> job_threads_;  // Started by the first job.
+  std::unique_ptr<JobPool> job_threads_;  // Started by the first job.
 };
 
 }  // namespace holdfast
