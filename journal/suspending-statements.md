@@ -15,7 +15,7 @@ slice, at any depth of a join, and 10,000 may be waiting at once.
 
 Only a request in progress has a stack; an idle session or an open cursor has none. Stacks are
 reused last-in first-out, so a short statement runs on memory that is in the CPU cache. A guard page
-costs a memory mapping and Linux allows 65,530, so only the first 16,384 stacks get one; recursion
+costs a memory mapping and Linux allows 65,530, so only the first 16,384 stacks [keep one](bugs/stacks-without-guard.md); recursion
 on client input calls `check_stack_depth()` in any case. A stack was first 2 MB, which ended the planning
 of nested queries at 275 levels of the 1,000 that the parser admits. It is now 8 MB of address space.
 

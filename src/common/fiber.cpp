@@ -10,6 +10,7 @@
 #include <exception>
 #include <new>
 #include <string>
+#include <unordered_set>
 #include <utility>
 #include <vector>
 
@@ -41,6 +42,7 @@ constexpr std::size_t kStackReserve = kStackSize / 16;
 // other threads' calls.
 constexpr int kInstallGuardAdvice = 102;
 // With mprotect, a stack takes two of the process's 65,530 memory mappings; unguarded ones merge.
+// Further stacks have their guard only while they run.
 constexpr std::size_t kMaxGuardedStackCount = 16384;
 // Idle stacks beyond this count are unmapped, but only one in each interval: munmap interrupts the
 // other threads' cores, and a backlog soon needs the stack again (journal/separate-machines.md).
@@ -106,6 +108,10 @@ class StackPool {
     trim_idle_stacks(idle_stacks_.size() - 1);
   }
 
+  [[nodiscard]] bool has_guard(const std::byte* stack) const {
+    return unguarded_stacks_.empty() || !unguarded_stacks_.contains(stack);
+  }
+
  private:
   bool add_idle_stacks(std::size_t count) {
     std::byte* const stacks = map_stacks(kStackSize, count);
@@ -122,14 +128,17 @@ class StackPool {
     for (std::byte* stack = stacks; stack != stacks + size * count; stack += size) {
       ++stack_count_;
       const bool can_split_mapping = ++process_stack_count <= kMaxGuardedStackCount;
-      if (madvise(stack, kGuardSize, kInstallGuardAdvice) != 0 && can_split_mapping)
-        mprotect(stack, kGuardSize, PROT_NONE);
+      if (madvise(stack, kGuardSize, kInstallGuardAdvice) != 0 &&
+          (!can_split_mapping || mprotect(stack, kGuardSize, PROT_NONE) != 0)) {
+        unguarded_stacks_.insert(stack);
+      }
     }
     return stacks;
   }
 
   void unmap_stack(std::byte* stack, std::size_t size) {
     munmap(stack, size);
+    unguarded_stacks_.erase(stack);
     --stack_count_;
     --process_stack_count;
   }
@@ -140,6 +149,7 @@ class StackPool {
   }
 
   std::vector<std::byte*> idle_stacks_;
+  std::unordered_set<const std::byte*> unguarded_stacks_;
   std::size_t stack_count_ = 0;
   std::uint64_t observed_shortage_count_ = shortage_count;
   std::chrono::steady_clock::time_point next_unmap_time_;
@@ -168,6 +178,7 @@ Fiber::~Fiber() {
 
 void Fiber::create_context() {
   stack_ = stack_pool.allocate_stack(stack_size_);
+  has_permanent_guard_ = stack_pool.has_guard(stack_);
   boost::context::stack_context stack{.size = stack_size_, .sp = stack_ + stack_size_};
   fiber_context_ = boost::context::fiber(std::allocator_arg,
                                          boost::context::preallocated(stack.sp, stack.size, stack),
@@ -189,6 +200,8 @@ void Fiber::resume() {
   __tsan_switch_to_fiber(sanitizer_fiber_, 0);
 #endif
   if (!has_started()) create_context();
+  if (!has_permanent_guard_) [[unlikely]]
+    mprotect(stack_, kGuardSize, PROT_NONE);
   const std::byte* caller_limit = std::exchange(current_stack_limit, stack_ + kStackReserve);
 #ifdef HOLDFAST_HAS_ADDRESS_SANITIZER
   void* caller_fake_stack = nullptr;
@@ -202,6 +215,8 @@ void Fiber::resume() {
   __tsan_switch_to_fiber(caller_fiber, 0);
 #endif
   current_stack_limit = caller_limit;
+  if (!has_permanent_guard_) [[unlikely]]
+    mprotect(stack_, kGuardSize, PROT_READ | PROT_WRITE);
   // The owner may keep a finished fiber for long, as an idle session does.
   if (has_finished()) stack_pool.release_stack(stack_, stack_size_);
 }

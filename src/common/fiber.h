@@ -33,6 +33,7 @@ class Fiber {
   std::function<void()> body_;
   std::size_t stack_size_;
   std::byte* stack_ = nullptr;  // Lowest address.
+  bool has_permanent_guard_ = true;
   boost::context::fiber fiber_context_;
   boost::context::fiber caller_context_;
 
