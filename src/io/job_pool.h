@@ -12,8 +12,9 @@
 
 namespace holdfast {
 
-// Runs computations in arrival order on four threads. While others wait, a job that has run for long
-// loses its slot: it continues on its thread at a low priority, and a new thread takes the slot.
+// Runs computations in arrival order on four threads. While others wait, a job that has run for
+// long loses its slot: it continues on its thread at a low priority, and a new thread takes the
+// slot.
 class JobPool {
  public:
   JobPool();

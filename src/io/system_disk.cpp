@@ -47,11 +47,10 @@ void read_range(const OpenFile& file, std::uint64_t offset, std::size_t size,
   };
   thread_local const auto kChunk = std::make_unique_for_overwrite<Chunk>();
   for (std::size_t total_size = 0; total_size < size;) {
-    const std::size_t read_size =
-        check_result(pread(file.descriptor.get_value(), kChunk->bytes.data(),
-                           std::min(size - total_size, sizeof(Chunk)),
-                           static_cast<off_t>(offset + total_size)),
-                     "read", file.path);
+    const std::size_t read_size = check_result(
+        pread(file.descriptor.get_value(), kChunk->bytes.data(),
+              std::min(size - total_size, sizeof(Chunk)), static_cast<off_t>(offset + total_size)),
+        "read", file.path);
     const std::scoped_lock lock(destination.mutex);
     if (destination.buffer.empty()) return;
     std::memcpy(&destination.buffer[total_size], kChunk->bytes.data(), read_size);
@@ -72,7 +71,8 @@ void sync_file(const OpenFile& file) {
 class SystemDisk::DirectFile final : public File {
  public:
   DirectFile(SystemDisk& disk, std::filesystem::path path, FileDescriptor descriptor)
-      : disk_(disk), file_(std::make_shared<const OpenFile>(std::move(path), std::move(descriptor))) {}
+      : disk_(disk),
+        file_(std::make_shared<const OpenFile>(std::move(path), std::move(descriptor))) {}
 
   void read_at(std::uint64_t offset, std::span<std::byte> buffer) override {
     const auto destination = std::make_shared<ReadDestination>(buffer);
@@ -80,9 +80,10 @@ class SystemDisk::DirectFile final : public File {
       const std::scoped_lock lock(destination->mutex);
       destination->buffer = {};
     });
-    disk_.read_pool_.run_abandonable_call([file = file_, offset, destination, size = buffer.size()] {
-      read_range(*file, offset, size, *destination);
-    });
+    disk_.read_pool_.run_abandonable_call(
+        [file = file_, offset, destination, size = buffer.size()] {
+          read_range(*file, offset, size, *destination);
+        });
   }
 
   void write_at(std::uint64_t offset, std::span<const std::byte> buffer) override {
@@ -109,14 +110,16 @@ class SystemDisk::DirectFile final : public File {
   std::uint64_t get_size() override {
     const auto status = std::make_shared<struct stat>();
     disk_.write_pool_.run_abandonable_call([file = file_, status] {
-      check_result(fstat(file->descriptor.get_value(), status.get()), "get the size of", file->path);
+      check_result(fstat(file->descriptor.get_value(), status.get()), "get the size of",
+                   file->path);
     });
     return status->st_size;
   }
 
   void set_size(std::uint64_t size) override {
     disk_.write_pool_.run_call([&] {
-      check_result(ftruncate(file_->descriptor.get_value(), static_cast<off_t>(size)), "resize", file_->path);
+      check_result(ftruncate(file_->descriptor.get_value(), static_cast<off_t>(size)), "resize",
+                   file_->path);
     });
   }
 
@@ -135,9 +138,9 @@ class SystemDisk::DirectFile final : public File {
  private:
   void write_fully(std::uint64_t offset, std::span<const std::byte> buffer) {
     while (!buffer.empty()) {
-      const auto size = check_result(
-          pwrite(file_->descriptor.get_value(), buffer.data(), buffer.size(), static_cast<off_t>(offset)),
-          "write", file_->path);
+      const auto size = check_result(pwrite(file_->descriptor.get_value(), buffer.data(),
+                                            buffer.size(), static_cast<off_t>(offset)),
+                                     "write", file_->path);
       buffer = buffer.subspan(size);
       offset += size;
     }

@@ -219,10 +219,10 @@ void SystemEventLoop::cancel_timer(TimerId timer_id) {
 void SystemEventLoop::start_job(std::function<void()> job, std::function<void()> on_finished) {
   if (!job_threads_) job_threads_ = std::make_unique<JobPool>();
   job_threads_->start_job(
-                    [this, job = std::move(job), on_finished = std::move(on_finished)]() mutable {
-                      std::exchange(job, nullptr)();
-                      if (on_finished) post_callback(std::move(on_finished));
-                    });
+      [this, job = std::move(job), on_finished = std::move(on_finished)]() mutable {
+        std::exchange(job, nullptr)();
+        if (on_finished) post_callback(std::move(on_finished));
+      });
 }
 
 void SystemEventLoop::run_iteration() {

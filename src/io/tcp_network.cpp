@@ -9,6 +9,7 @@
 #include "common/check.h"
 #include "common/encoding.h"
 #include "io/notice_thread.h"
+#include "io/paced_acceptor.h"
 #include "io/tcp_acceptor.h"
 #include "io/tcp_socket.h"
 
@@ -168,14 +169,16 @@ std::unique_ptr<Listener> TcpNetwork::listen_on(
   if (!send_thread_ && loop_.get_polling_mode() == PollingMode::kAdaptive) {
     send_thread_ = std::make_unique<SendThread>();
   }
-  return std::make_unique<TcpAcceptor>(
-      loop_, address, PortSharing::kExclusive,
+  TcpAcceptor::AcceptHandler adopt_socket =
       [&loop = loop_, context, send_thread = send_thread_.get(),
        on_accept = std::move(on_accept)](std::unique_ptr<TcpSocket> socket) {
         if (context) socket->start_tls(*context);
         if (send_thread != nullptr) socket->set_send_thread(*send_thread);
         on_accept(std::make_unique<TcpConnection>(loop, std::move(socket)));
-      });
+      };
+  if (context) return std::make_unique<PacedAcceptor>(loop_, address, std::move(adopt_socket));
+  return std::make_unique<TcpAcceptor>(loop_, address, PortSharing::kExclusive,
+                                       std::move(adopt_socket));
 }
 
 std::string encode_notice(const NoticeOrMessage<std::monostate>& notice) {

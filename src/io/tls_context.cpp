@@ -8,6 +8,7 @@
 #include <array>
 #include <stdexcept>
 #include <system_error>
+#include <vector>
 
 namespace holdfast {
 namespace {
@@ -18,26 +19,37 @@ constexpr std::array<std::string_view, 4> kRoleNames = {"node", "gateway", "etcd
 // In ALPN's format, preceded by its length.
 constexpr std::string_view kPostgresProtocol = "\x0apostgresql";
 
-// Returns an empty view unless the subject has exactly one such field.
-std::string_view get_subject_field(const X509* certificate, int field_id) {
+// Returns each value of the field, in UTF-8.
+std::vector<std::string> list_subject_values(const X509* certificate, int field_id) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, field_id, -1);
-  if (index < 0 || X509_NAME_get_index_by_NID(subject, field_id, index) >= 0) return {};
-  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
-          static_cast<std::size_t>(ASN1_STRING_length(value))};
+  std::vector<std::string> values;
+  for (int index = -1; (index = X509_NAME_get_index_by_NID(subject, field_id, index)) >= 0;) {
+    unsigned char* text = nullptr;
+    const int size =
+        ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+    values.emplace_back(text, text + std::max(size, 0));
+    OPENSSL_free(text);
+  }
+  return values;
+}
+
+bool has_subject_value(const X509* certificate, int field_id, std::string_view value) {
+  return std::ranges::count(list_subject_values(certificate, field_id), value) > 0;
 }
 
 std::optional<CertificateRole> get_certificate_role(const X509* certificate) {
-  return find_role(get_subject_field(certificate, NID_organizationalUnitName));
+  const std::vector<std::string> units =
+      list_subject_values(certificate, NID_organizationalUnitName);
+  return units.size() == 1 ? find_role(units.front()) : std::nullopt;
 }
 
 bool has_gateway_authority(const X509_STORE_CTX* store) {
   const auto* chain = X509_STORE_CTX_get0_chain(store);
   for (int index = 1; index < sk_X509_num(chain); ++index) {
     const X509* authority = sk_X509_value(chain, index);
-    if (get_subject_field(authority, NID_commonName) == kGatewayAuthorityName ||
-        get_certificate_role(authority) == CertificateRole::kGateway) {
+    if (has_subject_value(authority, NID_commonName, kGatewayAuthorityName) ||
+        has_subject_value(authority, NID_organizationalUnitName,
+                          get_role_name(CertificateRole::kGateway))) {
       return true;
     }
   }

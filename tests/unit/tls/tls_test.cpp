@@ -1,9 +1,11 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <openssl/crypto.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <csignal>
+#include <deque>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -138,6 +140,54 @@ TEST_F(TlsTest, GatewayAuthorityCertifiesOnlyGateways) {
     open_connection("node-a", "gateway-a");
     EXPECT_EQ(client.messages.size(), 0);
   }
+}
+
+TEST_F(TlsTest, GatewayAuthorityMayHaveFurtherUnitsAndNames) {
+  const std::filesystem::path path = directory / "own";
+  for (const char* subject :
+       {"/OU=IT/OU=gateway/CN=own", "/OU=gateway/OU=IT/CN=own", "/CN=own/CN=gateway authority"}) {
+    SCOPED_TRACE(subject);
+    const std::string command = fmt::format(
+        "openssl req -x509 -noenc -newkey ec -pkeyopt ec_paramgen_curve:P-256 -subj '{0}' "
+        "-keyout {1}.key -out {1}.crt 2>/dev/null",
+        subject, path.string());
+    ASSERT_EQ(std::system(command.c_str()), 0);
+    const cli::KeyAndCertificate authority{cli::read_text_file(directory / "own.key"),
+                                           cli::read_text_file(directory / "own.crt")};
+    cli::write_private_file(
+        directory / "node-a/ca.crt",
+        cli::read_text_file(directory / "gateway-a/ca.crt") + authority.certificate);
+    for (const CertificateRole role : {kGateway, kAdministrator}) {
+      const auto issued = cli::issue_certificate(authority, {role, "a"}, std::chrono::days(1));
+      cli::write_private_file(directory / "gateway-a/tls.crt", issued.certificate);
+      cli::write_private_file(directory / "gateway-a/tls.key", issued.key);
+      open_connection("gateway-a", "node-a", /*is_client_address=*/true);
+      EXPECT_EQ(server.messages.size(), role == kGateway ? 1 : 0);
+    }
+  }
+}
+
+TEST_F(TlsTest, StartsTheNewestHandshakeFirstAndSkipsClosedConnections) {
+  constexpr std::size_t kClientCount = 20;
+  std::deque<Endpoint> servers;
+  listener =
+      TcpNetwork(loop, directory / "node-a").listen_on(port.get_address(), [&](auto accepted) {
+        servers.emplace_back().adopt_connection(std::move(accepted));
+      });
+  TcpNetwork network(loop, directory / "node-a");
+  std::deque<Endpoint> clients(kClientCount);
+  for (std::size_t index = 0; index < kClientCount; ++index) {
+    clients[index].adopt_connection(network.connect_to(port.get_address()));
+    clients[index].connection->send_message(std::to_string(index));
+  }
+  for (std::size_t index = 1; index < kClientCount; index += 2) clients[index] = {};
+  run_until([&] {
+    return std::ranges::count(servers, false, [](const Endpoint& endpoint) {
+             return endpoint.messages.empty();
+           }) == kClientCount / 2;
+  });
+  ASSERT_EQ(servers.size(), kClientCount / 2);
+  EXPECT_THAT(servers.front().messages, ElementsAre("18"));
 }
 
 TEST_F(TlsTest, ReportsARefusalAndAClosure) {
