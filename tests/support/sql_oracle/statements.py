@@ -3,6 +3,8 @@
 Each table's first column is `id int4`, which is unique and not null.
 """
 
+import re
+
 from .comparison import Tolerance
 from .expressions import Column
 from .queries import SORT_OPTIONS, QueryGenerator, qualify_columns
@@ -62,6 +64,16 @@ class StatementGenerator(QueryGenerator):
             text += f" WHERE {column.name} {test}"
         return self.fix_literals(text)
 
+    def make_conversions(self, name, columns):
+        """Return a statement whose second USING reads the column that its first one clears."""
+        first, second = self.random.sample(columns[1:], 2)
+        actions = [
+            f"ALTER {target.name} TYPE {COLUMN_TYPES[target.type_name]}"
+            f" USING CASE WHEN {condition} THEN {target.name} END"
+            for target, condition in [(first, "id % 2 = 0"), (second, f"{first.name} IS NOT NULL")]
+        ]
+        return f"ALTER TABLE {name} {', '.join(actions)}"
+
     def make_ddl(self):
         name, columns = self.draw_table()
         new_column = Column(f"c{next(self.identifiers) + 10}", self.draw_type())
@@ -81,6 +93,12 @@ class StatementGenerator(QueryGenerator):
         ]
         statements = [self.fix_literals(f"ALTER TABLE {name} {action}") for action in actions]
         statements += [self.make_create_index()] * 3 + [f"LOCK TABLE {name} IN SHARE MODE"]
+        # With NOT NULL, either of two violations could be reported.
+        actions = [action for action in actions if not re.search("^RENAME|NOT NULL", action)]
+        combined_actions = ", ".join(self.random.sample(actions, self.random.randint(2, 3)))
+        statements += [self.fix_literals(f"ALTER TABLE {name} {combined_actions}")] * 2
+        if len(columns) > 2:
+            statements.append(self.make_conversions(name, columns))
         return self.random.choice(statements)
 
     def make_insert(self, name, columns, row_count):
