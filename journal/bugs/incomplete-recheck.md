@@ -18,6 +18,8 @@ Running a lateral item again was rejected: it may yield several rows, or another
 `NOT EXISTS` is an anti-join that is not tested again, and a function or an aggregate in `FROM` keeps its row. For an outer join inside a
 lateral item, PostgreSQL 15 kept a column whose `ON` clause no longer held; Holdfast returns NULL.
 
-**Cost.** Such subqueries run once for each row in `UPDATE`, `DELETE` and locking queries, as in PostgreSQL. Not timed.
+**Cost.** Such subqueries run once for each row in `UPDATE`, `DELETE` and locking queries, as in PostgreSQL. A tester of the fix
+found one with a join quadratic: over 8 s instead of 0.08 s for 8,000 rows, because its plan counted on an early match in a whole table.
+A correlated join is now chosen by its total cost, which hashes that table once.
 
 **Test.** `tests/unit/sql/scripts/recheck_subqueries.txt`.

@@ -15,6 +15,7 @@ that shared their first 2,697 bytes were one entry.
 **Fix.** `RowTracker` follows a row. A move leaves a marker with the new key, an insert over a tombstone leaves one that ends the old row,
 and the oldest marker after the snapshot decides. Long keys are hashed with SHA-256. Statements no longer run again, and cursors follow
 moves too. REPEATABLE READ fails with 40001 when it inserts over an entry that its snapshot still sees, in any unique index.
+A tester of the fix found that a cursor still looked for its transaction's own writes under the old key; it now follows the row first.
 
 | Option | Why not |
 |---|---|

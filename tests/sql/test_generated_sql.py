@@ -3,6 +3,7 @@
 import os
 
 import pytest
+from sql_oracle.evaluations import run_evaluation_steps
 from sql_oracle.scenario import Scenario
 
 SEEDS = range(*map(int, os.environ.get("ORACLE_SEEDS", "0:12").split(":")))
@@ -19,3 +20,9 @@ def test_queries_writes_and_ddl_match_postgres(servers, seed):
     scenario = Scenario(servers, seed)
     scenario.run_table_steps(step_count=100)
     assert not servers.differences, ";\n".join(scenario.ddl_statements + servers.differences[:1])
+
+
+@pytest.mark.parametrize("seed", SEEDS[:3])
+def test_expressions_are_evaluated_as_often_as_in_postgres(servers, seed):
+    run_evaluation_steps(servers, seed, step_count=200)
+    assert not servers.differences, "\n".join(servers.differences)

@@ -133,6 +133,8 @@ struct BoundQuery {
   ExpressionPtr offset;  // May be null.
   bool has_locking_clause = false;
   bool has_with_clause = false;
+  bool has_view_rows = false;  // It is part of a view, or has merged one. See condition_order.h.
+  SlotSubstitution repeated_calls;  // See volatile_calls.h.
 
   // The node's input is not set yet.
   std::variant<std::monostate, InsertNode, UpdateNode, DeleteNode> write;
@@ -192,6 +194,14 @@ void visit_expressions(AggregateCall& call, const ExpressionVisitor& visitor);
 void visit_expressions(WindowCall& call, const ExpressionVisitor& visitor);
 void visit_expressions(InsertNode& node, const ExpressionVisitor& visitor);
 void visit_expressions(UpdateNode& node, const ExpressionVisitor& visitor);
+
+// For an AggregateCall or a WindowCall.
+template <typename Call>
+bool is_call_volatile(Call& call) {
+  bool is_volatile = false;
+  visit_expressions(call, [&](ExpressionPtr& value) { is_volatile |= value->is_volatile(); });
+  return is_volatile;
+}
 
 // These return the slots that hold the results of the query's calls of that kind.
 SlotSet get_aggregate_slots(const BoundQuery& query);

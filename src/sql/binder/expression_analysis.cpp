@@ -63,6 +63,28 @@ class ShapeMatcher {
   std::map<Slot, Slot> let_slots_;  // From the left tree to the right one.
 };
 
+bool match_expressions(const Expression& left, const Expression& right,
+                       LiteralMatch literal_match) {
+  ShapeMatcher matcher;
+  if (!matcher.match_trees(left, right)) return false;
+  const bool is_equal = std::ranges::all_of(matcher.literal_pairs, [](const auto& pair) {
+    return are_values_identical(pair.first->constant, pair.second->constant);
+  });
+  // Two evaluations of such a tree differ from one.
+  const bool requires_constants = is_equal || literal_match == LiteralMatch::kRequireConstants ||
+                                  left.is_volatile() ||
+                                  (left.function != nullptr && left.function->is_set_returning());
+  for (const auto& [first, second] : matcher.literal_pairs) {
+    // A comparison with a true constant may be one with an index key, which another literal would
+    // match.
+    if (requires_constants || first->literal_usage == nullptr || second->literal_usage == nullptr) {
+      require_constant_literals(*first);
+      require_constant_literals(*second);
+    }
+  }
+  return is_equal;
+}
+
 // Returns whether `expression` is NULL whenever all of `slots` are.
 bool propagates_null(const Expression& expression, const SlotSet& slots) {
   check_stack_depth();
@@ -159,26 +181,22 @@ const ExpressionPtr& strip_relabeling(const ExpressionPtr& expression) {
 }
 
 bool are_expressions_equal(const ExpressionPtr& left, const ExpressionPtr& right) {
-  ShapeMatcher matcher;
-  if (!matcher.match_trees(*left, *right)) return false;
-  const bool is_equal = std::ranges::all_of(matcher.literal_pairs, [](const auto& pair) {
-    return are_values_identical(pair.first->constant, pair.second->constant);
-  });
-  for (const auto& [first, second] : matcher.literal_pairs) {
-    // Treating equal parameters as different is always correct. A comparison with a true constant
-    // may be one with an index key, which another literal would match.
-    if (is_equal || first->literal_usage == nullptr || second->literal_usage == nullptr) {
-      require_constant_literals(*first);
-      require_constant_literals(*second);
-    }
-  }
-  return is_equal;
+  return match_expressions(*left, *right, LiteralMatch::kKeepParameters);
+}
+
+bool are_keys_equal(const ExpressionPtr& left, const ExpressionPtr& right,
+                    LiteralMatch literal_match) {
+  const auto get_compared_type = [](TypeId type) {
+    return is_array_type(type) ? get_element_type(type) : type;
+  };
+  return (left->type_id == right->type_id ||
+          have_same_family(get_compared_type(left->type_id), get_compared_type(right->type_id))) &&
+         match_expressions(*left, *right, literal_match);
 }
 
 bool contains_expression(const ExpressionList& list, const ExpressionPtr& expression) {
-  return std::ranges::any_of(list, [&](const ExpressionPtr& element) {
-    return are_expressions_equal(element, expression);
-  });
+  return std::ranges::any_of(
+      list, [&](const ExpressionPtr& element) { return are_keys_equal(element, expression); });
 }
 
 void require_constant_literals(const Expression& expression) {

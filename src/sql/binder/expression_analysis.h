@@ -33,9 +33,19 @@ void append_conjuncts(const ExpressionPtr& condition, ExpressionList& conjuncts)
 // Removes wrappers that only change the type.
 const ExpressionPtr& strip_relabeling(const ExpressionPtr& expression);
 
+// What a comparison of trees does with literal parameters whose current values differ.
+enum class LiteralMatch : std::uint8_t {
+  kKeepParameters,    // For a caller that is correct even if it takes equal trees for different.
+  kRequireConstants,  // The default for volatile trees and set-returning calls.
+};
+
 // Returns whether the trees compute the same value. A literal parameter is compared by its current
 // value, and is marked as constant if the answer depends on that.
 bool are_expressions_equal(const ExpressionPtr& left, const ExpressionPtr& right);
+// Returns whether the values are also compared alike, unlike `x` and `x::bpchar`.
+bool are_keys_equal(const ExpressionPtr& left, const ExpressionPtr& right,
+                    LiteralMatch literal_match = LiteralMatch::kKeepParameters);
+// By are_keys_equal().
 bool contains_expression(const ExpressionList& list, const ExpressionPtr& expression);
 
 // Marks every literal parameter in `expression` as constant, so that the statement is bound again.

@@ -10,6 +10,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/function_binder.h"
+#include "sql/binder/function_rescans.h"
 #include "sql/binder/query_binder.h"
 #include "sql/binder/record_fields.h"
 #include "sql/binder/stored_expressions.h"
@@ -207,32 +208,6 @@ ScopeRelation bind_node(Scope& scope, const ast::DerivedTable& node, const ast::
   return make_query_relation(scope, bind_query(scope, *node.query), alias.name);
 }
 
-// A function in FROM returns the same rows at each scan, unless it reads a column. If none of
-// `values` does, each volatile one becomes an uncorrelated subquery, which runs only once.
-ExpressionList evaluate_volatile_values_once(BoundStatement& statement, ExpressionList values) {
-  SlotSet read_slots;
-  for (const ExpressionPtr& value : values) collect_slots(*value, read_slots);
-  if (!read_slots.empty()) return values;
-  for (ExpressionPtr& value : values) {
-    if (!value->is_volatile()) continue;
-    const auto index = static_cast<std::uint32_t>(statement.subqueries.size());
-    BoundSubquery& subquery = statement.subqueries.emplace_back();
-    subquery.plan.kind = SubqueryKind::kScalar;
-    subquery.query =
-        std::make_shared<BoundQuery>(BoundQuery{.from = make_single_row_relation(),
-                                                .outputs = {value},
-                                                .columns = {{.type_id = value->type_id}},
-                                                .is_volatile = true});
-    value = make_expression({.kind = ExpressionKind::kSubquery,
-                             .type_id = value->type_id,
-                             .index = index,
-                             .subquery_class = index,
-                             .volatility = Volatility::kVolatile,
-                             .collation = value->collation});
-  }
-  return values;
-}
-
 ScopeRelation bind_node(Scope& scope, const ast::FunctionTable& node, const ast::Alias& alias) {
   BoundStatement& statement = scope.state.statement;
   const ScopedAssignment guard(scope.clause, {"functions in FROM"});
@@ -249,7 +224,7 @@ ScopeRelation bind_node(Scope& scope, const ast::FunctionTable& node, const ast:
   if (call == nullptr || overloads.empty() || !overloads.front().is_set_returning()) {
     const ExpressionPtr value =
         resolve_unknown_type(scope.state, bind_expression(scope, *node.call));
-    ValuesNode values{.rows = {evaluate_volatile_values_once(statement, {value})},
+    ValuesNode values{.rows = {keep_volatile_arguments(scope, {value})},
                       .slots = {add_column(result.name, value->type_id)}};
     if (node.has_ordinality) {
       values.rows[0].push_back(make_constant(Value::from_integer(1), TypeId::kInt8));
@@ -262,12 +237,12 @@ ScopeRelation bind_node(Scope& scope, const ast::FunctionTable& node, const ast:
 
   GenerateNode generate;
   const auto add_call = [&](ExpressionList arguments, std::string_view column_name) {
-    generate.calls.push_back(make_generator_call(
-        statement,
-        make_function_call(scope.state, call->name,
-                           evaluate_volatile_values_once(statement, std::move(arguments)),
-                           node.call->location),
-        column_name, result.columns));
+    generate.calls.push_back(
+        make_generator_call(statement,
+                            make_function_call(scope.state, call->name,
+                                               keep_volatile_arguments(scope, std::move(arguments)),
+                                               node.call->location),
+                            column_name, result.columns));
   };
   const ExpressionList arguments = bind_expressions(scope, call->arguments);
   if (call->name == "unnest" && arguments.size() > 1) {
@@ -308,14 +283,17 @@ std::vector<ScopeColumn> merge_join_columns(const Scope& scope, const ast::Join&
                                             std::vector<ScopeColumn> right,
                                             ExpressionList& conditions) {
   BinderState& state = scope.state;
+  constexpr std::size_t kMaxJoinColumnCount = 32767;
   std::vector<std::string> names = join.using_columns;
   for (const ScopeColumn& column : left) {
+    state.context.execution.access.check_interrupts();
     if (join.is_natural && std::ranges::count(right, column.name, &ScopeColumn::name) > 0) {
       names.push_back(column.name);
     }
   }
   std::vector<ScopeColumn> columns;
   for (const std::string& name : names) {
+    state.context.execution.access.check_interrupts();
     if (std::ranges::count(columns, name, &ScopeColumn::name) > 0) {
       throw_sql_error(
           sqlstate::kDuplicateColumn,
@@ -344,6 +322,10 @@ std::vector<ScopeColumn> merge_join_columns(const Scope& scope, const ast::Join&
   }
   columns.insert(columns.end(), left.begin(), left.end());
   columns.insert(columns.end(), right.begin(), right.end());
+  if (columns.size() > kMaxJoinColumnCount) {
+    throw_sql_error(sqlstate::kProgramLimitExceeded,
+                    fmt::format("joins can have at most {} columns", kMaxJoinColumnCount));
+  }
   return columns;
 }
 

@@ -10,6 +10,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/record_fields.h"
+#include "sql/binder/volatile_calls.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -54,7 +55,7 @@ bool are_orders_equal(const std::vector<SortExpression>& left,
   return std::ranges::equal(left, right, [](const auto& first, const auto& second) {
     return first.is_descending == second.is_descending &&
            first.is_nulls_first == second.is_nulls_first &&
-           are_expressions_equal(first.expression, second.expression);
+           are_keys_equal(first.expression, second.expression);
   });
 }
 
@@ -211,15 +212,21 @@ class CallBinder {
     }
     if (aggregate.is_distinct) prepare_distinct_aggregate(aggregate);
 
-    for (const AggregateCall& other : scope_.query->aggregates) {
-      if (other.is_distinct == aggregate.is_distinct &&
-          are_expressions_equal(other.call, aggregate.call) &&
-          are_optional_expressions_equal(other.filter, aggregate.filter) &&
-          are_orders_equal(other.order_by, aggregate.order_by)) {
-        return make_slot_like(other.result_slot, *other.call);
-      }
+    check_interrupts();
+    const std::vector<AggregateCall>& calls = scope_.query->aggregates;
+    const auto equal_call = std::ranges::find_if(calls, [&](const AggregateCall& other) {
+      return other.is_distinct == aggregate.is_distinct &&
+             are_expressions_equal(other.call, aggregate.call) &&
+             are_optional_expressions_equal(other.filter, aggregate.filter) &&
+             are_orders_equal(other.order_by, aggregate.order_by);
+    });
+    if (equal_call != calls.end() && !is_call_volatile(aggregate)) {
+      return make_slot_like(equal_call->result_slot, *equal_call->call);
     }
     aggregate.result_slot = state_.statement.allocate_slot({.name = node_.name});
+    if (equal_call != calls.end()) {
+      record_repeated_call(*scope_.query, aggregate.result_slot, equal_call->result_slot);
+    }
     scope_.query->aggregates.push_back(aggregate);
     return make_slot_like(aggregate.result_slot, *aggregate.call);
   }
@@ -305,10 +312,28 @@ class CallBinder {
                                                                : derive_collation(call.arguments));
     };
     std::vector<WindowCall>& calls = find_or_add_window().calls;
-    for (const WindowCall& other : calls) {
-      if (are_window_calls_equal(other, call)) return make_result(other.result_slot);
+    const auto find_equal_call = [&](const auto& get_form) {
+      const WindowCall& form = get_form(call);
+      return std::ranges::find_if(calls, [&](const WindowCall& other) {
+        return are_window_calls_equal(get_form(other), form);
+      });
+    };
+    check_interrupts();
+    auto equal_call = find_equal_call(std::identity());
+    if (equal_call != calls.end() && !is_call_volatile(call))
+      return make_result(equal_call->result_slot);
+    if (equal_call == calls.end() && !scope_.query->repeated_calls.empty()) {
+      equal_call = find_equal_call([this](WindowCall form) {
+        visit_expressions(form, [this](ExpressionPtr& value) {
+          value = replace_repeated_calls(*scope_.query, value);
+        });
+        return form;
+      });
     }
     call.result_slot = state_.statement.allocate_slot({.name = node_.name});
+    if (equal_call != calls.end()) {
+      record_repeated_call(*scope_.query, call.result_slot, equal_call->result_slot);
+    }
     calls.push_back(call);
     return make_result(call.result_slot);
   }
@@ -320,7 +345,9 @@ class CallBinder {
     }
     window.order_by = bind_order(node_.window->order_by);
     for (BoundWindow& other : scope_.query->windows) {
-      if (std::ranges::equal(other.partition_by, window.partition_by, are_expressions_equal) &&
+      if (std::ranges::equal(
+              other.partition_by, window.partition_by,
+              [](const auto& left, const auto& right) { return are_keys_equal(left, right); }) &&
           are_orders_equal(other.order_by, window.order_by)) {
         return other;
       }
@@ -339,11 +366,17 @@ class CallBinder {
     }
     std::vector<std::vector<GeneratorCall>>& levels = scope_.query->generator_levels;
     std::size_t level = 0;
+    std::optional<Slot> repeated_slot;
+    const ExpressionPtr plain_call = replace_repeated_calls(*scope_.query, call);
+    check_interrupts();
     for (std::size_t index = 0; index < levels.size(); ++index) {
       for (const GeneratorCall& other : levels[index]) {
         const std::vector<Slot>& slots = other.result_slots;
-        if (slots.size() == 1 && are_expressions_equal(other.call, call)) {
-          return make_slot_like(slots[0], *call);
+        if (slots.size() == 1 && !repeated_slot &&
+            are_expressions_equal(replace_repeated_calls(*scope_.query, other.call), plain_call)) {
+          if (!call->is_volatile() && are_expressions_equal(other.call, call))
+            return make_slot_like(slots[0], *call);
+          repeated_slot = slots[0];
         }
         if (reads_any_slot(*call, {slots.begin(), slots.end()})) level = index + 1;
       }
@@ -351,8 +384,14 @@ class CallBinder {
     if (level == levels.size()) levels.emplace_back();
     std::vector<ScopeColumn> columns;
     levels[level].push_back(make_generator_call(state_.statement, call, node_.name, columns));
+    if (repeated_slot) {
+      record_repeated_call(*scope_.query, levels[level].back().result_slots[0], *repeated_slot);
+    }
     return columns.size() == 1 ? columns[0].value : make_record(state_, columns, location_);
   }
+
+  // Each call is compared with all earlier ones.
+  void check_interrupts() { state_.context.execution.access.check_interrupts(); }
 
   Scope& scope_;
   BinderState& state_;

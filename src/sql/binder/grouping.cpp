@@ -16,9 +16,18 @@ namespace {
 const SlotAssignment* find_assignment(const std::vector<SlotAssignment>& assignments,
                                       const ExpressionPtr& value) {
   const auto entry = std::ranges::find_if(assignments, [&](const SlotAssignment& assignment) {
-    return are_expressions_equal(assignment.value, value);
+    return are_keys_equal(assignment.value, value);
   });
   return entry == assignments.end() ? nullptr : &*entry;
+}
+
+// Also finds a key from which `value` differs only by a cast that keeps the representation.
+const SlotAssignment* find_group_key(const BoundQuery& query, const ExpressionPtr& value) {
+  if (const SlotAssignment* key = find_assignment(query.group_keys, value)) return key;
+  const auto key = std::ranges::find_if(query.group_keys, [&](const SlotAssignment& candidate) {
+    return are_expressions_equal(candidate.value, value);
+  });
+  return key == query.group_keys.end() ? nullptr : &*key;
 }
 
 Slot allocate_group_slot(BoundStatement& statement, const Expression& value) {
@@ -82,7 +91,9 @@ void add_group_key(BoundStatement& statement, BoundQuery& query, const Expressio
   query.group_keys.push_back({allocate_group_slot(statement, *key), key});
 }
 
-void apply_grouping(BoundStatement& statement, BoundQuery& query, BindingRecord* record) {
+void apply_grouping(BinderState& state, BoundQuery& query) {
+  BoundStatement& statement = state.statement;
+  BindingRecord* record = state.context.record;
   prepare_group_inputs(query);
   const SlotSet input_slots = get_assigned_slots(*query.from);
   SlotSet determined_slots;
@@ -90,7 +101,8 @@ void apply_grouping(BoundStatement& statement, BoundQuery& query, BindingRecord*
 
   const ExpressionRewriter replace_input = [&](const ExpressionPtr& node) -> ExpressionPtr {
     if (!node->has_slot && !node->is_volatile()) return node;
-    if (const SlotAssignment* key = find_assignment(query.group_keys, node)) {
+    state.context.execution.access.check_interrupts();
+    if (const SlotAssignment* key = find_group_key(query, node)) {
       return make_slot_like(key->slot, *node);
     }
     if (node->kind != ExpressionKind::kSlot || !input_slots.contains(node->index)) return nullptr;

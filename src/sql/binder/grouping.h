@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sql/binder/bound_query.h"
+#include "sql/binder/binder_state.h"
 
 namespace holdfast::sql {
 
@@ -8,7 +8,7 @@ namespace holdfast::sql {
 void add_group_key(BoundStatement& statement, BoundQuery& query, const ExpressionPtr& key);
 
 // Makes the clauses after grouping read the slots of the groups. Throws 42803 for a column that is
-// neither grouped, nor aggregated, nor determined by a grouped primary key. `record` may be null.
-void apply_grouping(BoundStatement& statement, BoundQuery& query, BindingRecord* record);
+// neither grouped, nor aggregated, nor determined by a grouped primary key.
+void apply_grouping(BinderState& state, BoundQuery& query);
 
 }  // namespace holdfast::sql

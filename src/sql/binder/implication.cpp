@@ -96,13 +96,33 @@ bool is_atom_implied(const ExpressionPtr& condition, const ExpressionPtr& predic
 // Nested ANDs and ORs on both sides multiply the work, so deeper ones must be equal to match.
 constexpr int kMaxProofDepth = 6;
 
-bool is_implied(const ExpressionPtr& condition, const ExpressionPtr& predicate, int depth) {
-  if (depth == kMaxProofDepth) return is_atom_implied(condition, predicate);
+// A proof is quadratic in operands and list elements, and fails beyond this many steps.
+constexpr std::int64_t kMaxProofStepCount = 2'000'000;
+
+std::int64_t count_values(const Expression& expression) {
+  auto count = static_cast<std::int64_t>(expression.node_count);
+  if (expression.kind == ExpressionKind::kAny &&
+      expression.arguments[1]->kind == ExpressionKind::kConstant &&
+      !expression.arguments[1]->constant.is_null()) {
+    count += std::ssize(expression.arguments[1]->constant.get_elements());
+  }
+  return count;
+}
+
+bool is_implied(const ExpressionPtr& condition, const ExpressionPtr& predicate, int depth,
+                std::int64_t& remaining_step_count) {
+  if (--remaining_step_count < 0) return false;
+  const auto compare_atoms = [&] {
+    remaining_step_count -= count_values(*condition) * count_values(*predicate);
+    return remaining_step_count < 0 ? are_expressions_equal(condition, predicate)
+                                    : is_atom_implied(condition, predicate);
+  };
+  if (depth == kMaxProofDepth) return compare_atoms();
   const auto implies_operand = [&](const ExpressionPtr& operand) {
-    return is_implied(condition, operand, depth + 1);
+    return is_implied(condition, operand, depth + 1, remaining_step_count);
   };
   const auto is_implied_by_operand = [&](const ExpressionPtr& operand) {
-    return is_implied(operand, predicate, depth + 1);
+    return is_implied(operand, predicate, depth + 1, remaining_step_count);
   };
   if (predicate->kind == ExpressionKind::kAnd) {
     return std::ranges::all_of(predicate->arguments, implies_operand);
@@ -117,7 +137,7 @@ bool is_implied(const ExpressionPtr& condition, const ExpressionPtr& predicate, 
   if (predicate->kind == ExpressionKind::kOr) {
     return std::ranges::any_of(predicate->arguments, implies_operand);
   }
-  return is_atom_implied(condition, predicate);
+  return compare_atoms();
 }
 
 }  // namespace
@@ -130,7 +150,10 @@ bool is_predicate_implied(const ExpressionPtr& predicate, const ExpressionList& 
     require_constant_literals(*condition);
     relevant_conditions.push_back(condition);
   }
-  return is_implied(make_and(relevant_conditions), predicate, 0);
+  const ExpressionPtr condition = make_and(relevant_conditions);
+  std::int64_t remaining_step_count = kMaxProofStepCount;
+  return are_expressions_equal(condition, predicate) ||
+         is_implied(condition, predicate, 0, remaining_step_count);
 }
 
 }  // namespace holdfast::sql

@@ -222,6 +222,7 @@ BoundQueryPtr bind_query_level(Scope& parent, const ast::Query& node,
   const std::size_t initial_volatile_call_count = state.volatile_call_count;
   auto query = std::make_shared<BoundQuery>();
   query->from = make_single_row_relation();
+  query->has_view_rows = parent.view != nullptr;
   Scope scope = parent.make_child(query.get());
   bind_with_clause(scope, node);
   std::visit(Overloaded{

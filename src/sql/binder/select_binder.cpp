@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "sql/binder/coercion.h"
@@ -13,6 +14,7 @@
 #include "sql/binder/from_binder.h"
 #include "sql/binder/function_binder.h"
 #include "sql/binder/grouping.h"
+#include "sql/binder/volatile_calls.h"
 
 namespace holdfast::sql {
 namespace {
@@ -41,7 +43,8 @@ std::optional<std::size_t> find_output_by_name(const BoundQuery& query, const st
     if (query.columns[index].name != name) continue;
     if (!match) {
       match = index;
-    } else if (!are_expressions_equal(query.outputs[*match], query.outputs[index])) {
+    } else if (!are_keys_equal(replace_repeated_calls(query, query.outputs[*match]),
+                               replace_repeated_calls(query, query.outputs[index]))) {
       throw_error_at(location, sqlstate::kAmbiguousColumn,
                      fmt::format("{} \"{}\" is ambiguous", clause, name));
     }
@@ -84,15 +87,19 @@ ExpressionPtr use_output_as_key(Scope& scope, std::size_t index) {
 // Binds an item of ORDER BY, GROUP BY or DISTINCT ON.
 ExpressionPtr bind_key(Scope& scope, const ast::Expression& node, Clause clause) {
   const std::optional<std::size_t> output_index = find_named_output(scope, node, clause.name);
+  const auto first_slot = static_cast<Slot>(scope.state.statement.slots.size());
+  scope.state.context.execution.access.check_interrupts();
   ExpressionPtr key = output_index
                           ? use_output_as_key(scope, *output_index)
                           : resolve_unknown_type(scope.state, bind_in_clause(scope, node, clause));
+  if (!output_index) key = match_repeated_calls(*scope.query, key, first_slot);
   check_comparable(scope.state, *key, clause.name == "ORDER BY" ? "ordering" : "equality",
                    get_start_location(node));
   return key;
 }
 
 void bind_order_by(Scope& scope, const ast::Query& node) {
+  check_output_count(node.order_by.size());
   for (const ast::SortItem& item : node.order_by) {
     scope.query->order_by.push_back(
         {bind_key(scope, *item.expression, make_output_clause("ORDER BY")), item.is_descending,
@@ -106,6 +113,7 @@ void bind_limit(Scope& scope, const ast::Query& node) {
 }
 
 void bind_group_by(Scope& scope, const ast::ExpressionList& keys) {
+  check_output_count(keys.size());
   BoundQuery& query = *scope.query;
   for (const ast::ExpressionPtr& node : keys) {
     add_group_key(scope.state.statement, query,
@@ -155,6 +163,7 @@ void bind_distinct(Scope& scope, const ast::Query& node) {
 // Afterwards, unless ORDER BY is absent, the DISTINCT ON keys are a prefix of it.
 void bind_distinct_on(Scope& scope, const ast::ExpressionList& keys) {
   BoundQuery& query = *scope.query;
+  check_output_count(keys.size());
   query.is_distinct_on = true;
   for (const ast::ExpressionPtr& node : keys) {
     query.distinct_keys.push_back(bind_key(scope, *node, make_output_clause("DISTINCT ON")));
@@ -177,19 +186,22 @@ void bind_distinct_on(Scope& scope, const ast::ExpressionList& keys) {
 }
 
 // An output that is also a key must have the key's value, so a volatile one is computed once.
-void project_volatile_outputs(BoundStatement& statement, BoundQuery& query) {
+void project_volatile_outputs(BinderState& state, BoundQuery& query) {
   std::vector<ExpressionPtr*> keys;
   keys.reserve(query.order_by.size() + query.distinct_keys.size());
   for (SortExpression& key : query.order_by) keys.push_back(&key.expression);
   for (ExpressionPtr& key : query.distinct_keys) keys.push_back(&key);
+  if (std::ranges::none_of(query.outputs, &Expression::is_volatile)) return;
+  const std::set outputs(query.outputs.begin(), query.outputs.end());
   for (ExpressionPtr& output : query.outputs) {
     if (!output->is_volatile()) continue;
+    state.context.execution.access.check_interrupts();
     ExpressionPtr projected_value;
     for (ExpressionPtr* key : keys) {
-      const bool is_other_output = *key != output && std::ranges::count(query.outputs, *key) > 0;
-      if (is_other_output || !are_expressions_equal(*key, output)) continue;
+      const bool is_other_output = *key != output && outputs.contains(*key);
+      if (is_other_output || !are_keys_equal(*key, output)) continue;
       if (projected_value == nullptr) {
-        query.projections.push_back({statement.allocate_slot(), output});
+        query.projections.push_back({state.statement.allocate_slot(), output});
         projected_value = make_slot_like(query.projections.back().slot, *output);
       }
       *key = projected_value;
@@ -241,12 +253,12 @@ void bind_select(Scope& scope, const ast::Query& node, const ast::Select& select
     bind_distinct(scope, node);
   }
   bind_limit(scope, node);
-  project_volatile_outputs(scope.state.statement, query);
+  project_volatile_outputs(scope.state, query);
   bind_named_windows(scope, select.named_windows);
   query.is_aggregated =
       !query.group_keys.empty() || !query.aggregates.empty() || select.having != nullptr;
   if (query.is_aggregated) {
-    apply_grouping(scope.state.statement, query, scope.state.context.record);
+    apply_grouping(scope.state, query);
   }
   std::erase_if(query.windows, [](const BoundWindow& window) { return window.calls.empty(); });
 }

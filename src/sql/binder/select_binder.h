@@ -17,4 +17,7 @@ void bind_result_clauses(Scope& scope, const ast::Query& node);
 // Binds a select list or RETURNING.
 void bind_outputs(Scope& scope, const std::vector<ast::SelectItem>& items, Clause clause);
 
+// Throws 54011 if a query cannot have `count` outputs, or keys in one clause.
+void check_output_count(std::size_t count);
+
 }  // namespace holdfast::sql

@@ -65,7 +65,12 @@ class Evaluator {
   }
   // Returns whether `condition` is a null pointer or evaluates to true.
   bool test_condition(const ExpressionPtr& condition) {
-    return !condition || evaluate_expression(*condition).is_true();
+    if (!condition) return true;
+    if (condition->kind != ExpressionKind::kAnd) return evaluate_expression(*condition).is_true();
+    // Unlike the AND of an expression, this stops at a NULL, so a conjunct can guard the next.
+    return std::ranges::all_of(condition->arguments, [this](const ExpressionPtr& conjunct) {
+      return test_condition(conjunct);
+    });
   }
   void assign_value(Value& destination, const Expression& expression) {
     if (const Value* leaf = find_leaf_value(expression)) {

@@ -101,7 +101,7 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
       Value& key = slots_[*target.slots.key_slot];
       if (key.is_null()) continue;
       key_ = key.get_string();
-      if (is_outdated_by_own_write(table)) return false;
+      if (node_.skips_own_writes && has_later_own_write(table, key_, runtime_)) return false;
       const std::optional<Entry> row = takes_locks
                                            ? lock_latest_row(table, key_, target.lock, runtime_)
                                            : read_latest_row(table, key_, runtime_);
@@ -110,7 +110,6 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
       save_input_row();
       decoders_[index].decode_row(key_, row->value, slots_);
       key.assign_string(key_);
-      if (is_outdated_by_own_write(table)) return false;
     }
     return input_values_.empty() || evaluator_.test_condition(node_.recheck);
   }
@@ -120,10 +119,6 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
   [[nodiscard]] bool has_lost_snapshot(const LockRowsNode::Target& target) const {
     return candidate_source_ != nullptr && target.lock.wait_action == WaitAction::kSkipLocked &&
            runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking;
-  }
-
-  bool is_outdated_by_own_write(const TableDefinition& table) {
-    return node_.skips_own_writes && has_later_own_write(table, key_, runtime_);
   }
 
   void save_input_row() {

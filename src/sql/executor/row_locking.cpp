@@ -116,7 +116,14 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string& 
 bool has_later_own_write(const TableDefinition& table, std::string_view key,
                          StatementRuntime& runtime) {
   DataAccess& access = runtime.get_access();
-  return access.has_written_key(table.tree_id, key, access.get_write_id_limit());
+  const WriteId first_write_id = access.get_write_id_limit();
+  if (runtime.get_concurrency_mode() != ConcurrencyMode::kStatementSnapshot) {
+    return access.has_written_key(table.tree_id, key, first_write_id);
+  }
+  // The transaction may have written the row under a new key, or another row under the old one.
+  std::string latest_key(key);
+  return RowTracker(access, table.tree_id, latest_key).follow_markers() != Change::kDeleted &&
+         access.has_written_key(table.tree_id, latest_key, first_write_id);
 }
 
 RowDecoder make_slot_decoder(const TableDefinition& table, std::span<const ColumnSlot> columns) {

@@ -47,8 +47,8 @@ std::optional<Entry> lock_latest_row(const TableDefinition& table, std::string& 
 std::optional<Entry> lock_tracked_row(DataAccess& snapshot, TreeId tree_id, std::string& key,
                                       absl::FunctionRef<bool()> lock_key);
 
-// Returns whether the transaction has updated or deleted the row `key` since the statement or the
-// cursor began. A locking read omits such a row, because the version that it sees is outdated.
+// Returns whether the transaction has updated or deleted the row that a read found under `key`,
+// since the statement or the cursor began. A locking read omits such a row, because it is outdated.
 bool has_later_own_write(const TableDefinition& table, std::string_view key,
                          StatementRuntime& runtime);
 

@@ -309,7 +309,6 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     const std::string key(latest_row->key);
     latest_row_decoder_.decode_row(key, latest_row->value, slots_);
     if (node_.target.key_slot) slots_[*node_.target.key_slot].assign_string(key);
-    if (node_.skips_own_writes && has_later_own_write(table_, key, runtime_)) return false;
     return evaluator_.test_condition(node_.recheck);
   }
 

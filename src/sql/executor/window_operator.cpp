@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <functional>
 
 #include "common/check.h"
 #include "sql/executor/plan_executor.h"
@@ -24,33 +25,19 @@ struct WindowPosition {
 // Computes one call for the rows of a partition, in order.
 class WindowFunction {
  public:
-  WindowFunction(const WindowCall& call, Evaluator& evaluator)
+  // `load_row` puts the partition's row with the given index into the slots.
+  WindowFunction(const WindowCall& call, Evaluator& evaluator,
+                 std::function<void(std::int64_t)> load_row)
       : call_(call),
         evaluator_(evaluator),
         runtime_(evaluator.get_runtime()),
+        load_row_(std::move(load_row)),
         argument_rows_(runtime_),
-        arguments_(call.aggregate ? call.aggregate->arguments.size() : call.arguments.size()) {}
+        arguments_(call.aggregate ? call.aggregate->arguments.size() : 0) {}
 
   void evaluate_frame_offsets() {
     start_offset_ = evaluate_offset(call_.frame_start, "starting");
     end_offset_ = evaluate_offset(call_.frame_end, "ending");
-  }
-
-  // Stores the arguments of the input's current row, after a flag that tells whether it counts.
-  void add_current_row() {
-    row_.clear();
-    if (!call_.aggregate) {
-      append_stored_value(row_, Value::from_bool(true));
-      evaluator_.append_stored_values(row_, call_.arguments);
-    } else {
-      const bool is_included = evaluator_.test_condition(call_.filter) &&
-                               evaluator_.evaluate_arguments(*call_.aggregate, arguments_);
-      append_stored_value(row_, Value::from_bool(is_included));
-      if (is_included) {
-        for (const Value& argument : arguments_) append_stored_value(row_, argument);
-      }
-    }
-    argument_rows_.append_row(row_);
   }
 
   void store_result(const WindowPosition& position) {
@@ -59,6 +46,7 @@ class WindowFunction {
 
   void clear_partition() {
     argument_rows_.clear();
+    bucket_count_.reset();
     reset_accumulator();
     for (Value& argument : arguments_) argument = Value();
     trim_scratch_string(row_);
@@ -105,18 +93,39 @@ class WindowFunction {
                               position.row_count)};
   }
 
-  bool load_arguments(std::int64_t row_index) {
-    std::string_view row = argument_rows_.get_row(static_cast<std::size_t>(row_index));
-    if (!read_stored_value(row).get_bool()) return false;
-    for (Value& argument : arguments_) read_stored_value(row, argument);
-    return true;
+  // As in PostgreSQL, an argument is evaluated only for the rows whose value a result uses.
+  Value evaluate_argument(std::size_t argument_index, std::int64_t row_index) {
+    load_row_(row_index);
+    return evaluator_.evaluate_expression(*call_.arguments[argument_index]);
   }
 
-  // Returns the first argument of the row, or `fallback` if the row is outside `range`.
-  Value read_value(std::int64_t row_index, RowRange range, Value fallback = {}) {
-    if (row_index < range.begin || row_index >= range.end) return fallback;
-    load_arguments(row_index);
-    return arguments_[0];
+  // Loads the arguments of the aggregate, and returns whether the row counts. Frames only advance,
+  // so no frame has a row that is skipped here.
+  bool load_arguments(std::int64_t row_index) {
+    const auto index = static_cast<std::size_t>(row_index);
+    while (argument_rows_.get_row_count() < index) argument_rows_.append_row({});
+    if (argument_rows_.get_row_count() > index) {
+      std::string_view row = argument_rows_.get_row(index);
+      if (!read_stored_value(row).get_bool()) return false;
+      for (Value& argument : arguments_) read_stored_value(row, argument);
+      return true;
+    }
+    load_row_(row_index);
+    const bool is_included = evaluator_.test_condition(call_.filter) &&
+                             evaluator_.evaluate_arguments(*call_.aggregate, arguments_);
+    row_.clear();
+    append_stored_value(row_, Value::from_bool(is_included));
+    if (is_included) {
+      for (const Value& argument : arguments_) append_stored_value(row_, argument);
+    }
+    argument_rows_.append_row(row_);
+    return is_included;
+  }
+
+  // Returns the first argument of the row, or NULL if the row is outside `range`.
+  Value read_value(std::int64_t row_index, RowRange range) {
+    return row_index < range.begin || row_index >= range.end ? Value()
+                                                             : evaluate_argument(0, row_index);
   }
 
   Value compute_result(const WindowPosition& position) {
@@ -155,9 +164,9 @@ class WindowFunction {
   }
 
   Value compute_bucket(const WindowPosition& position) {
-    load_arguments(0);
-    if (arguments_[0].is_null()) return {};
-    const std::int64_t bucket_count = arguments_[0].get_integer();
+    if (!bucket_count_) bucket_count_ = evaluate_argument(0, 0);
+    if (bucket_count_->is_null()) return {};
+    const std::int64_t bucket_count = bucket_count_->get_integer();
     if (bucket_count <= 0) {
       throw_sql_error(sqlstate::kInvalidArgumentForNtileFunction,
                       "argument of ntile must be greater than zero");
@@ -172,20 +181,21 @@ class WindowFunction {
   }
 
   Value read_shifted_value(const WindowPosition& position, std::int64_t sign) {
-    load_arguments(position.row_index);
-    if (arguments_[1].is_null()) return {};
-    return read_value(position.row_index + sign * arguments_[1].get_integer(),
-                      {0, position.row_count}, arguments_[2]);
+    const Value offset = evaluate_argument(1, position.row_index);
+    if (offset.is_null()) return {};
+    const std::int64_t index = position.row_index + sign * offset.get_integer();
+    return index < 0 || index >= position.row_count ? evaluate_argument(2, position.row_index)
+                                                    : evaluate_argument(0, index);
   }
 
   Value read_nth_value(const WindowPosition& position, RowRange frame) {
-    load_arguments(position.row_index);
-    if (arguments_[1].is_null()) return {};
-    if (arguments_[1].get_integer() <= 0) {
+    const Value number = evaluate_argument(1, position.row_index);
+    if (number.is_null()) return {};
+    if (number.get_integer() <= 0) {
       throw_sql_error(sqlstate::kInvalidArgumentForNthValueFunction,
                       "argument of nth_value must be greater than zero");
     }
-    return read_value(frame.begin + arguments_[1].get_integer() - 1, frame);
+    return read_value(frame.begin + number.get_integer() - 1, frame);
   }
 
   // A frame's end never moves back, so the state is kept for as long as its start does not move.
@@ -215,6 +225,8 @@ class WindowFunction {
   const WindowCall& call_;
   Evaluator& evaluator_;
   StatementRuntime& runtime_;
+  std::function<void(std::int64_t)> load_row_;
+  std::optional<Value> bucket_count_;
   std::int64_t start_offset_ = 0;
   std::int64_t end_offset_ = 0;
   RowBuffer argument_rows_;
@@ -234,7 +246,9 @@ class WindowOperator final : public NodeOperator<WindowNode> {
         rows_(runtime_),
         peer_group_ends_(runtime_) {
     functions_.reserve(node.calls.size());
-    for (const WindowCall& call : node.calls) functions_.emplace_back(call, evaluator_);
+    for (const WindowCall& call : node.calls) {
+      functions_.emplace_back(call, evaluator_, [this](std::int64_t index) { load_row(index); });
+    }
   }
 
   void start_rows() override {
@@ -254,9 +268,9 @@ class WindowOperator final : public NodeOperator<WindowNode> {
       position_.peers = {position_.row_index,
                          peer_group_ends_[static_cast<std::size_t>(position_.peer_group_number++)]};
     }
-    restore_slots(rows_.get_row(static_cast<std::size_t>(position_.row_index)), slots_,
-                  node_.kept_slots);
+    loaded_row_index_.reset();
     for (WindowFunction& function : functions_) function.store_result(position_);
+    load_row(position_.row_index);
     return true;
   }
 
@@ -267,6 +281,11 @@ class WindowOperator final : public NodeOperator<WindowNode> {
   }
 
  private:
+  void load_row(std::int64_t index) {
+    if (std::exchange(loaded_row_index_, index) == index) return;
+    restore_slots(rows_.get_row(static_cast<std::size_t>(index)), slots_, node_.kept_slots);
+  }
+
   const std::string& encode_row() {
     row_.clear();
     append_slots(row_, slots_, node_.kept_slots);
@@ -293,7 +312,6 @@ class WindowOperator final : public NodeOperator<WindowNode> {
     std::string order_key = encode_keys(node_.order_keys);
     while (true) {
       rows_.append_row(encode_row());
-      for (WindowFunction& function : functions_) function.add_current_row();
       ++position_.row_count;
       if (!input_.read_next()) break;
       if (encode_keys(node_.partition_keys) != partition_key) {
@@ -313,6 +331,7 @@ class WindowOperator final : public NodeOperator<WindowNode> {
   RowBuffer rows_;
   ChunkedVector<std::int64_t> peer_group_ends_;
   WindowPosition position_;
+  std::optional<std::int64_t> loaded_row_index_;
   std::optional<std::string> pending_row_;  // The first row of the next partition.
   std::string row_;
 };

@@ -17,6 +17,8 @@ class GraphBuilder {
   JoinGraph build_graph(const RelationPtr& relation, const ExpressionList& conditions) {
     append_conditions(conditions, graph_.result_conditions);
     add_relation(relation);
+    std::ranges::reverse(graph_.result_conditions);
+    for (ExpressionList& own_conditions : own_conditions_) std::ranges::reverse(own_conditions);
     while (propagate_constants()) {
     }
     for (std::size_t index = 0; index < graph_.items.size(); ++index) {
@@ -32,8 +34,12 @@ class GraphBuilder {
   }
 
  private:
+  // Appends in reverse. Conditions arrive from the outside in, and must run from the inside out
+  // (condition_order.h).
   static void append_conditions(const ExpressionList& conditions, ExpressionList& conjuncts) {
+    const std::ptrdiff_t initial_count = std::ssize(conjuncts);
     for (const ExpressionPtr& condition : conditions) append_conjuncts(condition, conjuncts);
+    std::reverse(conjuncts.begin() + initial_count, conjuncts.end());
   }
 
   [[nodiscard]] bool are_null_rows_rejected(const Relation& relation) const {

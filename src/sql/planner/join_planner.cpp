@@ -30,8 +30,9 @@ constexpr double kMinAntiJoinSelectivity = 0.1;
 }
 
 // Drops the keys that a condition fixes to one value.
-OrderRequest remove_fixed_keys(const JoinGraph& graph, OrderRequest order) {
+OrderRequest remove_fixed_keys(PlannerState& state, const JoinGraph& graph, OrderRequest order) {
   std::erase_if(order.keys, [&](const SortExpression& key) {
+    state.access.check_interrupts();
     if (graph.is_invariant(*key.expression)) return true;
     for (const ExpressionPtr& condition : graph.result_conditions) {
       for (const KeyComparison& equality : get_hashable_equalities(*condition)) {
@@ -47,12 +48,22 @@ OrderRequest remove_fixed_keys(const JoinGraph& graph, OrderRequest order) {
   return order;
 }
 
+bool is_correlated(const JoinGraph& graph) {
+  return std::ranges::any_of(graph.result_conditions, [&](const ExpressionPtr& condition) {
+    return !std::ranges::includes(graph.slots, get_slots(*condition));
+  });
+}
+
 // Dynamic programming over left-deep joins. Both join methods keep the order of their outer input,
 // so only the first item can provide the requested order.
 class JoinSearch {
  public:
   JoinSearch(PlannerState& state, const JoinGraph& graph, const OrderRequest& order)
-      : state_(state), graph_(graph), order_(remove_fixed_keys(graph, order)) {}
+      : state_(state), graph_(graph), order_(remove_fixed_keys(state, graph, order)) {
+    // Counting on an early match could scan a whole input for each row of the enclosing query.
+    if (graph.items.size() > 1 && order_.keys.empty() && is_correlated(graph))
+      order_.row_goal = kAllRows;
+  }
 
   Path find_best_path() {
     const std::size_t item_count = graph_.items.size();
@@ -112,6 +123,7 @@ class JoinSearch {
   [[nodiscard]] OrderRequest translate_order(const JoinItem& item) const {
     OrderRequest order = order_;
     for (SortExpression& key : order.keys) {
+      state_.access.check_interrupts();
       if (reads_any_slot(*key.expression, item.slots)) continue;
       for (const JoinCondition& condition : graph_.conditions) {
         if (condition.owner) continue;

@@ -1,6 +1,7 @@
 #include "sql/planner/key_conditions.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "sql/binder/expression_builder.h"
@@ -75,8 +76,12 @@ std::vector<KeyComparison> find_disjunction_bounds(const Expression& disjunction
     branches.push_back(find_value_comparisons(branch, table_slots));
     if (branches.back().empty()) return {};
   }
+  // Each candidate searches all branches. An index has at most 32 columns, with two bounds each.
+  constexpr std::size_t kMaxCandidateCount = 64;
+  const std::span candidates =
+      std::span(branches.front()).first(std::min(branches.front().size(), kMaxCandidateCount));
   std::vector<KeyComparison> result;
-  for (const KeyComparison& candidate : branches.front()) {
+  for (const KeyComparison& candidate : candidates) {
     const TypeId type = candidate.operand_type;
     const TypeId array_type = find_array_type(type);
     ExpressionList values =

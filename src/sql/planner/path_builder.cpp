@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "sql/binder/expression_builder.h"
+#include "sql/planner/condition_order.h"
 #include "sql/planner/cost_model.h"
 
 namespace holdfast::sql {
@@ -23,10 +25,11 @@ Path add_projection(Path input, std::vector<SlotAssignment> assignments) {
 }
 
 ExpressionPtr make_filter_condition(ExpressionList conditions) {
-  std::multimap<std::pair<bool, bool>, ExpressionPtr> conditions_by_rank;
+  std::multimap<std::tuple<bool, bool, bool>, ExpressionPtr> conditions_by_rank;
   for (const ExpressionPtr& condition : conditions) {
-    conditions_by_rank.emplace(std::pair(condition->is_volatile(), condition->has_subquery),
-                               condition);
+    conditions_by_rank.emplace(
+        std::tuple(condition->is_volatile(), condition->has_subquery, can_fail_on_row(*condition)),
+        condition);
   }
   std::ranges::copy(std::views::values(conditions_by_rank), conditions.begin());
   return make_condition(conditions);

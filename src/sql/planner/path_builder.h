@@ -12,7 +12,8 @@ namespace holdfast::sql {
 Path add_filter(const PlannerState& state, Path input, const ExpressionList& conditions);
 Path add_projection(Path input, std::vector<SlotAssignment> assignments);
 
-// Returns the AND of `conditions`, with subqueries and volatile functions last. May return null.
+// Returns the AND of `conditions`, or null. Those that can fail, subqueries and volatile functions
+// come last, and otherwise the order is kept.
 ExpressionPtr make_filter_condition(ExpressionList conditions);
 
 // Returns a slot that holds `value`. Unless it is a slot already, appends an assignment.

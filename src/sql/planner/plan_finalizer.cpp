@@ -266,6 +266,12 @@ class Finalizer {
     });
   }
 
+  template <typename Call>
+  void remove_unneeded_calls(std::vector<Call>& calls) const {
+    std::erase_if(
+        calls, [&](Call& call) { return !is_needed(call.result_slot) && !is_call_volatile(call); });
+  }
+
   void finalize_node(ProjectNode& node) {
     remove_unneeded_assignments(node.assignments);
     finalize_assignments(node.assignments);
@@ -297,6 +303,7 @@ class Finalizer {
 
   void finalize_node(AggregateNode& node) {
     remove_unneeded_assignments(node.dependent_values);
+    remove_unneeded_calls(node.calls);
     finalize_assignments(node.group_keys);
     finalize_assignments(node.dependent_values);
     for (AggregateCall& call : node.calls) {
@@ -337,6 +344,7 @@ class Finalizer {
   }
 
   void finalize_node(WindowNode& node) {
+    remove_unneeded_calls(node.calls);
     for (WindowCall& call : node.calls) {
       visit_expressions(call, get_visitor());
       writes_.push_back(call.result_slot);
@@ -348,6 +356,13 @@ class Finalizer {
   }
 
   void finalize_node(AppendNode& node) {
+    // The outputs are slots, so the projections below them decide what is still evaluated.
+    for (std::size_t index = node.slots.size(); index-- > 0;) {
+      if (is_needed(node.slots[index])) continue;
+      const auto offset = static_cast<std::ptrdiff_t>(index);
+      node.slots.erase(node.slots.begin() + offset);
+      for (RowSource& input : node.inputs) input.outputs.erase(input.outputs.begin() + offset);
+    }
     for (RowSource& input : node.inputs) finalize_source(input);
     record_writes(node.slots);
   }

@@ -219,7 +219,10 @@ class QueryPlanner {
     }
     // The join cannot provide an order by a projection, which it takes for an invariant.
     const bool is_sorted = path_.is_ordered && query_.projections.empty();
-    if (!query_.order_by.empty() && !is_sorted && !path_.has_at_most_one_row) {
+    const bool has_volatile_key = std::ranges::any_of(
+        query_.order_by, [](const SortExpression& key) { return key.expression->is_volatile(); });
+    if (has_volatile_key ||
+        (!query_.order_by.empty() && !is_sorted && !path_.has_at_most_one_row)) {
       const auto is_repeatable = [](const ExpressionPtr& count) {
         return count == nullptr || !count->is_volatile();
       };
@@ -284,7 +287,7 @@ class QueryPlanner {
 Path plan_query(PlannerState& state, BoundQuery& query, double row_goal) {
   check_stack_depth();
   state.access.check_interrupts();
-  simplify_query(state.statement, query);
+  simplify_query(state, query);
   return QueryPlanner(state, query, row_goal).plan_clauses();
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/fiber.h"
 #include "common/overloaded.h"
+#include "sql/planner/condition_order.h"
 
 namespace holdfast::sql {
 namespace {
@@ -48,34 +49,13 @@ bool has_positive_limit(const BoundQuery& query) {
          (limit.constant.is_null() || limit.constant.get_integer() > 0);
 }
 
-// Returns whether the query that has `relation` in FROM may lock rows of it.
-bool has_locked_table(const Relation& relation) {
-  check_stack_depth();
-  return std::visit(
-      Overloaded{
-          [](const TableRelation& node) { return node.lock.has_value(); },
-          [](const QueryRelation& node) {
-            return !node.query->has_locking_clause && has_locked_table(*node.query->from);
-          },
-          [](const InnerJoin& node) {
-            return std::ranges::any_of(
-                node.inputs, [](const RelationPtr& input) { return has_locked_table(*input); });
-          },
-          [](const OuterJoin& node) {
-            return has_locked_table(*node.left) || has_locked_table(*node.right);
-          },
-          [](const auto&) { return false; },
-      },
-      relation.node);
-}
-
 // `reads_locked_rows`: an enclosing query may lock rows whose columns `query` reads.
-void simplify_nested_query(BoundStatement& statement, BoundQuery& query, bool reads_locked_rows);
+void simplify_nested_query(PlannerState& state, BoundQuery& query, bool reads_locked_rows);
 
 class Simplifier {
  public:
-  Simplifier(BoundStatement& statement, BoundQuery& query, bool reads_locked_rows)
-      : statement_(statement),
+  Simplifier(PlannerState& state, BoundQuery& query, bool reads_locked_rows)
+      : state_(state),
         query_(query),
         is_rechecked_(reads_locked_rows || has_locked_table(*query.from)) {}
 
@@ -101,14 +81,14 @@ class Simplifier {
     const Expression& call = is_negated ? *condition.arguments[0] : condition;
     if (call.kind != ExpressionKind::kSubquery || !reads_any_slot(call, local_slots_)) return false;
     if (is_rechecked_ && !std::ranges::includes(local_slots_, get_slots(call))) return false;
-    BoundSubquery& subquery = statement_.subqueries[call.index];
+    BoundSubquery& subquery = state_.statement.subqueries[call.index];
     BoundQuery& inner = *subquery.query;
     if (subquery.plan.kind == SubqueryKind::kExists) {
       if (inner.is_volatile || !is_plain_selection(inner) || inner.offset != nullptr ||
           (inner.limit != nullptr && !has_positive_limit(inner))) {
         return false;
       }
-      simplify_nested_query(statement_, inner, is_rechecked_);
+      simplify_nested_query(state_, inner, is_rechecked_);
       if (is_rechecked_ && (inner.has_with_clause || is_constant_row(*inner.from) ||
                             !get_outer_slots(*inner.from).empty())) {
         return false;
@@ -156,7 +136,7 @@ class Simplifier {
         join != nullptr && join->inputs.size() == 1 && join->conditions.empty()) {
       from = join->inputs.front().get();
     }
-    return &query_ == statement_.query.get() && is_plain_selection(query_) &&
+    return &query_ == state_.statement.query.get() && is_plain_selection(query_) &&
            query_.conditions.empty() && std::holds_alternative<CteRelation>(from->node) &&
            cte.query->has_locking_clause;
   }
@@ -165,7 +145,7 @@ class Simplifier {
   void simplify_relation(Relation& relation, bool is_nullable) {
     check_stack_depth();
     if (const auto* reference = std::get_if<CteRelation>(&relation.node)) {
-      BoundCte& cte = *statement_.ctes[reference->scan.cte_index];
+      BoundCte& cte = *state_.statement.ctes[reference->scan.cte_index];
       if (cte.reference_count != 1 || !(cte.is_inlinable || returns_locked_rows_of(cte))) return;
       relation.node = QueryRelation{cte.query, reference->scan.slots};
     }
@@ -183,8 +163,9 @@ class Simplifier {
   // `node` is a copy, because it is replaced in `relation`.
   // NOLINTNEXTLINE(performance-unnecessary-value-param)
   void merge_derived_table(Relation& relation, QueryRelation node, bool is_nullable) {
+    state_.access.check_interrupts();
     BoundQuery& inner = *node.query;
-    simplify_nested_query(statement_, inner, is_rechecked_ && !get_outer_slots(inner).empty());
+    simplify_nested_query(state_, inner, is_rechecked_ && !get_outer_slots(inner).empty());
     if (!can_flatten_query(inner) || !std::ranges::all_of(inner.outputs, is_substitutable)) return;
     if (is_nullable) {
       // Only a column of the derived table itself becomes NULL with the row.
@@ -195,11 +176,30 @@ class Simplifier {
         return;
       }
     }
+    const SlotSubstitution substitution = make_substitution(node.slots, inner.outputs);
+    if (is_condition_barrier(inner)) {
+      if (has_fallible_condition(inner, substitution)) return;
+      query_.has_view_rows = true;
+    }
     relation.node = InnerJoin{{inner.from}, inner.conditions};
-    substitute_in_query(query_, make_substitution(node.slots, inner.outputs));
+    substitute_in_query(query_, substitution);
   }
 
-  BoundStatement& statement_;
+  // Returns whether FROM or WHERE could fail on a row of `inner` after `substitution`.
+  bool has_fallible_condition(const BoundQuery& inner, const SlotSubstitution& substitution) {
+    const SlotSet inner_slots = get_assigned_slots(*inner.from);
+    bool can_fail = false;
+    const auto test_expression = [&](ExpressionPtr& expression) {
+      const ExpressionPtr merged_expression = substitute_slots(expression, substitution);
+      can_fail |=
+          merged_expression != expression && can_fail_on_row(*merged_expression, &inner_slots);
+    };
+    visit_expressions(*query_.from, test_expression);
+    std::ranges::for_each(query_.conditions, test_expression);
+    return can_fail;
+  }
+
+  PlannerState& state_;
   BoundQuery& query_;
   const bool is_rechecked_;
   SlotSet local_slots_;
@@ -217,26 +217,29 @@ void move_having_to_where(BoundQuery& query) {
       if (!is_substitutable(key.value)) unavailable_slots.insert(key.slot);
     }
   }
+  const bool is_barrier = is_condition_barrier(query);
   std::erase_if(query.having, [&](const ExpressionPtr& condition) {
     if (condition->is_volatile() || condition->has_subquery ||
         reads_any_slot(*condition, unavailable_slots)) {
       return false;
     }
-    query.conditions.push_back(substitute_slots(condition, substitution));
+    ExpressionPtr row_condition = substitute_slots(condition, substitution);
+    if (is_barrier && can_fail_on_row(*row_condition)) return false;
+    query.conditions.push_back(std::move(row_condition));
     return true;
   });
 }
 
-void simplify_nested_query(BoundStatement& statement, BoundQuery& query, bool reads_locked_rows) {
+void simplify_nested_query(PlannerState& state, BoundQuery& query, bool reads_locked_rows) {
   if (std::exchange(query.is_simplified, true)) return;
-  Simplifier(statement, query, reads_locked_rows).run();
   move_having_to_where(query);
+  Simplifier(state, query, reads_locked_rows).run();
 }
 
 }  // namespace
 
-void simplify_query(BoundStatement& statement, BoundQuery& query) {
-  simplify_nested_query(statement, query, /*reads_locked_rows=*/false);
+void simplify_query(PlannerState& state, BoundQuery& query) {
+  simplify_nested_query(state, query, /*reads_locked_rows=*/false);
 }
 
 bool can_flatten_query(const BoundQuery& query) {
@@ -273,13 +276,20 @@ BoundQuery push_down_conditions(const BoundQuery& query, const std::vector<Slot>
     if (!is_substitutable(query.outputs[index])) unavailable_slots.insert(slots[index]);
   }
   const SlotSubstitution substitution = make_substitution(slots, query.outputs);
+  const bool is_barrier = is_condition_barrier(query);
+  SlotSet output_slots;
+  for (const ExpressionPtr& output : query.outputs) collect_slots(*output, output_slots);
   for (const ExpressionPtr& condition : conditions) {
-    if (!accepts_conditions || condition->is_volatile() ||
-        reads_any_slot(*condition, unavailable_slots)) {
+    ExpressionPtr inner_condition;
+    if (accepts_conditions && !condition->is_volatile() &&
+        !reads_any_slot(*condition, unavailable_slots)) {
+      inner_condition = substitute_slots(condition, substitution);
+    }
+    if (inner_condition == nullptr ||
+        (is_barrier && can_fail_on_row(*inner_condition, &output_slots))) {
       remaining_conditions.push_back(condition);
     } else {
-      append_conjuncts(substitute_slots(condition, substitution),
-                       query.is_aggregated ? result.having : result.conditions);
+      append_conjuncts(inner_condition, query.is_aggregated ? result.having : result.conditions);
     }
   }
   move_having_to_where(result);

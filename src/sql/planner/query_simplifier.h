@@ -2,13 +2,13 @@
 
 // Rewrites of bound queries that never make a plan worse.
 
-#include "sql/binder/bound_query.h"
+#include "sql/planner/planner_state.h"
 
 namespace holdfast::sql {
 
 // Turns IN and EXISTS conjuncts of WHERE into semi-joins and anti-joins, inlines CTEs that have one
 // reader, and merges simple derived tables and views into `query`. Idempotent.
-void simplify_query(BoundStatement& statement, BoundQuery& query);
+void simplify_query(PlannerState& state, BoundQuery& query);
 
 // Returns whether the FROM and WHERE of `query` can replace it as a derived table.
 bool can_flatten_query(const BoundQuery& query);

@@ -127,7 +127,7 @@ class RelationPlanner {
   // Returns a plan that leaves the outputs of `query` in `slots` and applies `conditions` to them.
   Path plan_filtered_query(BoundQuery& query, const std::vector<Slot>& slots,
                            const ExpressionList& conditions) {
-    simplify_query(state_.statement, query);
+    simplify_query(state_, query);
     ExpressionList remaining_conditions;
     BoundQuery filtered_query =
         push_down_conditions(query, slots, conditions, remaining_conditions);
@@ -186,7 +186,10 @@ class RelationPlanner {
     ExpressionList input_conditions;
     ExpressionList output_conditions;
     for (const ExpressionPtr& condition : conditions_) {
-      const bool can_push_down = node.recursive_cte == nullptr && !condition->is_volatile();
+      // A condition may tell equal rows apart. In the right input of EXCEPT that would keep a row
+      // of the left one, and in the left input it could fail on a row that is removed.
+      const bool can_push_down = node.recursive_cte == nullptr && !condition->is_volatile() &&
+                                 node.kind != ast::SetOperation::Kind::kExcept;
       (can_push_down ? input_conditions : output_conditions).push_back(condition);
     }
     if (node.kind == ast::SetOperation::Kind::kUnion && node.recursive_cte == nullptr) {
@@ -269,8 +272,8 @@ std::vector<Path> plan_item(PlannerState& state, const JoinItem& item, const Ord
 
 std::optional<Path> plan_item_lookup(PlannerState& state, const JoinItem& item,
                                      const ExpressionList& join_conditions, double full_cost) {
-  ExpressionList conditions = join_conditions;
-  conditions.insert(conditions.end(), item.local_conditions.begin(), item.local_conditions.end());
+  ExpressionList conditions = item.local_conditions;
+  conditions.insert(conditions.end(), join_conditions.begin(), join_conditions.end());
   if (const TableRelation* table = get_stored_table(*item.relation)) {
     const SlotSet input_slots = get_input_slots(item, join_conditions);
     std::optional<Path> best;

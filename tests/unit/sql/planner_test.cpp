@@ -73,6 +73,12 @@ std::string repeat_text(std::string_view pattern, int count) {
   return text;
 }
 
+TEST_F(PlannerTest, ACorrelatedJoinStartsFromTheInputThatReadsTheOuterRow) {
+  EXPECT_THAT(explain_query("UPDATE events SET kind = 0 WHERE EXISTS (SELECT FROM bookings a JOIN "
+                            "bookings b ON b.id = a.id AND a.total = kind::numeric)"),
+              HasSubstr("Hash Join"));
+}
+
 TEST_F(PlannerTest, ReadsLatestBookingsBackwardWithoutSort) {
   EXPECT_EQ(explain_query("SELECT b.total, t.passenger FROM bookings b JOIN tickets t "
                           "ON t.booking = b.id WHERE b.customer = 7 ORDER BY b.id DESC LIMIT 5"),

@@ -1,0 +1,64 @@
+// PostgreSQL fails on some of these hidden rows, so no transcript can record the outcomes.
+
+#include <gmock/gmock.h>
+
+#include "sql_fixture.h"
+
+namespace holdfast::sql {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+class ViewConditionsTest : public SqlTest {
+ protected:
+  ViewConditionsTest() {
+    set_up_database(R"(
+        CREATE TABLE booking (id int PRIMARY KEY, agent text, code text);
+        CREATE INDEX booking_code ON booking (lower(code));
+        CREATE TABLE agent (name text PRIMARY KEY, is_visible bool);
+        CREATE TABLE past (id int, code text);
+        INSERT INTO agent VALUES ('own', true), ('other', false);
+        INSERT INTO booking VALUES (1, 'own', '1'), (2, 'other', 'secret'), (3, NULL, 'secret'))");
+  }
+};
+
+TEST_F(ViewConditionsTest, NoConditionFailsOnARowThatAViewHides) {
+  for (const std::string definition : {
+           "SELECT id, code FROM booking WHERE agent || '' = 'own'",
+           "SELECT id, code FROM booking WHERE agent IN (SELECT name FROM agent WHERE is_visible)",
+           "SELECT id, code FROM booking WHERE (SELECT is_visible FROM agent WHERE name = agent)",
+           "SELECT id, code FROM booking JOIN agent ON name = agent WHERE is_visible",
+           "SELECT DISTINCT id, code FROM booking JOIN agent ON name = agent AND is_visible",
+           "SELECT id, code FROM booking GROUP BY id, code HAVING min(agent) = 'own'",
+           "SELECT id, code FROM booking INTERSECT SELECT 1, '1'",
+           "TABLE past UNION SELECT id, code FROM booking JOIN agent ON name = agent AND id = 1",
+       }) {
+    set_up_database("DROP VIEW IF EXISTS own; CREATE VIEW own AS " + definition);
+    for (const std::string query : {
+             "SELECT id FROM own WHERE code::int > 0",
+             "SELECT id FROM (SELECT id, code::int AS number FROM own) typed WHERE number > 0",
+             "SELECT own.id FROM own JOIN booking ON booking.id = own.code::int",
+             "SELECT own.id FROM booking JOIN own ON own.id = booking.id AND own.code::int > 0",
+             "SELECT id FROM own, generate_series(1, code::int)",
+             "SELECT id FROM own WHERE EXISTS (SELECT FROM booking WHERE id = own.code::int)",
+             "SELECT id FROM booking WHERE id IN (SELECT code::int FROM own)",
+             "SELECT min(id) FROM own GROUP BY code HAVING code::int > 0",
+             "SELECT * FROM (SELECT code::int AS number FROM own GROUP BY 1) sums WHERE number > 0",
+             "SELECT id FROM own WHERE code::int BETWEEN 1 AND 2 OR id = 9",
+         }) {
+      EXPECT_EQ(run_sql(query), "1") << definition << "\n" << query;
+    }
+  }
+}
+
+TEST_F(ViewConditionsTest, ConditionsThatCannotFailReachTheIndexesOfAJoinView) {
+  set_up_database("CREATE VIEW own AS SELECT id, code FROM booking JOIN agent ON name = agent");
+  EXPECT_THAT(run_sql("EXPLAIN SELECT * FROM own WHERE lower(code) LIKE 'ab%'"),
+              HasSubstr("booking_code"));
+  EXPECT_THAT(run_sql("EXPLAIN SELECT * FROM own WHERE id = 1 + 1 AND code::int > 0"),
+              Not(HasSubstr("Seq Scan")));
+}
+
+}  // namespace
+}  // namespace holdfast::sql
