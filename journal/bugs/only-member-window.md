@@ -33,6 +33,11 @@ primary was the faulty one. But the spare needs only what the standby has acknow
 The first version named a spare that had merely received those frames. A tester of the fix (a model) slowed the spare's reads, and its
 backlog then throttled every statement of the new primary. A candidate must now have applied them, as an admission always required.
 
+The same tester made a standby with 8% of its packets reset accept a switchover alone. Any responsive follower had counted as one that
+lags, and so shortened the wait, even if this node's own statuses did not reach it. A standby now declines unless the primary is
+stopping. A new check in the simulator then showed the reverse in 4 of 300 seeds: a lossy primary took its role back alone, beside a
+standby that had never lost it. It now names that standby as its candidate if no spare qualifies.
+
 ## Safety argument
 
 The *mirror* is the standby or the candidate of a record. Only the primary and the mirror write over that record, apart from a
@@ -66,6 +71,9 @@ spares that follow a standby on any old record, and demotion in place. All runs 
 | 3 | 3 | 2, one with an empty disk | 97,909,145 | pass |
 | 3 | 4 | 1 | 146,854,804 | pass |
 
+With an abandoned handover that names the standby, which came later, the first two runs were repeated, and passed with 15,610,930 and
+27,356,607 states.
+
 | rule removed (3 nodes, 3 epochs, 1 crash) | result |
 |---|---|
 | The candidate has every acknowledged frame | An acknowledged statement is lost |
@@ -78,7 +86,11 @@ spares that follow a standby on any old record, and demotion in place. All runs 
 The model's first counterexample was its own error: it let a node truncate its log and keep its incarnation.
 
 The simulator's `stepwise` scenario used to wait for each role change to end before the next step. It now aims half of its steps at
-them. The new scenario `degraded` has packet loss, a limit on the size of messages, and limited bandwidth.
+them. The new scenario `degraded` has packet loss, a limit on the size of messages, and limited bandwidth, also during switchovers. It
+fails if the degraded node becomes the only member while the others have their state.
+
+The mutation run was limited to the 28 rules that this fix and its neighbours add or touch, and caught each. It preceded the two repairs
+above.
 
 ## Cost
 

@@ -17,7 +17,14 @@ void CandidateSearch::cancel_search() {
 
 SearchProgress CandidateSearch::get_progress(const Filter& is_eligible) const {
   if (!start_time_) return {};
-  const auto is_following = [this](const auto& entry) { return is_responsive(*entry.second); };
+  // Frames that have not arrived may be the fault of this node's link.
+  const auto is_following = [&](const auto& entry) {
+    const FollowerFeed& feed = *entry.second;
+    const Acknowledgement& progress = feed.get_progress();
+    return is_responsive(feed) && is_eligible(feed.get_follower()) &&
+           (progress.received_lsn >= get_required_lsn() || progress.is_congested ||
+            !feed.is_live());
+  };
   return {.duration = context_.clock.get_time_since(*start_time_),
           .has_follower = std::ranges::any_of(resources_.get_source()->get_feeds(), is_following),
           .has_candidate = find_candidate(is_eligible).has_value()};
@@ -25,11 +32,8 @@ SearchProgress CandidateSearch::get_progress(const Filter& is_eligible) const {
 
 std::optional<Mirror> CandidateSearch::find_candidate(const Filter& is_eligible) const {
   if (!start_time_) return std::nullopt;
-  const StreamSource& source = *resources_.get_source();
-  const Lsn end_lsn = resources_.get_data()->get_log().get_end_lsn();
-  const Lsn required_lsn =
-      source.get_mirror() ? source.get_mirror()->progress.received_lsn : end_lsn;
-  for (const auto& [node_name, feed] : source.get_feeds()) {
+  const Lsn required_lsn = get_required_lsn();
+  for (const auto& [node_name, feed] : resources_.get_source()->get_feeds()) {
     const Acknowledgement& progress = feed->get_progress();
     // A follower that cannot apply its backlog would throttle the primary. Nor is its report of the
     // volatile state final, because the start of an epoch may discard that.
@@ -40,6 +44,11 @@ std::optional<Mirror> CandidateSearch::find_candidate(const Filter& is_eligible)
     }
   }
   return std::nullopt;
+}
+
+Lsn CandidateSearch::get_required_lsn() const {
+  const std::optional<Mirror>& mirror = resources_.get_source()->get_mirror();
+  return mirror ? mirror->progress.received_lsn : resources_.get_data()->get_log().get_end_lsn();
 }
 
 bool CandidateSearch::is_responsive(const FollowerFeed& feed) const {

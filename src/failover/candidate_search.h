@@ -35,6 +35,7 @@ class CandidateSearch {
   [[nodiscard]] std::optional<Mirror> find_candidate(const Filter& is_eligible) const;
 
  private:
+  [[nodiscard]] Lsn get_required_lsn() const;
   [[nodiscard]] bool is_responsive(const FollowerFeed& feed) const;
 
   NodeContext& context_;

@@ -17,6 +17,8 @@ struct HandoverOffer {
   Epoch epoch{};
   std::string cause;
   std::optional<Member> successor;  // The next standby, unless that is the offering node.
+  // The offering node is stopping, and hears no spare that could become a candidate.
+  bool has_no_candidate = false;
 };
 
 struct PeerLatency {

@@ -55,7 +55,7 @@ bool RoleController::is_seeking_candidate() const {
 }
 
 bool RoleController::requests_takeover() const {
-  return resources_.get_primary() != nullptr && store_wait_epoch_ == tracker_.get_epoch() &&
+  return configuration_.primary == context_.self && store_wait_epoch_ == tracker_.get_epoch() &&
          context_.loop.get_time() < store_wait_end_time_ &&
          context_.clock.get_time_since(store_wait_start_time_) >=
              kStoreWaitFactor * context_.options.failure_timeout + 2 * tracker_.get_latency();

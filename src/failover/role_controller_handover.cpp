@@ -7,7 +7,7 @@
 namespace holdfast {
 
 // The standby's takeover is the same as after a crash, so it needs no safety argument of its own.
-// If it does not happen, this node takes the role back with the compare-and-swap of an eviction.
+// If it does not happen, this node takes the role back with a compare-and-swap of its own.
 void RoleController::execute_transition(const transition::HandOver& hand_over) {
   // While the handover stays due, a check of the store that fails is repeated.
   if (switchover_.is_due_for_clients()) {
@@ -21,7 +21,10 @@ void RoleController::execute_transition(const transition::HandOver& hand_over) {
   const std::string standby_name = configuration_.standby->node_name;
   context_.record_mark(CoverageMark::kHandoverStarted);
   set_activity("handing over to node " + standby_name);
-  HandoverOffer offer{configuration_.epoch, hand_over.cause};
+  HandoverOffer offer{
+      .epoch = configuration_.epoch,
+      .cause = hand_over.cause,
+      .has_no_candidate = switchover_.is_stopping() && !has_possible_candidate(observe_node())};
   if (const auto replacement = begin_replacement(context_.self))
     offer.successor = replacement->successor;
   resources_.demote_primary();
@@ -47,7 +50,9 @@ bool RoleController::offer_handover(const HandoverOffer& offer) {
   const auto wait_until = [&](Duration timeout, const auto& is_done) {
     const TimePoint start_time = context_.loop.get_time();
     context_.role_event.wait_until([&] {
+      // A standby that has lost this node would take over alone, unless this node is first.
       return is_done() || has_epoch_ended() || peers_.is_known_dead(standby) ||
+             is_partner_lost(observe_partner(), get_timeouts()) ||
              context_.clock.get_time_since(start_time) > timeout;
     });
     return is_done();
@@ -66,24 +71,23 @@ bool RoleController::offer_handover(const HandoverOffer& offer) {
 }
 
 // Returns whether this node is the primary again after a handover that the standby did not accept.
-// Taking the role back is an eviction, and so has the same delays.
+// Either node may be the faulty one. So a spare replaces the standby, or else the standby stays as
+// the candidate, and only the usual eviction can leave this node alone.
 bool RoleController::reclaim_role() {
   const Member standby = *configuration_.standby;
-  probe_.emplace(context_, peers_, standby);
-  context_.role_event.wait_until([&] {
-    if (tracker_.get_epoch() > configuration_.epoch) return true;
-    const Observation observation = observe_node();
-    if (!may_replace_partner(observation, get_timeouts())) return false;
-    if (observation.search.has_candidate || may_continue_alone(observation, get_timeouts()))
-      return true;
-    if (!search_.is_active()) {
-      start_search();
-      admission_.observe_pair(configuration_, observation.live_peers, true);
-    }
-    return false;
-  });
+  if (has_possible_candidate(observe_node())) {
+    start_search();
+    admission_.observe_pair(configuration_, peers_.get_live_statuses(), true);
+    context_.role_event.wait_until([&] {
+      const SearchProgress progress = search_.get_progress(make_admission_filter());
+      return tracker_.get_epoch() > configuration_.epoch || progress.has_candidate ||
+             progress.duration >= context_.options.failure_timeout;
+    });
+  }
   if (tracker_.get_epoch() > configuration_.epoch) return false;
-  const std::optional<Mirror> candidate = search_.find_candidate(make_admission_filter());
+  const Mirror candidate = search_.find_candidate(make_admission_filter())
+                               .value_or(*resources_.get_source()->get_mirror());
+  record_store_wait();
   const Lsn published_lsn = resources_.get_data()->get_state()->get_published_lsn();
   if (start_epoch(resources_.prepare_promotion(), published_lsn, EpochKind::kContinuation,
                   candidate)) {

@@ -37,14 +37,6 @@ bool is_only_stalled_disk(Duration wait_time, Duration other_wait_time, const Ti
   return wait_time > timeouts.disk_timeout && other_wait_time < timeouts.disk_timeout / 8;
 }
 
-bool has_possible_candidate(const Observation& observation) {
-  const Configuration& configuration = observation.self.configuration->configuration;
-  return std::ranges::any_of(observation.live_peers, [&](const PeerStatus& peer) {
-    return peer.member != configuration.get_mirror() &&
-           can_become_candidate(peer, observation.self);
-  });
-}
-
 // Returns `step` once it can name a candidate, or may do without one.
 Transition select_after_search(Transition step, const Observation& observation,
                                const Timeouts& timeouts) {
@@ -96,13 +88,13 @@ Transition select_as_primary(const Observation& observation, const Configuration
   return Remain{.activity = "admitting node " + configuration.candidate->node_name};
 }
 
-// The primary continues if this node does not accept, so that is better than to serve alone beside
-// a node that cannot connect.
+// The primary continues if this node does not accept, so only its exit justifies serving alone.
 Transition select_handover_step(const Observation& observation, const PeerStatus& primary,
                                 const Timeouts& timeouts) {
   const SearchProgress& search = observation.search;
-  if (search.has_candidate || !has_possible_candidate(observation) ||
-      (search.has_follower && may_continue_alone(observation, timeouts))) {
+  if (search.has_candidate ||
+      (primary.handover->has_no_candidate && !has_possible_candidate(observation)) ||
+      (primary.is_stopping && search.has_follower && search.duration >= timeouts.failure_timeout)) {
     return TakeOver{primary.handover->cause};
   }
   return SeekCandidate{primary.handover->successor.value_or(primary.member)};
@@ -198,6 +190,14 @@ bool can_become_candidate(const PeerStatus& spare, const PeerStatus& member) {
          spare.log.data_id == member.log.data_id &&
          spare.log.end_position.lsn >= member.log.base_lsn &&
          member.log.contains_position(spare.log.end_position);
+}
+
+bool has_possible_candidate(const Observation& observation) {
+  const Configuration& configuration = observation.self.configuration->configuration;
+  return std::ranges::any_of(observation.live_peers, [&](const PeerStatus& peer) {
+    return peer.member != configuration.get_mirror() &&
+           can_become_candidate(peer, observation.self);
+  });
 }
 
 // A spare that follows but lags is waited for less long than a partner that reaches no spare waits.

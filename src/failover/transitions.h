@@ -13,7 +13,7 @@
 //   Recover    (P, none) -> (P, none)  by P after a restart, once it has every published commit
 //   Recover    (P, S) -> (P, none)     by P after both restarted and have the longest log
 //
-// Evict, TakeOver and HandOver name no candidate only if may_continue_alone().
+// Evict and TakeOver name no candidate only if no spare can join. HandOver may name S as F.
 
 #include <cstdint>
 #include <optional>
@@ -50,7 +50,7 @@ struct PartnerLoss {
 // The state of a member's search for a candidate (failover/candidate_search.h).
 struct SearchProgress {
   std::optional<Duration> duration;  // Absent without a search.
-  bool has_follower = false;         // A spare acknowledges this node's stream.
+  bool has_follower = false;  // A spare that this node reaches well has not caught up by itself.
   bool has_candidate = false;
 };
 
@@ -151,6 +151,9 @@ bool may_replace_partner(const Observation& observation, const Timeouts& timeout
 
 // Returns whether `spare` could become the candidate of `member` by following it.
 bool can_become_candidate(const PeerStatus& spare, const PeerStatus& member);
+
+// Returns whether this member hears such a node, other than its standby or candidate.
+bool has_possible_candidate(const Observation& observation);
 
 // Returns whether this member, which is about to replace its partner, may name no candidate.
 bool may_continue_alone(const Observation& observation, const Timeouts& timeouts);

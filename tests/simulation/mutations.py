@@ -118,7 +118,7 @@ MUTATIONS = {
         (TRANSITIONS, "if (!has_possible_candidate(observation)) return true;", "return true;")
     ],
     "a handover waits for a candidate": [
-        (TRANSITIONS, "search.has_candidate || !has_possible_candidate(observation)", "true")
+        (TRANSITIONS, "if (search.has_candidate ||", "if (true ||")
     ],
     "an echo needs large packets": [
         ("failover/peer_monitor.cpp", "message.padding.resize(kEchoPaddingSize);", "")

@@ -234,12 +234,32 @@ class Simulation {
                                  host, faults.loss_probability, faults.max_message_size,
                                  faults.bytes_per_second));
     world_.network.set_link_faults(host, faults);
-    world_.scheduler.sleep_for(seconds(7));
+    const bool has_switchovers = world_.random.generate_bool(0.5);
+    for (int count = 0; count < 7; ++count) {
+      if (has_switchovers) pair_.find_node(Role::kPrimary)->start_switchover();
+      expect_never_alone(host, seconds(1));
+    }
     world_.network.set_link_faults(host, {});
     world_.scheduler.sleep_for(milliseconds(1500));
     if (!wait_until_healthy()) return;
     expect_commit_latency_below(seconds(3));
     if (world_.recovery_count > 1) world_.report_violation("a degraded link ended the sessions");
+  }
+
+  // A node may continue alone only while another is rebuilding its state.
+  void expect_never_alone(const std::string& host, Duration duration) {
+    constexpr Duration kInterval = milliseconds(2);
+    for (Duration elapsed{}; elapsed < duration; elapsed += kInterval) {
+      const Configuration previous = world_.etcd.get_configuration().value();
+      const bool were_all_ready = std::ranges::all_of(
+          pair_.nodes, [](const auto& node) { return node->get_status()->has_volatile_state; });
+      world_.scheduler.sleep_for(kInterval);
+      const Configuration record = world_.etcd.get_configuration().value();
+      if (were_all_ready && previous.get_mirror() && !record.get_mirror() &&
+          record.primary.node_name == host) {
+        world_.report_violation(host + " has become the only member although its link is degraded");
+      }
+    }
   }
 
   // Covers the commits since the last call.

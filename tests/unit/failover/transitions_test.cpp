@@ -80,10 +80,25 @@ TEST_F(TransitionsTest, MemberThatCannotFormAPairWaitsLonger) {
 TEST_F(TransitionsTest, StandbyAcceptsOnlyAHandoverOfTheCurrentEpoch) {
   observation.self = make_status(make_member("b"));
   observation.live_peers = {make_status(make_member("a"))};
+  observation.search = {.duration = milliseconds(1), .has_candidate = true};
   observation.live_peers[0].handover = {Epoch{1}, "an earlier switchover"};
   EXPECT_TRUE(select_step<Remain>());
   observation.live_peers[0].handover = {configuration.epoch, "a switchover"};
   EXPECT_EQ(select_step<TakeOver>().value().cause, "a switchover");
+}
+
+TEST_F(TransitionsTest, StandbyAcceptsAHandoverAloneOnlyFromAStoppingPrimary) {
+  observation.self = make_status(make_member("b"));
+  PeerStatus& primary = observation.live_peers.emplace_back(make_status(make_member("a")));
+  primary.handover = {configuration.epoch, "a switchover"};
+  observation.search = {.duration = milliseconds(5000), .has_follower = true};
+  EXPECT_TRUE(select_step<SeekCandidate>());
+  primary.is_stopping = true;
+  EXPECT_TRUE(select_step<TakeOver>());
+  observation.search.has_follower = false;
+  EXPECT_TRUE(select_step<SeekCandidate>());
+  primary.handover->has_no_candidate = true;
+  EXPECT_TRUE(select_step<TakeOver>());
 }
 
 TEST_F(TransitionsTest, StoppingStandbyIsEvictedAndGetsNoHandover) {
