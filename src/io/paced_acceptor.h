@@ -18,12 +18,14 @@ class PacedAcceptor final : public Listener {
 
  private:
   void queue_connection(FileDescriptor descriptor);
+  void start_timer(Duration delay);
   void start_next_connection();
 
   SystemEventLoop& loop_;
   TcpAcceptor::AcceptHandler on_accept_;
   std::deque<FileDescriptor> waiting_descriptors_;  // Oldest first.
-  TimePoint next_start_time_;
+  Duration handshake_time_{};  // The thread's total, when the timer was last started.
+  bool has_paused_ = false;  // Since the last start.
   Timer start_timer_;
   TcpAcceptor acceptor_;
 };

@@ -17,6 +17,8 @@ namespace {
 // A misconfigured peer reconnects many times a second.
 constexpr std::chrono::seconds kMinWarningInterval{10};
 
+thread_local std::chrono::steady_clock::duration total_handshake_time{};
+
 std::string describe_peer(int descriptor) {
   const std::optional<RemoteEndpoint> endpoint = find_remote_endpoint(descriptor);
   return endpoint ? fmt::format("{} port {}", endpoint->host, endpoint->port)
@@ -59,6 +61,8 @@ std::string_view TlsStream::decrypt_input(std::string_view ciphertext) {
   plaintext.resize(std::max(plaintext.size(), ciphertext.size() + kMaxRecordSize));
   unread_ciphertext_ = ciphertext;
   std::size_t size = 0;
+  std::optional<std::chrono::steady_clock::time_point> handshake_start_time;
+  if (state_ == State::kHandshake) handshake_start_time = std::chrono::steady_clock::now();
   ERR_clear_error();
   do {
     std::size_t record_size = 0;
@@ -74,6 +78,7 @@ std::string_view TlsStream::decrypt_input(std::string_view ciphertext) {
     size += record_size;
   } while (!unread_ciphertext_.empty());
   unread_ciphertext_ = {};
+  if (handshake_start_time) total_handshake_time += std::chrono::steady_clock::now() - *handshake_start_time;
   return {plaintext.data(), size};
 }
 
@@ -160,6 +165,8 @@ void TlsStream::handle_error(int result) {
   state_ = error == SSL_ERROR_ZERO_RETURN ? State::kClosedByPeer : State::kFailed;
   failure_ = describe_verification_failure(*connection_).value_or(take_openssl_error());
 }
+
+std::chrono::steady_clock::duration get_total_handshake_time() { return total_handshake_time; }
 
 void log_tls_failure(const TlsStream& stream, int descriptor) {
   thread_local std::chrono::steady_clock::time_point next_warning_time;

@@ -2,6 +2,7 @@
 
 #include <openssl/bio.h>
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -66,6 +67,9 @@ class TlsStream {
   std::string queued_plaintext_;
   std::string_view unread_ciphertext_;  // During decrypt_input().
 };
+
+// Returns the time that all streams of the calling thread have spent on their handshakes.
+std::chrono::steady_clock::duration get_total_handshake_time();
 
 // Logs a warning about `stream`, at most once in 10 s for the thread.
 void log_tls_failure(const TlsStream& stream, int descriptor);
