@@ -58,6 +58,8 @@ class Replica::Implementation {
   AdminReply handle_admin_request(const AdminRequest& request);
   AdminReply run_switchover();
   [[nodiscard]] bool has_cold_standby() const;
+  [[nodiscard]] bool does_standby_lack_clients() const;
+  void wait_for_standby_clients();
   [[nodiscard]] bool must_wait_for_successor() const;
   void handle_tick();
   void extend_timeout_for_stalled_step();
@@ -236,7 +238,24 @@ bool Replica::Implementation::has_cold_standby() const {
   });
 }
 
+bool Replica::Implementation::does_standby_lack_clients() const {
+  constexpr std::uint32_t kMaxIgnoredCount = 16;
+  if (resources_.get_primary() == nullptr) return false;
+  return std::ranges::any_of(peers_->get_live_statuses(), [&](const PeerStatus& peer) {
+    return peer.member == tracker_.get_latest()->configuration.standby &&
+           heard_client_count_ > peer.heard_client_count + kMaxIgnoredCount;
+  });
+}
+
+// After its start, a node needs seconds for the TLS handshakes of hundreds of clients.
+void Replica::Implementation::wait_for_standby_clients() {
+  const TimePoint deadline = context_.loop.get_time() + options_.shutdown_timeout / 2;
+  while (does_standby_lack_clients() && context_.role_event.wait_until_deadline(deadline)) {
+  }
+}
+
 AdminReply Replica::Implementation::run_switchover() {
+  wait_for_standby_clients();
   const TimePoint warming_deadline = context_.loop.get_time() + kMaxWarmingWaitTime;
   while (has_cold_standby()) {
     if (!context_.role_event.wait_until_deadline(warming_deadline)) {
@@ -269,12 +288,19 @@ AdminReply Replica::Implementation::run_switchover() {
 }
 
 void Replica::Implementation::start_shutdown(std::function<void()> on_finished) {
-  if (!controller_ || switchover_.is_stopping()) return;
-  if (role_log_.get_role() != Role::kSpare) context_.record_mark(CoverageMark::kMemberStopping);
-  switchover_.start_stopping();
-  peers_->broadcast_status();
-  shutdown_task_ = context_.scheduler.start_task([this, on_finished = std::move(on_finished)] {
+  if (!controller_ || switchover_.is_stopping() || shutdown_task_.is_active()) return;
+  const auto start_stopping = [this] {
+    if (role_log_.get_role() != Role::kSpare) context_.record_mark(CoverageMark::kMemberStopping);
+    switchover_.start_stopping();
+    peers_->broadcast_status();
+  };
+  if (!does_standby_lack_clients()) start_stopping();
+  shutdown_task_ = context_.scheduler.start_task([=, this, on_finished = std::move(on_finished)] {
     const TimePoint deadline = context_.loop.get_time() + options_.shutdown_timeout;
+    if (!switchover_.is_stopping()) {
+      wait_for_standby_clients();
+      start_stopping();
+    }
     while (must_wait_for_successor() && context_.role_event.wait_until_deadline(deadline)) {
     }
     if (role_log_.get_role() != Role::kSpare) {

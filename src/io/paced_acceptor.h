@@ -25,7 +25,7 @@ class PacedAcceptor final : public Listener {
   TcpAcceptor::AcceptHandler on_accept_;
   std::deque<FileDescriptor> waiting_descriptors_;  // Oldest first.
   Duration handshake_time_{};  // The thread's total, when the timer was last started.
-  bool has_paused_ = false;  // Since the last start.
+  bool has_paused_ = false;    // Since the last start.
   Timer start_timer_;
   TcpAcceptor acceptor_;
 };

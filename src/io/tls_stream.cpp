@@ -78,7 +78,8 @@ std::string_view TlsStream::decrypt_input(std::string_view ciphertext) {
     size += record_size;
   } while (!unread_ciphertext_.empty());
   unread_ciphertext_ = {};
-  if (handshake_start_time) total_handshake_time += std::chrono::steady_clock::now() - *handshake_start_time;
+  if (handshake_start_time)
+    total_handshake_time += std::chrono::steady_clock::now() - *handshake_start_time;
   return {plaintext.data(), size};
 }
 

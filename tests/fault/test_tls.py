@@ -6,7 +6,9 @@ import socket
 import ssl
 import struct
 import subprocess
+import time
 from contextlib import closing, contextmanager
+from dataclasses import replace
 
 import psycopg
 import pytest
@@ -19,6 +21,7 @@ from holdfast_tools.cluster import (
 from holdfast_tools.ports import reserve_ports
 from postgres_tools import query_value
 from psycopg.conninfo import conninfo_to_dict
+from session_client import SessionClient, encode_uint
 
 TIMEOUT_S = 20
 SSL_REQUEST = struct.pack(">II", 8, 80877103)
@@ -242,3 +245,19 @@ def test_certificates_are_private_valid_and_never_overwritten(tmp_path):
         ["-verify_hostname", "app.example", "gateway-app.example/tls.crt"],
     ]:
         subprocess.run(verify_command + arguments, cwd=tmp_path, check=True)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="a node cannot tell a forged notice from one that it issued"
+)
+def test_gateway_credentials_cannot_stop_the_pair_with_a_false_notice(cluster):
+    commit_notice_tag = b"\3"
+    primary = cluster.find_node("primary")
+    status = primary.fetch_status()
+    client = SessionClient(cluster)
+    client.connect_to_node(replace(primary, tls_directory=cluster.get_tls_directory("gateway")))
+    fields = int(status["log"]["data_id"]) % 2**64, status["epoch"], 10**9
+    client.send_message(commit_notice_tag, *map(encode_uint, fields))
+    time.sleep(1)
+    client.close_connection()
+    assert primary.fetch_status()["role"] == "primary"

@@ -68,6 +68,28 @@ TEST_F(SwitchoverTest, SwapsTheMembersAndLogsEachRoleChangeOnce) {
   expect_commit_within(milliseconds(100));
 }
 
+TEST_F(SwitchoverTest, StoppingPrimaryWaitsWhileClientsConnectToTheStandby) {
+  constexpr int kClientCount = 60;
+  std::list<BlockingClient> clients;
+  for (int index = 0; index < kClientCount; ++index) {
+    const std::string host = "app" + std::to_string(index);
+    cluster.world.network.cut_two_way(host, standby->get_name(), CutMode::kDelay);
+    clients.emplace_back(cluster, host).run_query("SELECT 1");
+  }
+  cluster.world.clock.run_for(seconds(1));
+  primary->start_shutdown();
+  for (int index = 0; index < kClientCount; ++index) {
+    if (index < kClientCount / 2) {
+      ASSERT_EQ(cluster.pair.find_node(Role::kPrimary), primary);
+    }
+    cluster.world.network.heal_link("app" + std::to_string(index), standby->get_name());
+    cluster.world.clock.run_for(milliseconds(40));
+  }
+  cluster.world.clock.run_for(seconds(1));
+  EXPECT_FALSE(primary->is_running());
+  expect_commit_within(milliseconds(100));
+}
+
 TEST_F(SwitchoverTest, PrimaryResumesIfTheStandbyCannotReachEtcd) {
   cluster.world.etcd.faults.unreachable_hosts.insert(standby->get_name());
   ASSERT_TRUE(primary->start_switchover());
