@@ -74,9 +74,12 @@ std::string repeat_text(std::string_view pattern, int count) {
 }
 
 TEST_F(PlannerTest, ACorrelatedJoinStartsFromTheInputThatReadsTheOuterRow) {
-  EXPECT_THAT(explain_query("UPDATE events SET kind = 0 WHERE EXISTS (SELECT FROM bookings a JOIN "
-                            "bookings b ON b.id = a.id AND a.total = kind::numeric)"),
-              HasSubstr("Hash Join"));
+  set_up_database(
+      "CREATE TABLE legs (id int PRIMARY KEY, booking bigint);"
+      "INSERT INTO legs SELECT id, id FROM generate_series(1, 8000) id");
+  EXPECT_THAT(explain_query("UPDATE events SET kind = 0 WHERE EXISTS (SELECT FROM legs a JOIN "
+                            "legs b ON b.id = a.id AND a.booking = events.booking)"),
+              HasSubstr("Hash Cond: (events.booking = a.booking)"));
 }
 
 TEST_F(PlannerTest, ReadsLatestBookingsBackwardWithoutSort) {
