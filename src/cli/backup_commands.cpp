@@ -9,14 +9,15 @@
 #include <algorithm>
 #include <fstream>
 #include <iostream>
+#include <thread>
 
 #include "cli/admin_command.h"
 #include "cli/option_builders.h"
 #include "cli/option_values.h"
 #include "cli/progress_printer.h"
-#include "cli/text_file.h"
 #include "io/directory.h"
 #include "io/system_disk.h"
+#include "io/text_file.h"
 #include "node/admin_client.h"
 #include "replication/backup_restore.h"
 
@@ -27,6 +28,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kStatusTimeout = std::chrono::seconds(2);
 constexpr Duration kPieceTimeout = std::chrono::seconds(30);
+constexpr std::chrono::seconds kProgressTimeout{15};
 constexpr const char* kPartialSuffix = ".partial";
 
 struct BackupCommand {
@@ -68,50 +70,79 @@ std::string describe_backup(const BackupSummary& summary) {
                      to_integer(summary.trailer.published_lsn), summary.header.node_name);
 }
 
-// No statement waits for a spare, so one that has caught up comes first, and the primary last.
-std::string select_follower(const ReplicaStatus& primary) {
+// No statement waits for a spare, so one that is ready comes first, and the primary last.
+std::vector<std::string> rank_source_nodes(const ReplicaStatus& primary) {
+  std::vector<std::string> node_names;
   for (const Role role : {Role::kSpare, Role::kStandby}) {
     for (const FollowerStatus& follower : primary.followers) {
-      if (follower.role == role && follower.has_volatile_state) return follower.node_name;
+      if (follower.role == role && follower.has_volatile_state) {
+        node_names.push_back(follower.node_name);
+      }
     }
   }
-  return *primary.primary_name;
+  node_names.push_back(*primary.primary_name);
+  return node_names;
 }
 
-BackupOrigin select_origin(const FleetDirectory& directory, AdminClient& client,
-                           const BackupCommand& command) {
+// A deposed primary that is cut off keeps its role, so etcd must confirm the epoch. No later one
+// can then have acknowledged a commit before this call.
+std::optional<ReplicaStatus> find_current_primary(FleetClient& fleet, AdminClient& client,
+                                                  const std::string& pair_name) {
+  const std::optional<VersionedConfiguration> record = fleet.fetch_record(pair_name);
+  if (!record) return std::nullopt;
   std::vector<AdminCall> calls;
-  for (const DirectoryNode& node : directory.list_pair_nodes(command.pair_name)) {
-    calls.push_back({command.pair_name, node.peer_address, StatusRequest{}});
+  for (const DirectoryNode& node : fleet.fetch_directory().list_pair_nodes(pair_name)) {
+    calls.push_back({pair_name, node.peer_address, StatusRequest{}});
   }
   std::optional<ReplicaStatus> primary;
+  Epoch last_epoch = record->configuration.epoch;
   for (const AdminReply& reply : client.send_requests(calls, kStatusTimeout)) {
     const auto* status = std::get_if<ReplicaStatus>(&reply);
-    if (status != nullptr && status->role == Role::kPrimary &&
-        (!primary || status->epoch > primary->epoch)) {
+    if (status == nullptr || status->log.data_id != record->configuration.data_id) continue;
+    last_epoch = std::max(last_epoch, status->epoch);
+    if (status->role == Role::kPrimary && (!primary || status->epoch > primary->epoch)) {
       primary = *status;
     }
   }
-  if (!primary) {
-    throw std::runtime_error(fmt::format(
-        "no primary of pair {} answers, so its last commit is unknown; see `holdfast status`",
-        command.pair_name));
-  }
-  const std::string node_name =
-      command.node_name.empty() ? select_follower(*primary) : command.node_name;
-  if (node_name != primary->primary_name &&
-      std::ranges::count(primary->followers, node_name, &FollowerStatus::node_name) == 0) {
-    throw std::runtime_error(fmt::format("node {} does not follow the primary of pair {}",
-                                         node_name, command.pair_name));
-  }
-  return {directory.get_node(node_name), primary->published_lsn};
+  return primary && primary->epoch == last_epoch ? primary : std::nullopt;
 }
 
-void download_backup(AdminClient& client, const std::string& pair_name, const BackupOrigin& origin,
+// Returns the nodes to read from, in order of preference.
+std::vector<BackupOrigin> list_origins(FleetClient& fleet, AdminClient& client,
+                                       const BackupCommand& command) {
+  const auto deadline = std::chrono::steady_clock::now() + kStatusTimeout;
+  std::optional<ReplicaStatus> primary;
+  while (!(primary = find_current_primary(fleet, client, command.pair_name))) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw std::runtime_error(fmt::format(
+          "no primary of pair {} answers in the current epoch, so its last commit is unknown; see "
+          "`holdfast status`",
+          command.pair_name));
+    }
+    std::this_thread::sleep_for(kStatusTimeout / 20);
+  }
+  if (!command.node_name.empty() && command.node_name != primary->primary_name &&
+      std::ranges::count(primary->followers, command.node_name, &FollowerStatus::node_name) == 0) {
+    throw std::runtime_error(fmt::format("node {} does not follow the primary of pair {}",
+                                         command.node_name, command.pair_name));
+  }
+  std::vector<BackupOrigin> origins;
+  for (const std::string& node_name :
+       command.node_name.empty() ? rank_source_nodes(*primary) : std::vector{command.node_name}) {
+    const auto entry = fleet.get_directory().nodes.find(node_name);
+    if (entry == fleet.get_directory().nodes.end()) continue;
+    origins.push_back({entry->second, primary->published_lsn});
+  }
+  return origins;
+}
+
+// Returns false if the node has sent nothing for kProgressTimeout.
+bool download_backup(AdminClient& client, const std::string& pair_name, const BackupOrigin& origin,
                      const FileDescriptor& output, const fs::path& output_path) {
   BackupRequest request{.backup_id = SystemRandom().generate_value<BackupId>(),
                         .min_published_lsn = origin.min_published_lsn};
   ProgressPrinter progress("copying from node " + origin.node.name);
+  auto progress_time = std::chrono::steady_clock::now();
   for (bool is_complete = false; !is_complete;) {
     const AdminReply reply =
         client.send_request({pair_name, origin.node.peer_address, request}, kPieceTimeout);
@@ -120,6 +151,12 @@ void download_backup(AdminClient& client, const std::string& pair_name, const Ba
                                            origin.node.name, request.offset, error->message));
     }
     const auto& piece = std::get<BackupPiece>(reply);
+    if (piece.bytes.empty() &&
+        std::chrono::steady_clock::now() - progress_time > kProgressTimeout) {
+      fmt::print(stderr, "holdfast: node {} has sent nothing for {} s\n", origin.node.name,
+                 kProgressTimeout.count());
+      return false;
+    }
     write_bytes(output, output_path, piece.bytes);
     // One large sync at the end would delay the commits of any node that shares the disk.
     if (sync_file_range(output.get_value(), 0, 0,
@@ -128,9 +165,11 @@ void download_backup(AdminClient& client, const std::string& pair_name, const Ba
     }
     request.offset += piece.bytes.size();
     is_complete = piece.is_last;
+    if (!piece.bytes.empty()) progress_time = std::chrono::steady_clock::now();
     progress.report_progress(request.offset, piece.estimated_total_size);
   }
   progress.report_completion(request.offset);
+  return true;
 }
 
 void run_backup(const AdminOptions& options, BackupCommand command) {
@@ -138,10 +177,9 @@ void run_backup(const AdminOptions& options, BackupCommand command) {
     throw std::runtime_error(command.output_path.string() + " is not a regular file");
   }
   FleetClient fleet = create_fleet_client(options);
-  const FleetDirectory& directory = fleet.fetch_directory();
-  command.pair_name = select_pair_name(directory, command.pair_name);
+  command.pair_name = select_pair_name(fleet.fetch_directory(), command.pair_name);
   AdminClient client(options.cluster_secret, options.tls_directory);
-  const BackupOrigin origin = select_origin(directory, client, command);
+  const std::vector<BackupOrigin> origins = list_origins(fleet, client, command);
 
   const fs::path partial_path = command.output_path.string() + kPartialSuffix;
   const auto lock_file = [&](const FileDescriptor& file) {
@@ -155,7 +193,16 @@ void run_backup(const AdminOptions& options, BackupCommand command) {
   const FileDescriptor output = create_private_file(partial_path);
   lock_file(output);
   auto remove_partial_file = absl::MakeCleanup([&] { unlink(partial_path.c_str()); });
-  download_backup(client, command.pair_name, origin, output, partial_path);
+  const auto try_origin = [&](const BackupOrigin& origin) {
+    if (ftruncate(output.get_value(), 0) != 0 || lseek(output.get_value(), 0, SEEK_SET) != 0) {
+      throw_system_error("cannot write " + partial_path.string());
+    }
+    return download_backup(client, command.pair_name, origin, output, partial_path);
+  };
+  if (std::ranges::none_of(origins, try_origin)) {
+    throw std::runtime_error(fmt::format(
+        "the backup of pair {} makes no progress; see `holdfast status`", command.pair_name));
+  }
   sync_path(partial_path);
   // The verification then reads the disk instead of the page cache.
   posix_fadvise(output.get_value(), 0, 0, POSIX_FADV_DONTNEED);

@@ -9,8 +9,8 @@
 
 #include "cli/option_builders.h"
 #include "cli/option_values.h"
-#include "cli/text_file.h"
 #include "io/directory.h"
+#include "io/text_file.h"
 
 namespace holdfast::cli {
 namespace {

@@ -15,9 +15,9 @@
 #include "cli/backup_commands.h"
 #include "cli/cluster_status.h"
 #include "cli/process.h"
-#include "cli/text_file.h"
 #include "io/directory.h"
 #include "io/tcp_acceptor.h"
+#include "io/text_file.h"
 #include "node/fleet_agent.h"
 #include "node/node.h"
 

@@ -8,8 +8,8 @@
 
 #include "cli/certificates.h"
 #include "cli/option_values.h"
-#include "cli/text_file.h"
 #include "fleet/placement.h"
+#include "io/text_file.h"
 
 namespace holdfast::cli {
 

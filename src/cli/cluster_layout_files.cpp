@@ -8,11 +8,11 @@
 #include "cli/certificates.h"
 #include "cli/cluster_layout.h"
 #include "cli/option_values.h"
-#include "cli/text_file.h"
 #include "gateway/gateway.h"
 #include "io/cpu_limits.h"
 #include "io/directory.h"
 #include "io/system_random.h"
+#include "io/text_file.h"
 
 namespace holdfast::cli {
 namespace {

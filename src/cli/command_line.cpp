@@ -24,8 +24,8 @@
 #include "cli/server_options.h"
 #include "cli/status_command.h"
 #include "cli/switchover_command.h"
-#include "cli/text_file.h"
 #include "io/termination_signals.h"
+#include "io/text_file.h"
 
 namespace holdfast::cli {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "cli/text_file.h"
+#include "io/text_file.h"
 
 namespace holdfast::cli {
 

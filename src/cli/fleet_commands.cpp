@@ -9,6 +9,7 @@
 #include "cli/admin_command.h"
 #include "cli/option_builders.h"
 #include "cli/option_values.h"
+#include "fleet/name_claim.h"
 #include "fleet/placement.h"
 
 namespace holdfast::cli {
@@ -28,6 +29,11 @@ struct FleetCommand {
   bool is_json = false;
   bool is_forced = false;
 };
+
+std::chrono::microseconds get_unix_time() {
+  return std::chrono::floor<std::chrono::microseconds>(
+      std::chrono::system_clock::now().time_since_epoch());
+}
 
 // Prints `nodes` with the role that each reports, or "unreachable".
 void print_nodes(FleetClient& fleet, const std::vector<DirectoryNode>& nodes, bool is_json) {
@@ -70,7 +76,7 @@ void print_pairs(FleetClient& fleet, const std::vector<std::string>& pair_names,
 void wait_until_in_sync(FleetClient& fleet, std::vector<std::string> pair_names) {
   const auto is_settled = [&](const std::string& name) {
     for (const auto& status : fleet.fetch_statuses(fleet.get_directory().list_pair_nodes(name))) {
-      if (!status.is_object()) continue;
+      if (!status.is_object() || status.at("pair") != name) continue;
       if (status.at("in_sync") == true) return true;
       if (status.at("needs_operator") == true) {
         fmt::print(stderr, "holdfast: pair {} does not serve yet. Node {} reports: {}\n", name,
@@ -120,21 +126,47 @@ void create_pairs(const FleetCommand& command, FleetClient& fleet) {
       } else {
         create_pair_from_nodes(directory, name, command.node_names);
       }
+      set_name_time(directory, name, get_unix_time());
     }
   });
   wait_until_in_sync(fleet, command.names);
   print_pairs(fleet, command.names, command.is_json);
 }
 
-void check_pair_is_unused(FleetClient& fleet, const std::string& pair_name) {
-  for (const auto& status :
-       fleet.fetch_statuses(fleet.get_directory().list_pair_nodes(pair_name))) {
-    if (status.is_object() && status.at("role") == "primary" &&
-        status.at("engine").at("session_count") > 0) {
-      throw std::runtime_error(
-          fmt::format("pair \"{}\" has {} open sessions; close them, or end them with --force",
-                      pair_name, status.at("engine").at("session_count").dump()));
+// Sessions are on the primary and survive on its mirror. Without a record, any node may be either.
+void check_pair_is_unused(FleetClient& fleet, const std::string& pair_name,
+                          const std::vector<DirectoryNode>& nodes) {
+  const std::optional<VersionedConfiguration> record = fleet.fetch_record(pair_name);
+  const std::vector<nlohmann::json> statuses =
+      fleet.fetch_statuses(nodes, FleetClient::kLivenessTimeout);
+  std::optional<std::string> silent_member_name;
+  std::uint64_t session_count = 0;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    const nlohmann::json& status = statuses[index];
+    if (!status.is_object()) {
+      if (!record || record->configuration.has_member(nodes[index].name)) {
+        silent_member_name = nodes[index].name;
+      }
+    } else if (status.at("role") != "spare") {
+      session_count =
+          std::max(session_count, status.at("engine").at("session_count").get<std::uint64_t>());
     }
+  }
+  if (session_count > 0) {
+    throw std::runtime_error(
+        fmt::format("pair \"{}\" has {} open sessions; close them, or end them with --force",
+                    pair_name, session_count));
+  }
+  const auto has_later_epoch = [&](const nlohmann::json& status) {
+    return status.is_object() &&
+           status.at("epoch") > (record ? record->configuration.epoch : Epoch{});
+  };
+  if (silent_member_name || std::ranges::any_of(statuses, has_later_epoch)) {
+    throw std::runtime_error(fmt::format(
+        "pair \"{}\" may have open sessions, because {}; retry, or end them with --force",
+        pair_name,
+        silent_member_name ? "node " + *silent_member_name + " does not answer"
+                           : "its members are changing"));
   }
 }
 
@@ -171,8 +203,9 @@ void release_pair_name(const FleetCommand& command, FleetClient& fleet) {
       delete_pair(directory, move.pair_name);
     } else {
       rename_pair(directory, move.pair_name, move.new_name);
+      set_name_time(directory, move.new_name, get_unix_time());
     }
-    if (!command.is_forced) check_pair_is_unused(fleet, move.pair_name);
+    if (!command.is_forced) check_pair_is_unused(fleet, move.pair_name, nodes);
   };
   fleet.update_directory(change_directory, move);
   wait_for_departure(fleet, move.pair_name, nodes);
@@ -224,6 +257,8 @@ void reinstate_nodes(const FleetCommand& command, FleetClient& fleet) {
       if (node.pair_name.empty()) {
         throw std::runtime_error(fmt::format("node \"{}\" has no former pair", name));
       }
+      if (node.state == NodeState::kAssigned) continue;
+      check_no_conflict(node, directory.list_pair_nodes(node.pair_name));
       reinstate_node(directory, node, node.pair_name);
     }
   });

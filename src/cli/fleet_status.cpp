@@ -42,7 +42,8 @@ ordered_json summarize_node(const DirectoryNode& node, std::string_view role, co
       {"name", node.name},
       {"machine", node.machine},
       {"role", status.is_null() ? "unreachable" : role},
-      {"ready", get_field(status, "/ready") == true},
+      {"ready",
+       get_field(status, "/ready") == true && get_field(status, "/pair") == node.pair_name},
       {"activity", get_field(status, "/activity")},
       {"release", get_field(status, "/release")},
       {"epoch", get_field(status, "/epoch")},
@@ -62,7 +63,10 @@ ordered_json summarize_pair_nodes(const std::string& pair_name,
   std::vector<NodeStatus> reports(nodes.size());
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const json& status = statuses.at(nodes[index].name);
-    if (!status.is_null()) reports[index].report = parse_node_report(status);
+    if (status.is_null()) continue;
+    // A node that still runs the pair under its former name has no role in this one.
+    reports[index].report =
+        status.at("pair") == pair_name ? parse_node_report(status) : NodeReport{.role = "spare"};
   }
   const PairStatus pair = summarize_pair(std::move(reports));
   const auto primary = std::ranges::find(pair.nodes, "primary", &NodeStatus::role);

@@ -9,7 +9,7 @@
 #include <numeric>
 #include <ranges>
 
-#include "cli/text_file.h"
+#include "io/text_file.h"
 
 namespace holdfast::cli {
 namespace {

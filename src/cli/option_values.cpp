@@ -11,7 +11,7 @@
 #include <limits>
 #include <stdexcept>
 
-#include "cli/text_file.h"
+#include "io/text_file.h"
 
 namespace holdfast::cli {
 namespace {

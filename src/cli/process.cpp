@@ -13,7 +13,7 @@
 
 #include <csignal>
 
-#include "cli/text_file.h"
+#include "io/text_file.h"
 
 namespace holdfast::cli {
 namespace {

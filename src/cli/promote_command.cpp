@@ -3,11 +3,13 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "cli/admin_command.h"
 #include "cli/progress_printer.h"
 #include "common/check.h"
+#include "failover/recovery.h"
 #include "fleet/placement.h"
 #include "node/admin_client.h"
 #include "node/log_survey.h"
@@ -18,12 +20,16 @@ namespace {
 constexpr Duration kRequestTimeout = std::chrono::seconds(2);
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 // A node that has just been reinstated starts to listen when it next reads the fleet directory.
-constexpr Duration kAssignmentTimeout = std::chrono::seconds(10);
+constexpr Duration kAssignmentTimeout = std::chrono::seconds(15);
+constexpr Duration kOpeningTimeout = std::chrono::seconds(10);
+// The node first replays its WAL.
+constexpr std::chrono::minutes kRecoveryTimeout{10};
 
 struct PromoteCommand {
   std::string pair_name;
   std::optional<std::string> node_name;
   bool is_forced = false;
+  bool is_etcd_restored = false;
 };
 
 struct Survey {
@@ -55,8 +61,10 @@ std::string describe_node(const NodeInspection& inspection) {
   return text;
 }
 
-std::string describe_loss(const PromotionPlan& plan, const std::optional<Configuration>& record) {
+std::string describe_loss(const PromotionPlan& plan) {
   const std::string end = format_position(plan.record.start_position);
+  const std::string last_commit = format_position(plan.record.get_published_position());
+  const Configuration& record = plan.latest_record;
   if (plan.lost_commit) {
     return fmt::format(
         "Commits ARE LOST: that log ends at {2} without the commit at {0}, which {1} has seen.",
@@ -70,19 +78,31 @@ std::string describe_loss(const PromotionPlan& plan, const std::optional<Configu
              "or lost synced writes.";
     case LossRisk::kAfterRecord:
       return fmt::format("Commits after {} MAY BE LOST. Those acknowledged before {} are kept.",
-                         end, format_wall_time(record->write_time));
+                         last_commit, format_wall_time(record.write_time));
     case LossRisk::kBeforeRecord:
       return fmt::format(
           "Commits after {} ARE LOST, and so may be the last ones before it. The pair had reached "
           "{} by {}.",
-          end, format_position(record->start_position), format_wall_time(record->write_time));
+          end, format_position(record.start_position), format_wall_time(record.write_time));
     case LossRisk::kUnknown:
       return fmt::format(
-          "Commits after {}, and the last ones before it, MAY BE LOST. Without a current record, "
-          "only the other nodes' logs show how far the pair got.",
-          end);
+          "Commits after {} MAY BE LOST. Without a current record, only the logs of the last two "
+          "members show how far the pair got.",
+          last_commit);
   }
   HOLDFAST_UNREACHABLE();
+}
+
+void print_assumptions(const PromotionPlan& plan) {
+  if (plan.assumes_current_record) {
+    fmt::print(
+        "This assumes that etcd has the latest record. If etcd was restored from a snapshot or "
+        "forced into a new cluster, add --restored-etcd: later commits MAY BE LOST.\n");
+  }
+  if (plan.unconfirmed_position) {
+    fmt::print("The log's commits after {} are kept, although they MAY HAVE BEEN REFUSED.\n",
+               format_position(*plan.unconfirmed_position));
+  }
 }
 
 void add_inspection(Survey& survey, NodeInspection inspection) {
@@ -90,17 +110,23 @@ void add_inspection(Survey& survey, NodeInspection inspection) {
   survey.inspections.push_back(std::move(inspection));
 }
 
-// Adds the nodes that hold the pair's data but run no replica of it: retired nodes, and those of
-// `silent_nodes` that have not yet learned that they are in the pair.
+// Adds the nodes that hold the pair's data but run no replica of it: retired nodes, those that an
+// outdated directory has in other pairs, and those of `silent_nodes` that have not yet learned that
+// they are in the pair.
 void inspect_other_nodes(Survey& survey, FleetClient& fleet, const std::string& pair_name,
                          const std::optional<Configuration>& record,
-                         const std::vector<DirectoryNode>& silent_nodes) {
+                         std::vector<DirectoryNode> silent_nodes) {
   std::set<DataId> data_ids;
   if (record) data_ids.insert(record->data_id);
   for (const NodeInspection& inspection : survey.inspections)
     data_ids.insert(inspection.status.log.data_id);
   data_ids.erase(DataId{});
-  for (const NodeLog& other : survey_logs(fleet, silent_nodes)) {
+  for (const auto& [name, node] : fleet.get_directory().nodes) {
+    if (node.state == NodeState::kAssigned && node.pair_name != pair_name) {
+      silent_nodes.push_back(node);
+    }
+  }
+  for (const NodeLog& other : survey_logs(fleet, std::move(silent_nodes))) {
     const DirectoryNode& node = other.node;
     if (other.log.condition == DataCondition::kClosed) {
       if (!node.pair_name.empty() && node.pair_name != pair_name) continue;
@@ -108,7 +134,8 @@ void inspect_other_nodes(Survey& survey, FleetClient& fleet, const std::string& 
       if (node.state == NodeState::kAssigned) continue;
       fmt::print("  {}: {}, and has not reported its log\n", node.name,
                  format_node_state(node.state));
-    } else if (data_ids.contains(other.log.data_id) || node.state == NodeState::kAssigned) {
+    } else if (data_ids.contains(other.log.data_id) ||
+               (node.state == NodeState::kAssigned && node.pair_name == pair_name)) {
       add_inspection(
           survey,
           {.status = {.member = {node.name}, .is_primary = other.is_primary, .log = other.log},
@@ -125,7 +152,16 @@ Survey inspect_nodes(AdminClient& client, FleetClient& fleet, const std::string&
   for (const DirectoryNode& node : nodes) {
     calls.push_back({pair_name, node.peer_address, InspectionRequest{}});
   }
-  const std::vector<AdminReply> replies = client.send_requests(calls, kRequestTimeout);
+  const auto is_opening = [](const AdminReply& reply) {
+    const auto* inspection = std::get_if<NodeInspection>(&reply);
+    return inspection != nullptr && inspection->status.log.condition == DataCondition::kClosed;
+  };
+  const auto deadline = std::chrono::steady_clock::now() + kOpeningTimeout;
+  std::vector<AdminReply> replies = client.send_requests(calls, kRequestTimeout);
+  while (std::ranges::any_of(replies, is_opening) && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kPollInterval);
+    replies = client.send_requests(calls, kRequestTimeout);
+  }
   Survey survey;
   std::vector<DirectoryNode> silent_nodes;
   for (std::size_t index = 0; index < replies.size(); ++index) {
@@ -136,14 +172,37 @@ Survey inspect_nodes(AdminClient& client, FleetClient& fleet, const std::string&
       add_inspection(survey, std::get<NodeInspection>(replies[index]));
     }
   }
-  inspect_other_nodes(survey, fleet, pair_name, record, silent_nodes);
+  inspect_other_nodes(survey, fleet, pair_name, record, std::move(silent_nodes));
   return survey;
 }
 
-// The node first replays its WAL, which has no time limit.
+// Without a record, only its name tells whether the operator has grouped the right nodes.
+void check_data_name(FleetClient& fleet, const std::string& node_name,
+                     const std::string& pair_name) {
+  const nlohmann::json status =
+      fleet.fetch_statuses({fleet.get_directory().get_node(node_name)}, kRequestTimeout).front();
+  if (!status.is_object()) {
+    throw std::runtime_error(
+        fmt::format("cannot promote: node {} does not answer at its status address", node_name));
+  }
+  const std::string data_pair_name = status.value("data_pair", "");
+  if (!data_pair_name.empty() && data_pair_name != pair_name) {
+    throw std::runtime_error(fmt::format(
+        R"(cannot promote: node {0} has the data of pair "{1}"; run `holdfast pair rename {2} {1}` first)",
+        node_name, data_pair_name, pair_name));
+  }
+}
+
 void wait_until_primary(AdminClient& client, const AdminCall& call) {
-  const auto assignment_deadline = std::chrono::steady_clock::now() + kAssignmentTimeout;
+  const auto start_time = std::chrono::steady_clock::now();
+  const auto assignment_deadline = start_time + kAssignmentTimeout;
   for (std::string activity;; std::this_thread::sleep_for(kPollInterval)) {
+    if (std::chrono::steady_clock::now() > start_time + kRecoveryTimeout) {
+      throw std::runtime_error(
+          fmt::format("the record is written, but after {} minutes the node still reports: {}; see "
+                      "`holdfast status`",
+                      kRecoveryTimeout.count(), activity));
+    }
     const AdminReply reply = client.send_request(call, 5 * kRequestTimeout);
     if (const auto* error = std::get_if<AdminError>(&reply)) {
       if (std::chrono::steady_clock::now() < assignment_deadline) continue;
@@ -166,16 +225,28 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
   const std::optional<VersionedConfiguration> stored = fleet.fetch_record(command.pair_name);
   const auto record = stored ? std::optional(stored->configuration) : std::nullopt;
   fmt::print("{}\n", describe_record(record));
+  std::fflush(stdout);
   AdminClient client(options.cluster_secret, options.tls_directory);
   const Survey survey = inspect_nodes(client, fleet, command.pair_name, record);
   std::fflush(stdout);
+  // A node with a later record than `record` would otherwise suggest that etcd has lost it.
+  if (const auto current = fleet.fetch_record(command.pair_name);
+      current && (!record || current->configuration.epoch != record->epoch)) {
+    throw std::runtime_error(
+        "cannot promote: the pair is changing its roles by itself; see `holdfast status`");
+  }
 
   PromotionPlan plan = plan_forced_promotion(record, survey.inspections, survey.absent_node_count,
-                                             command.node_name);
+                                             command.node_name, command.is_etcd_restored);
   const std::string& node_name = plan.record.primary.node_name;
+  if (!record) check_data_name(fleet, node_name, command.pair_name);
+  // An earlier promotion may have started from the same outdated record.
+  SystemRandom random;
+  plan.record.forced_epoch = plan.record.epoch = choose_unused_epoch(plan.record, random);
   fmt::print("Node {} {}{} the primary. Sessions end.\n{}\n", node_name,
              command.node_name ? "" : "has the longest log, and ",
-             command.is_forced ? "becomes" : "would become", describe_loss(plan, record));
+             command.is_forced ? "becomes" : "would become", describe_loss(plan));
+  print_assumptions(plan);
   if (survey.absent_node_count > 0) {
     fmt::print("Make sure that the nodes that do not answer are stopped or powered off.\n");
   }
@@ -187,6 +258,7 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
   fleet.update_directory([&](FleetDirectory& changed_directory) {
     const DirectoryNode node = changed_directory.get_node(node_name);
     reinstate_node(changed_directory, node, command.pair_name);
+    retire_conflicting_nodes(changed_directory, node_name);
   });
   plan.record.write_time =
       std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
@@ -209,6 +281,9 @@ void add_promote_command(CLI::App& parent) {
       [command](const AdminOptions& options) { run_promotion(options, *command); });
   subcommand.add_option("--node", command->node_name,
                         "Promote this node instead of that with the longest log");
+  subcommand.add_flag(
+      "--restored-etcd", command->is_etcd_restored,
+      "etcd was restored or forced into a new cluster, so its record may be outdated");
   subcommand.add_flag("--force", command->is_forced,
                       "Promote the node, and accept the stated loss");
 }

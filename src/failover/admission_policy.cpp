@@ -47,13 +47,14 @@ bool AdmissionPolicy::may_admit(const Member& member,
                                 const std::vector<PeerStatus>& live_peers) const {
   const TimePoint now = context_.loop.get_time();
   const PeerStatus* status = find_live_member(live_peers, member);
-  if (status != nullptr && status->is_stopping) return false;
+  // A retired node, or a replaced one with the name of a peer, has no status and could not take
+  // over.
+  if (status == nullptr || status->is_stopping) return false;
   const PeerStatus* preferred = find_live_member(live_peers, preferred_candidate_);
   if (now < preference_end_time_ && preferred != nullptr && !preferred->is_stopping) {
     return member == preferred_candidate_;
   }
-  return status == nullptr || is_suitable(*status) ||
-         now - vacancy_time_ >= get_tick_interval(context_.options) ||
+  return is_suitable(*status) || now - vacancy_time_ >= get_tick_interval(context_.options) ||
          std::ranges::none_of(live_peers,
                               [&](const PeerStatus& peer) { return is_suitable(peer); });
 }

@@ -12,8 +12,8 @@ namespace {
 
 using Inspections = std::vector<NodeInspection>;
 
-// Without a current record, an absent node may have seen any number of epochs that the others have
-// not. Logs and clients order primaries by epoch, so the new one must exceed those too.
+// No record proves that it is current, so an absent node may have seen any number of epochs that
+// the others have not. Logs and clients order primaries by epoch, so the new one must exceed those.
 constexpr std::uint64_t kUnseenEpochAllowance = 1'000'000'000'000;
 
 void check_node(const std::optional<Configuration>& record, const NodeInspection& inspection) {
@@ -56,15 +56,17 @@ std::vector<PeerStatus> list_intact_nodes(const std::optional<Configuration>& re
   return nodes;
 }
 
-// Returns the newest record in etcd or in a data directory. Its epoch is 0 if there is none.
-Configuration find_latest_record(const std::optional<Configuration>& record,
-                                 const Inspections& inspections, DataId data_id) {
-  Configuration latest = record.value_or(Configuration{.data_id = data_id});
+// Returns the records of the data `data_id` in etcd and in data directories, the newest first.
+std::vector<Configuration> list_records(const std::optional<Configuration>& record,
+                                        const Inspections& inspections, DataId data_id) {
+  std::vector<Configuration> records;
+  if (record) records.push_back(*record);
   for (const NodeInspection& inspection : inspections) {
     const std::optional<Configuration>& stored = inspection.stored_record;
-    if (stored && stored->data_id == data_id && stored->epoch > latest.epoch) latest = *stored;
+    if (stored && stored->data_id == data_id) records.push_back(*stored);
   }
-  return latest;
+  std::ranges::stable_sort(records, std::greater(), &Configuration::epoch);
+  return records;
 }
 
 std::vector<WitnessedCommit> list_witnessed_commits(const Configuration& record,
@@ -107,16 +109,48 @@ const PeerStatus* find_complete_log(const std::vector<PeerStatus>& nodes,
   return node == nodes.end() ? nullptr : &*node;
 }
 
+// What the nodes that answer show.
+struct Evidence {
+  std::vector<PeerStatus> nodes;       // From list_intact_nodes().
+  std::vector<Configuration> records;  // From list_records().
+  const PeerStatus* complete_node = nullptr;
+  bool is_etcd_current = false;  // Its record is the latest, so its directory lists every node.
+  bool has_every_answer = false;
+  bool has_every_log = false;  // Each node that answers has intact data.
+};
+
 struct Settlement {
   // Commit records up to here become published, in addition to those known to be.
   Lsn published_lsn{};
   LossRisk loss_risk = LossRisk::kUnknown;
+  bool may_publish_refused_commits = false;
 };
 
-// A commit record at the end of the log is published only if no later epoch can have voided it,
-// because its transaction may then have been refused.
-Settlement settle_commits(const Configuration& record, const PeerStatus& node) {
-  const LogDescription& log = node.log;
+// Returns the epoch in which the members of `record` write their logs.
+Epoch get_log_epoch(const Configuration& record) {
+  return record.standby ? record.start_position.epoch : record.epoch;
+}
+
+// Only the members of `record` could have started a later epoch, and their logs would show it.
+bool has_all_members(const std::vector<PeerStatus>& nodes, const Configuration& record) {
+  const std::optional<Member>& mirror = record.get_mirror();
+  return find_node(nodes, record.primary.node_name) != nullptr &&
+         (!mirror || find_node(nodes, mirror->node_name) != nullptr);
+}
+
+// Returns whether `log` reaches the end of a member's log, which has every acknowledged commit.
+bool covers_member_log(const std::vector<PeerStatus>& nodes, const LogDescription& log,
+                       const Configuration& record) {
+  return std::ranges::any_of(nodes, [&](const PeerStatus& node) {
+    const Position end_position = node.log.end_position;
+    return record.has_member(node.member.node_name) && end_position >= record.start_position &&
+           end_position.epoch == log.end_position.epoch && end_position <= log.end_position;
+  });
+}
+
+// Precondition: no epoch after that of `record` has voided a commit of `log`.
+Settlement settle_by_record(const Configuration& record, const std::vector<PeerStatus>& nodes,
+                            const LogDescription& log) {
   if (!record.standby && covers_published_commits(log, record)) {
     return {record.published_lsn, LossRisk::kNone};
   }
@@ -128,32 +162,56 @@ Settlement settle_commits(const Configuration& record, const PeerStatus& node) {
   if (!record.standby) return {record.published_lsn, LossRisk::kBeforeRecord};
   if (log.end_position < record.start_position)
     return {log.end_position.lsn, LossRisk::kBeforeRecord};
-  return {log.end_position.lsn, record.has_member(node.member.node_name)
-                                    ? LossRisk::kOnlyIfDiskIsOld
-                                    : LossRisk::kAfterRecord};
+  if (covers_member_log(nodes, log, record)) {
+    return {log.end_position.lsn, LossRisk::kOnlyIfDiskIsOld};
+  }
+  // A spare's log may lack commits anyway, so nothing is gained by trusting the record further.
+  return {record.start_position.lsn, LossRisk::kAfterRecord};
 }
 
-// Returns whether `nodes` include both members of the epoch in which `log` ends. Only they could
-// have started a later one.
-bool has_last_members(const std::vector<PeerStatus>& nodes, const LogDescription& log,
-                      const Configuration& record) {
-  return record.standby && record.start_position.epoch == log.end_position.epoch &&
-         log.end_position >= record.start_position &&
-         find_node(nodes, record.primary.node_name) != nullptr &&
-         find_node(nodes, record.standby->node_name) != nullptr;
+// For a log whose end no record settles. Its last commits were acknowledged or undecided, unless a
+// later epoch has refused them.
+Settlement settle_by_members(const Evidence& evidence, const LogDescription& log, Lsn last_lsn) {
+  if (evidence.complete_node == nullptr) return {};
+  const Position complete_position = evidence.complete_node->log.end_position;
+  if (log.end_position.epoch != complete_position.epoch) return {};
+  const bool is_longest = log.end_position == complete_position;
+  const auto record = std::ranges::find(evidence.records, log.end_position.epoch, get_log_epoch);
+  const bool has_record = record != evidence.records.end();
+  if (has_record && !has_all_members(evidence.nodes, *record)) return {};
+  if (has_record && record->standby) {
+    const bool is_complete = log.end_position >= record->start_position &&
+                             (is_longest || covers_member_log(evidence.nodes, log, *record));
+    return {log.end_position.lsn, is_complete ? LossRisk::kOnlyIfDiskIsOld : LossRisk::kUnknown};
+  }
+  if (!evidence.has_every_answer) return {};
+  if (is_longest && evidence.has_every_log &&
+      (evidence.is_etcd_current || (has_record && last_lsn <= record->published_lsn))) {
+    return {log.end_position.lsn, LossRisk::kOnlyIfDiskIsOld};
+  }
+  // The last members are unknown, as for files that were copied without their record.
+  if (!evidence.has_every_log && !evidence.records.empty()) return {};
+  return {log.end_position.lsn, LossRisk::kUnknown, true};
 }
 
 }  // namespace
 
 PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
                                     const Inspections& inspections, std::size_t absent_node_count,
-                                    const std::optional<std::string>& node_name) {
+                                    const std::optional<std::string>& node_name,
+                                    bool is_etcd_restored) {
   for (const NodeInspection& inspection : inspections) check_node(record, inspection);
-  const std::vector<PeerStatus> nodes = list_intact_nodes(record, inspections);
-  const Configuration latest = find_latest_record(record, inspections, nodes.front().log.data_id);
+  Evidence evidence{.nodes = list_intact_nodes(record, inspections),
+                    .has_every_answer = absent_node_count == 0};
+  const std::vector<PeerStatus>& nodes = evidence.nodes;
+  const DataId data_id = nodes.front().log.data_id;
+  evidence.records = list_records(record, inspections, data_id);
+  evidence.has_every_log = nodes.size() == inspections.size();
+  const Configuration latest =
+      evidence.records.empty() ? Configuration{.data_id = data_id} : evidence.records.front();
   const std::vector<WitnessedCommit> commits = list_witnessed_commits(latest, inspections);
-  const PeerStatus* complete_node = find_complete_log(nodes, commits, latest);
-  const PeerStatus* node = node_name ? find_node(nodes, *node_name) : complete_node;
+  evidence.complete_node = find_complete_log(nodes, commits, latest);
+  const PeerStatus* node = node_name ? find_node(nodes, *node_name) : evidence.complete_node;
   if (node == nullptr) {
     throw std::runtime_error(
         node_name
@@ -167,41 +225,59 @@ PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
   const Position last_commit = commits.empty() ? Position{} : commits.back().position;
   Configuration previous{
       .epoch = std::max({latest.epoch, nodes.front().log.end_position.epoch, last_commit.epoch}),
-      .data_id = log.data_id};
+      .data_id = data_id};
   // A node serves only under a record that includes every promotion that it has heard of.
   for (const NodeInspection& inspection : inspections) {
     previous.epoch = std::max(previous.epoch, inspection.status.forced_epoch);
   }
+  // The latest record then belongs to epochs that began without some of this log's commits.
+  const bool was_bypassed =
+      evidence.complete_node != nullptr && evidence.complete_node != &nodes.front() &&
+      log.end_position.epoch == evidence.complete_node->log.end_position.epoch;
+  const bool is_latest_plausible = !evidence.records.empty() && latest.epoch == previous.epoch &&
+                                   !was_bypassed &&
+                                   (latest.standby || last_commit.lsn <= latest.published_lsn);
+  evidence.is_etcd_current = record && record->epoch == previous.epoch && !is_etcd_restored;
+  const bool trusts_record = is_latest_plausible && evidence.is_etcd_current;
   Settlement settlement;
-  // The record then belongs to epochs that began without some of this log's commits.
-  const bool was_bypassed = node == complete_node && node != &nodes.front();
-  if (record && record->epoch == previous.epoch && !was_bypassed &&
-      (record->standby || last_commit.lsn <= record->published_lsn)) {
-    settlement = settle_commits(*record, *node);
-  } else {
-    previous.epoch = Epoch{to_integer(previous.epoch) + kUnseenEpochAllowance};
-    const bool has_every_log = absent_node_count == 0 && nodes.size() == inspections.size();
-    if (node == complete_node && (has_every_log || has_last_members(nodes, log, latest))) {
-      settlement = {log.end_position.lsn, LossRisk::kOnlyIfDiskIsOld};
+  if (trusts_record || (is_latest_plausible && log.end_position.epoch < get_log_epoch(latest))) {
+    settlement = settle_by_record(latest, nodes, log);
+    if (!trusts_record && settlement.loss_risk == LossRisk::kNone) {
+      settlement.loss_risk =
+          has_all_members(nodes, latest) ? LossRisk::kOnlyIfDiskIsOld : LossRisk::kUnknown;
     }
+  } else if (!log.is_newly_restored()) {
+    settlement = settle_by_members(evidence, log, last_commit.lsn);
   }
 
-  PromotionPlan plan{.loss_risk = settlement.loss_risk};
-  Lsn published_lsn = std::max(settlement.published_lsn, log.published_lsn);
+  PromotionPlan plan{.loss_risk = settlement.loss_risk,
+                     .latest_record = latest,
+                     .assumes_current_record = trusts_record && !has_all_members(nodes, latest)};
+  Lsn published_lsn = log.published_lsn;
+  if (log.restore_point) published_lsn = std::max(published_lsn, log.restore_point->published_lsn);
+  for (const Configuration& other : evidence.records) {
+    if (other.standby && log.contains_position(other.start_position)) {
+      published_lsn = std::max(published_lsn, other.start_position.lsn);
+    }
+  }
   for (const WitnessedCommit& commit : commits) {
     if (log.lacks_position(commit.position)) {
       plan.lost_commit = commit;
-    } else {
+    } else if (!commit.is_publication_unknown) {
       published_lsn = std::max(published_lsn, commit.position.lsn);
     }
   }
   if (const PeerStatus* other = find_node_ahead(nodes, log, latest)) {
     plan.lost_commit = get_last_commit(other->log, other->member.node_name);
   }
+  if (settlement.may_publish_refused_commits && settlement.published_lsn > published_lsn) {
+    plan.unconfirmed_position = log.history.get_position(published_lsn);
+  }
+  previous.epoch = Epoch{to_integer(previous.epoch) + kUnseenEpochAllowance};
   // No incarnation is named, so the node acts as a restarted member.
   plan.record = make_solo_configuration(
       previous, {node->member.node_name, Incarnation{}, node->member.resources}, log.end_position,
-      published_lsn);
+      std::max(published_lsn, settlement.published_lsn));
   plan.record.forced_epoch = plan.record.epoch;
   set_published_epoch(plan.record, previous, log);
   return plan;

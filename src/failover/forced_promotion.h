@@ -3,6 +3,10 @@
 // A forced promotion is one write of the pair's record, which names the node with the longest log
 // as the only member. That node then recovers as after a restart, and no other node can change the
 // record on the basis of an earlier one.
+//
+// A log does not show whether its last commits were acknowledged, or refused by a later epoch. They
+// are published up to where a record or a witness confirms them, and to the end of the log only if
+// no later epoch exists: both members of its last epoch answer, or one does under a current record.
 
 #include <cstdint>
 #include <optional>
@@ -24,10 +28,10 @@ struct NodeInspection {
 // Which acknowledged commits the promoted log may lack.
 enum class LossRisk : std::uint8_t {
   kNone,
-  kOnlyIfDiskIsOld,  // It is a member's log, or the longest of all the pair's logs.
+  kOnlyIfDiskIsOld,  // It covers the log of a last member.
   kAfterRecord,      // Those acknowledged after the record was written.
   kBeforeRecord,     // Also earlier ones: the log does not reach the record's position.
-  kUnknown,          // There is no current record, and a node is absent.
+  kUnknown,          // There is no current record, and a last member is absent or unknown.
 };
 
 struct PromotionPlan {
@@ -35,14 +39,21 @@ struct PromotionPlan {
   LossRisk loss_risk = LossRisk::kUnknown;
   // The last commit that a witness has seen and the log lacks. It overrides `loss_risk`.
   std::optional<WitnessedCommit> lost_commit;
+  Configuration latest_record;  // In etcd or a data directory. `loss_risk` refers to it.
+  // A member is absent, so only etcd says that no later epoch exists.
+  bool assumes_current_record = false;
+  // The commits after it are published without proof that they were not refused.
+  std::optional<Position> unconfirmed_position;
 };
 
 // `inspections` come from the nodes that answered, and `absent_node_count` others did not. Throws
 // std::runtime_error if a primary is running or about to, or if no node can be promoted. If logs
-// have diverged, so that each has commits of its own, `node_name` must choose one.
+// have diverged, so that each has commits of its own, `node_name` must choose one. With
+// `is_etcd_restored`, `record` counts only as much as the copy in a data directory.
 PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
                                     const std::vector<NodeInspection>& inspections,
                                     std::size_t absent_node_count,
-                                    const std::optional<std::string>& node_name = {});
+                                    const std::optional<std::string>& node_name = {},
+                                    bool is_etcd_restored = false);
 
 }  // namespace holdfast

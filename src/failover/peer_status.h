@@ -57,6 +57,7 @@ struct PeerStatus {
   // The node is a primary that cannot write a due change of the record in `configuration`.
   bool requests_takeover = false;
   bool is_cache_warm = false;
+  Duration disk_wait_time{};  // See MonitoredDisk::get_wait_time().
   std::uint64_t available_disk_size = 0;
   std::uint64_t disk_reserve_size = 0;
 };

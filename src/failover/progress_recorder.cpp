@@ -8,8 +8,8 @@ namespace {
 // Longer than store_timeout, because a write needs the revision from the answer to the last one.
 constexpr Duration kMinWriteTimeout = std::chrono::seconds(2);
 constexpr Duration kMaxWriteTimeout = std::chrono::seconds(16);
-// An interrupted write of this node may land first.
-constexpr int kExitAttemptCount = 2;
+// An interrupted write of this node may land first, and so may the writes of its partner.
+constexpr int kExitAttemptCount = 4;
 
 }  // namespace
 
@@ -40,15 +40,24 @@ void ProgressRecorder::record_periodically() {
 void ProgressRecorder::record_exit(TimePoint deadline) {
   task_ = {};
   for (int attempt = 0; attempt < kExitAttemptCount; ++attempt) {
-    std::optional<Configuration> record = make_current_record();
-    if (!record || (attempt > 0 && record->primary.resources == ExclusiveResources{})) return;
-    record->primary.resources = {};
-    if (!tracker_.amend_configuration(*record, deadline - context_.loop.get_time())) {
+    Configuration record = make_current_record().value_or(tracker_.get_latest()->configuration);
+    Member* self = find_ended_member(record);
+    if (self == nullptr || (attempt > 0 && self->resources == ExclusiveResources{})) return;
+    self->resources = {};
+    if (!tracker_.amend_configuration(record, deadline - context_.loop.get_time())) {
       context_.logger.warn("the configuration store has not confirmed the last position, {}",
-                           format_position(record->start_position));
+                           format_position(record.start_position));
       return;
     }
   }
+}
+
+// A mirror that has stopped following may have a takeover on its way to the store. Its write either
+// prevents that takeover, or fails and returns the record that names it as the primary.
+Member* ProgressRecorder::find_ended_member(Configuration& record) const {
+  if (record.primary == context_.self) return &record.primary;
+  std::optional<Member>& mirror = record.standby ? record.standby : record.candidate;
+  return mirror == context_.self && resources_.get_receiver() == nullptr ? &*mirror : nullptr;
 }
 
 // Returns nothing unless this node is the primary. A published commit is a WAL entry that both

@@ -20,6 +20,7 @@ class ProgressRecorder {
 
  private:
   void record_periodically();
+  Member* find_ended_member(Configuration& record) const;
   [[nodiscard]] std::optional<Configuration> make_current_record() const;
 
   NodeContext& context_;

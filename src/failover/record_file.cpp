@@ -9,8 +9,6 @@
 namespace holdfast {
 namespace {
 
-constexpr const char* kFileName = "record";
-
 // The file is one block: a line with the record, a line with its checksum, and zeros.
 struct alignas(kDiskBlockSize) Block {
   std::array<char, kDiskBlockSize> text{};
@@ -23,34 +21,44 @@ std::string add_checksum(std::string_view line) {
 void write_record_file(Disk& disk, const Configuration& record) {
   const auto block = std::make_unique<Block>();
   add_checksum(format_configuration(record)).copy(block->text.data(), block->text.size());
-  disk.open_file(kFileName)->write_and_sync_at(0, std::as_bytes(std::span(block->text)));
+  disk.open_file(kRecordFileName)->write_and_sync_at(0, std::as_bytes(std::span(block->text)));
   disk.sync_directory();
 }
 
 }  // namespace
 
-std::optional<Configuration> read_record_file(Disk& disk) {
-  if (std::ranges::count(disk.list_files(), kFileName) == 0) return std::nullopt;
-  const auto block = std::make_unique<Block>();
-  disk.open_file(kFileName)->read_at(0, std::as_writable_bytes(std::span(block->text)));
-  const std::string_view text(block->text.data(), block->text.size());
+std::optional<Configuration> parse_record_file(std::string_view text) {
   const std::string_view line = text.substr(0, text.find('\n'));
   if (!text.starts_with(add_checksum(line))) return std::nullopt;
   return parse_configuration(line);
+}
+
+std::optional<Configuration> read_record_file(Disk& disk) {
+  if (std::ranges::count(disk.list_files(), kRecordFileName) == 0) return std::nullopt;
+  const auto block = std::make_unique<Block>();
+  disk.open_file(kRecordFileName)->read_at(0, std::as_writable_bytes(std::span(block->text)));
+  return parse_record_file({block->text.data(), block->text.size()});
 }
 
 RecordFile::RecordFile(NodeContext& context, const ReplicaResources& resources,
                        const ConfigurationTracker& tracker)
     : task_(context.scheduler.start_task([this, &context, &resources, &tracker] {
         record_ = read_record_file(context.disk);
-        while (true) {
-          context.scheduler.sleep_for(context.options.failure_timeout);
-          if (tracker.get_epoch() <= (record_ ? record_->epoch : Epoch{})) continue;
+        const auto is_write_due = [&] {
+          if (tracker.get_epoch() <= (record_ ? record_->epoch : Epoch{})) return false;
           const LogDescription log = resources.describe_log();
-          const Configuration& latest = tracker.get_latest()->configuration;
           // A directory without data stays empty, so that its node can return to the pool.
-          if (log.condition != DataCondition::kIntact || log.data_id != latest.data_id) continue;
-          record_ = latest;
+          return log.condition == DataCondition::kIntact && log.data_id == tracker.get_data_id();
+        };
+        const auto has_standby = [&] { return tracker.get_latest()->configuration.standby; };
+        while (true) {
+          context.role_event.wait_until(is_write_due);
+          // The write must not delay the syncs of an admission, which usually follows at once.
+          const TimePoint deadline = context.loop.get_time() + context.options.failure_timeout;
+          while (!has_standby() && context.role_event.wait_until_deadline(deadline)) {
+          }
+          if (!is_write_due()) continue;
+          record_ = tracker.get_latest()->configuration;
           write_record_file(context.disk, *record_);
         }
       })) {}

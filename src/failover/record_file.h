@@ -10,6 +10,10 @@
 
 namespace holdfast {
 
+inline constexpr const char* kRecordFileName = "record";
+
+// Returns nothing if `text`, the content of the file, is damaged.
+std::optional<Configuration> parse_record_file(std::string_view text);
 // Returns nothing if the file is absent or damaged. Suspends.
 std::optional<Configuration> read_record_file(Disk& disk);
 

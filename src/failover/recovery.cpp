@@ -114,14 +114,6 @@ std::optional<CopyCause> find_copy_cause(const LogDescription& log,
   return std::nullopt;
 }
 
-// Returns whether `log` may hold commits that the last forced promotion left out of `source_log`.
-bool is_superseded(const LogDescription& log, const LogDescription& source_log,
-                   Epoch forced_epoch) {
-  if (log.condition == DataCondition::kEmpty || log.end_position.epoch >= forced_epoch)
-    return false;
-  return is_corrupt(log) || log.find_common_lsn(source_log) < log.end_position.lsn;
-}
-
 // Precondition: the log of `source` does not end in an older epoch than this node's.
 Transition select_catch_up(const Observation& observation, const PeerStatus& source) {
   const LogDescription& log = observation.self.log;
@@ -416,6 +408,13 @@ std::optional<StopServing> check_member_log(const PeerStatus& self,
                                         : configuration.get_mirror() == self.member;
   if (!has_role || self.missing_commits.empty()) return std::nullopt;
   return StopServing{describe_missing_commit(self)};
+}
+
+bool is_superseded(const LogDescription& log, const LogDescription& source_log,
+                   Epoch forced_epoch) {
+  if (log.condition == DataCondition::kEmpty || log.end_position.epoch >= forced_epoch)
+    return false;
+  return is_corrupt(log) || log.find_common_lsn(source_log) < log.end_position.lsn;
 }
 
 bool has_published_position(const LogDescription& log, const Configuration& configuration) {

@@ -23,6 +23,9 @@ Transition select_without_role(const Observation& observation, const Configurati
 std::optional<transition::StopServing> check_member_log(const PeerStatus& self,
                                                         const Configuration& configuration);
 
+// Returns whether `log` may hold commits that the last forced promotion left out of `source_log`.
+bool is_superseded(const LogDescription& log, const LogDescription& source_log, Epoch forced_epoch);
+
 // Returns whether the published position of `configuration` is known, and `log` holds it.
 bool has_published_position(const LogDescription& log, const Configuration& configuration);
 // Returns whether `log` holds the last commit that was published under the record of an only

@@ -35,9 +35,7 @@ class Replica::Implementation {
   }
   [[nodiscard]] ReplicaStatus get_status() const;
   [[nodiscard]] NodeInspection inspect_node() const;
-  [[nodiscard]] PeerActivity get_peer_activity() const {
-    return peers_ ? peers_->get_activity() : PeerActivity{};
-  }
+  [[nodiscard]] PeerActivity get_peer_activity() const;
   bool start_switchover();
   void start_shutdown(std::function<void()> on_finished);
   void start_exit(std::function<void()> on_finished, Duration timeout = kExitTimeout);
@@ -160,6 +158,7 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .handover = switchover_.get_offer(),
       .is_seeking_candidate = controller_ && controller_->is_seeking_candidate(),
       .requests_takeover = controller_ && controller_->requests_takeover()};
+  status.disk_wait_time = context_.disk.get_wait_time(context_.clock);
   if (status.configuration) {
     const Configuration& record = status.configuration->configuration;
     status.missing_commits = witnessed_commits_.list_missing_commits(status.log, record);
@@ -173,6 +172,17 @@ PeerStatus Replica::Implementation::make_peer_status() const {
     status.disk_reserve_size = space.get_reserve_size();
   }
   return status;
+}
+
+PeerActivity Replica::Implementation::get_peer_activity() const {
+  if (!peers_) return {};
+  PeerActivity activity = peers_->get_activity();
+  for (const PeerStatus& peer : peers_->get_live_statuses()) {
+    if (peer.disk_wait_time <= options_.disk_timeout) continue;
+    Duration& silence = activity.silences_by_peer[peer.member.node_name];
+    silence = std::max(silence, peer.disk_wait_time);
+  }
+  return activity;
 }
 
 void Replica::Implementation::learn_commits(const PeerStatus& peer) {
@@ -314,7 +324,12 @@ void Replica::Implementation::start_shutdown(std::function<void()> on_finished) 
 void Replica::Implementation::start_exit(std::function<void()> on_finished, Duration timeout) {
   if (!controller_) return;
   exit_task_ = context_.scheduler.start_task([this, timeout, on_finished = std::move(on_finished)] {
-    if (role_log_.get_role() != Role::kSpare && timeout > Duration{}) {
+    // A primary that is handing over has given up its role, but is still in the record.
+    const auto& latest = tracker_.get_latest();
+    const bool is_member = role_log_.get_role() != Role::kSpare ||
+                           (latest && (latest->configuration.primary == context_.self ||
+                                       latest->configuration.get_mirror() == context_.self));
+    if (is_member && timeout > Duration{}) {
       tick_timer_.cancel();
       controller_.reset();
       if (PrimaryStream* primary = resources_.get_primary()) primary->stop_serving();
@@ -480,7 +495,9 @@ ReplicaStatus Replica::Implementation::get_status() const {
                : std::nullopt});
     }
   }
-  status.is_in_sync = status.role != Role::kSpare && controller_->is_in_sync();
+  const bool is_disk_stalled = context_.disk.get_wait_time(context_.clock) > options_.disk_timeout;
+  if (is_disk_stalled) status.activity += ", but the disk does not answer";
+  status.is_in_sync = status.role != Role::kSpare && controller_->is_in_sync() && !is_disk_stalled;
   if (const LocalData* data = resources_.get_data()) {
     const LogDescription& log = data->get_log().get_description();
     status.has_volatile_state = status.role == Role::kPrimary || data->has_volatile_state();
@@ -501,7 +518,7 @@ ReplicaStatus Replica::Implementation::get_status() const {
   const bool is_following = receiver != nullptr && receiver->is_established() &&
                             receiver->get_silence() < options_.failure_timeout;
   status.is_store_writable = !tracker_.get_write_failure();
-  status.is_ready = status.is_cache_warm && status.is_store_writable &&
+  status.is_ready = status.is_cache_warm && status.is_store_writable && !is_disk_stalled &&
                     !switchover_.is_stopping() &&
                     (status.is_in_sync || (is_following && status.has_volatile_state));
   return status;

@@ -37,7 +37,7 @@ struct FollowerStatus {
 };
 
 struct PeerActivity {
-  std::map<std::string, Duration> silences_by_peer;
+  std::map<std::string, Duration> silences_by_peer;  // A stalled disk counts as silence.
   bool has_unknown_peer = false;  // A node that is not among the peers has just connected.
 };
 
@@ -47,6 +47,7 @@ struct ReplicaStatus {
   bool needs_operator = false;  // The wait in `activity` may not end by itself.
   Epoch epoch{};                // Of the newest configuration that the node knows; 0 if none.
   // Primary: commits are enabled and the standby answers. Standby: the primary answers.
+  // False while the node's disk is stalled.
   bool is_in_sync = false;
   // The node holds the sessions, locks and cursors, so it could be admitted without delay.
   bool has_volatile_state = false;

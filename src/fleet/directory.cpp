@@ -94,8 +94,8 @@ std::string format_directory(const FleetDirectory& directory) {
             {"pairs", Json::object()},
             {"nodes", Json::object()}};
   for (const auto& [name, pair] : directory.pairs) {
-    json["pairs"][name] = {{"spare_count", pair.spare_count}};
-    if (!pair.former_names.empty()) json["pairs"][name]["former_names"] = pair.former_names;
+    json["pairs"][name] = {{"spare_count", pair.spare_count},
+                           {"name_time", pair.name_time.count()}};
   }
   for (const auto& [name, node] : directory.nodes) json["nodes"][name] = format_node(node);
   if (!directory.release_counts.empty()) json["release_counts"] = directory.release_counts;
@@ -113,7 +113,7 @@ FleetDirectory parse_directory(std::string_view text) {
     for (const auto& [name, pair] : json.at("pairs").items()) {
       directory.pairs[name] = {
           .spare_count = pair.at("spare_count"),
-          .former_names = pair.value("former_names", std::vector<std::string>())};
+          .name_time = std::chrono::microseconds(pair.value("name_time", std::int64_t{}))};
     }
     for (const auto& [name, node] : json.at("nodes").items()) {
       directory.nodes[name] = parse_node(name, node);

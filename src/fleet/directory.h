@@ -4,6 +4,7 @@
 // every change is one compare-and-swap. It assigns no roles: only a pair's configuration record
 // does, so a stale directory can delay a process but never mislead it.
 
+#include <chrono>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -41,7 +42,8 @@ struct DirectoryNode : NodeRegistration {
 
 struct DirectoryPair {
   std::size_t spare_count = 1;  // The pair should have two members and this many other nodes.
-  std::vector<std::string> former_names;  // Its nodes' data may still have one of these.
+  // When the pair got its name, since 1970, or 0 if that is unknown. See fleet/name_claim.h.
+  std::chrono::microseconds name_time{};
 
   friend bool operator==(const DirectoryPair&, const DirectoryPair&) = default;
 };

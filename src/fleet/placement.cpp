@@ -10,25 +10,6 @@
 namespace holdfast {
 namespace {
 
-// Returns why `node` cannot be in a pair with `others`, among which it may appear itself.
-std::optional<std::string> find_conflict(const NodeRegistration& node,
-                                         const std::vector<DirectoryNode>& others) {
-  for (const DirectoryNode& other : others) {
-    if (other.name == node.name) continue;
-    const bool shares_machine = other.machine == node.machine;
-    if (shares_machine || (!node.zone.empty() && other.zone == node.zone)) {
-      return fmt::format(R"(nodes "{}" and "{}" cannot be in one pair, because they share {} "{}")",
-                         other.name, node.name, shares_machine ? "machine" : "zone",
-                         shares_machine ? node.machine : node.zone);
-    }
-  }
-  return std::nullopt;
-}
-
-void check_no_conflict(const NodeRegistration& node, const std::vector<DirectoryNode>& others) {
-  if (const auto conflict = find_conflict(node, others)) throw std::runtime_error(*conflict);
-}
-
 void check_name_is_free(const FleetDirectory& directory, const std::string& pair_name) {
   if (directory.pairs.contains(pair_name)) {
     throw std::runtime_error(fmt::format("pair \"{}\" already exists", pair_name));
@@ -72,6 +53,24 @@ DirectoryPair release_name(FleetDirectory& directory, const std::string& pair_na
 }
 
 }  // namespace
+
+std::optional<std::string> find_conflict(const NodeRegistration& node,
+                                         const std::vector<DirectoryNode>& others) {
+  for (const DirectoryNode& other : others) {
+    if (other.name == node.name) continue;
+    const bool shares_machine = other.machine == node.machine;
+    if (shares_machine || (!node.zone.empty() && other.zone == node.zone)) {
+      return fmt::format(R"(nodes "{}" and "{}" cannot be in one pair, because they share {} "{}")",
+                         other.name, node.name, shares_machine ? "machine" : "zone",
+                         shares_machine ? node.machine : node.zone);
+    }
+  }
+  return std::nullopt;
+}
+
+void check_no_conflict(const NodeRegistration& node, const std::vector<DirectoryNode>& others) {
+  if (const auto conflict = find_conflict(node, others)) throw std::runtime_error(*conflict);
+}
 
 void register_node(FleetDirectory& directory, const NodeRegistration& registration, bool has_data) {
   const auto entry = directory.nodes.find(registration.name);
@@ -142,9 +141,7 @@ void delete_pair(FleetDirectory& directory, const std::string& pair_name) {
 void rename_pair(FleetDirectory& directory, const std::string& pair_name,
                  const std::string& new_name) {
   check_name_is_free(directory, new_name);
-  DirectoryPair pair = release_name(directory, pair_name);
-  if (std::ranges::count(pair.former_names, pair_name) == 0) pair.former_names.push_back(pair_name);
-  directory.pairs[new_name] = std::move(pair);
+  directory.pairs[new_name] = release_name(directory, pair_name);
   for (auto& [name, node] : directory.nodes) {
     if (node.pair_name == pair_name) node.pair_name = new_name;
   }
@@ -174,6 +171,13 @@ void retire_node(FleetDirectory& directory, const std::string& node_name) {
 void reinstate_node(FleetDirectory& directory, const NodeRegistration& registration,
                     const std::string& pair_name) {
   directory.nodes[registration.name] = {registration, NodeState::kAssigned, pair_name};
+}
+
+void retire_conflicting_nodes(FleetDirectory& directory, const std::string& node_name) {
+  const DirectoryNode node = directory.get_node(node_name);
+  for (const DirectoryNode& other : directory.list_pair_nodes(node.pair_name)) {
+    if (find_conflict(node, {other})) retire_node(directory, other.name);
+  }
 }
 
 }  // namespace holdfast

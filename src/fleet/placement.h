@@ -21,6 +21,12 @@ using NodeNames = std::set<std::string>;
 
 inline constexpr std::size_t kMemberCount = 2;
 
+// Returns why `node` cannot be in a pair with `others`, among which it may appear itself.
+std::optional<std::string> find_conflict(const NodeRegistration& node,
+                                         const std::vector<DirectoryNode>& others);
+// Refuses if there is such a reason.
+void check_no_conflict(const NodeRegistration& node, const std::vector<DirectoryNode>& others);
+
 // Adds a node or updates its fields. Outside a pair, it is retired if and only if it has data.
 void register_node(FleetDirectory& directory, const NodeRegistration& registration, bool has_data);
 
@@ -49,8 +55,10 @@ void assign_node(FleetDirectory& directory, const std::string& node_name,
 // Precondition: the node is assigned.
 void retire_node(FleetDirectory& directory, const std::string& node_name);
 // Returns a node to its pair regardless of machines and zones, because the pair needs its data. The
-// primary retires the surplus node later.
+// primary retires a conflicting or surplus node later.
 void reinstate_node(FleetDirectory& directory, const NodeRegistration& registration,
                     const std::string& pair_name);
+// Retires the nodes that share a machine or a zone with the assigned node `node_name` in its pair.
+void retire_conflicting_nodes(FleetDirectory& directory, const std::string& node_name);
 
 }  // namespace holdfast

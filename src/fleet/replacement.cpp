@@ -32,15 +32,28 @@ std::optional<Repair> select_repair(const FleetDirectory& directory, const PairV
   if (pair == directory.pairs.end()) return std::nullopt;
   const std::size_t node_count = directory.list_pair_nodes(view.pair_name).size();
   const std::size_t expected_count = kMemberCount + pair->second.spare_count;
+  const std::vector<DirectoryNode> spares = list_spares(directory, view);
+  for (const DirectoryNode& spare : spares) {
+    if (find_conflict(spare, directory.list_pair_nodes(view.pair_name))) {
+      return Repair{.node_to_retire = spare.name};
+    }
+  }
   if (node_count < expected_count) return Repair{.needs_node = true};
 
-  const std::vector<DirectoryNode> spares = list_spares(directory, view);
   if (spares.empty()) return std::nullopt;
   const auto [most_recent, most_silent] = std::ranges::minmax(
       spares, {}, [&](const DirectoryNode& node) { return get_silence(view, node); });
   if (node_count > expected_count) {
     // Without a standby, any of the spares may be about to become one.
     if (!view.standby_name) return std::nullopt;
+    // A node that has just joined may be stopped, which shows only once it has been silent.
+    const auto is_in_view = [&](const DirectoryNode& node) {
+      return view.silences_by_peer.contains(node.name);
+    };
+    if (get_silence(view, most_silent) < std::chrono::seconds(1) &&
+        !std::ranges::all_of(spares, is_in_view)) {
+      return std::nullopt;
+    }
     return Repair{.node_to_retire = most_silent.name};
   }
   const bool is_urgent =
@@ -64,6 +77,15 @@ void apply_repair(FleetDirectory& directory, const std::string& pair_name, const
 std::vector<DirectoryNode> list_preferred_members(const FleetDirectory& directory,
                                                   const PairView& view,
                                                   const std::string& node_name) {
+  const auto self = directory.nodes.find(node_name);
+  if (node_name == view.standby_name && self != directory.nodes.end() &&
+      find_conflict(self->second, directory.list_pair_nodes(view.pair_name))) {
+    std::vector<DirectoryNode> nodes = list_spares(directory, view);
+    std::erase_if(nodes, [&](const DirectoryNode& node) {
+      return find_conflict(node, directory.list_pair_nodes(view.pair_name)).has_value();
+    });
+    return nodes;
+  }
   if (!view.standby_name || !is_on_spare_host(directory, node_name)) return {};
   const bool is_next_to_leave =
       node_name == view.standby_name ||

@@ -42,7 +42,8 @@ void apply_repair(FleetDirectory& directory, const std::string& pair_name, const
 
 // A spare on a spare host becomes a member at once when one fails, but should not stay one. Returns
 // the nodes to which the member `node_name` should give its place when they have caught up. Of two
-// such members, only the standby gets any.
+// such members, only the standby gets any. So does a standby that shares a machine or a zone with
+// another node of its pair.
 std::vector<DirectoryNode> list_preferred_members(const FleetDirectory& directory,
                                                   const PairView& view,
                                                   const std::string& node_name);

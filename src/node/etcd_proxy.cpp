@@ -11,6 +11,7 @@
 #include <boost/beast/http.hpp>
 #include <nlohmann/json.hpp>
 
+#include "io/process_isolation.h"
 #include "io/socket_address.h"
 #include "io/tcp_acceptor.h"
 #include "io/termination_signals.h"
@@ -124,6 +125,7 @@ class EtcdProxy {
 }  // namespace
 
 void run_etcd_proxy(const EtcdProxyOptions& options) {
+  deny_process_inspection();
   SystemEventLoop loop;
   const TerminationSignals signals(loop, [&](StopMode) { loop.request_stop(); });
   const EtcdProxy proxy(options);

@@ -6,7 +6,11 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <ranges>
+
+#include "failover/recovery.h"
+#include "io/system_random.h"
 #include "node/log_survey.h"
+#include "replication/superseded_data.h"
 
 namespace holdfast {
 namespace {
@@ -15,6 +19,34 @@ constexpr Duration kStepInterval = std::chrono::seconds(1);
 // A node that hears exactly the peers that it expects has little reason to read the directory.
 constexpr int kStepsPerIdleRefresh = 10;
 constexpr std::size_t kMaxPoolAddressCount = 3;
+// After a rename, a member waits this long for its partner. The usual delay is below 3 s.
+constexpr Duration kRenameTimeout = std::chrono::seconds(4);
+
+// Another process has registered under this node's name.
+class NameTakenError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// A forced promotion gives up the commits that its log lacks, and may roll back its last ones.
+bool may_have_abandoned_commits(const LogDescription& log, const LogDescription& primary_log,
+                                Epoch forced_epoch) {
+  return log.has_diverged_commits(primary_log) || is_superseded(log, primary_log, forced_epoch) ||
+         (log.end_position.epoch < forced_epoch && log.last_commit_lsn > log.published_lsn);
+}
+
+bool has_superseded_files(const std::filesystem::path& data_directory) {
+  return std::ranges::any_of(
+      std::filesystem::directory_iterator(data_directory),
+      [](const auto& entry) { return is_superseded_file(entry.path().filename().string()); });
+}
+
+// A node that is short of space would resign again, and refuse writes until then.
+bool has_enough_space(const nlohmann::json& disk, std::uint64_t own_available_size) {
+  const auto reserve_size = disk.value("reserve_size", std::uint64_t{});
+  return disk.value("available_size", std::uint64_t{}) >=
+         std::min(3 * reserve_size, own_available_size);
+}
 
 bool is_member(const std::optional<VersionedConfiguration>& record, const std::string& node_name) {
   return record && record->configuration.has_member(node_name);
@@ -25,9 +57,6 @@ Assignment make_assignment(const FleetDirectory& directory, const DirectoryNode&
   Assignment assignment{.pair_name = self.pair_name};
   for (const DirectoryNode& node : directory.list_pair_nodes(self.pair_name)) {
     if (node.name != self.name) assignment.peers.push_back({node.name, node.peer_address});
-  }
-  if (const auto pair = directory.pairs.find(self.pair_name); pair != directory.pairs.end()) {
-    assignment.former_pair_names = pair->second.former_names;
   }
   return assignment;
 }
@@ -64,6 +93,20 @@ void FleetAgent::set_report(ReplicaReport report) {
 void FleetAgent::set_stored_log(StoredLog stored_log) {
   const std::scoped_lock lock(report_mutex_);
   stored_log_ = std::move(stored_log);
+  if (data_pair_name_.empty() && !stored_log_.log.restore_point) {
+    data_pair_name_ = stored_log_.pair_name;
+  }
+}
+
+std::string FleetAgent::get_data_pair_name() {
+  const std::scoped_lock lock(report_mutex_);
+  return data_pair_name_;
+}
+
+void FleetAgent::update_name_claim() {
+  name_claim_.update_claim();
+  const std::scoped_lock lock(report_mutex_);
+  data_pair_name_ = name_claim_.get_pair_name().value_or(data_pair_name_);
 }
 
 Duration FleetAgent::run_step() {
@@ -79,7 +122,11 @@ Duration FleetAgent::run_step() {
     if (report && report->view.pair_name == assignment_->pair_name) {
       if (report->role == Role::kPrimary) repair_pair(report->view);
       if (report->is_in_sync) check_resignation(*report);
+      if (report->role == Role::kSpare) continue_after_rename(*report);
+      update_name_claim();
     }
+  } catch (const NameTakenError& error) {
+    handlers_.on_fatal_error(error.what());
   } catch (const EtcdUnavailableError& error) {
     spdlog::debug("{}", error.what());
   } catch (const std::exception& error) {
@@ -89,6 +136,7 @@ Duration FleetAgent::run_step() {
       spdlog::warn("{}", error.what());
     }
   }
+  step_time_ = std::chrono::steady_clock::now();
   // A node that has just started is likely to get its pair soon.
   const bool has_pair = assignment_ && !assignment_->pair_name.empty();
   step_interval_ = has_pair ? kStepInterval : std::min(2 * step_interval_, kStepInterval);
@@ -120,8 +168,10 @@ void FleetAgent::check_name_is_unused() {
 bool FleetAgent::is_refresh_due(const std::optional<ReplicaReport>& report) const {
   if (!assignment_ || assignment_->pair_name.empty()) return true;
   if (steps_since_refresh_ >= kStepsPerIdleRefresh) return true;
+  // A node that was paused may have been replaced.
+  if (std::chrono::steady_clock::now() - step_time_ > 2 * kStepInterval) return true;
   const auto is_silent = [](const auto& entry) { return entry.second >= kStepInterval; };
-  return report && (report->has_unknown_peer ||
+  return report && (report->has_unknown_peer || report->has_lost_record ||
                     std::ranges::any_of(report->view.silences_by_peer, is_silent));
 }
 
@@ -130,6 +180,11 @@ void FleetAgent::follow_directory() {
   steps_since_refresh_ = 0;
   const auto entry = nodes.find(get_name());
   const bool is_listed = entry != nodes.end();
+  if (is_listed && entry->second.peer_address != options_.registration.peer_address) {
+    throw NameTakenError(
+        fmt::format("another node has registered as \"{}\" at {}; give this one another name",
+                    get_name(), entry->second.peer_address));
+  }
   if (!is_listed || entry->second.state == NodeState::kRetired) {
     // A primary with an older directory may have admitted this node just after it was replaced.
     std::string pair_name = assignment_ ? assignment_->pair_name : "";
@@ -146,6 +201,11 @@ void FleetAgent::follow_directory() {
     // A directory from a snapshot has returned the node to the pool.
     register_self();
   }
+  if (fleet_.get_directory().get_node(get_name()).state == NodeState::kUnassigned) {
+    name_claim_.forget_claim();
+  }
+  name_claim_.correct_directory();
+  update_name_claim();
   const FleetDirectory& directory = fleet_.get_directory();
   const bool is_data_redundant =
       directory.get_node(get_name()).state == NodeState::kRetired && check_stored_log();
@@ -164,10 +224,12 @@ void FleetAgent::follow_directory() {
 // Returns whether the primary of this retired node's former pair has all of its commits. The node
 // returns to a pair that lacks them, which then waits for an operator.
 bool FleetAgent::check_stored_log() {
-  const StoredLog stored = [&] {
+  StoredLog stored = [&] {
     const std::scoped_lock lock(report_mutex_);
     return stored_log_;
   }();
+  // The checkpoint may precede a rename.
+  stored.pair_name = name_claim_.get_pair_name().value_or(stored.pair_name);
   const FleetDirectory& directory = fleet_.get_directory();
   if (!directory.pairs.contains(stored.pair_name)) return false;
   const std::optional<VersionedConfiguration> versioned = fleet_.fetch_record(stored.pair_name);
@@ -177,9 +239,13 @@ bool FleetAgent::check_stored_log() {
   if (const auto entry = directory.nodes.find(record.primary.node_name);
       entry != directory.nodes.end()) {
     if (const NodeLog primary = fetch_node_log(fleet_, entry->second); primary.is_primary) {
-      is_needed = has_commits_beyond(stored.log, primary.log, record);
-      // The log may hold commits that a forced promotion gave up.
-      if (!is_needed) return !stored.log.has_diverged_commits(primary.log);
+      const auto bypassed_commit = find_bypassed_commit(stored.log, get_name(), primary.log);
+      is_needed = has_commits_beyond(stored.log, primary.log, record) ||
+                  (bypassed_commit && is_binding(*bypassed_commit, record));
+      if (!is_needed) {
+        return !may_have_abandoned_commits(stored.log, primary.log, record.forced_epoch) &&
+               !has_superseded_files(options_.data_directory);
+      }
     }
   }
   if (is_needed) {
@@ -209,6 +275,39 @@ void FleetAgent::survey_other_nodes(const std::string& pair_name) {
     }
   }
   handlers_.on_witnessed_commits(std::move(commits));
+}
+
+// A rename restarts both members, and a restarted member waits for its partner, because its disk
+// may be old. This process has held its disk since it was a member, so its log has every commit.
+void FleetAgent::continue_after_rename(const ReplicaReport& report) {
+  const PairView& view = report.view;
+  if (report.former_incarnations.empty() || report.log.condition != DataCondition::kIntact ||
+      !view.standby_name || (view.primary_name != get_name() && view.standby_name != get_name())) {
+    return;
+  }
+  const std::string partner_name =
+      view.primary_name == get_name() ? *view.standby_name : *view.primary_name;
+  const auto silence = view.silences_by_peer.find(partner_name);
+  if (silence == view.silences_by_peer.end() || silence->second < kRenameTimeout) return;
+  const std::optional<VersionedConfiguration> versioned = fleet_.fetch_record(view.pair_name);
+  if (!versioned) return;
+  const Configuration& record = versioned->configuration;
+  const auto self = std::ranges::find_if(report.former_incarnations, [&](const Member& member) {
+    return member == record.primary || member == record.standby;
+  });
+  const Position end_position = report.log.end_position;
+  if (self == report.former_incarnations.end() || !record.standby ||
+      end_position.epoch != record.start_position.epoch || end_position < record.start_position) {
+    return;
+  }
+  spdlog::warn("continuing without node {}, which has not followed the rename", partner_name);
+  Configuration next = make_solo_configuration(record, {get_name(), Incarnation{}, self->resources},
+                                               end_position, end_position.lsn);
+  SystemRandom random;
+  next.epoch = choose_unused_epoch(record, random);
+  next.write_time = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  set_published_epoch(next, record, report.log);
+  fleet_.write_record(view.pair_name, versioned->revision, next);
 }
 
 void FleetAgent::repair_pair(const PairView& view) {
@@ -242,7 +341,8 @@ void FleetAgent::repair_pair(const PairView& view) {
 void FleetAgent::check_resignation(const ReplicaReport& report) {
   const auto is_ready = [&](const nlohmann::json& status) {
     return status.is_object() && status.at("pair") == report.view.pair_name &&
-           status.at("epoch") == report.epoch && status.at("ready") == true;
+           status.at("epoch") == report.epoch && status.at("ready") == true &&
+           has_enough_space(status.at("disk"), report.available_disk_size);
   };
   const auto nodes = list_preferred_members(fleet_.get_directory(), report.view, get_name());
   if (nodes.empty()) return;

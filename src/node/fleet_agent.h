@@ -12,6 +12,7 @@
 #include "failover/witnessed_commits.h"
 #include "fleet/replacement.h"
 #include "node/fleet_client.h"
+#include "node/name_claim_file.h"
 #include "node/periodic_thread.h"
 #include "replication/replica_options.h"
 
@@ -31,7 +32,6 @@ struct Assignment {
   bool is_retired = false;
   bool is_data_redundant = false;  // Retired, and a primary has shown that it has every commit.
   std::vector<PeerAddress> peers;
-  std::vector<std::string> former_pair_names;
 
   friend bool operator==(const Assignment&, const Assignment&) = default;
 };
@@ -43,6 +43,11 @@ struct ReplicaReport {
   Epoch epoch{};
   bool is_in_sync = false;
   bool has_unknown_peer = false;
+  bool has_lost_record = false;  // See PairRecordStore.
+  std::uint64_t available_disk_size = 0;
+  LogDescription log;
+  // The incarnations of this process that renames of the pair have ended.
+  std::vector<Member> former_incarnations;
 };
 
 // All are called on the agent's thread.
@@ -73,6 +78,8 @@ class FleetAgent {
   void set_report(ReplicaReport report);
   // Call, on any thread, when a node without a pair has read its data directory.
   void set_stored_log(StoredLog stored_log);
+  // Returns the name that the node's data had last, or "" if it is unknown. Call on any thread.
+  std::string get_data_pair_name();
 
  private:
   Duration run_step();
@@ -82,6 +89,8 @@ class FleetAgent {
   bool check_stored_log();
   void survey_other_nodes(const std::string& pair_name);
   [[nodiscard]] bool is_refresh_due(const std::optional<ReplicaReport>& report) const;
+  void continue_after_rename(const ReplicaReport& report);
+  void update_name_claim();
   void repair_pair(const PairView& view);
   void check_resignation(const ReplicaReport& report);
   [[nodiscard]] const std::string& get_name() const { return options_.registration.name; }
@@ -89,14 +98,17 @@ class FleetAgent {
   FleetAgentOptions options_;
   FleetAgentHandlers handlers_;
   FleetClient fleet_;
+  NameClaimFile name_claim_{fleet_, options_.registration.name, options_.data_directory};
   bool is_registered_ = false;
   std::optional<Assignment> assignment_;
   Duration step_interval_ = std::chrono::milliseconds(50);
   int steps_since_refresh_ = 0;
+  std::chrono::steady_clock::time_point step_time_;  // When the last step ended.
   std::string last_warning_;
   std::mutex report_mutex_;
   std::optional<ReplicaReport> report_;
-  StoredLog stored_log_;  // Also guarded by report_mutex_.
+  StoredLog stored_log_;        // Also guarded by report_mutex_.
+  std::string data_pair_name_;  // Likewise.
   PeriodicThread thread_{"fleet-agent", [this] { return run_step(); }};
 };
 

@@ -15,6 +15,7 @@
 #include "io/address_space_holder.h"
 #include "io/crash_handler.h"
 #include "io/memory_prefaulter.h"
+#include "io/process_isolation.h"
 #include "io/step_watchdog.h"
 #include "io/system_disk.h"
 #include "io/system_event_loop.h"
@@ -23,10 +24,10 @@
 #include "io/tcp_acceptor.h"
 #include "io/tcp_network.h"
 #include "io/termination_signals.h"
-#include "node/etcd_configuration_store.h"
 #include "node/exclusive_resources.h"
 #include "node/fleet_agent.h"
 #include "node/metrics_format.h"
+#include "node/pair_record_store.h"
 #include "node/status_format.h"
 #include "node/status_server.h"
 #include "protocol/scram.h"
@@ -95,6 +96,7 @@ class Node {
   void start_reading_stored_log();
   void start_replica();
   NodeMeasurements take_measurements();
+  nlohmann::json format_node_status();
   void report_to_agent();
   void handle_signal(StopMode mode);
   [[nodiscard]] ReplicaStatus get_status() const {
@@ -106,6 +108,7 @@ class Node {
   std::string activity_ = kRegisteringActivity;     // While there is no replica.
   StoredLog stored_log_;                            // Likewise.
   std::vector<WitnessedCommit> witnessed_commits_;  // For the next replica.
+  std::vector<Member> former_incarnations_;         // See ReplicaReport.
   bool is_stopping_ = false;
   SystemEventLoop loop_{options_.polling_mode};
   TerminationSignals signals_{loop_, [this](StopMode mode) { handle_signal(mode); }};
@@ -117,15 +120,13 @@ class Node {
   TcpNetwork network_{loop_, options_.tls_directory, options_.replica.client_address};
   SystemRandom random_;
   std::deque<SystemWorkerThread> workers_;
-  std::optional<EtcdConfigurationStore> configuration_store_;
+  std::optional<PairRecordStore> configuration_store_;
   std::optional<Replica> replica_;
   std::optional<StepWatchdog> watchdog_;
   StatusServer status_server_{
       loop_, options_.status_address,
       load_tls_context(options_.tls_directory, TlsPurpose::kAcceptClients),
-      StatusHandlers{
-          [this] { return format_status(options_.replica, get_status(), take_measurements()); },
-          format_node_metrics}};
+      StatusHandlers{[this] { return format_node_status(); }, format_node_metrics}};
   Timer report_timer_{loop_, [this] { report_to_agent(); }};
   std::optional<FleetAgent> agent_;
   Task stored_log_task_;
@@ -188,11 +189,12 @@ FleetAgentHandlers Node::make_agent_handlers() {
 void Node::apply_assignment(const Assignment& assignment) {
   if (is_stopping_) return;
   if (assignment.pair_name != options_.replica.pair_name) {
+    if (replica_) former_incarnations_.push_back(replica_->inspect_node().status.member);
+    if (assignment.pair_name.empty()) former_incarnations_.clear();
     replica_.reset();
     watchdog_.reset();
   }
   options_.replica.pair_name = assignment.pair_name;
-  options_.replica.former_pair_names = assignment.former_pair_names;
   options_.replica.peers = assignment.peers;
   if (assignment.pair_name.empty()) {
     activity_ = describe_wait(assignment);
@@ -229,8 +231,7 @@ void Node::start_replica() {
   stored_log_task_ = {};
   stored_log_ = {};
   agent_->set_stored_log({});
-  configuration_store_.emplace(loop_, scheduler_, options_.etcd,
-                               make_record_key(options_.replica.pair_name));
+  configuration_store_.emplace(loop_, scheduler_, options_.etcd, options_.replica.pair_name);
   replica_.emplace(ReplicaEnvironment{.scheduler = scheduler_,
                                       .network = network_,
                                       .disk = disk_,
@@ -263,6 +264,12 @@ NodeMeasurements Node::take_measurements() {
           .busy_seconds_by_thread = std::move(busy_seconds)};
 }
 
+nlohmann::json Node::format_node_status() {
+  nlohmann::json status = format_status(options_.replica, get_status(), take_measurements());
+  status["data_pair"] = agent_->get_data_pair_name();
+  return status;
+}
+
 void Node::report_to_agent() {
   if (!replica_ || is_stopping_) return;
   report_timer_.start_after(kReportInterval);
@@ -274,7 +281,11 @@ void Node::report_to_agent() {
                       .role = status.role,
                       .epoch = status.epoch,
                       .is_in_sync = status.is_in_sync,
-                      .has_unknown_peer = activity.has_unknown_peer});
+                      .has_unknown_peer = activity.has_unknown_peer,
+                      .has_lost_record = configuration_store_->has_lost_record(),
+                      .available_disk_size = status.page_store.available_disk_size,
+                      .log = status.log,
+                      .former_incarnations = former_incarnations_});
 }
 
 void Node::handle_signal(StopMode mode) {
@@ -298,6 +309,7 @@ std::size_t choose_worker_count(std::size_t core_count) {
 }
 
 void run_node(NodeOptions options) {
+  deny_process_inspection();
   start_address_space_holder();
   Node(std::move(options)).run_until_signal();
 }

@@ -20,7 +20,7 @@ struct CheckpointMetadata {
   Position position;
   EpochHistory history;
   std::string_view state;  // From ReplicatedState::capture_checkpoint().
-  // Set only by a restore. Such data may be opened under any pair name.
+  // Set only by a restore.
   std::optional<RestorePoint> restore_point;
 };
 

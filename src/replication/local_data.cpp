@@ -77,12 +77,6 @@ LocalData::LocalData(NodeContext& context, std::unique_ptr<PageStore> store, std
       apply_queue_changed_(context.scheduler),
       store_(std::move(store)) {
   const CheckpointMetadata checkpoint = decode_checkpoint_metadata(opened_metadata_);
-  if (!checkpoint.restore_point && checkpoint.pair_name != context.options.pair_name &&
-      std::ranges::count(context.options.former_pair_names, checkpoint.pair_name) == 0) {
-    throw std::runtime_error(
-        fmt::format("the data directory belongs to pair \"{}\", but this node is in pair \"{}\"",
-                    checkpoint.pair_name, context.options.pair_name));
-  }
   applied_position_ = checkpoint.position;
   log_ = std::make_unique<LocalLog>(context, checkpoint);
   checkpoints_ = std::make_unique<CheckpointScheduler>(context, *store_, checkpoint.data_id,

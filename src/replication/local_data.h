@@ -21,8 +21,7 @@ class LocalData {
  public:
   // These three suspend, and throw CorruptionError, FormatVersionError or DiskError.
 
-  // Returns null if the directory has never held a checkpoint. Throws std::runtime_error if it
-  // belongs to another pair.
+  // Returns null if the directory has never held a checkpoint.
   static std::unique_ptr<LocalData> open_directory(NodeContext& context);
   // Creates the data of a new pair in an empty directory.
   static void initialize_directory(NodeContext& context, DataId data_id);

@@ -27,7 +27,6 @@ struct PeerAddress {
 
 struct ReplicaOptions {
   std::string pair_name;
-  std::vector<std::string> former_pair_names;  // An older checkpoint may have one of these.
   std::string node_name;
   std::string client_address;      // Listen address for gateways and other clients.
   std::string peer_address;        // Listen address for the other nodes of the pair.

@@ -39,9 +39,11 @@ std::optional<std::string> set_aside_data(Disk& disk, Epoch forced_epoch) {
   return prefix;
 }
 
+bool is_superseded_file(std::string_view file_name) { return file_name.starts_with(kPrefixStart); }
+
 void finish_setting_aside(Disk& disk) {
   for (const std::string& name : disk.list_files()) {
-    if (name.starts_with(kPrefixStart) && name.ends_with(kMarkerName)) {
+    if (is_superseded_file(name) && name.ends_with(kMarkerName)) {
       rename_files(disk, name.substr(0, name.size() - kMarkerName.size()));
     }
   }

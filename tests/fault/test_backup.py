@@ -13,7 +13,9 @@ import pytest
 from disk_faults import damage_cold_page, invert_bytes
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
 from large_table import LargeTable
+from networked_cluster import GATEWAYS
 from node_tools import promote_node
+from postgres_tools import query_column
 
 WRITER_COUNT = 4
 
@@ -175,3 +177,30 @@ def test_reads_a_backup_from_standard_input(cluster, tmp_path):
     command = [HOLDFAST_PROGRAM, "restore", "--input=-", "--node-dir", tmp_path / "node"]
     result = subprocess.run(command, input=path.read_bytes(), capture_output=True, check=True)
     assert b"restored pair pair1" in result.stderr
+
+
+def test_deposed_primary_sends_no_backup(networked_cluster, tmp_path):
+    cluster = networked_cluster
+    old_name = cluster.find_node("primary").name
+    cluster.network.set_dropped_links(cluster.list_isolating_links(old_name, [GATEWAYS[1]]))
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE seats (seat int)")
+    assert cluster.fetch_node_status(old_name)["role"] == "primary"
+
+    # The command reaches etcd and the deposed primary, but no node of the current epoch.
+    other_names = [name for name in cluster.node_names if name != old_name]
+    command = [HOLDFAST_PROGRAM, "backup", "--output", tmp_path / "backup"]
+    command += cluster.list_common_options("administrator-local")
+    with cluster.pause_processes(*other_names), cluster.network.enter_host(GATEWAYS[1]):
+        result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True)
+    assert result.returncode == 1 and "in the current epoch" in result.stderr
+
+
+def test_administrator_hides_a_stored_role_with_its_name(cluster):
+    cluster.open_connection().execute("CREATE USER dba PASSWORD 'secret'")
+    cluster.stop_processes()
+    for path in cluster.directory.glob("config/pair1-node?.toml"):
+        path.write_text(path.read_text().replace('user = "holdfast"', 'user = "dba"'))
+    cluster.start_processes()
+    with cluster.open_connection(user="dba") as connection:
+        assert query_column(connection, "SELECT rolname FROM pg_roles") == ["dba"]

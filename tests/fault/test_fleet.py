@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import time
@@ -9,10 +10,19 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from disk_faults import limit_disk_capacity, preload_injector
 from holdfast_tools.cluster import Node, run_holdfast, wait_until
-from node_tools import FULL_SUITE_ONLY, FULL_SUITE_SCALE, expect_log_text, wait_until_settled
+from holdfast_tools.ports import HOST, reserve_ports
+from node_tools import (
+    FULL_SUITE_ONLY,
+    FULL_SUITE_SCALE,
+    expect_log_text,
+    kill_nodes,
+    wait_until_settled,
+)
 from postgres_tools import query_value, start_call
 from recorded_workload import run_recorded_workload
+from recovery_tools import run_nodes, wait_for_activity
 
 
 def run_admin_command(cluster, *arguments):
@@ -224,3 +234,69 @@ def test_gateway_restarts_and_serves_while_etcd_is_paused(cluster):
     connection = cluster.open_connection()
     connection.execute("UPDATE seats SET seat = 8")
     assert query_value(connection, "SELECT seat FROM seats") == 8
+
+
+def test_returning_node_never_shares_a_zone_with_its_replacement(create_cluster):
+    cluster = create_cluster(pool_nodes=1)
+    names = ["pair1-node3", "pool-node1"]
+    configure_nodes(cluster, dict.fromkeys(names, 'zone = "c"'), replacement_delay="1s")
+    retired_node = cluster.fetch_pair().nodes[2]
+    retired_node.send_signal(signal.SIGKILL)
+    wait_for_replacement(cluster, retired_node)
+    cluster.start_processes()
+    with pytest.raises(RuntimeError, match='share zone "c"'):
+        run_admin_command(cluster, "pool", "reinstate", retired_node.name)
+
+    kill_nodes(cluster, cluster.fetch_pair().nodes)
+    run_admin_command(cluster, "promote", "--force", "--node", retired_node.name)
+    assert [name for name in names if name in list_nodes(cluster, "pair")] == [retired_node.name]
+
+
+def test_spare_host_keeps_its_role_beside_a_full_node(create_cluster, monkeypatch):
+    preload_injector(monkeypatch)
+    cluster = create_cluster()
+    configure_nodes(cluster, {"pair1-node3": "spare_host = true"})
+    wait_until(lambda: cluster.find_node("spare").name == "pair1-node3")
+    full_node = cluster.find_node("standby")
+    capacity = 300 << 20
+    limit_disk_capacity(full_node, capacity)
+    with (Path(full_node.data_directory) / "filler").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, capacity // 2)
+    wait_until(lambda: cluster.find_node("spare").name == full_node.name)
+    wait_until_settled(cluster)
+    epoch = cluster.fetch_pair().epoch
+    # A member on a spare host looks for a successor every second.
+    time.sleep(4)
+    assert cluster.fetch_pair().epoch == epoch
+
+
+def test_replaced_node_exits_when_it_resumes_beside_its_namesake(cluster, tmp_path):
+    spare = cluster.find_node("spare")
+    spare.send_signal(signal.SIGSTOP)
+    with reserve_ports(3) as port:
+        client, peer, status = (f"{HOST}:{port + index}" for index in range(3))
+        options = [f"--client-address={client}", f"--peer-address={peer}"]
+        options += [f"--status-address={status}", f"--data-dir={tmp_path / 'data'}"]
+        with run_nodes(cluster, [spare], *options):
+            wait_for_activity(Node(spare.name, "spare", None, "", client, status), "following")
+            with expect_log_text(cluster, spare, "another node has registered"):
+                spare.send_signal(signal.SIGCONT)
+            run_admin_command(cluster, "status", "--wait", "30s")
+
+
+@pytest.mark.parametrize("delay_s", [0.0005, 0.001, 0.002, 0.004])
+def test_stop_during_a_handover_is_recorded(cluster, delay_s):
+    nodes = [cluster.find_node(role) for role in ("spare", "primary", "standby")]
+    for node in nodes:
+        node.send_signal(signal.SIGTERM)
+        time.sleep(delay_s)
+    wait_until(lambda: all(node.role == "down" for node in cluster.fetch_pair().nodes))
+    with reserve_ports(3) as port:
+        for index, node in enumerate(nodes):
+            path = cluster.directory / f"config/{node.name}.toml"
+            address_line = f'peer_address = "{HOST}:{port + index}"'
+            path.write_text(re.sub("peer_address = .*", address_line, path.read_text()))
+            old_directory = shutil.move(node.data_directory, f"{node.data_directory}.old")
+            shutil.copytree(old_directory, node.data_directory)
+        with run_nodes(cluster, nodes):
+            run_admin_command(cluster, "status", "--wait", "20s")

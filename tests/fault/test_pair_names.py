@@ -2,18 +2,23 @@
 
 import re
 import shutil
+import signal
+import subprocess
 
 import psycopg
 import pytest
-from holdfast_tools.cluster import run_holdfast, wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, Node, run_holdfast, wait_until
+from node_tools import kill_nodes
 from postgres_tools import query_column, query_value
-
-
-def run_command(cluster, *arguments, expected_error=None):
-    result = run_holdfast(*arguments, "--data-dir", cluster.directory)
-    assert (result.returncode == 0) == (expected_error is None), result.stderr
-    assert (expected_error or "") in result.stderr
-    return result.stdout
+from recovery_tools import (
+    commit_sale,
+    list_sales,
+    run_command,
+    run_nodes,
+    run_promote,
+    wait_for_activity,
+    wait_for_promotion,
+)
 
 
 def test_restored_pair_replaces_the_original(create_cluster, tmp_path):
@@ -97,3 +102,99 @@ def test_deletion_can_be_undone(create_cluster):
     run_command(cluster, "pair", "create", "pair1", "--nodes", "pair1-node1", "pair1-node2")
     run_command(cluster, "promote", "--force")
     assert query_value(cluster.open_connection(), "SELECT seat FROM seats") == 7
+
+
+def change_directory(cluster, *arguments):
+    """Run `holdfast pair ARGUMENTS` only until etcd has the change."""
+
+    def list_pair_names():
+        return {row.split()[0] for row in run_command(cluster, "pair", "list").splitlines()[1:]}
+
+    command = [HOLDFAST_PROGRAM, "pair", *arguments, "--force", "--data-dir", cluster.directory]
+    with subprocess.Popen(command) as process:
+        wait_until(lambda: arguments[1] not in list_pair_names())
+        process.kill()
+
+
+@pytest.mark.parametrize("paused_roles", [["primary"], ["primary", "standby"]])
+def test_deletion_needs_force_while_sessions_are_unknown(create_cluster, paused_roles):
+    cluster = create_cluster(spares=0)
+    cluster.restart_with_node_options(failure_timeout="20s")
+    nodes = [cluster.find_node(role) for role in paused_roles]
+    connection = cluster.open_connection()
+    connection.execute("BEGIN; CREATE TABLE seats (seat int)")
+    for node in nodes:
+        node.send_signal(signal.SIGSTOP)
+    run_command(cluster, "pair", "delete", "pair1", expected_error="open sessions")
+    for node in nodes:
+        node.send_signal(signal.SIGCONT)
+    assert connection.execute("COMMIT").statusmessage == "COMMIT"
+
+
+@pytest.mark.parametrize("role", ["primary", "standby"])
+def test_rename_survives_the_loss_of_a_member(cluster, role):
+    commit_sale(cluster, 1)
+    lost_node = cluster.find_node(role)
+    nodes = cluster.fetch_pair().nodes
+    # No node reacts to the loss before the record has its new key.
+    for node in nodes:
+        node.send_signal(signal.SIGSTOP)
+    lost_node.send_signal(signal.SIGKILL)
+    change_directory(cluster, "rename", "pair1", "sales")
+    for node in nodes:
+        if node != lost_node:
+            node.send_signal(signal.SIGCONT)
+
+    wait_until(lambda: run_holdfast("status", "--data-dir", cluster.directory).returncode == 0)
+    assert [pair["name"] for pair in cluster.fetch_status()["pairs"] if pair["in_sync"]] == [
+        "sales"
+    ]
+    cluster.uris = [cluster.uri.replace("/pair1", "/sales")]
+    commit_sale(cluster, 2)
+    assert list_sales(cluster) == [1, 2]
+
+
+def test_status_waits_for_the_new_name(cluster):
+    change_directory(cluster, "rename", "pair1", "sales")
+    run_command(cluster, "status", "--wait", "60s")
+    assert [pair["name"] for pair in cluster.fetch_status()["pairs"]] == ["sales"]
+
+
+def test_nodes_of_a_deleted_pair_ignore_the_next_pair_with_its_name(create_cluster):
+    cluster = create_cluster(pairs=2, spares=0, buffer_pool="16MB")
+    # A node reads only records with a later epoch than its own.
+    while cluster.fetch_pair(1).epoch <= cluster.fetch_pair(0).epoch:
+        run_command(cluster, "switchover", "--pair", "pair2")
+    nodes = cluster.fetch_pair().nodes
+    for node in nodes:
+        node.send_signal(signal.SIGSTOP)
+    change_directory(cluster, "delete", "pair1")
+    change_directory(cluster, "rename", "pair2", "pair1")
+    for node in nodes:
+        node.send_signal(signal.SIGCONT)
+    for node in nodes:
+        wait_for_activity(node, "retired")
+
+
+def test_node_that_missed_a_rename_rejoins_after_a_regrouping(cluster):
+    commit_sale(cluster, 1)
+    node_names = [node.name for node in cluster.fetch_pair().nodes]
+    spare = cluster.find_node("spare")
+    kill_nodes(cluster, [spare])
+    run_command(cluster, "pair", "rename", "pair1", "sales", "--force")
+    run_command(cluster, "pair", "delete", "sales", "--force")
+    with run_nodes(cluster, [spare]):
+        run_command(cluster, "pair", "create", "sales", "--nodes", *node_names)
+        wait_for_promotion(cluster)
+        run_command(cluster, "status", "--wait", "30s")
+
+
+def test_promotion_refuses_data_with_another_name(create_cluster):
+    cluster = create_cluster(spares=0)
+    commit_sale(cluster, 1)
+    node_names = [node.name for node in cluster.fetch_pair().nodes]
+    run_command(cluster, "pair", "delete", "pair1", "--force")
+    for node in cluster.fetch_status()["pool"]:
+        wait_for_activity(Node(**node), "retired")
+    run_command(cluster, "pair", "create", "sales", "--nodes", *node_names)
+    wait_until(lambda: 'has the data of pair "pair1"' in run_promote(cluster, "--force").stderr)

@@ -2,11 +2,13 @@
 
 import shutil
 import signal
+import subprocess
+import time
 from pathlib import Path
 
 import psycopg
 import pytest
-from holdfast_tools.cluster import run_holdfast, wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
 from node_tools import (
     expect_log_text,
     kill_nodes,
@@ -18,7 +20,10 @@ from recovery_tools import (
     commit_sale,
     find_nodes,
     list_sales,
+    run_command,
+    run_nodes,
     run_promote,
+    wait_for_activity,
     wait_for_last_commit,
     wait_for_promotion,
 )
@@ -186,3 +191,86 @@ def test_restored_pair_in_a_fleet_survives_the_loss_of_etcd(create_cluster, tmp_
     assert "see `holdfast promote`" in result.stderr
     assert "etcd has no record" in wait_for_promotion(cluster).stdout
     assert list_sales(cluster) == [1, 2]
+
+
+def test_report_names_its_trust_in_the_record(cluster):
+    commit_sale(cluster, 1)
+    nodes = find_nodes(cluster)
+    kill_nodes(cluster, nodes)
+    with run_nodes(cluster, [nodes[1]]):
+        wait_for_activity(nodes[1], "to continue alone")
+        report = run_command(cluster, "promote")
+        assert "No acknowledged commit is lost" in report and "add --restored-etcd" in report
+        report = run_command(cluster, "promote", "--restored-etcd")
+        assert "No acknowledged commit is lost" not in report and "MAY BE LOST" in report
+
+
+def test_report_needs_the_last_members_after_the_loss_of_etcd(create_cluster):
+    cluster = create_cluster(pool_nodes=1)
+    commit_sale(cluster, 1)
+    *members, spare = find_nodes(cluster)
+    wait_for_last_commit(cluster, spare)
+    wait_until(lambda: (spare.fetch_status()["log"]["record"] or {}).get("standby"))
+    kill_nodes(cluster, [spare])
+    commit_sale(cluster, 2)
+    cluster.stop_processes()
+    for directory in cluster.directory / "data/etcd", *(node.data_directory for node in members):
+        shutil.rmtree(directory)
+
+    with start_without_waiting(cluster):
+        assert "MAY BE LOST" in wait_for_promotion(cluster).stdout
+
+
+@pytest.mark.parametrize("role", ["primary", "standby"])
+def test_each_last_member_keeps_the_last_commit(create_cluster, role):
+    cluster = create_cluster(spares=0)
+    name = cluster.find_node(role).name
+    nodes = cluster.fetch_pair().nodes
+    commit_sale(cluster, 1)
+    kill_nodes(cluster, nodes)
+    cluster.stop_processes()
+    shutil.rmtree(cluster.directory / "data/etcd")
+
+    with start_without_waiting(cluster):
+        for node in nodes:
+            wait_for_activity(node, "no record")
+        assert "LOST" not in run_command(cluster, "promote", "--force", "--node", name)
+        assert list_sales(cluster) == [1]
+
+
+@pytest.mark.parametrize("has_superseded_files", [False, True])
+def test_retired_node_keeps_commits_that_a_promotion_gave_up(create_cluster, has_superseded_files):
+    cluster = create_cluster(pool_nodes=2, buffer_pool="16MB")
+    commit_sale(cluster, 1)
+    primary, standby, spare = find_nodes(cluster)
+    wait_for_last_commit(cluster, spare)
+    kill_nodes(cluster, [spare])
+    commit_sale(cluster, 2)
+    kill_nodes(cluster, [primary, standby])
+
+    with run_nodes(cluster, [spare], "--replacement-delay=3s"):
+        wait_for_activity(spare, "waiting for a primary")
+        if has_superseded_files:
+            with run_nodes(cluster, [primary]):
+                wait_for_activity(primary, "to continue alone")
+                run_command(cluster, "promote", "--force", "--node", spare.name)
+                wait_for_activity(primary, "mirroring")
+        else:
+            run_command(cluster, "promote", "--force")
+        wait_until(lambda: run_command(cluster, "pool", "list").count("retired") == 2)
+        with run_nodes(cluster, [primary]):
+            wait_for_activity(primary, "retired")
+            # The node compares its log with the primary's every second.
+            time.sleep(3)
+            assert "keep the data directory" in primary.fetch_status()["activity"]
+
+
+def test_role_change_during_the_survey_is_not_taken_for_a_lost_record(cluster):
+    primary = cluster.find_node("primary")
+    # The command waits for this node.
+    with cluster.pause_node("spare"):
+        command = [HOLDFAST_PROGRAM, "promote", "--data-dir", cluster.directory]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+            assert process.stdout.readline().startswith(b"Record of epoch")
+            primary.send_signal(signal.SIGKILL)
+            assert b"changing its roles" in process.communicate()[1]

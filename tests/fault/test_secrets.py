@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import re
 import secrets
 import subprocess
@@ -9,9 +10,10 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from holdfast_tools.cluster import REPOSITORY_ROOT, run_holdfast
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, REPOSITORY_ROOT, run_holdfast, wait_until
 from node_tools import kill_and_restart
 from postgres_tools import query_column
+from recovery_tools import wait_for_activity
 from session_client import ReplyStatus, SessionClient
 
 
@@ -154,3 +156,19 @@ def test_backup_does_not_reuse_an_old_partial_file(cluster, tmp_path):
         assert result.returncode == 0, result.stderr
         assert earlier_reader.read() == b""
     assert path.stat().st_mode & 0o777 == 0o600
+
+
+def test_process_of_the_same_user_cannot_inspect_a_node(cluster):
+    node = cluster.kill_node("spare")
+    wait_until(lambda: cluster.find_node("down"))
+    # Without its capabilities, root is subject to the same check as any other user.
+    prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
+    config_path = cluster.directory / f"config/{node.name}.toml"
+    command = [*prefix, HOLDFAST_PROGRAM, "node", "--config", config_path, "--buffer-pool=16MB"]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_for_activity(node, "following")
+            command = [*prefix, "ls", f"/proc/{process.pid}/root/"]
+            assert b"Permission denied" in subprocess.run(command, capture_output=True).stderr
+        finally:
+            process.kill()

@@ -3,83 +3,31 @@
 import os
 import shutil
 import signal
-import subprocess
 import time
-from contextlib import ExitStack, contextmanager
 
 import psycopg
 import pytest
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, Node, run_holdfast, wait_until
+from holdfast_tools.cluster import Node, run_holdfast, wait_until
 from holdfast_tools.ports import HOST, reserve_ports
 from node_tools import kill_nodes, start_without_waiting, wait_until_settled
 from recovery_tools import (
     commit_sale,
     find_nodes,
     list_sales,
+    restore_snapshots,
+    run_nodes,
     run_promote,
+    take_disk_snapshots,
+    take_etcd_snapshot,
+    wait_for_activity,
     wait_for_last_commit,
     wait_for_promotion,
 )
 
 
-@contextmanager
-def run_nodes(cluster, nodes, *options):
-    """Run `nodes`, unlike `cluster start`, without the other processes that are down."""
-    with ExitStack() as stack:
-        for node in nodes:
-            config_path = cluster.directory / f"config/{node.name}.toml"
-            log = stack.enter_context(cluster.get_log_path(node).open("a"))
-            arguments = [
-                HOLDFAST_PROGRAM,
-                "node",
-                "--config",
-                config_path,
-                "--buffer-pool=16MB",
-                *options,
-            ]
-            stack.callback(stack.enter_context(subprocess.Popen(arguments, stderr=log)).kill)
-        yield
-
-
-def wait_for_activity(node, *texts):
-    """Wait until the activity of `node` contains one of `texts`, and return its status."""
-
-    def fetch_matching_status():
-        try:
-            status = node.fetch_status()
-        except OSError:
-            return None
-        return status if any(text in status["activity"] for text in texts) else None
-
-    return wait_until(fetch_matching_status)
-
-
 def expect_refusal(node):
     status = wait_for_activity(node, "cannot recover", "serving", "mirroring")
     assert status["needs_operator"], status["activity"]
-
-
-def take_snapshots(directories_by_process_id):
-    for process_id in directories_by_process_id:
-        os.kill(process_id, signal.SIGSTOP)
-    for directory in directories_by_process_id.values():
-        shutil.copytree(directory, f"{directory}.snapshot")
-    for process_id in directories_by_process_id:
-        os.kill(process_id, signal.SIGCONT)
-
-
-def take_etcd_snapshot(cluster):
-    take_snapshots({cluster.fetch_status()["etcd"]["pid"]: cluster.directory / "data/etcd"})
-
-
-def take_disk_snapshots(nodes):
-    take_snapshots({node.pid: node.data_directory for node in nodes})
-
-
-def restore_snapshots(cluster):
-    for path in cluster.directory.glob("data/*.snapshot"):
-        shutil.rmtree(path.with_suffix(""))
-        path.rename(path.with_suffix(""))
 
 
 def replace_members_after_snapshots(cluster):

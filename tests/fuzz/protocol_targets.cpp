@@ -311,7 +311,7 @@ void run_fleet_directory(std::string_view input) {
 Strings make_directory_seeds() {
   FleetDirectory directory;
   const std::string empty_text = format_directory(directory);
-  directory.pairs["main"] = {.former_names = {"old"}};
+  directory.pairs["main"] = {.name_time = std::chrono::microseconds(7)};
   directory.nodes["node"] = {
       {"node", "host:1", "host:2", "host:3", "host", "zone"}, NodeState::kAssigned, "main"};
   directory.release_counts["old"] = 1;

@@ -219,13 +219,14 @@ bool SimulatedPair::has_primary() const {
   });
 }
 
-PromotionPlan SimulatedPair::plan_promotion(const std::optional<std::string>& node_name) const {
+PromotionPlan SimulatedPair::plan_promotion(const std::optional<std::string>& node_name,
+                                            bool is_etcd_restored) const {
   std::vector<NodeInspection> inspections;
   for (const auto& node : nodes) {
     if (node->is_running()) inspections.push_back(node->inspect_node());
   }
   return plan_forced_promotion(world_.etcd.get_configuration(), inspections,
-                               nodes.size() - inspections.size(), node_name);
+                               nodes.size() - inspections.size(), node_name, is_etcd_restored);
 }
 
 }  // namespace holdfast::testing

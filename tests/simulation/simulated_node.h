@@ -82,8 +82,8 @@ class SimulatedPair {
   // Returns whether any running node is a primary.
   [[nodiscard]] bool has_primary() const;
   // Returns what `holdfast promote` would do.
-  [[nodiscard]] PromotionPlan plan_promotion(
-      const std::optional<std::string>& node_name = {}) const;
+  [[nodiscard]] PromotionPlan plan_promotion(const std::optional<std::string>& node_name = {},
+                                             bool is_etcd_restored = false) const;
 
   std::vector<std::unique_ptr<SimulatedNode>> nodes;
 

@@ -1,6 +1,19 @@
-"""Commits rows to a table of sales, and runs `holdfast promote`."""
+"""Commits rows to a table of sales, takes and restores snapshots, and runs `holdfast promote`."""
 
-from holdfast_tools.cluster import run_holdfast, wait_until
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import ExitStack, contextmanager
+
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
+
+
+def run_command(cluster, *arguments, expected_error=None):
+    result = run_holdfast(*arguments, "--data-dir", cluster.directory)
+    assert (result.returncode == 0) == (expected_error is None), result.stderr
+    assert (expected_error or "") in result.stderr
+    return result.stdout
 
 
 def run_promote(cluster, *arguments):
@@ -38,3 +51,58 @@ def wait_for_promotion(cluster):
     result = run_promote(cluster, "--force")
     assert result.returncode == 0, result.stderr
     return result
+
+
+@contextmanager
+def run_nodes(cluster, nodes, *options):
+    """Run `nodes`, unlike `cluster start`, without the other processes that are down."""
+    with ExitStack() as stack:
+        for node in nodes:
+            config_path = cluster.directory / f"config/{node.name}.toml"
+            log = stack.enter_context(cluster.get_log_path(node).open("a"))
+            arguments = [
+                HOLDFAST_PROGRAM,
+                "node",
+                "--config",
+                config_path,
+                "--buffer-pool=16MB",
+                *options,
+            ]
+            stack.callback(stack.enter_context(subprocess.Popen(arguments, stderr=log)).kill)
+        yield
+
+
+def wait_for_activity(node, *texts):
+    """Wait until the activity of `node` contains one of `texts`, and return its status."""
+
+    def fetch_matching_status():
+        try:
+            status = node.fetch_status()
+        except OSError:
+            return None
+        return status if any(text in status["activity"] for text in texts) else None
+
+    return wait_until(fetch_matching_status)
+
+
+def take_snapshots(directories_by_process_id):
+    for process_id in directories_by_process_id:
+        os.kill(process_id, signal.SIGSTOP)
+    for directory in directories_by_process_id.values():
+        shutil.copytree(directory, f"{directory}.snapshot")
+    for process_id in directories_by_process_id:
+        os.kill(process_id, signal.SIGCONT)
+
+
+def take_etcd_snapshot(cluster):
+    take_snapshots({cluster.fetch_status()["etcd"]["pid"]: cluster.directory / "data/etcd"})
+
+
+def take_disk_snapshots(nodes):
+    take_snapshots({node.pid: node.data_directory for node in nodes})
+
+
+def restore_snapshots(cluster):
+    for path in cluster.directory.glob("data/*.snapshot"):
+        shutil.rmtree(path.with_suffix(""))
+        path.rename(path.with_suffix(""))

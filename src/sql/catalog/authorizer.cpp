@@ -51,7 +51,10 @@ std::optional<RoleDefinition> Authorizer::find_role(CatalogReader& catalog,
 
 std::vector<RoleDefinition> Authorizer::list_roles(CatalogReader& catalog) const {
   std::vector<RoleDefinition> roles = catalog.list_roles();
-  std::erase_if(roles, [](const RoleDefinition& role) { return role.name == kPublicRoleName; });
+  // The initial role hides a stored role with its name, as in find_role().
+  std::erase_if(roles, [&](const RoleDefinition& role) {
+    return role.name == kPublicRoleName || role.name == initial_role_.name;
+  });
   roles.insert(roles.begin(), initial_role_);
   return roles;
 }

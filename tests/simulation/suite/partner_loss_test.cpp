@@ -122,6 +122,13 @@ TEST_P(PartnerLossTest, SpareWithAnUnappliedBacklogDoesNotThrottleTheNewPrimary)
   }
 }
 
+TEST_P(PartnerLossTest, RetiredNodeThatStillFollowsIsNotAdmitted) {
+  primary->set_peers({{standby->get_name(), standby->get_name() + ":2"}});
+  standby->kill_process();
+  run_monitored(seconds(2));
+  EXPECT_FALSE(get_configuration().get_mirror().has_value());
+}
+
 TEST_P(PartnerLossTest, PairContinuesAfterAPauseWhileEtcdRefusesWrites) {
   cluster.world.etcd.faults.is_dropping_writes = true;
   expect_commit_after_pauses();

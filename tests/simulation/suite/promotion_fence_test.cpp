@@ -79,7 +79,11 @@ TEST_P(PromotionFenceTest, PrimaryStopsFirstAlthoughItsEpochIsHigher) {
   cluster.world.clock.run_for(seconds(2));
   cluster.world.etcd.restore_snapshot(snapshot);
   cluster.world.etcd.faults.unreachable_hosts.clear();
-  write_promotion();
+  // The lost epochs exceed even those that the promotion skips.
+  Configuration record =
+      plan_forced_promotion(get_configuration(), {spare->inspect_node()}, 2, {}).record;
+  record.forced_epoch = record.epoch = get_successor(get_configuration().epoch);
+  cluster.world.etcd.write_configuration(record);
   ASSERT_GT(primary->get_status()->epoch, get_configuration().epoch);
   expect_no_reply_after(wait_for_successor());
 }

@@ -4,7 +4,7 @@
 #include "cli/certificates.h"
 #include "cli/option_values.h"
 #include "cli/server_options.h"
-#include "cli/text_file.h"
+#include "io/text_file.h"
 #include "support/system_loop_test.h"
 
 namespace holdfast::cli {

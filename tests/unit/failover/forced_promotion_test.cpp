@@ -40,12 +40,12 @@ TEST(ForcedPromotionTest, PublishesOnlyCommitsThatCannotHaveBeenRefused) {
   const Configuration solo = make_record(false);
   const std::vector<TestCase> test_cases = {
       {"member", pair, make_node("b", 4, 90), 1, 90, LossRisk::kOnlyIfDiskIsOld},
-      {"spare", pair, make_node("c", 4, 90), 2, 90, LossRisk::kAfterRecord},
+      {"spare", pair, make_node("c", 4, 90), 2, 50, LossRisk::kAfterRecord},
       {"lagging spare", pair, make_node("c", 4, 45), 2, 45, LossRisk::kBeforeRecord},
       {"earlier epoch", pair, make_node("c", 2, 90), 2, 0, LossRisk::kBeforeRecord},
       {"evicted member", solo, make_node("b", 4, 45), 1, 40, LossRisk::kNone},
       {"short log", solo, make_node("c", 4, 30), 2, 30, LossRisk::kBeforeRecord},
-      {"no record", std::nullopt, make_node("c", 4, 90), 0, 90, LossRisk::kOnlyIfDiskIsOld},
+      {"no record", std::nullopt, make_node("c", 4, 90), 0, 90, LossRisk::kUnknown},
       {"no record, absent node", std::nullopt, make_node("c", 4, 90), 1, 0, LossRisk::kUnknown},
       {"restored etcd", solo, make_node("c", 9, 90), 1, 0, LossRisk::kUnknown},
   };
@@ -75,6 +75,53 @@ TEST(ForcedPromotionTest, PublishesTheEndOfTheLogIfItsLastMembersAnswer) {
   EXPECT_EQ(plan_forced_promotion(std::nullopt, nodes, 3).record.published_lsn, Lsn{90});
   nodes[1].status.member.node_name = "c";
   EXPECT_EQ(plan_forced_promotion(std::nullopt, nodes, 3).record.published_lsn, Lsn{80});
+}
+
+TEST(ForcedPromotionTest, StoredRecordsDecideAlthoughEveryRegisteredNodeAnswers) {
+  std::vector nodes{make_node("b", 4, 90), make_node("c", 4, 90)};
+  nodes[1].stored_record = make_record(true);
+  PromotionPlan plan = plan_forced_promotion(std::nullopt, nodes, 0);
+  EXPECT_EQ(plan.record.published_lsn, Lsn{});
+  EXPECT_EQ(plan.loss_risk, LossRisk::kUnknown);
+
+  nodes[1].stored_record = make_record(false);
+  plan = plan_forced_promotion(std::nullopt, nodes, 0);
+  EXPECT_EQ(plan.record.published_lsn, Lsn{40});
+  EXPECT_EQ(plan.loss_risk, LossRisk::kUnknown);
+}
+
+TEST(ForcedPromotionTest, EachLastMemberHasEveryCommit) {
+  std::vector nodes{make_node("a", 4, 90), make_node("b", 4, 88), make_node("c", 4, 80)};
+  nodes[0].stored_record = make_record(true);
+  const PromotionPlan plan = plan_forced_promotion(std::nullopt, nodes, 0, "b");
+  EXPECT_EQ(plan.record.published_lsn, Lsn{88});
+  EXPECT_EQ(plan.loss_risk, LossRisk::kOnlyIfDiskIsOld);
+  EXPECT_EQ(plan_forced_promotion(std::nullopt, nodes, 0, "c").loss_risk, LossRisk::kUnknown);
+}
+
+TEST(ForcedPromotionTest, FilesWithoutARecordKeepTheirLastCommitsAsUnconfirmed) {
+  std::vector nodes{make_node("a", 4, 90), make_node("b", 0, 0)};
+  nodes[1].status.log = {DataCondition::kEmpty};
+  const PromotionPlan plan = plan_forced_promotion(std::nullopt, nodes, 0);
+  EXPECT_EQ(plan.record.published_lsn, Lsn{90});
+  EXPECT_TRUE(plan.unconfirmed_position.has_value());
+}
+
+TEST(ForcedPromotionTest, RestoredDataKeepsTheCommitsOfItsBackup) {
+  NodeInspection node = make_node("a", 4, 90);
+  node.status.log.restore_point = {node.status.log.end_position, Lsn{85}};
+  for (const std::size_t absent_node_count : {0, 1}) {
+    EXPECT_EQ(plan_forced_promotion(std::nullopt, {node}, absent_node_count).record.published_lsn,
+              Lsn{85});
+  }
+}
+
+TEST(ForcedPromotionTest, OneMemberProvesNothingUnderARestoredRecord) {
+  const std::vector nodes{make_node("b", 4, 90)};
+  EXPECT_TRUE(plan_forced_promotion(make_record(true), nodes, 1).assumes_current_record);
+  const PromotionPlan plan = plan_forced_promotion(make_record(true), nodes, 1, {}, true);
+  EXPECT_LT(plan.record.published_lsn, Lsn{90});
+  EXPECT_EQ(plan.loss_risk, LossRisk::kUnknown);
 }
 
 TEST(ForcedPromotionTest, RefusesWhileThePairCanStillAct) {

@@ -27,6 +27,21 @@ class ReplacementTest : public FleetTest {
   }
 };
 
+TEST_F(ReplacementTest, ReinstatedNodeNeverStaysInTheZoneOfAnother) {
+  reinstate_node(directory, {.name = "d", .machine = "d", .zone = "1"}, "sales");
+  EXPECT_THAT(list_names(list_preferred_members(directory, {"sales", "a", "d"}, "d")),
+              ElementsAre("b", "c"));
+  repair_pair({"sales", "a", "b", {{"b", 0s}, {"c", 1s}, {"d", 0s}}});
+  EXPECT_THAT(list_pair("sales"), ElementsAre("a", "b", "c"));
+}
+
+TEST_F(ReplacementTest, SurplusIsRetiredOnlyWhenEverySpareHasBeenWatched) {
+  reinstate_node(directory, {.name = "d", .machine = "d"}, "sales");
+  repair_pair({"sales", "a", "b", {{"b", 0s}, {"c", 10ms}}});
+  repair_pair({"sales", "a", "b", {{"b", 0s}, {"c", 10ms}, {"d", 1s}}});
+  EXPECT_THAT(list_pair("sales"), ElementsAre("a", "b", "c"));
+}
+
 TEST_F(ReplacementTest, SelectsOnlyNonMembersThatWereSilentLongEnough) {
   struct TestCase {
     std::string name;

@@ -10,10 +10,10 @@
 #include <thread>
 
 #include "cli/certificates.h"
-#include "cli/text_file.h"
 #include "io/crash_handler.h"
 #include "io/notice_thread.h"
 #include "io/tcp_network.h"
+#include "io/text_file.h"
 #include "io/tls_stream.h"
 #include "node/http_client.h"
 #include "node/status_server.h"
@@ -66,8 +66,8 @@ class TlsTest : public SystemLoopTest {
     // A node that trusts this cluster, but has its certificate from another.
     request.output_directory = directory / "other";
     cli::create_certificates(request);
-    cli::write_private_file(directory / "other/node-a/ca.crt",
-                            cli::read_text_file(directory / "node-a/ca.crt"));
+    write_private_file(directory / "other/node-a/ca.crt",
+                       read_text_file(directory / "node-a/ca.crt"));
   }
 
   // An empty name stands for plaintext.
@@ -126,15 +126,14 @@ TEST_F(TlsTest, ExchangesMessagesOnlyBetweenAllowedRoles) {
 }
 
 TEST_F(TlsTest, GatewayAuthorityCertifiesOnlyGateways) {
-  const cli::KeyAndCertificate authority{
-      cli::read_text_file(directory / "authorities/gateway.key"),
-      cli::read_text_file(directory / "authorities/gateway.crt")};
+  const cli::KeyAndCertificate authority{read_text_file(directory / "authorities/gateway.key"),
+                                         read_text_file(directory / "authorities/gateway.crt")};
   for (const CertificateRole role : {kGateway, kAdministrator, kNode}) {
     SCOPED_TRACE(get_role_name(role));
     const auto issued =
         cli::issue_certificate(authority, {role, "a", {"127.0.0.1"}}, std::chrono::days(1));
-    cli::write_private_file(directory / "gateway-a/tls.crt", issued.certificate);
-    cli::write_private_file(directory / "gateway-a/tls.key", issued.key);
+    write_private_file(directory / "gateway-a/tls.crt", issued.certificate);
+    write_private_file(directory / "gateway-a/tls.key", issued.key);
     open_connection("gateway-a", "node-a", /*is_client_address=*/true);
     EXPECT_EQ(server.messages.size(), role == kGateway ? 1 : 0);
     open_connection("node-a", "gateway-a");
@@ -152,15 +151,14 @@ TEST_F(TlsTest, GatewayAuthorityMayHaveFurtherUnitsAndNames) {
         "-keyout {1}.key -out {1}.crt 2>/dev/null",
         subject, path.string());
     ASSERT_EQ(std::system(command.c_str()), 0);
-    const cli::KeyAndCertificate authority{cli::read_text_file(directory / "own.key"),
-                                           cli::read_text_file(directory / "own.crt")};
-    cli::write_private_file(
-        directory / "node-a/ca.crt",
-        cli::read_text_file(directory / "gateway-a/ca.crt") + authority.certificate);
+    const cli::KeyAndCertificate authority{read_text_file(directory / "own.key"),
+                                           read_text_file(directory / "own.crt")};
+    write_private_file(directory / "node-a/ca.crt",
+                       read_text_file(directory / "gateway-a/ca.crt") + authority.certificate);
     for (const CertificateRole role : {kGateway, kAdministrator}) {
       const auto issued = cli::issue_certificate(authority, {role, "a"}, std::chrono::days(1));
-      cli::write_private_file(directory / "gateway-a/tls.crt", issued.certificate);
-      cli::write_private_file(directory / "gateway-a/tls.key", issued.key);
+      write_private_file(directory / "gateway-a/tls.crt", issued.certificate);
+      write_private_file(directory / "gateway-a/tls.key", issued.key);
       open_connection("gateway-a", "node-a", /*is_client_address=*/true);
       EXPECT_EQ(server.messages.size(), role == kGateway ? 1 : 0);
     }
@@ -327,14 +325,14 @@ TEST_F(TlsTest, NamesTheFileOfInvalidCredentials) {
                 ThrowsMessage<std::runtime_error>(HasSubstr(message)));
   };
   const auto replace_file = [&](const char* name, const std::string& content) {
-    cli::write_private_file(directory / "node-a" / name, content);
+    write_private_file(directory / "node-a" / name, content);
   };
   replace_file("ca.crt", "not PEM");
   expect_error("node-a/ca.crt: no certificate");
   std::filesystem::permissions(directory / "node-a/tls.key", std::filesystem::perms::group_read,
                                std::filesystem::perm_options::add);
   expect_error("run: chmod 600");
-  replace_file("tls.key", cli::read_text_file(directory / "etcd-a/tls.key"));
+  replace_file("tls.key", read_text_file(directory / "etcd-a/tls.key"));
   expect_error("node-a/tls.key: key values mismatch");
   const auto authority = cli::create_authority("expired", std::chrono::days(0));
   replace_file("tls.crt",

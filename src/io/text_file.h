@@ -6,7 +6,7 @@
 
 #include "io/file_descriptor.h"
 
-namespace holdfast::cli {
+namespace holdfast {
 
 // Returns the content of a file of at most 1 MiB. Throws std::runtime_error, naming `path`.
 std::string read_text_file(const std::filesystem::path& path);
@@ -22,4 +22,4 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
 // another mode or owner, or be open in another user's process.
 FileDescriptor create_private_file(const std::filesystem::path& path);
 
-}  // namespace holdfast::cli
+}  // namespace holdfast

@@ -1,4 +1,4 @@
-#include "cli/text_file.h"
+#include "io/text_file.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -7,7 +7,7 @@
 
 #include "io/directory.h"
 
-namespace holdfast::cli {
+namespace holdfast {
 
 std::string read_text_file(const std::filesystem::path& path) {
   constexpr std::size_t kMaxFileSize = std::size_t{1} << 20;
@@ -52,4 +52,4 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
   sync_path(std::filesystem::absolute(path).parent_path());
 }
 
-}  // namespace holdfast::cli
+}  // namespace holdfast

@@ -1,0 +1,12 @@
+# A backup from a deposed primary lacked acknowledged commits
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**How it showed.** With the old primary cut off and the new one paused, `backup` exited with 0, and had 1 of 101 rows.
+
+**Cause.** The command believed any node that called itself the primary.
+
+**Fix.** It reads the record first, and accepts only a primary whose epoch is at least that of the record and of every node that answers. Otherwise it
+retries for 2 s and fails.
+
+**Test.** `test_deposed_primary_sends_no_backup` in `tests/fault/test_backup.py`.

@@ -1,0 +1,131 @@
+#include "node/name_claim_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include "failover/record_file.h"
+#include "fleet/placement.h"
+#include "io/text_file.h"
+
+namespace holdfast {
+namespace {
+
+constexpr const char* kFileName = "name";
+
+std::string read_optional_file(const std::filesystem::path& path) {
+  return std::filesystem::exists(path) ? read_text_file(path) : "";
+}
+
+}  // namespace
+
+NameClaimFile::NameClaimFile(FleetClient& fleet, std::string node_name,
+                             std::filesystem::path data_directory)
+    : fleet_(fleet), node_name_(std::move(node_name)), data_directory_(std::move(data_directory)) {}
+
+void NameClaimFile::read_files() try {
+  if (data_id_) return;
+  const auto record = parse_record_file(read_optional_file(data_directory_ / kRecordFileName));
+  if (!record) return;
+  claim_ = parse_name_claim(read_optional_file(data_directory_ / kFileName));
+  data_id_ = record->data_id;
+} catch (const std::runtime_error& error) {
+  // The replica reports a failing disk, and must be started for that.
+  spdlog::debug("{}", error.what());
+}
+
+void NameClaimFile::forget_claim() {
+  data_id_.reset();
+  claim_.reset();
+}
+
+std::optional<std::string> NameClaimFile::get_pair_name() const {
+  return claim_ ? std::optional(claim_->pair_name) : std::nullopt;
+}
+
+bool NameClaimFile::has_own_data(const std::string& pair_name) {
+  const std::optional<VersionedConfiguration> record = fleet_.fetch_record(pair_name);
+  return record && record->configuration.data_id == data_id_;
+}
+
+bool NameClaimFile::has_other_data(const std::string& pair_name) {
+  const std::optional<VersionedConfiguration> record = fleet_.fetch_record(pair_name);
+  return record && record->configuration.data_id != data_id_;
+}
+
+// Each step decides again inside the update. A record changes its key only together with the
+// directory, so that also validates the records that it has read.
+void NameClaimFile::correct_directory() {
+  read_files();
+  if (!claim_) return;
+  // Other nodes make their corrections at the same time.
+  for (std::int64_t revision = -1; revision != fleet_.get_directory_revision();) {
+    revision = fleet_.get_directory_revision();
+    rename_outdated_holder();
+    retire_from_left_pair();
+    restore_own_name();
+  }
+}
+
+void NameClaimFile::rename_outdated_holder() {
+  if (!has_outdated_holder(fleet_.get_directory(), *claim_)) return;
+  const RecordMove move{claim_->pair_name,
+                        make_outdated_name(fleet_.get_directory(), claim_->pair_name)};
+  const auto rename_holder = [&](FleetDirectory& directory) {
+    if (!has_outdated_holder(directory, *claim_) ||
+        (!claim_->is_deleted && !has_other_data(move.pair_name))) {
+      return;
+    }
+    spdlog::warn("renaming pair {} to {}, because it had lost that name before etcd was restored",
+                 move.pair_name, move.new_name);
+    rename_pair(directory, move.pair_name, move.new_name);
+  };
+  fleet_.update_directory(rename_holder, move);
+}
+
+void NameClaimFile::retire_from_left_pair() {
+  const auto is_in_other_pair = [&](const DirectoryNode& node) {
+    return node.state == NodeState::kAssigned && node.pair_name != claim_->pair_name;
+  };
+  if (!is_in_other_pair(fleet_.get_directory().get_node(node_name_))) return;
+  fleet_.update_directory([&](FleetDirectory& directory) {
+    const DirectoryNode node = directory.get_node(node_name_);
+    if (!is_in_other_pair(node) || !has_other_data(node.pair_name)) return;
+    spdlog::warn("leaving pair {}, because this node has the data of pair {}", node.pair_name,
+                 claim_->pair_name);
+    directory.nodes[node_name_] = {static_cast<const NodeRegistration&>(node), NodeState::kRetired};
+  });
+}
+
+void NameClaimFile::restore_own_name() {
+  const RecordMove move{fleet_.get_directory().get_node(node_name_).pair_name, claim_->pair_name};
+  const auto is_due = [&](const FleetDirectory& directory) {
+    return directory.get_node(node_name_).pair_name == move.pair_name &&
+           can_restore_name(directory, move.pair_name, *claim_);
+  };
+  if (!is_due(fleet_.get_directory())) return;
+  const auto rename_own_pair = [&](FleetDirectory& directory) {
+    if (!is_due(directory) || has_other_data(move.pair_name)) return;
+    spdlog::warn("renaming pair {} to {}, because etcd has lost that change", move.pair_name,
+                 move.new_name);
+    restore_name(directory, move.pair_name, *claim_);
+  };
+  fleet_.update_directory(rename_own_pair, move);
+}
+
+void NameClaimFile::update_claim() {
+  const DirectoryNode node = fleet_.get_directory().get_node(node_name_);
+  if (node.state == NodeState::kUnassigned) return;
+  read_files();
+  if (!data_id_ || (claim_ && can_restore_name(fleet_.get_directory(), node.pair_name, *claim_)))
+    return;
+  const std::optional<NameClaim> claim = update_name_claim(fleet_.get_directory(), node, claim_);
+  if (claim == claim_ || (!claim->is_deleted && !has_own_data(claim->pair_name))) return;
+  try {
+    write_private_file(data_directory_ / kFileName, format_name_claim(*claim));
+    claim_ = claim;
+  } catch (const std::runtime_error& error) {
+    // A full disk must not keep the node out of its pair. The next call tries again.
+    spdlog::debug("{}", error.what());
+  }
+}
+
+}  // namespace holdfast

@@ -1,0 +1,135 @@
+"""etcd returns to a state from before pairs were renamed or deleted, or nodes changed pairs."""
+
+import json
+import shutil
+import signal
+from pathlib import Path
+
+import psycopg
+import pytest
+from holdfast_tools.cluster import Node, wait_until
+from node_tools import start_without_waiting
+from postgres_tools import query_column
+from recovery_tools import (
+    restore_snapshots,
+    run_command,
+    run_promote,
+    take_etcd_snapshot,
+    wait_for_activity,
+)
+
+
+def add_label(cluster, pair_name, label):
+    with cluster.open_connection(dbname=pair_name) as connection:
+        connection.execute("CREATE TABLE IF NOT EXISTS labels (label text)")
+        connection.execute("INSERT INTO labels VALUES (%s)", [label])
+
+
+def list_labels(cluster, pair_name):
+    with cluster.open_connection(dbname=pair_name) as connection:
+        return query_column(connection, "SELECT label FROM labels ORDER BY 1")
+
+
+def rename_pairs(cluster, *name_pairs):
+    for names in name_pairs:
+        run_command(cluster, "pair", "rename", *names, "--force")
+
+
+def wait_for_pairs(cluster, node_names_by_pair):
+    """Wait until the running nodes report exactly these pairs, each with the given first node."""
+
+    def has_expected_pairs():
+        pairs = cluster.fetch_status()["pairs"]
+        return {pair["name"]: pair["nodes"][0]["name"] for pair in pairs} == node_names_by_pair
+
+    wait_until(has_expected_pairs)
+
+
+def promote_pair(cluster, pair_name):
+    wait_until(lambda: "No acknowledged" in run_promote(cluster, "--pair", pair_name).stdout)
+    run_command(cluster, "promote", "--pair", pair_name, "--force")
+
+
+def wait_for_stored_name(nodes, pair_name):
+    paths = [Path(node.data_directory) / "name" for node in nodes]
+    wait_until(
+        lambda: all(
+            path.exists() and json.loads(path.read_text())["pair"] == pair_name for path in paths
+        )
+    )
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+def test_rename_is_repeated(create_cluster, has_snapshot):
+    cluster = create_cluster(spares=0)
+    take_etcd_snapshot(cluster)
+    rename_pairs(cluster, ("pair1", "sales"))
+    add_label(cluster, "sales", "current")
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+    if not has_snapshot:
+        shutil.rmtree(cluster.directory / "data/etcd")
+
+    with start_without_waiting(cluster):
+        promote_pair(cluster, "sales")
+        assert list_labels(cluster, "sales") == ["current"]
+
+
+def test_swap_of_names_is_repeated(create_cluster):
+    cluster = create_cluster(pairs=2, spares=0, buffer_pool="16MB")
+    take_etcd_snapshot(cluster)
+    rename_pairs(cluster, ("pair1", "other"), ("pair2", "pair1"), ("other", "pair2"))
+    for name in "pair1", "pair2":
+        add_label(cluster, name, name)
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        wait_for_pairs(cluster, {"pair1": "pair2-node1", "pair2": "pair1-node1"})
+        for name in "pair1", "pair2":
+            promote_pair(cluster, name)
+            assert list_labels(cluster, name) == [name]
+
+
+def test_deleted_pair_does_not_get_its_name_back(create_cluster):
+    cluster = create_cluster(spares=0, pool_nodes=2, buffer_pool="16MB")
+    add_label(cluster, "pair1", "deleted")
+    take_etcd_snapshot(cluster)
+    run_command(cluster, "pair", "create", "sales", "--spares=0")
+    run_command(cluster, "pair", "delete", "pair1", "--force")
+    rename_pairs(cluster, ("sales", "pair1"))
+    add_label(cluster, "pair1", "current")
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        wait_for_pairs(cluster, {"pair1_outdated1": "pair1-node1"})
+        with pytest.raises(psycopg.OperationalError):
+            cluster.open_connection(connect_timeout=2)
+        run_command(cluster, "pair", "create", "pair1", "--nodes", "pool-node1", "pool-node2")
+        promote_pair(cluster, "pair1")
+        assert list_labels(cluster, "pair1") == ["current"]
+
+
+def test_nodes_that_moved_return_to_their_last_pair(create_cluster):
+    cluster = create_cluster(pairs=2, spares=0, buffer_pool="16MB")
+    add_label(cluster, "pair1", "first")
+    take_etcd_snapshot(cluster)
+    run_command(cluster, "pair", "delete", "pair2", "--force")
+    cluster.stop_processes()
+    for directory in cluster.directory.glob("data/pair2-node?"):
+        shutil.rmtree(directory)
+    cluster.start_processes()
+    moved_nodes = [Node(**fields) for fields in cluster.fetch_status()["pool"]]
+    for old_node, moved_node in zip(cluster.fetch_pair().nodes, moved_nodes):
+        old_node.send_signal(signal.SIGKILL)
+        wait_for_activity(moved_node, "mirroring")
+        cluster.wait_until_in_sync()
+    add_label(cluster, "pair1", "second")
+    wait_for_stored_name(moved_nodes, "pair1")
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        promote_pair(cluster, "pair1")
+        assert list_labels(cluster, "pair1") == ["first", "second"]
