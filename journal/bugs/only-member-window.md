@@ -107,6 +107,9 @@ A spare that lags delays the replies by up to `failure_timeout`, and one that ca
 wait for the write of a planned eviction. The record has the optional field `candidate`. Throughput was not measured; the statement
 path is unchanged.
 
+In one run of `bench/peak --short --rate-fraction 0.4 --fault kill pause cut` on the same busy machine, the longest stalls were 86, 356 and
+327 ms, with no abort, refusal or wrong answer.
+
 The window remains where no spare can join: in a pair without one, and while the spare is rebuilding its state.
 
 ## Tests

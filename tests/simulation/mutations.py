@@ -273,7 +273,11 @@ MUTATIONS = {
     ],
     "a primary that hands over drops its unfinished steps": [(WORKER, "if (image.empty())", "")],
     "a stalled data file replaces its member": [
-        ("replication/monitored_disk.cpp", "if (pending_operations_.empty())", "if (true)")
+        (
+            "replication/monitored_disk.cpp",
+            "if (oldest_start_time == TimePoint::max())",
+            "if (true)",
+        )
     ],
     "locks are mirrored": [
         (
