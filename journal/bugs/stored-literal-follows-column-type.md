@@ -13,6 +13,9 @@ Storing the casts at creation was the other option. It would not have covered de
 the text that migration tools compare. My first version recorded only implicit casts and found none, because the binder applies an operator's
 casts as explicit ones once it has chosen the operator.
 
+A tester of the fix (a model) found two operands that must get no cast: the field of EXTRACT, where the text no longer parsed, and a column
+under IS NULL, where the index no longer matched an upsert's conflict target.
+
 **Cost.** A change from `text` to an enum under `CHECK (state <> 'held')` fails with 42883, as in PostgreSQL.
 
 **Test.** `tests/sql/scripts/stored_definitions.sql`.

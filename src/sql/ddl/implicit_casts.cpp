@@ -1,6 +1,7 @@
 #include "sql/ddl/implicit_casts.h"
 
 #include <algorithm>
+#include <set>
 
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
@@ -9,6 +10,16 @@
 
 namespace holdfast::sql {
 namespace {
+
+// Returns the operand that `parent` takes as it is, or null.
+const ast::Expression* find_unconverted_operand(const ast::Expression& parent) {
+  if (const auto* cast = std::get_if<ast::Cast>(&parent.node)) return cast->operand.get();
+  if (const auto* test = std::get_if<ast::ValueTest>(&parent.node)) return test->operand.get();
+  const auto* call = std::get_if<ast::FunctionCall>(&parent.node);
+  // The field of EXTRACT is a keyword.
+  const bool is_extract = call != nullptr && call->has_special_syntax && call->name == "extract";
+  return is_extract ? call->arguments.front().get() : nullptr;
+}
 
 void add_casts(CatalogEditor& editor, const TableDefinition& table,
                const std::map<ColumnNumber, TypeId>& new_types, std::string& stored_text) {
@@ -40,12 +51,12 @@ void add_casts(CatalogEditor& editor, const TableDefinition& table,
     }
     return type->second;
   };
+  std::set<const ast::Expression*> unconverted_operands;
   stored_text =
       format_expression(expression, [&](const ast::Expression& node) -> std::optional<std::string> {
-        const auto* cast = std::get_if<ast::Cast>(&node.node);
-        if (cast != nullptr && find_cast_type(*cast->operand)) return format_expression(node);
+        unconverted_operands.insert(find_unconverted_operand(node));
         const std::optional<TypeId> type = find_cast_type(node);
-        if (!type) return std::nullopt;
+        if (!type || unconverted_operands.contains(&node)) return std::nullopt;
         return format_expression({ast::Cast{std::make_shared<const ast::Expression>(node),
                                             make_stored_type_name(*type, editor.open_reader())}});
       });

@@ -14,6 +14,12 @@ CREATE TABLE holds (narrow varchar(9) CHECK (narrow IN ('held', 'sold')), wide t
 ALTER TABLE holds ALTER narrow TYPE state USING narrow::state, ALTER amount TYPE int
 ALTER TABLE holds ALTER wide TYPE state USING wide::state
 INSERT INTO holds VALUES ('sold', 'sold', 0)
+CREATE TABLE passes (holder varchar(40), seat int, day date CHECK (extract(dow FROM day) < 6), code varchar(9), CHECK (btrim(code, 'x') <> '' AND strpos(code, '7') <> 2 AND left(code, 1) SIMILAR TO '[1-5]' AND code LIKE '_%' ESCAPE '!' AND code = ANY ('{12,17}')))
+CREATE UNIQUE INDEX ON passes (seat) WHERE holder IS NOT NULL
+ALTER TABLE passes ALTER holder TYPE uuid USING holder::uuid, ALTER day TYPE timestamp, ALTER code TYPE int USING code::int
+INSERT INTO passes VALUES (NULL, 1, '2024-05-01', 12) ON CONFLICT (seat) WHERE holder IS NOT NULL DO NOTHING
+INSERT INTO passes (day) VALUES ('2024-05-04')
+INSERT INTO passes (code) VALUES (17)
 -- A relation in a literal is resolved once, and cannot be dropped.
 CREATE SCHEMA north
 CREATE SEQUENCE north.counter
