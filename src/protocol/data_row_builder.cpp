@@ -7,7 +7,7 @@ namespace holdfast::postgres {
 void DataRowBuilder::throw_row_too_long(std::size_t length) {
   throw_sql_error(sqlstate::kProgramLimitExceeded,
                   fmt::format("result row of {} bytes exceeds the limit of {} bytes", length,
-                              kMaxPostgresMessageSize));
+                              kMaxBackendMessageSize));
 }
 
 }  // namespace holdfast::postgres

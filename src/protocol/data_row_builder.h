@@ -24,7 +24,7 @@ namespace holdfast::postgres {
 //   row.finish();
 //
 // Short fields collect in a buffer, so that a typical row costs one append to `output`. Appending
-// throws 54000 if the row exceeds kMaxPostgresMessageSize. Destruction without finish(), as by an
+// throws 54000 if the row exceeds kMaxBackendMessageSize. Destruction without finish(), as by an
 // exception, removes the partial row.
 class DataRowBuilder {
  public:
@@ -103,7 +103,7 @@ class DataRowBuilder {
   }
   [[nodiscard]] std::size_t get_row_length() const { return output_.size() - row_offset_ - 1; }
   [[gnu::always_inline]] void check_row_length() const {
-    if (get_row_length() > kMaxPostgresMessageSize) throw_row_too_long(get_row_length());
+    if (get_row_length() > kMaxBackendMessageSize) throw_row_too_long(get_row_length());
   }
   [[noreturn]] static void throw_row_too_long(std::size_t length);
 

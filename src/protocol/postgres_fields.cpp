@@ -7,9 +7,20 @@
 namespace holdfast::postgres {
 namespace {
 
+std::optional<std::size_t> read_message_size(std::string_view input, std::size_t max_length) {
+  if (input.size() < kHeaderSize) return std::nullopt;
+  const auto length = FieldReader("header", input.substr(1)).read_integer<std::uint32_t>();
+  if (length < sizeof length || length > max_length) {
+    throw_sql_error(sqlstate::kProtocolViolation,
+                    fmt::format("invalid message length {}: must be between 4 and {} bytes", length,
+                                max_length));
+  }
+  return std::size_t{length} + 1;
+}
+
 template <typename Type>
-Message<Type> take_message(std::string_view& input) {
-  const std::optional<std::size_t> size = peek_message_size(input);
+Message<Type> take_message(std::string_view& input, std::size_t max_length) {
+  const std::optional<std::size_t> size = read_message_size(input, max_length);
   if (!size || *size > input.size()) {
     throw_sql_error(sqlstate::kProtocolViolation, "input ends in the middle of a message");
   }
@@ -22,22 +33,15 @@ Message<Type> take_message(std::string_view& input) {
 }  // namespace
 
 std::optional<std::size_t> peek_message_size(std::string_view input) {
-  if (input.size() < kHeaderSize) return std::nullopt;
-  const auto length = FieldReader("header", input.substr(1)).read_integer<std::uint32_t>();
-  if (length < sizeof length || length > kMaxPostgresMessageSize) {
-    throw_sql_error(sqlstate::kProtocolViolation,
-                    fmt::format("invalid message length {}: must be between 4 and {} bytes", length,
-                                kMaxPostgresMessageSize));
-  }
-  return std::size_t{length} + 1;
+  return read_message_size(input, kMaxPostgresMessageSize);
 }
 
 FrontendMessage take_frontend_message(std::string_view& input) {
-  return take_message<FrontendType>(input);
+  return take_message<FrontendType>(input, kMaxPostgresMessageSize);
 }
 
 BackendMessage take_backend_message(std::string_view& input) {
-  return take_message<BackendType>(input);
+  return take_message<BackendType>(input, kMaxBackendMessageSize);
 }
 
 std::string_view FieldReader::read_string() {

@@ -17,7 +17,7 @@ namespace holdfast {
 // The limit on a request's payload: almost a chunk, and then the largest PostgreSQL message.
 inline constexpr std::size_t kMaxRequestSize = kChunkSize + kMaxPostgresMessageSize;
 // The limit on one encoded envelope.
-inline constexpr std::size_t kMaxEnvelopeSize = kMaxPostgresMessageSize + 4 * kChunkSize;
+inline constexpr std::size_t kMaxEnvelopeSize = kMaxBackendMessageSize + 4 * kChunkSize;
 
 // The client's first message.
 struct ClientHello {

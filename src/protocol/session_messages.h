@@ -14,8 +14,10 @@
 
 namespace holdfast {
 
-// The largest PostgreSQL message, and so the largest statement or set of parameter values.
+// The largest message from an application, and so the largest statement or set of parameter values.
 inline constexpr std::size_t kMaxPostgresMessageSize = std::size_t{64} << 20;
+// The largest message to an application. It holds the text of the largest stored row.
+inline constexpr std::size_t kMaxBackendMessageSize = std::size_t{258} << 20;
 // A client adds no further message to a request of this size, and the engine no further row to a
 // reply.
 inline constexpr std::size_t kChunkSize = std::size_t{256} << 10;

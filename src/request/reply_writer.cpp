@@ -23,6 +23,7 @@ void check_format_count(std::span<const Format> formats, std::size_t column_coun
                               formats.size(), column_count));
 }
 
+static_assert(sql::kMaxRowTextSize < kMaxBackendMessageSize);
 static_assert(std::max(sql::kMaxDateTimeSize, sql::kMaxSmallNumericSize) <=
               postgres::DataRowBuilder::kShortFieldSize);
 
@@ -186,10 +187,14 @@ ReplyWriter::Encoding ReplyWriter::choose_encoding(sql::TypeId type, Format form
 }
 
 void ReplyWriter::append_copy_data(std::span<const sql::Value> row) {
-  for (const sql::Value& content : row) {
-    if (content.is_null()) continue;
-    reserve_large_append(output_, content.get_string().size());
-    postgres::append_message(output_, postgres::BackendType::kCopyData, content.get_string());
+  for (const std::span<const sql::Value> parts : {row.first(1), row.subspan(1)}) {
+    if (parts.front().is_null()) continue;
+    std::size_t size = 0;
+    for (const sql::Value& part : parts) size += part.get_string().size();
+    reserve_large_append(output_, size);
+    postgres::build_message(output_, postgres::BackendType::kCopyData, [&] {
+      for (const sql::Value& part : parts) output_ += part.get_string();
+    });
   }
   if (!row.back().is_null()) ++row_count_;
 }

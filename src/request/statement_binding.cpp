@@ -173,7 +173,7 @@ sql::Value StatementBinder::parse_parameter(sql::TypeId type, postgres::FieldVal
                                  is_text ? sql::InputFormat::kText : sql::InputFormat::kBinary,
                                  scope.get_context());
   }
-  if (!is_text || !sql::is_oid_alias_type(type)) {
+  if (!is_text || !sql::has_object_names(type)) {
     return sql::parse_input_value(
         environment_.scheduler, type, *bytes,
         is_text ? sql::InputFormat::kText : sql::InputFormat::kBinary,

@@ -62,11 +62,15 @@ std::size_t ChangeFeed::visit_range(DataAccess& snapshot, KeyRange range, Visito
   std::size_t entry_count = 0;
   Scanner scanner(snapshot, tree_id_, std::move(range), ScanDirection::kForward,
                   ReadMode::kSnapshot);
-  for (; const Entry* entry = scanner.read_next(); ++entry_count) visit(*entry);
+  for (; const Entry* entry = scanner.read_next(); ++entry_count) {
+    on_progress_();
+    visit(*entry);
+  }
   return entry_count;
 }
 
 void ChangeFeed::check_interrupts_and_snapshot() {
+  on_progress_();
   access_.check_interrupts();
   snapshot_->check_snapshot(tree_id_, ReadMode::kSnapshot);
 }

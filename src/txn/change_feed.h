@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -17,8 +18,12 @@ class ChangeFeed {
  public:
   using Visitor = absl::FunctionRef<void(const Entry&)>;
 
-  ChangeFeed(DataAccess& access, TreeId tree_id)
-      : access_(access), tree_id_(tree_id), snapshot_(take_snapshot()) {}
+  // `on_progress` is called for each undo record and each entry that the feed reads.
+  ChangeFeed(DataAccess& access, TreeId tree_id, std::function<void()> on_progress)
+      : access_(access),
+        tree_id_(tree_id),
+        on_progress_(std::move(on_progress)),
+        snapshot_(take_snapshot()) {}
 
   void visit_snapshot(Visitor visit) { visit_range(*snapshot_, {}, visit); }
   // Moves to the latest snapshot. Visits the old entries of all keys that may have changed, and
@@ -37,6 +42,7 @@ class ChangeFeed {
 
   DataAccess& access_;
   TreeId tree_id_;
+  std::function<void()> on_progress_;
   std::unique_ptr<DataAccess> snapshot_;
 };
 

@@ -152,11 +152,12 @@ class DataAccess {
   // Counts the lock requests of the statement that had to wait.
   [[nodiscard]] std::uint64_t get_lock_wait_count() const { return lock_wait_count_; }
   // Like lock_key(), but stays in the queue only briefly at a time, so that later requests pass.
-  // The attempts grow longer until they outlast the usual holder. For the write thread.
+  // The attempts grow longer until they outlast the usual holder. The lock is provisional: the
+  // caller releases it, after a lock_key() if it is to last. For the write thread.
   void lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
                              absl::FunctionRef<void()> prepare_attempt);
-  // Removes the queue entry that a restarted statement may have inherited. For the write thread.
-  void cancel_lock_wait();
+  // Also removes a queue entry. A restarted statement may inherit either. For the write thread.
+  void release_provisional_lock();
   // Returns whether another session holds or awaits a lock that conflicts with `mode` on `key`.
   [[nodiscard]] bool is_key_contended(TreeId space, std::string_view key, LockMode mode);
   // See LockState. Never suspends.

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kFirstAttemptTimeout = std::chrono::milliseconds(20);
 constexpr Duration kAttemptInterval = std::chrono::milliseconds(100);
+// No other lock has this number, so a release from it affects none.
+constexpr SavepointNumber kProvisionalNumber{UINT64_MAX};
 
 // The second member tells a session's transactions apart. It is 0 before the first write.
 using Holder = std::pair<SessionId, WriteId>;
@@ -30,7 +32,7 @@ void DataAccess::lock_key_with_backoff(TreeId space, std::string_view key, LockM
                                        absl::FunctionRef<void()> prepare_attempt) {
   HOLDFAST_CHECK(is_on_write_thread());
   const LockRequest request{space, mode, LockScope::kTransaction, LockTarget::make_key(key),
-                            savepoint_number_};
+                            kProvisionalNumber};
   Duration timeout = kFirstAttemptTimeout;
   std::set<Holder> blockers;  // Of the last attempt that used its timeout.
   for (Duration wait_time{};; wait_time += kAttemptInterval) {
@@ -44,7 +46,7 @@ void DataAccess::lock_key_with_backoff(TreeId space, std::string_view key, LockM
     if (result == LockResult::kGranted ||
         wait_for_grant(has_known_blocker ? Duration::zero() : timeout))
       return;
-    cancel_lock_wait();
+    manager_.locks.cancel_wait(session_id_);
     if (!has_known_blocker) {
       blockers = list_conflicting_holders(manager_, session_id_, request);
       wait_time += timeout;
@@ -55,9 +57,10 @@ void DataAccess::lock_key_with_backoff(TreeId space, std::string_view key, LockM
   }
 }
 
-void DataAccess::cancel_lock_wait() {
+void DataAccess::release_provisional_lock() {
   HOLDFAST_CHECK(is_on_write_thread());
   manager_.locks.cancel_wait(session_id_);
+  manager_.locks.release_transaction_locks(session_id_, kProvisionalNumber);
 }
 
 }  // namespace holdfast

@@ -71,15 +71,19 @@ def archive_cluster(cluster, nodes, output_directory):
             archive.add(node.data_directory, node.name)
 
 
+def archive_backup(cluster, output_directory):
+    backup_path = cluster.directory / "backup"
+    result = run_holdfast("backup", "--data-dir", cluster.directory, "--output", backup_path)
+    assert result.returncode == 0, result.stderr
+    (output_directory / "backup.xz").write_bytes(lzma.compress(backup_path.read_bytes()))
+
+
 def write_fixtures(cluster, output_directory):
     open_connections = write_data(cluster)
     results = fetch_query_results(cluster.open_connection(), read_sql("queries").splitlines())
     write_json(output_directory / "expected.json", results)
 
-    backup_path = cluster.directory / "backup"
-    result = run_holdfast("backup", "--data-dir", cluster.directory, "--output", backup_path)
-    assert result.returncode == 0, result.stderr
-    (output_directory / "backup.xz").write_bytes(lzma.compress(backup_path.read_bytes()))
+    archive_backup(cluster, output_directory)
 
     nodes = cluster.fetch_pair().nodes
     kill_nodes(cluster, nodes)

@@ -39,6 +39,8 @@ def test_added_and_renamed_columns(check_dump):
     check_dump(VIEWS, CHANGES)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the dumped column takes the type's new name")
 def test_renamed_enum_type(check_dump):
-    check_dump("CREATE VIEW states AS SELECT 'sold'::status", "ALTER TYPE status RENAME TO outcome")
+    views = """
+        CREATE VIEW states AS SELECT 'sold'::status, 'sold'::status AS named ORDER BY status;
+        CREATE VIEW nested AS SELECT status FROM (SELECT (CAST('{sold}' AS status[])), 1 AS id) s"""
+    check_dump(views, "ALTER TYPE status RENAME TO outcome")

@@ -1,7 +1,8 @@
-"""CREATE INDEX CONCURRENTLY admits writers, and its index has exactly their committed rows."""
+"""Concurrent DDL admits writers, and a new index has exactly their committed rows."""
 
 import random
 import threading
+import time
 from contextlib import suppress
 
 import pytest
@@ -115,3 +116,84 @@ def test_builds_beside_random_writers(cluster, connection):
         writer.result()
     assert query_value(connection, "SELECT sum(fare) FROM seats") > 0
     assert check_table(connection) == query_value(connection, "SELECT count(*) FROM seats")
+
+
+def has_long_share_lock_wait(connection):
+    """Return whether a wait for a SHARE lock starts soon, and lasts for a quarter of a second."""
+    query = "SELECT count(*) FROM pg_locks WHERE mode = 'ShareLock' AND NOT granted"
+    deadline = time.monotonic() + 0.3
+    while not query_value(connection, query):
+        if time.monotonic() > deadline:
+            return False
+    time.sleep(0.25)
+    return query_value(connection, query) == 1
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_build_applies_a_large_commit_without_its_lock(cluster, connection, has_takeover):
+    """Only the keys of the batch's rows are slow to compute, and it commits during a lock wait."""
+    batch, next_batch, builder = (cluster.open_connection() for _ in range(3))
+    batch.execute("BEGIN; LOCK seats IN ROW EXCLUSIVE MODE")
+    statement = "CREATE INDEX CONCURRENTLY ON seats (md5(repeat('0123456789', fare)))"
+    build = start_call(builder.execute, statement)
+    # Overlapping batches lengthen the build's waits.
+    while True:
+        next_batch.execute("BEGIN; LOCK seats IN ROW EXCLUSIVE MODE")
+        batch.execute("ROLLBACK")
+        batch, next_batch = next_batch, batch
+        batch.execute("UPDATE seats SET fare = 50000 WHERE id <= 4000")
+        if has_long_share_lock_wait(connection):
+            break
+    deletion = start_call(next_batch.execute, "BEGIN; DELETE FROM seats WHERE id = 5000")
+    batch.execute("COMMIT")
+    if has_takeover:
+        cluster.kill_node("primary")
+    deletion.result()
+    assert query_value(connection, "SELECT count(*) FROM pg_indexes WHERE tablename = 'seats'") == 1
+    next_batch.execute("COMMIT")
+    build.result()
+    assert check_table(connection) == ROW_COUNT - 1
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_concurrent_drop_admits_statements_while_it_waits(cluster, connection, has_takeover):
+    connection.execute(BUILD_INDEX)
+    reader = cluster.open_connection()
+    reader.execute("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT count(*) FROM seats")
+    drop = start_call(cluster.open_connection().execute, "DROP INDEX CONCURRENTLY seats_by_code")
+    wait_until(
+        lambda: query_value(
+            connection, "SELECT count(*) FROM pg_locks WHERE mode LIKE '%ExclusiveLock'"
+        )
+        > 0
+    )
+    if has_takeover:
+        cluster.kill_node("primary")
+    connection.execute("SET lock_timeout = '10s'; INSERT INTO seats VALUES (1, -1)")
+    assert not drop.done()
+    reader.execute("COMMIT")
+    drop.result()
+    connection.execute("INSERT INTO seats VALUES (3, -1)")
+
+
+def test_validation_admits_writers_of_the_referenced_table(cluster, connection):
+    connection.execute(
+        """CREATE TABLE tickets (seat_id int PRIMARY KEY);
+        INSERT INTO tickets SELECT id FROM seats;
+        ALTER TABLE tickets ADD FOREIGN KEY (seat_id) REFERENCES seats
+            ON DELETE CASCADE NOT VALID"""
+    )
+    validator = cluster.open_connection()
+    validate = "BEGIN; ALTER TABLE tickets VALIDATE CONSTRAINT tickets_seat_id_fkey"
+    validator.execute(validate)
+    connection.execute("SET lock_timeout = '10s'; DELETE FROM seats WHERE id = 2")
+    validator.execute("ROLLBACK")
+
+    def delete_seats():
+        for remainder in range(0, 200, 2):
+            connection.execute(f"DELETE FROM seats WHERE id % 400 = {remainder}")
+
+    deletion = start_call(delete_seats)
+    while not deletion.done():
+        validator.execute(f"{validate}; ROLLBACK")
+    deletion.result()

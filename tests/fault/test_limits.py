@@ -98,7 +98,7 @@ def test_input_past_a_fixed_limit_is_refused(stable_cluster):
         "token count": ("SELECT 1 IN (1" + ",1" * 5_000_000 + ")", OUT_OF_MEMORY),
         "value size": ("SELECT repeat('x', 70000000)", "54000"),
         "row size": (f"INSERT INTO files VALUES ('a', {half_row}, {half_row})", "54000"),
-        "result row size": (f"SELECT {half_row}, {half_row}", "54000"),
+        "result row size": ("SELECT " + ", ".join([half_row] * 7), "54000"),
         "key size": ("INSERT INTO files VALUES (repeat('x', 3000))", "54000"),
         "column count": ("ALTER TABLE wide ADD COLUMN extra int", "54011"),
         "output count": ("SELECT " + join_numbered("{}", 1665), "54011"),

@@ -104,3 +104,41 @@ def test_zone_abbreviations_match_postgres(servers):
         for date in ("2012-01-15", "2024-07-15"):
             servers.compare_statement(f"SELECT timestamptz '{date} 10:00 {name.decode()}'")
     assert (servers.counts["errors"], servers.differences) == (0, [])
+
+
+def test_array_of_names_as_a_parameter(servers):
+    statement = b"SELECT $1::regclass[]::oid[]::text"
+    outcome = servers.compare_request(
+        statement.decode(), lambda connection: connection.exec_params(statement, [b"{pg_class}"])
+    )
+    assert (outcome.rows, servers.differences) == (((b"{1259}",),), [])
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        pytest.param(
+            "SELECT ('7 8'::int2vector::int2[] || 9::int2)[0]",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="an array value has no lower bound"
+            ),
+            id="int2vector",
+        ),
+        pytest.param(
+            "CREATE INDEX ON speeds ((speed::text))",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="a float's text is not immutable"
+            ),
+            id="float_text",
+        ),
+        pytest.param(
+            "SELECT COALESCE(s.*::speeds, s.*::speeds)::text FROM speeds s",
+            marks=pytest.mark.xfail(raises=AssertionError, reason="a table's name is not a type"),
+            id="row_type",
+        ),
+    ],
+)
+def test_known_difference(servers, statement):
+    servers.compare_statement("CREATE TABLE IF NOT EXISTS speeds (speed float8)", EXACT_ORDER)
+    servers.compare_statement(statement, EXACT_ORDER)
+    assert not servers.differences

@@ -13,6 +13,7 @@
 #include "sql/catalog/enums.h"
 #include "sql/catalog/oid_input.h"
 #include "sql/functions/large_values.h"
+#include "sql/parser/sql_text.h"
 #include "sql/types/comparison.h"
 #include "sql/types/interval.h"
 #include "sql/types/type_info.h"
@@ -96,6 +97,42 @@ ExpressionPtr bind_regclass_constant(BinderState& state, const Expression& liter
   return make_constant(Value::from_integer(to_integer(id)), TypeId::kRegclass);
 }
 
+// Qualifies the names of a regclass[] literal, so that its stored text ignores the search path.
+void record_regclass_array(BinderState& state, const Expression& literal, const Value& array) {
+  std::vector<Value> names;
+  for (const Value& oid : array.get_elements()) {
+    Value& name = names.emplace_back(oid);
+    if (oid.is_null()) continue;
+    if (const auto relation =
+            state.context.catalog.find_relation(static_cast<ObjectId>(oid.get_integer()))) {
+      state.context.record->regclass_ids.insert(relation->id);
+      name = Value::from_string(format_qualified_name(relation->get_schema_name(), relation->name));
+    }
+  }
+  if (literal.location == ast::kNoLocation) return;
+  state.context.record->resolved_literals[literal.location] =
+      format_text_value(TypeId::kTextArray, Value::from_array(std::move(names)), {});
+}
+
+// Records the objects that `value`, of an OID alias type or an array of one, names.
+void record_object_names(BinderState& state, const Expression& literal, TypeId type,
+                         const Value& value) {
+  if (value.is_null()) return;
+  BindingRecord& record = *state.context.record;
+  if (type == TypeId::kRegclassArray) {
+    record_regclass_array(state, literal, value);
+  } else if (is_array_type(type)) {
+    for (const Value& element : value.get_elements())
+      record_object_names(state, literal, get_element_type(type), element);
+  } else if (type == TypeId::kRegtype) {
+    record.has_user_regtype |= is_user_type(static_cast<TypeId>(value.get_integer()));
+  } else if (type == TypeId::kRegnamespace) {
+    for (const SchemaDefinition& schema : state.context.catalog.list_schemas()) {
+      if (to_integer(schema.id) == value.get_integer()) record.schema_names.insert(schema.name);
+    }
+  }
+}
+
 ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& literal,
                                      TypeId target) {
   if (target == TypeId::kRegclass) return bind_regclass_constant(state, *literal);
@@ -106,8 +143,7 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
     return make_constant(
         parse_enum_input(target, text, InputFormat::kText, state.context.execution), target);
   }
-  const bool is_catalog_name =
-      is_oid_alias_type(target) || is_oid_alias_type(get_element_type(target));
+  const bool is_catalog_name = has_object_names(target);
   if (!is_catalog_name) {
     if (!is_text_format_session_dependent(target)) {
       return make_constant(parse_input_value(state.context.execution.access.get_scheduler(), target,
@@ -127,14 +163,7 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
   if (record != nullptr && !is_catalog_name && literal->location != ast::kNoLocation) {
     record->resolved_literals[literal->location] = format_text_value(target, value, {});
   }
-  if (record != nullptr && target == TypeId::kRegtype) {
-    record->has_user_regtype |= is_user_type(static_cast<TypeId>(value.get_integer()));
-  }
-  if (record != nullptr && target == TypeId::kRegnamespace) {
-    for (const SchemaDefinition& schema : state.context.catalog.list_schemas()) {
-      if (to_integer(schema.id) == value.get_integer()) record->schema_names.insert(schema.name);
-    }
-  }
+  if (record != nullptr && is_catalog_name) record_object_names(state, *literal, target, value);
   return make_expression(std::move(call));
 }
 
@@ -143,8 +172,7 @@ ExpressionPtr coerce_literal_parameter(BinderState& state, const ExpressionPtr& 
   LiteralParameter& literal = state.literals[parameter->index - state.parameter_types.size()];
   std::optional<Value> value;
   const bool has_other_type = literal.type_id != TypeId::kUnspecified && literal.type_id != target;
-  if (!has_other_type && !is_user_type(target) && !is_oid_alias_type(target) &&
-      !is_oid_alias_type(get_element_type(target))) {
+  if (!has_other_type && !is_user_type(target) && !has_object_names(target)) {
     value = try_compute([&] {
       return parse_text_value(target, parameter->constant.get_string(),
                               state.context.execution.get_literal_settings());
@@ -359,13 +387,20 @@ std::vector<TypeId> get_types(const ExpressionList& expressions) {
 }
 
 ExpressionPtr make_call(BinderState& state, const ResolvedCall& call, ExpressionList arguments) {
-  // The cast has the volatility of the operand's type, whereas the polymorphic operator is stable.
+  // The cast has the volatility of the operand's type, whereas a polymorphic function is stable.
   if (call.function->name == "||" &&
       std::ranges::count(call.function->parameter_types, TypeId::kAnyNonArray) > 0) {
     for (ExpressionPtr& argument : arguments) {
       argument = coerce_explicitly(state, argument, {TypeId::kText}, argument->location);
     }
     return make_operator_call(state, "||", arguments[0], arguments[1], ast::kNoLocation);
+  }
+  if (call.function->name.starts_with("quote_") &&
+      call.function->parameter_types[0] == TypeId::kAny) {
+    const std::array text_type = {TypeId::kText};
+    return make_call(
+        state, state.context.functions.resolve_function(call.function->name, text_type),
+        {coerce_explicitly(state, arguments[0], {TypeId::kText}, arguments[0]->location)});
   }
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     arguments[index] = coerce_implicitly(state, arguments[index], call.argument_types[index]);

@@ -140,6 +140,7 @@ void bind_values(Scope& scope, const ast::Values& node) {
     inherit_properties(scope.state, results[index], column_values[index]);
   }
   expose_columns(scope, std::move(results));
+  scope.relations.back().name = "*VALUES*";  // PostgreSQL's text of a view uses it in ORDER BY.
   scope.query->from = make_relation(std::move(values));
 }
 

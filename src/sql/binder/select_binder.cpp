@@ -218,6 +218,15 @@ void check_output_count(std::size_t count) {
                   fmt::format("target lists can have at most {} entries", kMaxOutputCount));
 }
 
+// Precondition: `node` is the last output so far, and has no alias.
+void record_type_named_column(const Scope& scope, const ast::Expression& node) {
+  BindingRecord* record = scope.state.context.record;
+  const auto* cast = std::get_if<ast::Cast>(&node.node);
+  if (record != nullptr && cast != nullptr && cast->type.name == scope.query->columns.back().name) {
+    record->type_named_columns[cast->type.location] = cast->type.name;
+  }
+}
+
 void bind_outputs(Scope& scope, const std::vector<ast::SelectItem>& items, Clause clause) {
   for (const ast::SelectItem& item : items) {
     const ast::Expression& node = *item.expression;
@@ -232,6 +241,7 @@ void bind_outputs(Scope& scope, const std::vector<ast::SelectItem>& items, Claus
           scope,
           item.alias.empty() ? derive_column_name(node, scope.state.subquery_names) : item.alias,
           std::move(value), reference != nullptr);
+      if (item.alias.empty()) record_type_named_column(scope, node);
     }
   }
 }

@@ -35,8 +35,9 @@ struct BindingRecord {
   std::map<ast::Location, FromItem> from_items;
   std::map<ast::Location, ObjectId> regclass_literals;
   std::map<ast::Location, TypeId> user_types;  // What a name stands for, without any [] after it.
-  std::map<ast::Location, std::string> star_expansions;  // Only in a view.
-  std::set<std::string> schema_names;                    // Those of regnamespace literals.
+  std::map<ast::Location, std::string> type_named_columns;  // Outputs named after a cast's type.
+  std::map<ast::Location, std::string> star_expansions;     // Only in a view.
+  std::set<std::string> schema_names;                       // Those of regnamespace literals.
   std::map<ast::Location, TypeId> literal_types;  // The first type that each literal is cast to.
   bool has_unexpanded_star = false;  // A star of a view stands for a column without a unique name.
   bool has_user_regtype = false;

@@ -14,6 +14,8 @@
 #include "sql/binder/record_fields.h"
 #include "sql/binder/select_binder.h"
 #include "sql/binder/stored_expressions.h"
+#include "sql/catalog/expression_upgrade.h"
+#include "sql/parser/parser.h"
 
 namespace holdfast::sql {
 namespace {
@@ -327,6 +329,23 @@ class InsertBinder {
                      "ON CONFLICT DO UPDATE requires inference specification or constraint name",
                      "For example, ON CONFLICT (column_name).");
     }
+    std::vector<std::size_t> arbiters = find_matching_indexes(node, first_slot);
+    if (!arbiters.empty() || node.index_keys.empty()) return arbiters;
+    // An upgrade may have given the index COLLATE "C".
+    ast::OnConflict ascii_node = node;
+    for (ast::ExpressionPtr& key : ascii_node.index_keys)
+      key = parse_expression(format_with_ascii_locale(*key));
+    if (node.index_predicate)
+      ascii_node.index_predicate =
+          parse_expression(format_with_ascii_locale(*node.index_predicate));
+    arbiters = find_matching_indexes(ascii_node, first_slot);
+    if (!arbiters.empty()) return arbiters;
+    throw_sql_error(
+        sqlstate::kInvalidColumnReference,
+        "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+  }
+
+  std::vector<std::size_t> find_matching_indexes(const ast::OnConflict& node, Slot first_slot) {
     const ScopedAssignment guard(scope_.clause, {"index expressions"});
     const ExpressionList keys = bind_expressions(scope_, node.index_keys);
     // Only with folded constants does a key have the shape of the stored expression.
@@ -347,11 +366,6 @@ class InsertBinder {
           (is_subset(keys, index.keys) && is_subset(index.keys, keys) &&
            (index.predicate == nullptr || is_predicate_implied(index.predicate, conditions)));
       if (index.definition->is_unique && is_match) arbiters.push_back(position);
-    }
-    if (arbiters.empty() && !keys.empty()) {
-      throw_sql_error(sqlstate::kInvalidColumnReference,
-                      "there is no unique or exclusion constraint matching the ON CONFLICT "
-                      "specification");
     }
     return arbiters;
   }

@@ -2,43 +2,30 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <set>
 
 #include "common/overloaded.h"
+#include "sql/catalog/expression_upgrade.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
+#include "sql/types/time_zone_database.h"
 #include "sql/types/unicode.h"
 
 namespace holdfast::sql {
 namespace {
 
 // When the result of an immutable function changes, list it under a new revision.
-constexpr auto kFirstRevisionNames = std::to_array<std::string_view>({"lower",
-                                                                      "upper",
-                                                                      "initcap",
-                                                                      "~~*",
-                                                                      "!~~*",
-                                                                      "~",
-                                                                      "!~",
-                                                                      "~*",
-                                                                      "!~*",
-                                                                      "regexp_like",
-                                                                      "regexp_split_to_array",
-                                                                      "regexp_count",
-                                                                      "timezone",
-                                                                      "date_trunc",
-                                                                      "to_char",
-                                                                      "#>",
-                                                                      "#>>",
-                                                                      "json_extract_path",
-                                                                      "json_extract_path_text",
-                                                                      "jsonb_extract_path",
-                                                                      "jsonb_extract_path_text"});
+constexpr auto kFirstRevisionNames = std::to_array<std::string_view>(
+    {"lower", "upper", "initcap", "~~*", "!~~*", "~", "!~", "~*", "!~*", "regexp_like",
+     "regexp_split_to_array", "regexp_count", "similar_to_escape", "timezone", "date_trunc",
+     "to_char", "jsonb_extract_path", "jsonb_extract_path_text"});
 constexpr auto kSecondRevisionNames = std::to_array<std::string_view>(
-    {"regexp_match", "regexp_replace", "regexp_instr", "regexp_substr", "substring"});
+    {"regexp_match", "regexp_replace", "regexp_instr", "regexp_substr", "substring", "#>", "#>>",
+     "json_extract_path", "json_extract_path_text", "ln", "log", "log10"});
 
 int get_name_revision(std::string_view name) {
   if (std::ranges::count(kSecondRevisionNames, name) > 0) return 2;
@@ -70,14 +57,28 @@ int get_node_revision(const ast::Expression& expression) {
       expression.node);
 }
 
-int get_expression_revision(const std::string& stored_text) {
-  if (stored_text.empty()) return 0;
-  int revision = 0;
-  format_expression(*parse_expression(stored_text), [&](const ast::Expression& node) {
-    revision = std::max(revision, get_node_revision(node));
-    return std::nullopt;
-  });
-  return revision;
+// Returns the argument that names the time zone of a call, without its casts, or null.
+const ast::Expression* find_zone_argument(const ast::Expression& expression) {
+  const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
+  if (call == nullptr) return nullptr;
+  const ast::Expression* argument = nullptr;
+  if (call->name == "timezone" && call->arguments.size() == 2) argument = call->arguments[0].get();
+  if (call->name == "date_trunc" && call->arguments.size() == 3)
+    argument = call->arguments[2].get();
+  while (argument != nullptr && std::holds_alternative<ast::Cast>(argument->node))
+    argument = std::get<ast::Cast>(argument->node).operand.get();
+  return argument;
+}
+
+// Returns an empty string if `expression` reads no installed time zone.
+std::string format_zone_version(const ast::Expression& expression) {
+  const ast::Expression* argument = find_zone_argument(expression);
+  if (argument == nullptr) return "";
+  const auto* literal = std::get_if<ast::Literal>(&argument->node);
+  if (literal == nullptr) return fmt::format(", all zones {:x}", hash_all_zone_rules());
+  const auto zone = find_time_zone_or_abbreviation(literal->text, INT64_MAX);
+  if (!zone || *zone == absl::UTCTimeZone() || !find_iana_zone(zone->name())) return "";
+  return fmt::format(", {} {:x}", zone->name(), hash_zone_rules(*zone));
 }
 
 bool is_writing_action(ReferentialAction action) {
@@ -87,12 +88,31 @@ bool is_writing_action(ReferentialAction action) {
 }  // namespace
 
 std::optional<std::string> find_function_version(const IndexDefinition& index) {
-  int revision = get_expression_revision(index.predicate);
-  for (const IndexKey& key : index.keys) {
-    revision = std::max(revision, get_expression_revision(key.expression));
-  }
+  int revision = 0;
+  std::string zone_versions;
+  const auto add_expression = [&](const std::string& stored_text) {
+    if (stored_text.empty()) return;
+    format_expression(*parse_expression(stored_text), [&](const ast::Expression& node) {
+      revision = std::max(revision, get_node_revision(node));
+      zone_versions += format_zone_version(node);
+      return std::nullopt;
+    });
+  };
+  add_expression(index.predicate);
+  for (const IndexKey& key : index.keys) add_expression(key.expression);
   if (revision == 0) return std::nullopt;
-  return std::to_string(revision) + ", Unicode " + get_unicode_version();
+  return fmt::format("{}, Unicode {}{}", revision, get_unicode_version(), zone_versions);
+}
+
+bool is_check_outdated(const CheckDefinition& check, CatalogReader& catalog) {
+  return depends_on_locale(check.expression) && !catalog.find_index_version(check.id);
+}
+
+bool has_outdated_object(const TableDefinition& table, CatalogReader& catalog) {
+  return std::ranges::any_of(
+             table.indexes, [&](const auto& index) { return is_index_outdated(index, catalog); }) ||
+         std::ranges::any_of(table.checks,
+                             [&](const auto& check) { return is_check_outdated(check, catalog); });
 }
 
 bool is_index_outdated(const IndexDefinition& index, CatalogReader& catalog) {
@@ -108,10 +128,7 @@ std::vector<ObjectId> find_outdated_tables(std::vector<ObjectId> table_ids,
     const TablePtr table = catalog.find_table(table_ids.back());
     table_ids.pop_back();
     if (table == nullptr || !visited_ids.insert(table->id).second) continue;
-    if (std::ranges::any_of(table->indexes,
-                            [&](const auto& index) { return is_index_outdated(index, catalog); })) {
-      outdated_ids.push_back(table->id);
-    }
+    if (has_outdated_object(*table, catalog)) outdated_ids.push_back(table->id);
     for (const ForeignKeyReference& reference : table->referencing_foreign_keys) {
       const TablePtr owner = catalog.find_table(reference.table_id);
       const ForeignKeyDefinition* key =

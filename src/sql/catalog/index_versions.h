@@ -1,8 +1,9 @@
 #pragma once
 
-// The results of some immutable functions depend on the program's version, or on Unicode's. An
-// index that calls one is stored with the version that computed its entries. With another version
-// or none it is outdated: no query reads it, and it is rebuilt before its table is next written.
+// The results of some immutable functions depend on the version of the program, of Unicode or of a
+// time zone. An index that calls one is stored with the version that computed its entries. With
+// another version or none it is outdated: no query reads it, and it is rebuilt before its table is
+// next written.
 
 #include "sql/catalog/catalog_reader.h"
 
@@ -11,8 +12,12 @@ namespace holdfast::sql {
 // Returns nothing if no part of the index's expressions has ever changed its result.
 std::optional<std::string> find_function_version(const IndexDefinition& index);
 bool is_index_outdated(const IndexDefinition& index, CatalogReader& catalog);
+// A CHECK constraint that depends on the locale has a version entry too. One without it may date
+// from ASCII rules and RE2's syntax, and is upgraded before its table is next written.
+bool is_check_outdated(const CheckDefinition& check, CatalogReader& catalog);
+bool has_outdated_object(const TableDefinition& table, CatalogReader& catalog);
 
-// Returns the tables with an outdated index among `table_ids` and those that their referential
+// Returns the tables with an outdated object among `table_ids` and those that their referential
 // actions can write, in ascending order.
 std::vector<ObjectId> find_outdated_tables(std::vector<ObjectId> table_ids, CatalogReader& catalog);
 

@@ -16,6 +16,7 @@
 #include "sql/executor/table_writer.h"
 #include "sql/functions/large_values.h"
 #include "sql/types/interval.h"
+#include "sql/types/type_info.h"
 #include "sql/types/type_modifier.h"
 #include "sql/types/utf8.h"
 #include "sql/types/wire_format.h"
@@ -106,7 +107,7 @@ std::string quote_input(std::string_view text) {
 class PieceLoader {
  public:
   PieceLoader(const ast::CopyFrom& statement, CopyState& state, CopyReader& reader,
-              TableWriter& writer, const ExecutionContext& context)
+              TableWriter& writer, ExecutionContext& context)
       : options_(statement.options),
         state_(state),
         reader_(reader),
@@ -120,6 +121,7 @@ class PieceLoader {
         defaulted_columns_.push_back(column.number);
       }
     }
+    if (can_start_with_byte_order_mark()) reader_.keep_byte_order_mark();
   }
 
   void load_rows() {
@@ -134,7 +136,29 @@ class PieceLoader {
   }
 
  private:
+  // Dumps use the text format without a header, and do not escape U+FEFF in their first value.
+  [[nodiscard]] bool can_start_with_byte_order_mark() const {
+    if (options_.format != ast::CopyOptions::Format::kText || options_.header != Header::kAbsent ||
+        targets_.empty())
+      return false;
+    const TypeId type = targets_.front().column->type_id;
+    return is_enum_type(type) || get_type_info(type).category == TypeCategory::kString;
+  }
+
+  void warn_about_byte_order_mark() const {
+    if (!reader_.get_line().starts_with(kByteOrderMark) || !can_start_with_byte_order_mark())
+      return;
+    context_.session.send_notice(
+        "WARNING", {.sqlstate = sqlstate::kWarning,
+                    .message = fmt::format("the input starts with a byte order mark (U+FEFF), "
+                                           "which is loaded as part of column \"{}\"",
+                                           targets_.front().column->name),
+                    .hint = "That is correct for a dump. If an editor added the mark, save the "
+                            "file without it, or use HEADER or FORMAT csv, which skip it."});
+  }
+
   void load_row() {
+    if (state_.row_count == 0) warn_about_byte_order_mark();
     const std::span<const CopyField> fields = reader_.get_fields();
     if (options_.header != Header::kAbsent && !std::exchange(state_.has_header_line, true)) {
       if (options_.header == Header::kMatch) {
@@ -175,6 +199,9 @@ class PieceLoader {
         is_binary_format(options_) ? InputFormat::kBinary : InputFormat::kText;
     if (is_user_type(column.type_id)) {
       return parse_enum_input(column.type_id, bytes, format, context_);
+    }
+    if (format == InputFormat::kText && has_object_names(column.type_id)) {
+      return get_function_registry().parse_object_name(column.type_id, bytes, context_);
     }
     if (bytes.size() >= Value::kLargeSize && column.type_id != TypeId::kInterval) {
       return parse_input_value(context_.access.get_scheduler(), column.type_id, bytes, format,
@@ -266,7 +293,7 @@ class PieceLoader {
   CopyState& state_;
   CopyReader& reader_;
   TableWriter& writer_;
-  const ExecutionContext& context_;
+  ExecutionContext& context_;
   std::vector<FieldTarget> targets_;
   std::vector<ColumnNumber> defaulted_columns_;
   Row row_;

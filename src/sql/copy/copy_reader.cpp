@@ -17,7 +17,6 @@ namespace {
 
 using Format = ast::CopyOptions::Format;
 
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kEndMarker = "\\.";
 // Bounds the memory of the fields of one line. No table has this many columns.
 constexpr std::size_t kMaxFieldCount = 2048;
@@ -33,13 +32,6 @@ constexpr std::size_t kMaxFieldCount = 2048;
 std::string_view get_line_ending_name(std::string_view ending) {
   if (ending.size() == 2) return "CRLF";
   return ending == "\n" ? "LF" : "CR";
-}
-
-void check_row_size(std::size_t size) {
-  if (size <= CopyReader::kMaxRowSize) return;
-  throw_sql_error(
-      sqlstate::kProgramLimitExceeded,
-      fmt::format("COPY row exceeds the maximum size of {} bytes", CopyReader::kMaxRowSize));
 }
 
 // Returns the first index from `index` of a byte that satisfies `predicate`, or one that is at
@@ -116,7 +108,7 @@ bool CopyReader::read_row() {
   fields_.clear();
   if (options_.format == Format::kBinary ? read_binary_row() : read_text_row()) return true;
   if (!state_.has_end_marker) {
-    check_row_size(input_.size());
+    check_row_text_size(input_.size());
     state_.incomplete_row = input_;
   }
   return false;
@@ -133,14 +125,14 @@ bool CopyReader::read_text_row() {
   input_.remove_prefix(*line_size);
   const std::string_view ending = input_.substr(0, input_.starts_with("\r\n") ? 2 : 1);
   input_.remove_prefix(ending.size());
-  if (state_.line_number == 0 && line.starts_with(kByteOrderMark)) {
+  if (state_.line_number == 0 && !keeps_byte_order_mark_ && line.starts_with(kByteOrderMark)) {
     line.remove_prefix(kByteOrderMark.size());
   }
   state_.line_number += 1 + embedded_line_count;
   state_.has_end_marker = line == kEndMarker;
   if (state_.has_end_marker) return false;
 
-  check_row_size(line.size());
+  check_row_text_size(line.size());
   if (ending != state_.line_ending) check_line_ending(ending);
   validate_utf8(line);
   line_ = line;
@@ -315,7 +307,7 @@ bool CopyReader::read_binary_row() {
     const auto size = read_integer<std::int32_t>(input);
     if (size.value_or(0) < -1) throw_format_error("invalid field size");
     const auto byte_count = static_cast<std::size_t>(std::max(size.value_or(0), 0));
-    check_row_size(byte_count);
+    check_row_text_size(byte_count);
     if (!size || byte_count > input.size()) break;
     fields_.push_back({input.substr(0, byte_count), *size == -1});
     input.remove_prefix(byte_count);

@@ -9,11 +9,14 @@
 #include <vector>
 
 #include "sql/parser/ast.h"
+#include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
 
 // The first bytes of the binary format. A 32-bit flags field and a header extension follow.
 inline constexpr std::string_view kCopyBinarySignature{"PGCOPY\n\377\r\n\0", 11};
+
+inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 // What a CopyReader carries from one piece of input to the next. It is mirrored in encoded form.
 struct CopyReaderState {
@@ -34,12 +37,15 @@ struct CopyField {
 // a leading byte order mark. Malformed input throws 22P04, and invalid UTF-8 throws 22021.
 class CopyReader {
  public:
-  static constexpr std::size_t kMaxRowSize = std::size_t{64} << 20;
+  static constexpr std::size_t kMaxRowSize = kMaxRowTextSize;
 
   // `check_interrupts` is called periodically within a long row, and may suspend.
   CopyReader(
       const ast::CopyOptions& options, CopyReaderState& state, std::string_view data, bool is_last,
       std::function<void()> check_interrupts = [] {});
+
+  // Makes a leading byte order mark part of the first field.
+  void keep_byte_order_mark() { keeps_byte_order_mark_ = true; }
 
   // Returns false if no complete row remains; the rest of the input is then in the state.
   bool read_row();
@@ -65,6 +71,7 @@ class CopyReader {
   const ast::CopyOptions& options_;
   CopyReaderState& state_;
   bool is_last_;
+  bool keeps_byte_order_mark_ = false;
   std::function<void()> check_interrupts_;
   mutable std::size_t step_count_ = 0;
   std::string joined_input_;

@@ -105,10 +105,23 @@ bool CopyToSink::write_row(std::span<const Value> row) {
   } else {
     append_text_row(row);
   }
+  if (message_.size() > kMaxValueSize) [[unlikely]]
+    return write_split_message();
   move_message_to(output_row_.back());
   const bool accepts_more_rows = output_.write_row(output_row_);
   output_row_.front().assign_null();
   return accepts_more_rows;
+}
+
+bool CopyToSink::write_split_message() {
+  check_row_text_size(message_.size());
+  std::vector<Value> row = {std::exchange(output_row_.front(), {})};
+  for (std::size_t offset = 0; offset < message_.size(); offset += kFragmentSize) {
+    context_.access.check_interrupts();
+    row.push_back(Value::from_string(std::string_view(message_).substr(offset, kFragmentSize)));
+  }
+  std::string().swap(message_);
+  return output_.write_row(row);
 }
 
 void CopyToSink::finish_copy() {
@@ -132,6 +145,7 @@ void CopyToSink::append_binary_row(std::span<const Value> row) {
     }
     append_integer<Int32>(message_, row[index].is_null() ? -1 : std::ssize(field_));
     message_ += field_;
+    check_row_text_size(message_.size());
   }
 }
 
@@ -151,6 +165,7 @@ void CopyToSink::append_text_row(std::span<const Value> row) {
     } else {
       append_text_value(message_, type, row[index], context_.format_settings);
     }
+    check_row_text_size(message_.size());
     finish_text_field(offset, force_quote_flags_[index]);
   }
   message_ += '\n';
@@ -162,6 +177,7 @@ void CopyToSink::finish_text_field(std::size_t offset, bool is_quote_forced) {
   bool has_special_character = false;
   for (const unsigned char code : text) has_special_character |= special_characters_[code];
   if (!has_special_character && !(is_csv && (is_quote_forced || text == options_.null_text ||
+                                             (offset == 0 && text.starts_with(kByteOrderMark)) ||
                                              (columns_.size() == 1 && text == "\\.")))) {
     return;
   }

@@ -10,6 +10,7 @@ namespace holdfast::sql {
 
 // Turns the rows of the query of COPY TO into CopyData contents. Each row that it writes to
 // `output` has two bytea values, either of which may be NULL: a header or trailer, and a data row.
+// A data row of over kMaxValueSize continues in further values.
 // The header travels with the first data row, so that `output` cannot ask for a pause between them.
 class CopyToSink final : public RowSink {
  public:
@@ -31,6 +32,7 @@ class CopyToSink final : public RowSink {
   // Escapes or quotes, if necessary, the field at the end of `message_` that starts at `offset`.
   void finish_text_field(std::size_t offset, bool is_quote_forced);
   void move_message_to(Value& value);
+  bool write_split_message();
 
   const ast::CopyOptions& options_;
   ExecutionContext& context_;

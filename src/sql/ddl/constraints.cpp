@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "sql/ddl/index_rebuild.h"
 #include "sql/ddl/indexes.h"
 #include "sql/ddl/object_names.h"
 #include "sql/ddl/table_data.h"
@@ -37,6 +38,7 @@ void add_check(CatalogEditor& editor, TableDefinition& table, const ast::Constra
     check.name = choose_object_name(editor, table, column_names, "check");
   }
   if (check.is_validated) validate_check(editor, table, check);
+  store_check_version(editor, check);
   table.checks.push_back(std::move(check));
   sort_checks(table);
 }

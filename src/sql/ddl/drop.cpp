@@ -16,6 +16,7 @@
 #include "sql/ddl/view_dependencies.h"
 #include "sql/parser/sql_text.h"
 #include "sql/system_catalog/definition_text.h"
+#include "txn/table_lock_key.h"
 
 namespace holdfast::sql {
 namespace {
@@ -297,6 +298,19 @@ class ObjectDropper {
                       .hint = fmt::format("You can drop {} instead.", owner)});
 }
 
+// Takes ACCESS EXCLUSIVE without making other statements queue behind its wait for long.
+std::optional<RelationEntry> lock_relation_with_backoff(CatalogEditor& editor,
+                                                        const ast::RelationName& name) {
+  std::optional<RelationEntry> entry = editor.lock_relation(name, LockMode::kShareUpdateExclusive);
+  if (!entry || entry->kind != RelationKind::kIndex) return entry;
+  DataAccess& access = editor.get_access();
+  access.lock_key_with_backoff(kTableLockSpace, make_table_lock_key(entry->table_id),
+                               LockMode::kAccessExclusive, [] {});
+  entry = editor.lock_relation(name, LockMode::kAccessExclusive);
+  access.release_provisional_lock();
+  return entry;
+}
+
 void drop_named_relation(CatalogEditor& editor, ObjectDropper& dropper,
                          const RelationEntry& entry) {
   if (entry.kind == RelationKind::kIndex) {
@@ -324,7 +338,9 @@ void drop_relations(CatalogEditor& editor, const ast::Drop& statement) {
   std::vector<RelationEntry> entries;
   std::set<ObjectId> ids;
   for (const ast::RelationName& name : statement.names) {
-    const auto entry = editor.lock_relation(name, LockMode::kAccessExclusive);
+    const auto entry = statement.is_concurrent
+                           ? lock_relation_with_backoff(editor, name)
+                           : editor.lock_relation(name, LockMode::kAccessExclusive);
     if (entry) {
       if (entry->kind != statement.kind) throw_wrong_kind(name.name, statement.kind);
       if (ids.insert(entry->id).second) entries.push_back(*entry);

@@ -2,38 +2,14 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
-#include "sql/binder/expression_builder.h"
+#include "sql/catalog/expression_upgrade.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parser/parser.h"
-#include "sql/parser/sql_text.h"
+#include "sql/types/unicode.h"
 
 namespace holdfast::sql {
 namespace {
-
-// Gives COLLATE "C" to the first operand of each function and operator that has a locale.
-std::string format_with_ascii_locale(const ast::Expression& expression) {
-  ast::Expression copy = expression;
-  ast::ExpressionPtr* operand = nullptr;
-  if (auto* call = std::get_if<ast::FunctionCall>(&copy.node)) {
-    for (const Function& function : get_function_registry().find_functions(call->name)) {
-      if (function.ascii_variant && function.parameter_types.size() == call->arguments.size()) {
-        operand = &call->arguments.front();
-      }
-    }
-  } else if (auto* operation = std::get_if<ast::OperatorCall>(&copy.node)) {
-    if (operation->left && operation->name.find('~') != std::string::npos)
-      operand = &operation->left;
-  } else if (auto* comparison = std::get_if<ast::ArrayComparison>(&copy.node)) {
-    if (comparison->operator_name.find('~') != std::string::npos) operand = &comparison->left;
-  }
-  if (operand != nullptr) *operand = ast::make_expression(ast::Collate{*operand, "C"});
-  return format_expression(copy, [&](const ast::Expression& node) {
-    return &node == &copy ? std::nullopt : std::optional(format_with_ascii_locale(node));
-  });
-}
 
 void apply_ascii_locale(std::string& stored_text) {
   if (!stored_text.empty()) stored_text = format_with_ascii_locale(*parse_expression(stored_text));
@@ -47,6 +23,8 @@ void replace_index_tree(CatalogEditor& editor, const TableDefinition& table,
 }
 
 void rebuild_index(CatalogEditor& editor, const TableDefinition& table, IndexDefinition& index) {
+  index.predicate = translate_re2_patterns(index.predicate);
+  for (IndexKey& key : index.keys) key.expression = translate_re2_patterns(key.expression);
   std::optional<std::string> duplicate_message;
   try {
     replace_index_tree(editor, table, index);
@@ -69,7 +47,49 @@ void rebuild_index(CatalogEditor& editor, const TableDefinition& table, IndexDef
   store_index_version(editor, index);
 }
 
+// Returns false also if the evaluation fails with a data exception.
+bool is_check_satisfied(CatalogEditor& editor, const TableDefinition& table,
+                        const CheckDefinition& check) {
+  try {
+    validate_check(editor, table, check);
+    return true;
+  } catch (const SqlException& exception) {
+    const SqlState sqlstate = exception.get_error().sqlstate;
+    if (sqlstate != sqlstate::kCheckViolation && !sqlstate.code.starts_with("22")) throw;
+    return false;
+  }
+}
+
+void upgrade_check(CatalogEditor& editor, const TableDefinition& table, CheckDefinition& check) {
+  check.expression = translate_re2_patterns(check.expression);
+  store_check_version(editor, check);
+  if (!check.is_validated || is_check_satisfied(editor, table, check)) return;
+  CheckDefinition ascii_check = check;
+  apply_ascii_locale(ascii_check.expression);
+  SqlError warning{
+      .sqlstate = sqlstate::kWarning,
+      .hint = "Correct the rows or the condition, then drop the constraint and add it again."};
+  if (is_check_satisfied(editor, table, ascii_check)) {
+    check = std::move(ascii_check);
+    warning.message = fmt::format(
+        R"(check constraint "{}" now uses COLLATE "C", because rows would violate it under Unicode rules)",
+        check.name);
+  } else {
+    check.is_validated = false;
+    warning.message = fmt::format(
+        R"(check constraint "{}" is now NOT VALID, because some rows do not pass it in this version)",
+        check.name);
+  }
+  editor.get_context().session.send_notice("WARNING", warning);
+}
+
 }  // namespace
+
+void store_check_version(CatalogEditor& editor, const CheckDefinition& check) {
+  if (!depends_on_locale(check.expression)) return;
+  editor.get_access().put_entry(kCatalogTree, make_index_version_key(check.id),
+                                encode_value("Unicode " + get_unicode_version()));
+}
 
 void store_index_version(CatalogEditor& editor, const IndexDefinition& index) {
   const std::optional<std::string> version = find_function_version(index);
@@ -81,16 +101,25 @@ void store_index_version(CatalogEditor& editor, const IndexDefinition& index) {
 void rebuild_outdated_indexes(std::span<const ObjectId> table_ids, ExecutionContext& context) {
   for (const ObjectId table_id : table_ids) {
     CatalogEditor editor(context);
-    const auto is_outdated = [&](const IndexDefinition& index) {
-      return is_index_outdated(index, editor.open_reader());
-    };
     const TablePtr latest_table = editor.open_reader().find_table(table_id);
-    if (latest_table == nullptr || std::ranges::none_of(latest_table->indexes, is_outdated))
+    if (latest_table == nullptr || !has_outdated_object(*latest_table, editor.open_reader()))
       continue;
     // This mode conflicts with itself, so two writers cannot deadlock by upgrading it.
     TableDefinition& table = editor.edit_table(table_id, LockMode::kShareRowExclusive);
     for (IndexDefinition& index : table.indexes) {
-      if (is_outdated(index)) rebuild_index(editor, table, index);
+      if (!is_index_outdated(index, editor.open_reader())) continue;
+      try {
+        rebuild_index(editor, table, index);
+      } catch (SqlException& exception) {
+        SqlError& error = exception.get_error();
+        error.context = fmt::format("rebuilding the outdated index \"{}\"", index.name);
+        if (error.sqlstate.code.starts_with("2"))
+          error.hint = "Drop the index, correct its definition or the rows, and create it again.";
+        throw;
+      }
+    }
+    for (CheckDefinition& check : table.checks) {
+      if (is_check_outdated(check, editor.open_reader())) upgrade_check(editor, table, check);
     }
     editor.flush_changes();
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-// Brings outdated indexes (catalog/index_versions.h) up to date.
+// Brings outdated indexes and CHECK constraints (catalog/index_versions.h) up to date.
 
 #include <span>
 
@@ -10,10 +10,11 @@ namespace holdfast::sql {
 
 // Records that this program computed the entries of `index`.
 void store_index_version(CatalogEditor& editor, const IndexDefinition& index);
+void store_check_version(CatalogEditor& editor, const CheckDefinition& check);
 
 // Rebuilds the outdated indexes of the tables in the current transaction, which then blocks their
 // other writers. Needs no privilege. A unique index whose keys are no longer distinct keeps its
-// meaning through COLLATE "C", with a warning.
+// meaning through COLLATE "C", with a warning, and so does a CHECK that rows no longer pass.
 void rebuild_outdated_indexes(std::span<const ObjectId> table_ids, ExecutionContext& context);
 
 }  // namespace holdfast::sql

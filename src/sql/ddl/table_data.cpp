@@ -17,6 +17,8 @@
 namespace holdfast::sql {
 namespace {
 
+constexpr Duration kFirstFinalRoundTimeout = std::chrono::milliseconds(20);
+
 // Passes entries to `write_entry` in batches sorted by key, so that each batch visits a page of the
 // new tree once. Input that has ascended from its start for a while bypasses the sort.
 template <typename WriteEntry>
@@ -227,9 +229,15 @@ void build_index(CatalogEditor& editor, const TableDefinition& table, ObjectId i
 void build_index_concurrently(CatalogEditor& editor, const TableDefinition& table,
                               ObjectId index_id) {
   DataAccess& access = editor.get_access();
-  access.cancel_lock_wait();
+  access.release_provisional_lock();
   IndexBuilder builder(editor, table, *table.find_index(index_id));
-  ChangeFeed changes(access, table.tree_id);
+  EventLoop& loop = access.get_scheduler().get_loop();
+  std::optional<TimePoint> lock_deadline;  // Set while the build holds the provisional lock.
+  ChangeFeed changes(access, table.tree_id, [&] {
+    if (!lock_deadline || loop.get_time() < *lock_deadline) return;
+    access.release_provisional_lock();
+    lock_deadline.reset();
+  });
   builder.add_all_rows([&](ChangeFeed::Visitor visit) { changes.visit_snapshot(visit); });
 
   const auto apply_changes = [&] {
@@ -237,16 +245,23 @@ void build_index_concurrently(CatalogEditor& editor, const TableDefinition& tabl
     return changes.advance_snapshot([&](const Entry& row) { builder.remove_row(row); },
                                     [&](const Entry& row) { builder.add_row(row); });
   };
-  access.lock_key_with_backoff(
-      kTableLockSpace, make_table_lock_key(table.id), LockMode::kShare, [&] {
-        // Each round applies what was committed during the previous one, for as long as that
-        // shrinks.
-        for (std::size_t row_count = apply_changes(); row_count > 0;) {
-          const std::size_t previous_row_count = std::exchange(row_count, apply_changes());
-          if (row_count >= previous_row_count) break;
-        }
-      });
-  apply_changes();
+  // Each round applies what was committed during the previous one, for as long as that shrinks.
+  const auto catch_up = [&] {
+    for (std::size_t row_count = apply_changes(); row_count > 0;) {
+      const std::size_t previous_row_count = std::exchange(row_count, apply_changes());
+      if (row_count >= previous_row_count) break;
+    }
+  };
+  // One round must complete under the lock. Its timeout grows, so that the build ends even if the
+  // writers are faster than it.
+  for (Duration timeout = kFirstFinalRoundTimeout; !lock_deadline; timeout += timeout / 2) {
+    access.lock_key_with_backoff(kTableLockSpace, make_table_lock_key(table.id), LockMode::kShare,
+                                 catch_up);
+    lock_deadline = loop.get_time() + timeout;
+    apply_changes();
+  }
+  lock_table(access, table.id, LockMode::kShare);
+  access.release_provisional_lock();
 }
 
 void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, TableDefinition& table,
@@ -334,11 +349,11 @@ void validate_check(CatalogEditor& editor, const TableDefinition& table,
 
 void validate_foreign_key(CatalogEditor& editor, const TableDefinition& table,
                           const ForeignKeyDefinition& key) {
-  const TableDefinition& referenced_table =
-      editor.edit_table(key.referenced_table_id, LockMode::kShareRowExclusive);
+  lock_table(editor.get_access(), key.referenced_table_id, LockMode::kRowShare);
+  const TablePtr referenced_table = editor.open_reader().find_table(key.referenced_table_id);
   prepare_scan(editor, table);
   StatementRuntime runtime(editor.get_context());
-  ForeignKeyEnforcer(runtime).validate_table(table, key, referenced_table);
+  ForeignKeyEnforcer(runtime).validate_table(table, key, *referenced_table);
 }
 
 std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& table,

@@ -383,7 +383,19 @@ void ForeignKeyEnforcer::validate_table(const TableDefinition& table,
   for (TableScanner scanner(table, access, ReadMode::kLatest); scanner.read_next();) {
     const Row key = extract_columns(scanner.get_row(), foreign_key.columns);
     if (!needs_referenced_row(foreign_key, key)) continue;
-    if (count_nulls(key) > 0 || !has_referenced_row(referenced_table, foreign_key, key, access)) {
+    const auto lacks_referenced_row = [&] {
+      return count_nulls(key) > 0 ||
+             !has_referenced_row(referenced_table, foreign_key, key, access);
+    };
+    const auto has_same_reference = [&] {
+      const auto entry = access.read_entry(table.tree_id, scanner.get_key(), ReadMode::kLatest);
+      if (!entry) return false;
+      Row row(table.columns.size());
+      RowFormat(table).decode_row(scanner.get_key(), entry->value, row);
+      return are_columns_identical(foreign_key.columns, row, scanner.get_row());
+    };
+    // VALIDATE CONSTRAINT admits writers, who may remove or add both rows between two reads.
+    if (lacks_referenced_row() && has_same_reference() && lacks_referenced_row()) {
       throw_missing_referenced_row(table, foreign_key, referenced_table, key,
                                    runtime_.get_context());
     }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "sql/catalog/enums.h"
+#include "sql/catalog/oid_input.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
@@ -73,7 +74,7 @@ void add_number_casts(FunctionBuilder& builder) {
 
 // Accepts an OID, a catalog name or an SQL name, and ignores any type modifier.
 std::int64_t parse_regtype(std::string_view text, const CallContext& context) {
-  if (const auto oid = ascii::parse_number<std::uint32_t>(text)) return *oid;
+  if (const auto oid = parse_oid_text(text)) return oid->get_integer();
   if (context.execution != nullptr) {
     CatalogReader catalog(*context.execution);
     if (const auto type = parse_user_type_name(text, catalog)) return to_integer(*type);
@@ -115,12 +116,6 @@ std::string format_regtype(std::int64_t oid, const CallContext& context) {
   return oid == 0 || find_type_info(type) != nullptr ? format_type_name(type) : std::to_string(oid);
 }
 
-Value parse_regtype_array(Arguments arguments, const CallContext& context) {
-  const TypeId names_type = kTextArray;
-  const Value names = parse_text_value(names_type, arguments[0].get_string(), {});
-  return cast_array_elements({&names, 1}, {{&names_type, 1}, kRegtypeArray, context.execution});
-}
-
 void add_oid_casts(FunctionBuilder& builder) {
   builder.add_function("to_regtype", {kText}, kRegtype, call_adapted<find_regtype>,
                        Volatility::kStable);
@@ -139,9 +134,6 @@ void add_oid_casts(FunctionBuilder& builder) {
     builder.add_cast(kOid, type, kImplicit);
   }
   builder.add_cast(kText, kRegtype, kExplicit, call_adapted<parse_regtype>, Volatility::kStable);
-  for (const TypeId type : {kUnknown, kText, kVarchar}) {
-    builder.add_cast(type, kRegtypeArray, kExplicit, parse_regtype_array, Volatility::kStable);
-  }
   builder.add_cast(kRegtype, kText, kAssignment, call_adapted<format_regtype>, Volatility::kStable);
 }
 
@@ -207,7 +199,9 @@ Value cast_jsonb_scalar(std::string_view json, const CallContext& context) {
 
 Value get_printable_argument(Arguments arguments, std::size_t index, const CallContext& context) {
   const TypeId type = context.argument_types[index];
-  if (context.execution == nullptr || (type != kRecord && get_element_type(type) != kRecord))
+  const TypeId element_type = get_element_type(type);
+  if (context.execution == nullptr ||
+      (type != kRecord && element_type != kRecord && !is_oid_alias_type(element_type)))
     return arguments[index];
   return get_function_registry().name_object_ids(type, arguments[index], *context.execution).second;
 }
@@ -234,12 +228,12 @@ Value cast_via_text(Arguments arguments, const CallContext& context) {
 }
 
 Value cast_array_elements(Arguments arguments, const CallContext& context) {
-  static const FunctionRegistry kRegistry;
   const TypeId source_type = get_element_type(context.argument_types[0]);
   const CallContext element_context{
       {&source_type, 1}, get_element_type(context.result_type), context.execution};
-  const Function& cast =
-      *kRegistry.find_cast(source_type, element_context.result_type, kExplicit)->function;
+  const Function& cast = *get_function_registry()
+                              .find_cast(source_type, element_context.result_type, kExplicit)
+                              ->function;
   std::vector<Value> elements;
   std::size_t heap_size = 0;
   for (const Value& element : arguments[0].get_elements()) {

@@ -179,9 +179,12 @@ void add_encoding_functions(FunctionBuilder& builder) {
                                   ? "NULL"
                                   : quote_string(cast_argument_to_text(arguments, 0, context)));
   };
-  builder.add_function("quote_literal", {kAny}, kText, quote_argument, Volatility::kStable);
-  builder.add_function("quote_nullable", {kAny}, kText, quote_argument, Volatility::kStable)
-      .is_strict = false;
+  for (const TypeId type : {kText, kAny}) {
+    const Volatility volatility = type == kText ? Volatility::kImmutable : Volatility::kStable;
+    builder.add_function("quote_literal", {type}, kText, quote_argument, volatility);
+    builder.add_function("quote_nullable", {type}, kText, quote_argument, volatility).is_strict =
+        false;
+  }
   builder.add_function("format", {kText}, kText, format_string);
   builder.add_variadic_function("format", {kText, kAny}, kText, format_string, Volatility::kStable);
 }

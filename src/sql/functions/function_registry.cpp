@@ -33,7 +33,16 @@ Value cast_to_user_type(Arguments arguments, const CallContext& context) {
                           *context.execution);
 }
 
+Value cast_to_oid_alias_array(Arguments arguments, const CallContext& context) {
+  constexpr TypeId kNamesType = kTextArray;
+  const Value names = parse_text_value(kNamesType, arguments[0].get_string(), {});
+  return cast_array_elements({&names, 1},
+                             {{&kNamesType, 1}, context.result_type, context.execution});
+}
+
 Cast make_text_input_cast(TypeId target_type) {
+  if (is_oid_alias_type(get_element_type(target_type)))
+    return make_generic_cast<cast_to_oid_alias_array>(/*is_stable=*/true);
   if (is_user_type(target_type)) return make_generic_cast<cast_to_user_type>(/*is_stable=*/true);
   const TypeId scalar_type =
       is_array_type(target_type) ? get_element_type(target_type) : target_type;
@@ -197,19 +206,13 @@ std::optional<Cast> FunctionRegistry::find_cast(TypeId source_type, TypeId targe
     const auto cast = find_cast(source_element, target_element, context);
     if (!cast || get_array_lower_bound(target_type) == 0) return std::nullopt;
     if (cast->function == nullptr) return Cast{};
-    const bool is_stable = cast->function->volatility != Volatility::kImmutable;
-    // cast_array_elements cannot reach the casts of the catalog.
-    if (is_stable && source_element != kRegtype && target_element != kRegtype &&
-        (is_oid_alias_type(source_element) || is_oid_alias_type(target_element))) {
-      return std::nullopt;
-    }
-    return make_generic_cast<cast_array_elements>(is_stable);
+    return make_generic_cast<cast_array_elements>(cast->function->volatility !=
+                                                  Volatility::kImmutable);
   }
-  // cast_via_text would print numbers instead of names.
-  if (is_oid_alias_type(get_element_type(source_type))) return std::nullopt;
   if (context >= CastContext::kAssignment && is_string_type(target_type)) {
     return make_generic_cast<cast_via_text>(is_text_format_session_dependent(source_type) ||
-                                            is_user_type(source_type));
+                                            is_user_type(source_type) ||
+                                            has_object_names(source_type));
   }
   if (context == CastContext::kExplicit && is_string_type(source_type)) {
     return make_text_input_cast(target_type);
@@ -256,8 +259,8 @@ Value FunctionRegistry::parse_object_name(TypeId type, std::string_view text,
                                           ExecutionContext& execution) const {
   const Value name = Value::from_string(text);
   constexpr TypeId kNameType = kText;
-  return find_cast_entry(kNameType, type)
-      ->function.evaluate({&name, 1}, {{&kNameType, 1}, type, &execution});
+  return find_cast(kNameType, type, CastContext::kExplicit)
+      ->function->evaluate({&name, 1}, {{&kNameType, 1}, type, &execution});
 }
 
 void FunctionRegistry::append_output_text(std::string& output, TypeId type, const Value& value,

@@ -73,7 +73,7 @@ class FunctionRegistry {
   [[nodiscard]] TypeId resolve_common_type(std::span<const TypeId> types,
                                            std::string_view construct) const;
 
-  // Returns the OID that `text` names. Precondition: `type` is a reg* type.
+  // Returns the OID that `text` names. Precondition: has_object_names(type).
   [[nodiscard]] Value parse_object_name(TypeId type, std::string_view text,
                                         ExecutionContext& execution) const;
   // Like append_text_value, but prints the name of a value of a reg* type.

@@ -40,13 +40,16 @@ Value convert_member(OptionalJson json, TypeId type) {
   return Value::from_string(*json);
 }
 
+bool has_key(const JsonMember& member, string_view key) {
+  const string_view name = member.key.substr(1, member.key.size() - 2);
+  return std::ranges::count(name, '\\') == 0 ? name == key : decode_json_string(member.key) == key;
+}
+
 OptionalJson find_field(string_view json, string_view key) {
   OptionalJson field;  // In json, the last of repeated keys counts.
   if (!is_object(json)) return field;
   for (JsonIterator iterator(json); const auto member = iterator.read_next();) {
-    const string_view name = member->key.substr(1, member->key.size() - 2);
-    if (std::ranges::count(name, '\\') == 0 ? name == key : decode_json_string(member->key) == key)
-      field = member->value;
+    if (has_key(*member, key)) field = member->value;
   }
   return field;
 }
@@ -68,19 +71,29 @@ std::optional<std::int32_t> parse_path_index(string_view step) {
   return ascii::parse_number<std::int32_t>(step);
 }
 
-OptionalJson find_child(string_view json, string_view step) {
-  if (!is_array(json)) return find_field(json, step);
-  const auto index = parse_path_index(step);
-  return index ? find_element(json, *index) : std::nullopt;
+// Of repeated keys in json, the last one under which the rest of `path` exists counts.
+OptionalJson find_descendant(string_view json, Arguments path) {
+  if (path.empty()) return json;
+  check_stack_depth();
+  const string_view step = path.front().get_string();
+  OptionalJson result;
+  if (is_array(json)) {
+    const auto index = parse_path_index(step);
+    const OptionalJson element = index ? find_element(json, *index) : std::nullopt;
+    if (element) result = find_descendant(*element, path.subspan(1));
+  } else if (is_object(json)) {
+    for (JsonIterator iterator(json); const auto member = iterator.read_next();) {
+      if (!has_key(*member, step)) continue;
+      if (const OptionalJson match = find_descendant(member->value, path.subspan(1)))
+        result = match;
+    }
+  }
+  return result;
 }
 
 Value extract_path(const Value& document, Arguments path, const CallContext& context) {
-  OptionalJson json = get_document(document);
-  for (const Value& step : path) {
-    if (!json || step.is_null()) return {};
-    json = find_child(*json, step.get_string());
-  }
-  return convert_member(json, context.result_type);
+  if (std::ranges::any_of(path, &Value::is_null)) return {};
+  return convert_member(find_descendant(get_document(document), path), context.result_type);
 }
 
 // Returns a text that is equal for equal jsonb scalars.
@@ -204,7 +217,7 @@ std::string edit_path(string_view json, Arguments path, OptionalJson replacement
     throw_formatted_error(sqlstate::kInvalidTextRepresentation, "path element {} is not an integer",
                           quote_input(step));
   }
-  if (const OptionalJson child = find_child(json, step)) {
+  if (const OptionalJson child = find_descendant(json, path.first(1))) {
     if (path.size() == 1) return replace_child(json, child, replacement);
     return replace_child(json, child,
                          edit_path(*child, path.subspan(1), replacement, creates_missing));

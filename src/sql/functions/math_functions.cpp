@@ -128,9 +128,17 @@ BigFloat raise_euler_number(const BigFloat& exponent) {
   return estimate_power_weight(exponent) <= -2 * kMaxResultScale ? BigFloat(0) : exp(exponent);
 }
 
-int estimate_logarithm_weight(const Value& value) {
+// Near 1, the conversion of `value` would round away the digits that decide the result.
+BigFloat compute_natural_logarithm(const Value& value) {
   const BigFloat number = convert_to_big_float(value);
-  if (number == 1) return 0;
+  if (abs(number - 1) > 1e-100) return log(number);
+  const BigFloat offset = convert_to_big_float(subtract_numerics(value, make_numeric(1)));
+  return offset - offset * offset / 2;
+}
+
+int estimate_logarithm_weight(const Value& value) {
+  if (compare_numerics(value, make_numeric(1)) == 0) return 0;
+  const BigFloat number = convert_to_big_float(value);
   if (number * 10 >= 9 && number * 10 <= 11) {
     return get_numeric_exponent(subtract_numerics(value, make_numeric(1))) - 1;
   }
@@ -143,10 +151,10 @@ Value get_numeric_logarithm(const Value& base, const Value& value) {
     return convert_float_to_numeric(std::log(convert_numeric_to_float(value)) /
                                     std::log(convert_numeric_to_float(base)));
   }
-  const BigFloat divisor = log(convert_to_big_float(base));
+  const BigFloat divisor = compute_natural_logarithm(base);
   if (divisor == 0) throw_division_by_zero();
   const int weight = estimate_logarithm_weight(value) - estimate_logarithm_weight(base);
-  return round_big_float(log(convert_to_big_float(value)) / divisor,
+  return round_big_float(compute_natural_logarithm(value) / divisor,
                          select_result_scale(weight, base, value));
 }
 
@@ -215,7 +223,7 @@ void add_numeric_functions(FunctionBuilder& builder) {
   add_unary("ln", [](const Value& value) {
     check_logarithm_argument(get_numeric_sign(value));
     if (!is_finite_numeric(value)) return value;
-    return round_big_float(log(convert_to_big_float(value)),
+    return round_big_float(compute_natural_logarithm(value),
                            select_result_scale(estimate_logarithm_weight(value), value, value));
   });
   for (const std::string_view name : {"log", "log10"}) {

@@ -146,6 +146,7 @@ struct Drop {
   std::vector<RelationName> names;
   bool if_exists = false;
   bool is_cascade = false;
+  bool is_concurrent = false;
 };
 
 struct Truncate {

@@ -67,6 +67,9 @@ class TokenEditor {
       }
     }
   }
+  void insert_after_token(std::size_t index, std::string text) {
+    replacements_[tokens_[index].end_offset] = {tokens_[index].end_offset, std::move(text)};
+  }
   void replace_item(std::size_t index, std::string text) {
     replace_tokens(index, skip_item(index), std::move(text));
   }
@@ -233,6 +236,38 @@ void hide_newer_columns(TokenEditor& editor, const TableDefinition& view,
   });
 }
 
+bool is_valid_syntax(const std::string& text) {
+  try {
+    parse_statements(text);
+    return true;
+  } catch (const SqlException& exception) {
+    if (exception.get_error().sqlstate != sqlstate::kSyntaxError) throw;
+    return false;
+  }
+}
+
+// Gives an alias to each output that is named after an enum type that has since been renamed.
+void alias_type_named_columns(TokenEditor& editor, const BindingRecord& record,
+                              CatalogReader& catalog) {
+  for (const auto& [location, name] : record.type_named_columns) {
+    const auto type = record.user_types.find(location);
+    if (type == record.user_types.end() || make_enum_reference(type->second, catalog).name == name)
+      continue;
+    editor.visit_entries(
+        std::map{std::pair{location, name}}, [&](std::size_t index, const std::string& alias) {
+          // Brackets and parentheses may follow the type. The output ends where an alias first
+          // parses.
+          for (index = editor.skip_item(index) - 1; !editor.get_token(index).empty(); ++index) {
+            TokenEditor candidate = editor;
+            candidate.insert_after_token(index, " AS " + format_identifier(alias));
+            if (!is_valid_syntax(candidate.make_text())) continue;
+            editor = std::move(candidate);
+            return;
+          }
+        });
+  }
+}
+
 // Returns the columns as the query itself names them, or nothing if a relation or a schema that it
 // names is missing, as it may be in the middle of a DROP.
 std::optional<std::vector<ResultColumn>> bind_view_query(const TableDefinition& view,
@@ -292,6 +327,7 @@ std::string format_view_query(const TableDefinition& view, CatalogReader& catalo
     return format_relation_name(relation, catalog);
   });
   hide_newer_columns(editor, view, record, catalog);
+  alias_type_named_columns(editor, record, catalog);
   std::string text = replace_enum_references(editor.make_text(), catalog);
   if (std::ranges::equal(*columns, view.columns, {}, &ResultColumn::name,
                          &ColumnDefinition::name)) {

@@ -1,13 +1,11 @@
 #include "sql/types/format_settings.h"
 
 #include <cmath>
-#include <fstream>
-#include <map>
-#include <sstream>
 
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
 #include "sql/types/interval.h"
+#include "sql/types/time_zone_database.h"
 #include "sql/types/value_errors.h"
 #include "sql/types/zone_abbreviations.h"
 
@@ -23,35 +21,6 @@ bool has_word(std::string_view words, std::string_view expected_word) {
     ascii::skip_spaces(words);
   }
   return false;
-}
-
-// Maps lowercase IANA names to their spelling. Abseil is case-sensitive, accepts file paths and
-// caches every failed lookup, so it only receives names from this index.
-std::map<std::string, std::string> load_zone_names() {
-  std::map<std::string, std::string> names = {{"utc", "UTC"}};
-  std::ifstream file("/usr/share/zoneinfo/tzdata.zi");
-  for (std::string line; std::getline(file, line);) {
-    // The formats are "Z name ..." for a zone and "L target name" for a link.
-    if (!line.starts_with("Z ") && !line.starts_with("L ")) continue;
-    std::istringstream words(line.substr(2));
-    std::string name;
-    words >> name;
-    if (line.front() == 'L') words >> name;
-    names.emplace(ascii::convert_to_lower(name), name);
-  }
-  return names;
-}
-
-// Abseil creates the mutex of its zone cache on first use, in code that ThreadSanitizer does not
-// instrument. A first use before main() orders that creation before every thread's lock.
-[[maybe_unused]] const absl::TimeZone kFirstLoadedZone = absl::FixedTimeZone(3600);
-
-std::optional<NamedTimeZone> find_iana_zone(std::string_view name) {
-  static const std::map<std::string, std::string> kZoneNames = load_zone_names();
-  const auto entry = kZoneNames.find(ascii::convert_to_lower(name));
-  absl::TimeZone zone;
-  if (entry == kZoneNames.end() || !absl::LoadTimeZone(entry->second, &zone)) return std::nullopt;
-  return NamedTimeZone{zone, entry->second};
 }
 
 std::optional<NamedTimeZone> find_posix_zone(std::string_view name) {

@@ -165,12 +165,19 @@ void append_list(std::string& output, TypeId type, const Value& list,
     }
     const TypeId item_type = is_record ? list.get_field_types()[index] : get_element_type(type);
     append_list_item(output, format_text_value(item_type, elements[index], settings), is_record);
-    check_value_size(output.size() - offset);
+    check_row_text_size(output.size() - offset);
   }
   if (!is_vector) output.push_back(is_record ? ')' : '}');
 }
 
 }  // namespace
+
+void check_row_text_size(std::size_t size) {
+  if (size <= kMaxRowTextSize) return;
+  throw_formatted_error(sqlstate::kProgramLimitExceeded,
+                        "row text of {} bytes exceeds the maximum of {} bytes", size,
+                        kMaxRowTextSize);
+}
 
 Value parse_text_value(TypeId type, std::string_view text, const FormatSettings& settings) {
   switch (type) {

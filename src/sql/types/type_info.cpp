@@ -206,6 +206,10 @@ int get_array_lower_bound(TypeId type) { return type == kInt2Vector || type == k
 
 bool is_integer_type(TypeId type) { return type == kInt2 || type == kInt4 || type == kInt8; }
 
+bool has_object_names(TypeId type) {
+  return is_oid_alias_type(type) || is_oid_alias_type(get_element_type(type));
+}
+
 bool is_oid_alias_type(TypeId type) {
   return type == kRegclass || type == kRegnamespace || type == kRegproc || type == kRegprocedure ||
          type == kRegtype;

@@ -78,6 +78,8 @@ int get_array_lower_bound(TypeId type);
 bool is_integer_type(TypeId type);
 // Returns whether `type` is regclass, regnamespace, regproc or regtype.
 bool is_oid_alias_type(TypeId type);
+// Returns whether `type` is an OID alias type or an array of one.
+bool has_object_names(TypeId type);
 // Returns whether ORDER BY, GROUP BY, DISTINCT and indexes accept `type`. They do not accept json.
 bool is_comparable_type(TypeId type);
 

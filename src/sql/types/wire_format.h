@@ -11,6 +11,13 @@
 // translate their names.
 namespace holdfast::sql {
 
+// The maximum size of the text of a row. An array's quotes and COPY's escapes can each double the
+// size of a stored value.
+inline constexpr std::size_t kMaxRowTextSize = 4 * kMaxValueSize + (std::size_t{1} << 20);
+
+// Throws 54000 if `size` exceeds kMaxRowTextSize.
+void check_row_text_size(std::size_t size);
+
 // Precondition: `text` passed validate_utf8. Throws 22P02, 22003, 22007 and similar.
 Value parse_text_value(TypeId type, std::string_view text, const FormatSettings& settings);
 void append_text_value(std::string& output, TypeId type, const Value& value,

@@ -54,7 +54,7 @@ TEST(IndexVersionTest, IsThatOfTheLatestChangeToAPartOfTheIndex) {
       {"state = 'held'", ""},
       {"departure > '2027-03-01 10:30:00.5'", ""},
       {"lower(email) = 'a'", "1"},
-      {"stops #>> '{+1}' = 'Bern'", "1"},
+      {"stops #>> '{+1}' = 'Bern'", "2"},
       {"lower(regexp_replace(email, '(a)?', '')) = 'a'", "2"},
       {"duration > '02:30.0'", "2"},
       {"departure > '11:59:60 PM'", "2"},

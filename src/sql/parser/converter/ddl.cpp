@@ -83,7 +83,8 @@ std::optional<ast::DdlStatement> Converter::convert_ddl(const Node& node) {
       const auto& statement = cast_node<DropStmt>(&node);
       ast::Drop drop{.kind = convert_relation_kind(statement.removeType),
                      .if_exists = statement.missing_ok,
-                     .is_cascade = statement.behavior == DROP_CASCADE};
+                     .is_cascade = statement.behavior == DROP_CASCADE,
+                     .is_concurrent = statement.concurrent};
       for (const List* names : get_elements<List>(statement.objects)) {
         drop.names.push_back(make_relation_name(get_strings(names)));
       }

@@ -1,0 +1,19 @@
+# A stored value whose text exceeded 64 MiB could not be read or dumped
+
+**Found by** two independent testers, of values and of the storage layer (models).
+
+**How it showed.** A `bytea` of 33 MiB committed. Then a SELECT in text format, COPY TO and so `pg_dump` failed with 54000.
+
+**Cause.** One limit served for stored values and for their text, which hexadecimal doubles. An array of quotes doubles once more in COPY.
+
+**Fix.** The text of a row has its own limit, four times the value limit and 1 MiB, in replies, in array output and in COPY input. COPY TO
+passes a long row on in parts, which become one CopyData message, because drivers parse each message as a row. Refusing such values when
+they are written was rejected: it would not help the rows that are already stored.
+
+**Cost.** One reply can hold 258 MiB on the primary, the standby and the gateway. Their memory limits still apply.
+
+**Still open.** An application's message has at most 64 MiB, and `pg_restore` sends each row of an uncompressed custom archive as one. A row
+whose text is over four times its stored size, such as many large arrays of NULL, can still exceed the limit.
+
+**Tests.** `test_value_whose_text_exceeds_the_value_limit`. `test_input_past_a_fixed_limit_is_refused` expected 54000 for a result row of
+80 MB, which is now within the limit; it expects that for 280 MB.

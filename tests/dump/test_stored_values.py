@@ -1,0 +1,88 @@
+"""Values whose text needs care survive a dump and a restore."""
+
+import psycopg
+import pytest
+from dump_tools import read_contents
+from postgres_tools import query_column, query_value, run_tool
+
+OBJECTS = """
+    CREATE SCHEMA "Sales"; CREATE TYPE "Sales".status AS ENUM (E'\\uFEFFsold');
+    CREATE TABLE "Sales"."a, b" (id int);
+    CREATE TABLE stations (code text); INSERT INTO stations VALUES (E'\\uFEFFBER'), (E'\\uFEFF');
+    CREATE TABLE states (state "Sales".status); INSERT INTO states VALUES (E'\\uFEFFsold');
+    CREATE TABLE audit (relation regclass, type regtype, schema regnamespace,
+        relations regclass[] DEFAULT '{pg_class}', types regtype[], schemas regnamespace[]);
+    INSERT INTO audit VALUES
+        ('"Sales"."a, b"', '"Sales".status[]', '"Sales"',
+         ARRAY['"Sales"."a, b"', NULL, 'stations']::regclass[],
+         '{integer,"\\"char\\""}', '{public}'),
+        ('-', '-', '-', DEFAULT, '{}', NULL);
+    CREATE VIEW audited AS SELECT relation FROM audit WHERE relations <> '{audit}'"""
+
+
+def test_names_and_byte_order_marks(tools, holdfast_uri, tmp_path):
+    source_uri = tools.create_database()
+    tools.run_psql(source_uri, f"-c{OBJECTS}")
+    tools.copy_database(source_uri, holdfast_uri, tmp_path / "dump.sql")
+    copy_uri = tools.copy_database(holdfast_uri, tools.create_database(), tmp_path / "dump.sql")
+    assert read_contents(holdfast_uri) == read_contents(source_uri)
+    assert read_contents(copy_uri) == read_contents(source_uri)
+
+
+@pytest.mark.parametrize("options", ["", "(FORMAT csv)", "(HEADER)"])
+def test_copy_keeps_a_leading_byte_order_mark(holdfast_uri, options):
+    with psycopg.connect(holdfast_uri) as connection:
+        connection.execute("CREATE TABLE stations AS SELECT E'\\uFEFFBER'::text AS code")
+        with connection.cursor().copy(f"COPY stations TO STDOUT {options}") as copy:
+            data = b"".join(map(bytes, copy))
+        with connection.cursor().copy(f"COPY stations FROM STDIN {options}") as copy:
+            copy.write(data)
+        assert query_column(connection, "SELECT code FROM stations") == ["\ufeffBER"] * 2
+
+
+def test_byte_order_mark_of_an_editor_is_skipped_or_reported(holdfast_uri):
+    with psycopg.connect(holdfast_uri) as connection:
+        notices = []
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        connection.execute("CREATE TABLE stations (id int, code text)")
+        for clause, data, warning_count in [
+            ("FROM STDIN", "1\tBER\r\n", 0),
+            ("(code) FROM STDIN (HEADER MATCH)", "code\nBER\n", 0),
+            ("(code) FROM STDIN (FORMAT csv)", "BER\n", 0),
+            ("(code) FROM STDIN", "HAM\n\ufeffHAM\n", 1),
+        ]:
+            with connection.cursor().copy(f"COPY stations {clause}") as copy:
+                copy.write("\ufeff" + data)
+            assert len(notices) == warning_count, clause
+        assert "byte order mark" in notices[0]
+        assert (
+            query_column(connection, "SELECT code FROM stations") == ["BER"] * 3 + ["\ufeffHAM"] * 2
+        )
+
+
+@pytest.mark.parametrize(
+    "expression, text_size",
+    [
+        (
+            "decode(repeat('ab', 17 << 20), 'hex') || decode(repeat('cd', 17 << 20), 'hex')",
+            (68 << 20) + 2,
+        ),
+        ("ARRAY[repeat('\"', 33 << 20)]", (66 << 20) + 4),
+    ],
+    ids=["bytea", "array"],
+)
+def test_value_whose_text_exceeds_the_value_limit(holdfast_uri, tmp_path, expression, text_size):
+    with psycopg.connect(holdfast_uri, autocommit=True) as connection:
+        connection.execute(f"CREATE TABLE scans AS SELECT {expression} AS content")
+        assert len(connection.execute("SELECT * FROM scans").pgresult.get_value(0, 0)) == text_size
+        with connection.cursor().copy("COPY scans TO STDOUT") as copy:
+            assert len(list(copy)) == 1
+        run_tool("pg_dump", holdfast_uri, "--format=custom", f"--file={tmp_path / 'dump'}")
+        run_tool(
+            "pg_restore",
+            f"--dbname={holdfast_uri}",
+            "--clean",
+            "--exit-on-error",
+            tmp_path / "dump",
+        )
+        assert query_value(connection, f"SELECT content = {expression} FROM scans")
