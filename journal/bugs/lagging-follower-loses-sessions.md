@@ -13,9 +13,12 @@ failure meanwhile left the pair without a standby for 10.6 s, and about 20,000 c
 - A follower preloads the pages of the frames that it is about to apply. Those loads shared one queue with the hints that warm its
   cache, so they waited behind the whole hot set, and each page miss stopped the apply task.
 
-**Fix.** Each follower retains the frames that it lacks, up to eight times the frame buffer, and for 3 s after it disconnects. The
-primary tells the standby the lowest such LSN, so the frames survive a takeover. Preloads go before hints.
+**Fix.** Each follower retains the frames that it lacks, up to eight times the frame buffer, and for 3 s after it disconnects, unless
+it is known to be dead. The primary tells the standby the lowest such LSN, so the frames survive a takeover. Preloads go before hints.
 [Bulk writers yield](bulk-writers-outrun-followers.md) to a follower that is behind.
+
+The first version kept the frames of a dead follower too. That wasted memory, and a test of a damaged WAL then failed, because the
+restarted node no longer read the WAL.
 
 **Cost.** Up to 256 MiB on each member while a follower is behind.
 

@@ -62,6 +62,7 @@ class Replica::Implementation {
   void handle_tick();
   void extend_timeout_for_stalled_step();
   void sample_sync_latency();
+  void release_frames_of_dead_peers();
   void handle_verification_failure();
   void start_controller();
   void discard_corrupt_data(const std::string& cause);
@@ -353,6 +354,7 @@ void Replica::Implementation::handle_tick() {
   tick_timer_.start_after(get_tick_interval(options_));
   context_.clock.record_tick();
   sample_sync_latency();
+  release_frames_of_dead_peers();
   extend_timeout_for_stalled_step();
   heard_client_count_ = clients_.count_heard_clients([&](TimePoint receive_time) {
     return context_.clock.get_time_since(receive_time) < options_.failure_timeout;
@@ -367,6 +369,15 @@ void Replica::Implementation::handle_tick() {
   admin_server_->handle_tick();
   context_.role_event.notify_all();
   handle_verification_failure();
+}
+
+// A dead node has lost its sessions, so the WAL serves it as well.
+void Replica::Implementation::release_frames_of_dead_peers() {
+  const LocalData* data = resources_.get_data();
+  for (const PeerAddress& peer : options_.peers) {
+    if (data != nullptr && peers_->is_known_dead({.node_name = peer.node_name}))
+      data->get_log().end_retention(peer.node_name);
+  }
 }
 
 void Replica::Implementation::sample_sync_latency() {

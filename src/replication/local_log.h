@@ -41,6 +41,7 @@ class LocalLog {
   // frame_buffer_size. Replaces the previous request for the follower `node_name`, which is empty
   // for those of the primary.
   void retain_frames_after(const std::string& node_name, Lsn lsn);
+  void end_retention(const std::string& node_name) { retentions_by_node_name_.erase(node_name); }
   void expire_retentions();
   // Returns the lowest LSN after which frames are retained, or else the end of the log.
   [[nodiscard]] Lsn get_retained_lsn() const;
