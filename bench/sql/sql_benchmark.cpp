@@ -29,9 +29,8 @@ class StatelessSession final : public SessionServices {
  public:
   std::optional<std::string> get_setting(std::string_view) const override { return {}; }
   void set_setting(std::string_view, std::optional<std::string>, bool) override {}
-  std::optional<std::int64_t> get_sequence_value(std::optional<TreeId>) const override {
-    return {};
-  }
+  std::optional<std::int64_t> get_sequence_value(TreeId) const override { return {}; }
+  TreeId get_last_sequence_id() const override { return {}; }
   void set_sequence_value(TreeId, std::int64_t) override {}
   bool acquire_advisory_lock(std::string_view, LockMode, WaitPolicy) override { return false; }
   bool release_advisory_lock(std::string_view, LockMode) override { return false; }

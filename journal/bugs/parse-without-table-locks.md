@@ -17,6 +17,9 @@ If they are not known yet, a serializable autocommit SELECT takes no lock, and c
 The same order was wrong for errors, also in a simple Query: a statement that named a column which the migration adds failed before it
 had waited. Binding now waits for the DDL on the tables that it has found before it reports such an error.
 
+`COPY FROM` had the same fault, which a later tester found: it locked its table only with its first data, so a migration in between moved
+fields to other columns. It now loads an empty piece before it describes the columns.
+
 **Cost.** The first Parse for a table in a transaction makes one more round trip from the worker to the write thread. This was not measured.
 
 **Tests.** `tests/sql/test_statement_analysis.py`.

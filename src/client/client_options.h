@@ -7,6 +7,8 @@
 
 namespace holdfast {
 
+class ReassemblyBudget;
+
 struct ClientOptions {
   std::string pair_name;
   std::string cluster_secret;
@@ -22,6 +24,7 @@ struct ClientOptions {
   // A request fails once it has waited this long with no serving primary. While there is one, a
   // request may take any time.
   Duration unavailable_timeout = std::chrono::seconds(30);
+  ReassemblyBudget* reassembly_budget = nullptr;  // Null: no limit. Must outlive the client.
 };
 
 }  // namespace holdfast

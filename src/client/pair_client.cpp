@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t kMaxFreeBufferCount = 1024;
 constexpr std::size_t kMaxFreeBufferSize = 4096;
+constexpr std::size_t kMaxBacklogSize = std::size_t{4} << 20;
 // The precision of unavailable_timeout, as a divisor.
 constexpr int kExpiryChecksPerTimeout = 100;
 
@@ -130,7 +131,11 @@ void PairClient::send_call(Call& call) {
   if (router_.send_message(call.message)) call.was_sent = true;
 }
 
-void PairClient::send_request(const ClientSession& session, Duration age) {
+void PairClient::send_request(ClientSession& session, Duration age) {
+  // The connection copies a whole message at once, but fragments only as they are acknowledged.
+  if (session.payload_.size() > kMaxFreeBufferSize && router_.get_unsent_size() > kMaxBacklogSize)
+    session.large_payload_ =
+        std::make_shared<const std::string>(std::exchange(session.payload_, {}));
   const SessionHandle& handle = session.handle_;
   const RequestView request{.token = handle.token,
                             .sequence_number = get_successor(handle.answered_number),
@@ -147,7 +152,7 @@ void PairClient::send_request(const ClientSession& session, Duration age) {
 void PairClient::resend_unanswered() {
   // Requests go first, because a numbered cancel has no effect on one that has not arrived.
   const TimePoint now = loop_.get_time();
-  for (const ClientSession& session : requesting_sessions_) {
+  for (ClientSession& session : requesting_sessions_) {
     send_request(session, now - session.request_start_time_);
   }
   for (auto& [call_id, call] : calls_) send_call(call);

@@ -77,7 +77,7 @@ class PairClient {
   const scram::ClientKeys& derive_keys(const std::string& password, const SaltReply& salt);
 
   void send_call(Call& call);
-  void send_request(const ClientSession& session, Duration age);
+  void send_request(ClientSession& session, Duration age);
   void resend_unanswered();
   [[nodiscard]] ClientSession* find_session(const SessionToken& token) const;
   void handle_message(const EngineMessageView& message);

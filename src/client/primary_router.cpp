@@ -13,6 +13,7 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(2);
+constexpr Duration kReassemblyRetryDelay = std::chrono::milliseconds(2);
 constexpr Duration kMaxHeartbeatInterval = std::chrono::minutes(1);
 // With slow heartbeats, the number of connection attempts per interval while there is no primary.
 constexpr int kUrgentAttemptsPerInterval = 8;
@@ -33,8 +34,9 @@ class PrimaryRouter::NodeLink {
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
   [[nodiscard]] Duration get_announced_interval() const { return announced_interval_; }
-  // Precondition of these two: the node has sent its status on the current connection.
+  // Precondition of these three: the node has sent its status on the current connection.
   [[nodiscard]] FragmentChannel& get_fragments() { return *fragments_; }
+  [[nodiscard]] std::size_t get_unsent_size() const { return connection_->get_unsent_size(); }
   void send_envelope(std::string_view envelope) { connection_->send_message(envelope); }
 
   // Precondition: the node has been sent ClientHello on the current connection.
@@ -74,7 +76,7 @@ class PrimaryRouter::NodeLink {
         router_.loop_, router_.random_,
         {.on_authenticated = [this] { send_hello(); },
          .on_failed = [this](const HandshakeFailure& failure) { log_failure(failure.message); }});
-    fragments_.emplace(*connection_);
+    fragments_.emplace(*connection_, options_.reassembly_budget);
     connection_->set_max_message_size(kMaxEnvelopeSize);
     connection_->set_handlers({
         .on_message = [this](std::string_view bytes) { handle_bytes(bytes); },
@@ -104,7 +106,8 @@ class PrimaryRouter::NodeLink {
     try {
       envelope = decode_value<NodeEnvelope>(bytes);
       if (const auto* fragment = std::get_if<PayloadFragment>(&envelope)) {
-        return fragments_->handle_fragment(*fragment);
+        fragments_->handle_fragment(*fragment);
+        return acknowledge_fragments();
       }
     } catch (const DecodeError& error) {
       log_failure(std::string("invalid message: ") + error.what());
@@ -120,6 +123,11 @@ class PrimaryRouter::NodeLink {
     } else {
       router_.handle_envelope(*this, envelope);
     }
+  }
+
+  void acknowledge_fragments() {
+    if (fragments_ && !fragments_->acknowledge_fragments())
+      reassembly_timer_.start_after(kReassemblyRetryDelay);
   }
 
   void handle_heartbeat_timer() {
@@ -186,6 +194,7 @@ class PrimaryRouter::NodeLink {
   std::string last_failure_;
   Timer reconnect_timer_;
   Timer heartbeat_timer_;
+  Timer reassembly_timer_{router_.loop_, [this] { acknowledge_fragments(); }};
 };
 
 PrimaryRouter::PrimaryRouter(EventLoop& loop, Network& network, Random& random,
@@ -228,7 +237,7 @@ bool PrimaryRouter::send_message(const ClientMessageView& message) {
 }
 
 void PrimaryRouter::send_large_request(RequestView request,
-                                       std::shared_ptr<const std::string> payload) {
+                                       std::weak_ptr<const std::string> payload) {
   if (primary_ == nullptr) return;
   auto send_request = [this, link = primary_, request,
                        start_time = loop_.get_time() - request.age]() mutable {
@@ -237,7 +246,11 @@ void PrimaryRouter::send_large_request(RequestView request,
     append_client_envelope(envelope, request);
     link->send_envelope(envelope);
   };
-  primary_->get_fragments().send_payload(std::move(payload), send_request);
+  primary_->get_fragments().send_borrowed_payload(std::move(payload), send_request);
+}
+
+std::size_t PrimaryRouter::get_unsent_size() const {
+  return primary_ != nullptr ? primary_->get_unsent_size() : 0;
 }
 
 NodeStatus PrimaryRouter::get_primary_status() const {

@@ -39,8 +39,11 @@ class PrimaryRouter {
   void set_node_addresses(const std::vector<std::string>& addresses);
   // Returns false, and drops `message`, if there is no primary.
   bool send_message(const ClientMessageView& message);
-  // Likewise, but sends `payload` in fragments, in place of that of `request`.
-  void send_large_request(RequestView request, std::shared_ptr<const std::string> payload);
+  // Likewise, but sends `payload` in fragments, in place of that of `request`, unless it expires
+  // first.
+  void send_large_request(RequestView request, std::weak_ptr<const std::string> payload);
+  // Of the connection to the primary.
+  [[nodiscard]] std::size_t get_unsent_size() const;
 
   [[nodiscard]] ClientId get_client_id() const { return client_id_; }
   [[nodiscard]] NodeStatus get_primary_status() const;

@@ -15,6 +15,9 @@ constexpr Duration kFinalOutputTimeout = std::chrono::seconds(60);
 constexpr Duration kInputSilenceTimeout = std::chrono::milliseconds(250);
 // To an application, a connection that ends before its first statements is a refused one.
 constexpr Duration kMinConnectionLifetime = std::chrono::seconds(1);
+// TCP_USER_TIMEOUT would also close the connection of an application that merely does not read.
+constexpr Duration kVanishedHostTimeout = std::chrono::seconds(60);
+constexpr Duration kOutputCheckInterval = std::chrono::seconds(5);
 
 // Delivers the last output of a socket, and discards its input. An application that is writing an
 // oversized message reads the error only afterwards, so the socket stays open while input arrives.
@@ -67,6 +70,7 @@ ApplicationConnection::ApplicationConnection(ConnectionSet& owner,
       .on_drained = [this] { process_events(); },
       // Closing a TLS socket takes about 50 microseconds, and thousands may close at once.
       .can_defer_closure = [this] { return is_idle(); },
+      .reads_until_closure = true,
   });
 }
 
@@ -113,9 +117,10 @@ BufferAccount& ApplicationConnection::open_account() {
 }
 
 void ApplicationConnection::update_account() {
-  const std::size_t size =
-      input_.get_retained_size() + get_unsent_size() + find_request_size().value_or(0);
-  if (size <= BufferAccount::kFreeSize && announced_size_ == 0) {
+  const std::size_t input_size = input_.get_retained_size() + find_request_size().value_or(0);
+  const std::size_t size = input_size + (socket_ ? socket_->get_retained_size() : 0);
+  if (size <= BufferAccount::kSmallSize && input_size <= BufferAccount::kFreeInputSize &&
+      announced_size_ == 0) {
     account_.reset();
     return;
   }
@@ -142,7 +147,7 @@ void ApplicationConnection::handle_eviction() {
       owner_.get_budget().get_limit());
   spdlog::warn("{}", message);
   // An error cannot overtake the output that has to be freed.
-  if (get_unsent_size() > BufferAccount::kFreeSize) release_socket();
+  if (get_unsent_size() > BufferAccount::kSmallSize) release_socket();
   fail_connection(
       {find_request_size() ? sqlstate::kTransactionResolutionUnknown : sqlstate::kOutOfMemory,
        message});
@@ -156,7 +161,15 @@ void ApplicationConnection::fail_connection(const SqlError& error) {
 }
 
 void ApplicationConnection::send_bytes(std::string_view bytes) {
-  if (socket_) socket_->send_bytes(bytes);
+  if (!socket_) return;
+  socket_->send_bytes(bytes);
+  owner_.watch_output(*this);
+}
+
+void ApplicationConnection::send_large_bytes(std::string bytes) {
+  if (!socket_) return;
+  socket_->send_large_bytes(std::move(bytes));
+  owner_.watch_output(*this);
 }
 
 std::size_t ApplicationConnection::get_unsent_size() const {
@@ -188,6 +201,36 @@ void ApplicationConnection::start_timeout(Duration timeout) {
 void ConnectionSet::destroy_connection(ApplicationConnection& connection) {
   connections_.erase_and_dispose(connections_.iterator_to(connection),
                                  std::default_delete<ApplicationConnection>());
+  connection_count_ = connections_.size();
+}
+
+void ConnectionSet::watch_output(ApplicationConnection& connection) {
+  if (connection.output_hook_.is_linked()) return;
+  connection.output_check_time_ = loop_.get_time() + kOutputCheckInterval;
+  watched_connections_.push_back(connection);
+  if (!output_timer_.is_pending()) output_timer_.start_at(connection.output_check_time_);
+}
+
+void ConnectionSet::check_outputs() {
+  constexpr int kMaxCheckCount = 256;
+  const TimePoint now = loop_.get_time();
+  for (int count = 0; count < kMaxCheckCount && !watched_connections_.empty() &&
+                      watched_connections_.front().output_check_time_ <= now;
+       ++count) {
+    ApplicationConnection& connection = watched_connections_.front();
+    watched_connections_.pop_front();
+    if (!connection.socket_) continue;
+    const std::optional<Duration> unanswered_time = connection.socket_->measure_unanswered_time();
+    if (unanswered_time >= kVanishedHostTimeout) {
+      connection.release_socket();
+      connection.process_events();
+    } else if (unanswered_time || connection.get_unsent_size() > 0) {
+      watch_output(connection);
+    }
+  }
+  if (watched_connections_.empty()) return;
+  output_timer_.start_at(std::max(watched_connections_.front().output_check_time_,
+                                  now + std::chrono::milliseconds(5)));
 }
 
 void ConnectionSet::drain_connections(DrainScope scope) {

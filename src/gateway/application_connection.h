@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <boost/intrusive/list.hpp>
 #include <memory>
 #include <optional>
@@ -63,8 +64,9 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   // See InputBuffer::take_bytes().
   [[nodiscard]] std::string take_input(std::string_view bytes) { return input_.take_bytes(bytes); }
 
-  // These three are valid also without a socket.
+  // These four are valid also without a socket.
   void send_bytes(std::string_view bytes);
+  void send_large_bytes(std::string bytes);
   [[nodiscard]] std::size_t get_unsent_size() const;
   void set_reading_paused(bool is_paused);
 
@@ -81,6 +83,8 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   [[nodiscard]] ConnectionSet& get_owner() const { return owner_; }
 
  private:
+  friend class ConnectionSet;
+
   BufferAccount& open_account();
   void update_account();
   void handle_eviction();
@@ -92,6 +96,10 @@ class ApplicationConnection : public boost::intrusive::list_base_hook<> {
   std::unique_ptr<BufferAccount> account_;  // Only while the buffers are large.
   std::size_t announced_size_ = 0;          // Of the request that admit_request() was called for.
   TimePoint start_time_;
+  // Linked from a write until the application has acknowledged it.
+  boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
+      output_hook_;
+  TimePoint output_check_time_;
   bool precedes_drain_;
   bool is_finished_ = false;
 };
@@ -113,6 +121,7 @@ class ConnectionSet {
   Phase& add_connection(std::unique_ptr<TcpSocket> socket, Arguments&&... arguments) {
     auto* connection = new Phase(*this, std::move(socket), std::forward<Arguments>(arguments)...);
     connections_.push_back(*connection);
+    connection_count_ = connections_.size();
     return *connection;
   }
   void destroy_connection(ApplicationConnection& connection);
@@ -121,7 +130,11 @@ class ConnectionSet {
   // Call periodically, because a new connection is spared for a while.
   void drain_connections(DrainScope scope);
 
-  [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
+  // Closes `connection` if its host stops acknowledging the output.
+  void watch_output(ApplicationConnection& connection);
+
+  // Thread-safe.
+  [[nodiscard]] std::size_t get_connection_count() const { return connection_count_; }
   [[nodiscard]] bool has_earlier_connections() const {
     return !connections_.empty() && connections_.front().precedes_drain();
   }
@@ -130,11 +143,22 @@ class ConnectionSet {
   [[nodiscard]] DrainScope get_drain_scope() const { return drain_scope_; }
 
  private:
+  void check_outputs();
+
   SystemEventLoop& loop_;
   BufferBudget& budget_;
   DrainScope drain_scope_ = DrainScope::kNone;
   // Oldest first.
   boost::intrusive::list<ApplicationConnection> connections_;
+  std::atomic<std::size_t> connection_count_ = 0;
+  // In the order of their `output_check_time_`.
+  boost::intrusive::list<ApplicationConnection,
+                         boost::intrusive::member_hook<
+                             ApplicationConnection, decltype(ApplicationConnection::output_hook_),
+                             &ApplicationConnection::output_hook_>,
+                         boost::intrusive::constant_time_size<false>>
+      watched_connections_;
+  Timer output_timer_{loop_, [this] { check_outputs(); }};
 };
 
 }  // namespace holdfast

@@ -33,7 +33,8 @@ void BufferAccount::set_held_size(std::size_t size) {
   const std::scoped_lock lock(budget_.mutex_);
   if (!is_evicted_) budget_.set_held_size(*this, size);
   while (budget_.held_size_ > budget_.limit_) {
-    BufferAccount& victim = budget_.holders_.front();
+    BufferAccount& victim =
+        (budget_.large_holders_.empty() ? budget_.small_holders_ : budget_.large_holders_).front();
     budget_.set_held_size(victim, 0);
     victim.is_evicted_ = true;
     victim.notify_owner();
@@ -77,12 +78,12 @@ void BufferAccount::handle_timer() {
 }
 
 void BufferBudget::set_held_size(BufferAccount& account, std::size_t size) {
-  held_size_ += size - std::exchange(account.held_size_, size);
-  if (size == 0) {
+  const bool is_large = size > BufferAccount::kSmallSize;
+  if (size == 0 || is_large != (account.held_size_ > BufferAccount::kSmallSize))
     account.holder_hook_.unlink();
-  } else if (!account.holder_hook_.is_linked()) {
-    holders_.push_back(account);
-  }
+  held_size_ += size - std::exchange(account.held_size_, size);
+  if (size > 0 && !account.holder_hook_.is_linked())
+    (is_large ? large_holders_ : small_holders_).push_back(account);
 }
 
 void BufferBudget::end_admission(BufferAccount& account, BufferAccount::Admission new_state) {

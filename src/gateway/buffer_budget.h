@@ -13,6 +13,7 @@
 #include <mutex>
 
 #include "io/system_event_loop.h"
+#include "protocol/fragment_channel.h"
 
 namespace holdfast {
 
@@ -21,8 +22,10 @@ class BufferBudget;
 // One connection's share. Thread safety: only the thread of its loop may use it.
 class BufferAccount {
  public:
-  // A connection that holds no more than this needs no account, and is never evicted.
-  static constexpr std::size_t kFreeSize = std::size_t{32} << 10;
+  // A connection that holds no more than this is evicted only after all larger ones.
+  static constexpr std::size_t kSmallSize = std::size_t{32} << 10;
+  // A small one needs no account, and is never evicted, unless its requests exceed this size.
+  static constexpr std::size_t kFreeInputSize = std::size_t{4} << 10;
 
   // `on_change` runs on `loop` after an admission or an eviction, and may destroy the account.
   BufferAccount(BufferBudget& budget, SystemEventLoop& loop, std::function<void()> on_change);
@@ -68,6 +71,8 @@ class BufferBudget {
   explicit BufferBudget(std::size_t limit) : limit_(limit) {}
 
   [[nodiscard]] std::size_t get_limit() const { return limit_; }
+  // For the large replies that are still arriving, and so belong to no connection.
+  [[nodiscard]] ReassemblyBudget& get_reassembly_budget() { return reassembly_budget_; }
 
  private:
   friend class BufferAccount;
@@ -83,13 +88,15 @@ class BufferBudget {
   void admit_waiters(TimePoint now);
 
   const std::size_t limit_;
+  ReassemblyBudget reassembly_budget_{kMaxPostgresMessageSize};
   std::mutex mutex_;
   std::size_t held_size_ = 0;
   std::size_t admitted_size_ = 0;
   TimePoint last_admission_time_;
   TimePoint pause_end_time_;
-  // Both are in arrival order.
-  AccountList<&BufferAccount::holder_hook_> holders_;
+  // All are in arrival order.
+  AccountList<&BufferAccount::holder_hook_> large_holders_;
+  AccountList<&BufferAccount::holder_hook_> small_holders_;
   AccountList<&BufferAccount::waiter_hook_> waiters_;
 };
 

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <future>
 #include <nlohmann/json.hpp>
@@ -69,10 +71,17 @@ class GatewayThread {
   }
 
   void serve_descriptor(FileDescriptor descriptor) {
+    ++posted_descriptor_count_;
     loop_.post_callback([this, shared = std::make_shared<FileDescriptor>(std::move(descriptor))] {
       if (auto socket = adopt_accepted_socket(loop_, std::move(*shared)))
         worker_.serve_socket(std::move(socket));
+      --posted_descriptor_count_;
     });
+  }
+
+  [[nodiscard]] std::size_t count_application_descriptors() const {
+    const std::size_t posted_count = posted_descriptor_count_;
+    return posted_count + worker_.get_connection_count();
   }
 
   void request_drain(Duration drain_timeout, const std::function<void()>& on_drained) {
@@ -97,6 +106,7 @@ class GatewayThread {
   TcpNetwork network_;
   SystemRandom random_;
   GatewayWorker worker_;
+  std::atomic<std::size_t> posted_descriptor_count_ = 0;
   std::jthread thread_;
 };
 
@@ -156,7 +166,26 @@ class Gateway {
       });
     }
     for (GatewayThread& thread : threads_) thread.apply_change(change);
+    limit_connection_count(change.pairs);
     if (state_ == State::kStarting) start_listening();
+  }
+
+  // Applications must leave the descriptors with which each thread reconnects to each node.
+  void limit_connection_count(const PairAddresses& pairs) {
+    constexpr std::size_t kOtherDescriptorCount = 48;  // etcd, listeners and the status endpoint.
+    constexpr std::size_t kLoopDescriptorCount = 8;
+    std::size_t node_count = 0;
+    for (const auto& [name, addresses] : pairs) node_count += addresses.size();
+    const auto limit = static_cast<std::size_t>(sysconf(_SC_OPEN_MAX));
+    const std::size_t reserved_count =
+        kOtherDescriptorCount + threads_.size() * (kLoopDescriptorCount + node_count);
+    max_connection_count_ = limit - std::min(reserved_count, limit - limit / 8);
+  }
+
+  [[nodiscard]] bool can_accept_connection() const {
+    std::size_t count = 0;
+    for (const GatewayThread& thread : threads_) count += thread.count_application_descriptors();
+    return count < max_connection_count_;
   }
 
   void start_listening() {
@@ -167,9 +196,12 @@ class Gateway {
           std::filesystem::weakly_canonical(std::filesystem::absolute(options_.socket_directory)),
           SocketAddress(options_.listen_address).get_port())));
     }
-    listeners_.emplace(loop_, std::move(endpoints), [this](FileDescriptor descriptor) {
-      threads_[accepted_count_++ % threads_.size()].serve_descriptor(std::move(descriptor));
-    });
+    listeners_.emplace(
+        loop_, std::move(endpoints),
+        [this](FileDescriptor descriptor) {
+          threads_[accepted_count_++ % threads_.size()].serve_descriptor(std::move(descriptor));
+        },
+        [this] { return can_accept_connection(); });
     state_ = State::kServing;
     spdlog::info("gateway listens on {} with {} threads", options_.listen_address,
                  options_.thread_count);
@@ -219,6 +251,7 @@ class Gateway {
   State state_ = State::kStarting;
   bool is_status_address_awaited_ = false;
   std::size_t accepted_count_ = 0;
+  std::size_t max_connection_count_ = 0;
   // Numbers of threads.
   std::size_t drained_count_ = 0;
   std::size_t stopped_count_ = 0;

@@ -27,7 +27,10 @@ GatewayWorker::GatewayWorker(SystemEventLoop& loop, Network& network, Random& ra
 
 void GatewayWorker::update_pairs(const PairAddresses& pairs) {
   for (const auto& [name, addresses] : pairs) {
-    const ClientOptions options{.pair_name = name, .cluster_secret = cluster_secret_};
+    const ClientOptions options{
+        .pair_name = name,
+        .cluster_secret = cluster_secret_,
+        .reassembly_budget = &connections_.get_budget().get_reassembly_budget()};
     PairClient& client =
         clients_.try_emplace(name, loop_, network_, random_, options).first->second;
     client.set_node_addresses(addresses);

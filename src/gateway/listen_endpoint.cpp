@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <filesystem>
@@ -20,7 +21,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The session of a vanished host, with its locks, ends after one minute.
+// The session of a vanished host, with its locks, ends after one minute. TCP sends no keepalive
+// probe while output is unacknowledged; ConnectionSet checks those connections.
 void enable_keepalive(int descriptor) {
   const auto set_option = [&](int level, int name, int value) {
     if (setsockopt(descriptor, level, name, &value, sizeof(value)) != 0) {
@@ -46,6 +48,22 @@ std::string format_kernel_address(const SocketAddress& address) {
   return fmt::format("{:08X}:{:04X}", fmt::join(words, ""), address.get_port());
 }
 
+// A draining gateway binds one of these abstract Unix socket names, which end with their process.
+constexpr int kDrainNameCount = 16;
+
+// Returns an invalid descriptor if `operation`, which is bind() or connect(), fails.
+FileDescriptor open_drain_name(const SocketAddress& listen_address, int index,
+                               int (*operation)(int, const sockaddr*, socklen_t)) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to_n(address.sun_path + 1, sizeof(address.sun_path) - 1, "holdfast-drain/{}/{}",
+                   format_kernel_address(listen_address), index);
+  FileDescriptor descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return operation(descriptor.get_value(), reinterpret_cast<const sockaddr*>(&address),
+                   sizeof(address)) == 0
+             ? std::move(descriptor)
+             : FileDescriptor();
+}
+
 // Gateways share the port through SO_REUSEPORT.
 class TcpEndpoint final : public ListenEndpoint {
  public:
@@ -59,9 +77,19 @@ class TcpEndpoint final : public ListenEndpoint {
     return listener;
   }
 
+  void announce_drain() override {
+    for (int index = 0; index < kDrainNameCount && !drain_name_.is_valid(); ++index)
+      drain_name_ = open_drain_name(SocketAddress(get_address()), index, bind);
+  }
+
+  // A gateway closes its listener before its drain name, so the names are counted first.
   [[nodiscard]] bool has_successor() const override {
     constexpr std::string_view kListenState = "0A";
     const SocketAddress address(get_address());
+    int draining_count = 0;
+    for (int index = 0; index < kDrainNameCount; ++index) {
+      if (open_drain_name(address, index, connect).is_valid()) ++draining_count;
+    }
     const std::string expected_address = format_kernel_address(address);
     std::ifstream table(address.get_family() == AF_INET ? "/proc/net/tcp" : "/proc/net/tcp6");
     int listener_count = 0;
@@ -73,7 +101,7 @@ class TcpEndpoint final : public ListenEndpoint {
            state == kListenState) {
       if (local_address == expected_address) ++listener_count;
     }
-    return listener_count > 1;
+    return listener_count > std::max(draining_count, 1);
   }
 
   // Closing a listener resets its unaccepted connections, and it cannot leave its group otherwise.
@@ -92,6 +120,9 @@ class TcpEndpoint final : public ListenEndpoint {
       spdlog::debug("cannot filter new connections to {}: error {}", get_address(), errno);
     }
   }
+
+ private:
+  FileDescriptor drain_name_;
 };
 
 // The path belongs to the gateway that started last.

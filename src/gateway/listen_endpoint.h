@@ -18,6 +18,8 @@ class ListenEndpoint {
   // Returns a non-blocking listening socket: `inherited` if that is usable. Throws an exception
   // that names the address.
   virtual FileDescriptor open_socket(FileDescriptor inherited) = 0;
+  // Tells other gateways that this one is no successor. May be repeated.
+  virtual void announce_drain() {}
   // Returns whether another process would get the new connections if the socket closed.
   [[nodiscard]] virtual bool has_successor() const = 0;
   // Stops new connections from reaching `listener`. Those that have begun still arrive.

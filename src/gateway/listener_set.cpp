@@ -19,7 +19,8 @@ std::string make_store_name(const ListenEndpoint& endpoint) {
 
 ListenerSet::ListenerSet(SystemEventLoop& loop,
                          std::vector<std::unique_ptr<ListenEndpoint>> endpoints,
-                         const TcpAcceptor::DescriptorHandler& on_accept) {
+                         const TcpAcceptor::DescriptorHandler& on_accept,
+                         const std::function<bool()>& has_capacity) {
   std::map<std::string, FileDescriptor> stored_descriptors = take_stored_descriptors();
   // The previous process may have had other addresses.
   for (auto& [name, descriptor] : stored_descriptors) {
@@ -36,6 +37,7 @@ ListenerSet::ListenerSet(SystemEventLoop& loop,
     const bool is_stored = store_descriptor(name, listener.get_value());
     auto acceptor = std::make_unique<TcpAcceptor>(loop, endpoint->get_address(),
                                                   std::move(listener), on_accept);
+    acceptor->set_capacity_check(has_capacity);
     entries_.push_back({std::move(endpoint), std::move(acceptor), is_stored});
   }
 }
@@ -48,6 +50,7 @@ bool ListenerSet::yield_to_successors() {
       entry = entries_.erase(entry);
       continue;
     }
+    entry->endpoint->announce_drain();
     if (entry->endpoint->has_successor()) entry->divert_connections();
     ++entry;
   }

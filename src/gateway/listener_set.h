@@ -14,7 +14,8 @@ namespace holdfast {
 class ListenerSet {
  public:
   ListenerSet(SystemEventLoop& loop, std::vector<std::unique_ptr<ListenEndpoint>> endpoints,
-              const TcpAcceptor::DescriptorHandler& on_accept);
+              const TcpAcceptor::DescriptorHandler& on_accept,
+              const std::function<bool()>& has_capacity);
 
   // Diverts new connections from each listener that has a successor, and closes those that the
   // previous call diverted. Returns whether one awaits the next call.

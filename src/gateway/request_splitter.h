@@ -21,6 +21,8 @@ class RequestSplitter {
   // Removes the next request from `input` and returns it, or nothing if it is incomplete; the next
   // call must then pass an extension of the same input. Throws SqlException at an invalid message.
   std::optional<RequestBatch> take_batch(std::string_view& input);
+  // Returns whether whole messages await the end of their request.
+  [[nodiscard]] bool has_held_messages() const { return checked_size_ > 0; }
   // Returns the size of the input up to the end of its incomplete message, or 0 if that is unknown.
   [[nodiscard]] std::size_t get_awaited_size() const { return awaited_size_; }
 

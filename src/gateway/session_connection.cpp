@@ -18,6 +18,8 @@ constexpr std::size_t kBlockedReadAheadSize = kMaxPostgresMessageSize;
 // The messages before Terminate run although the socket has closed, but a request that takes
 // longer than this ends the session, so that it does not keep its locks while it waits for others.
 constexpr Duration kOrphanedRequestTimeout = std::chrono::seconds(1);
+// An empty request restarts idle_in_transaction_session_timeout.
+constexpr Duration kActivityReportInterval = std::chrono::milliseconds(100);
 // No other message that can end a complete reply ends with these bytes.
 constexpr std::string_view kIdleReadyForQuery("Z\0\0\0\5I", postgres::kHeaderSize + 1);
 
@@ -53,6 +55,25 @@ void SessionConnection::process_input(std::string_view& input) {
   } else {
     set_reading_paused(awaited_size > kReadAheadSize && !admit_request(awaited_size));
   }
+  watch_activity();
+}
+
+bool SessionConnection::has_unseen_activity() const {
+  return is_in_transaction_ && !has_partial_reply_ && session_.is_open() &&
+         !session_.has_request() &&
+         (splitter_.has_held_messages() || get_unsent_size() > kChunkSize);
+}
+
+void SessionConnection::watch_activity() {
+  if (!has_unseen_activity()) return;
+  if (!activity_timer_) {
+    activity_timer_ = std::make_unique<Timer>(get_owner().get_loop(), [this] {
+      if (!has_unseen_activity()) return;
+      is_reporting_activity_ = true;
+      session_.send_request({});
+    });
+  }
+  if (!activity_timer_->is_pending()) activity_timer_->start_after(kActivityReportInterval);
 }
 
 void SessionConnection::send_next_request(std::string_view& input) {
@@ -89,15 +110,21 @@ void SessionConnection::handle_reply(ReplyStatus status, std::string_view payloa
   } else {
     send_bytes(payload);
   }
-  track_commits(status, payload);
-  finish_request(status, payload.ends_with(kIdleReadyForQuery));
+  track_transaction(status, payload);
+  finish_request(status);
 }
 
 void SessionConnection::handle_large_reply(ReplyStatus status, std::string&& payload) {
-  const bool is_idle = payload.ends_with(kIdleReadyForQuery);
+  track_transaction(status, payload);
+  send_large_bytes(std::move(payload));
+  finish_request(status);
+}
+
+void SessionConnection::track_transaction(ReplyStatus status, std::string_view payload) {
   track_commits(status, payload);
-  if (has_socket()) get_socket().send_large_bytes(std::move(payload));
-  finish_request(status, is_idle);
+  // Messages without a response, such as the rest of a failed COPY, start no transaction.
+  if (!payload.empty())
+    is_in_transaction_ = status == ReplyStatus::kPartial || !payload.ends_with(kIdleReadyForQuery);
 }
 
 void SessionConnection::track_commits(ReplyStatus status, std::string_view payload) {
@@ -115,10 +142,9 @@ void SessionConnection::track_commits(ReplyStatus status, std::string_view paylo
   }
 }
 
-void SessionConnection::finish_request(ReplyStatus status, bool is_idle) {
-  finish_admitted_request();
+void SessionConnection::finish_request(ReplyStatus status) {
+  if (!std::exchange(is_reporting_activity_, false)) finish_admitted_request();
   has_partial_reply_ = status == ReplyStatus::kPartial;
-  is_in_transaction_ = has_partial_reply_ || !is_idle;
   if (!has_partial_reply_ && status != ReplyStatus::kComplete) finish_phase();
   if (!has_socket()) start_timeout(kOrphanedRequestTimeout);
   process_events();

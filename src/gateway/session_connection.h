@@ -21,7 +21,7 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   void process_input(std::string_view& input) override;
   bool outlives_socket(std::string_view input) override;
   [[nodiscard]] bool is_idle() const override {
-    return !is_in_transaction_ && !session_.has_request();
+    return !is_in_transaction_ && !has_partial_reply_ && !session_.has_request();
   }
   [[nodiscard]] bool has_been_used() const override {
     return session_.get_handle().answered_number > SequenceNumber{};
@@ -34,11 +34,17 @@ class SessionConnection final : public ApplicationConnection, private SessionObs
   void handle_large_reply(ReplyStatus status, std::string&& payload) override;
 
   void track_commits(ReplyStatus status, std::string_view payload);
-  void finish_request(ReplyStatus status, bool is_idle);
+  void track_transaction(ReplyStatus status, std::string_view payload);
+  void finish_request(ReplyStatus status);
+  // Returns whether the node takes the session for idle in a transaction, although it is not.
+  [[nodiscard]] bool has_unseen_activity() const;
+  void watch_activity();
   void send_next_request(std::string_view& input);
 
   ClientSession session_;
   RequestSplitter splitter_;
+  std::unique_ptr<Timer> activity_timer_;
+  bool is_reporting_activity_ = false;  // The unanswered request is an empty one.
   bool has_partial_reply_ = false;
   bool is_in_transaction_ = false;  // Also an implicit one, before its Sync.
   // A COMMIT has completed since the last ReadyForQuery. The messages in between are one request

@@ -70,6 +70,9 @@ void TcpAcceptor::accept_connections(int max_count) {
   const auto on_accept = on_accept_;
   // A use count of 1 means that the handler destroyed the acceptor.
   for (int count = 0; count < max_count && on_accept.use_count() > 1; ++count) {
+    if (has_capacity_ && !has_capacity_())
+      return back_off(
+          {EMFILE, std::generic_category(), "cannot accept a connection on " + address_});
     FileDescriptor descriptor(
         accept4(get_descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!descriptor.is_valid()) {

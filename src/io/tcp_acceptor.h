@@ -40,6 +40,10 @@ class TcpAcceptor final : public Listener, private PolledDescriptor {
               DescriptorHandler on_accept);
 
   using PolledDescriptor::get_descriptor;
+  // While `has_capacity` returns false, connections wait as if the process had no free descriptor.
+  void set_capacity_check(std::function<bool()> has_capacity) {
+    has_capacity_ = std::move(has_capacity);
+  }
   // Accepts up to `max_count` connections that are waiting now.
   void accept_connections(int max_count);
 
@@ -49,6 +53,7 @@ class TcpAcceptor final : public Listener, private PolledDescriptor {
 
   std::string address_;
   std::shared_ptr<const DescriptorHandler> on_accept_;
+  std::function<bool()> has_capacity_;
   bool is_failing_ = false;
   Timer retry_timer_;
 };

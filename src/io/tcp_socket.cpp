@@ -1,7 +1,7 @@
 #include "io/tcp_socket.h"
 
 #include <arpa/inet.h>
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -132,6 +132,18 @@ bool TcpSocket::is_unix_socket() const {
          domain == AF_UNIX;
 }
 
+std::optional<Duration> TcpSocket::measure_unanswered_time() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (getsockopt(get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+      (info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0)) {
+    return std::nullopt;
+  }
+  // The answer to the latest one may be in transit.
+  const bool is_unanswered = info.tcpi_retransmits > 2 || info.tcpi_probes > 1;
+  return std::chrono::milliseconds(is_unanswered ? info.tcpi_last_ack_recv : 0);
+}
+
 void TcpSocket::start_tls(const TlsContext& context, std::string_view input) {
   if (!is_open()) return;
   tls_ = std::make_unique<TlsStream>(context, [this](auto bytes) { append_output(bytes); });
@@ -203,7 +215,7 @@ void TcpSocket::handle_events(std::uint32_t events) {
   if (!is_reading_paused_) {
     if ((events & ~EPOLLOUT) != 0) read_input();
   } else if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
-    report_closure(CloseReason::kClosed);
+    handlers_->reads_until_closure ? read_input() : report_closure(CloseReason::kClosed);
   }
 }
 
@@ -343,7 +355,7 @@ void TcpSocket::report_closure(CloseReason reason) {
   pending_closure_.reset();
   close_descriptor();
   deferred_outputs_.clear();
-  deferred_size_ = 0;
+  deferred_size_ = deferred_offset_ = 0;
   release_output();
   std::shared_ptr(handlers_)->on_closed(reason);
 }

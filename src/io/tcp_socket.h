@@ -28,6 +28,8 @@ struct SocketHandlers {
   // Optional. Returns whether the remaining input and the closure of a socket that the peer has
   // closed may wait at PollPriority::kBackground.
   std::function<bool()> can_defer_closure;
+  // Whether input that precedes the peer's closure is delivered even while reading is paused.
+  bool reads_until_closure = false;
 };
 
 // A byte stream: TCP with TCP_NODELAY, or a Unix socket. A request and its reply cost one recv and
@@ -55,6 +57,14 @@ class TcpSocket final : private PolledDescriptor {
   [[nodiscard]] std::size_t get_unsent_size() const {
     return get_output_size() + (tls_ ? tls_->get_queued_size() : 0) + deferred_size_;
   }
+  // Includes the sent bytes of a large output that are not yet freed.
+  [[nodiscard]] std::size_t get_retained_size() const {
+    return get_unsent_size() + deferred_offset_ + sent_size_;
+  }
+  // Returns for how long the peer has answered none of several retransmissions or window probes:
+  // zero if it merely reads slowly. Returns nothing if it has acknowledged all output. One system
+  // call.
+  [[nodiscard]] std::optional<Duration> measure_unanswered_time() const;
 
   // Encrypts everything from here on; bytes that are already queued stay plaintext. `input` is what
   // on_data has already delivered of the peer's handshake. A failure is logged, and reported
@@ -68,7 +78,8 @@ class TcpSocket final : private PolledDescriptor {
   [[nodiscard]] const TlsStream* get_tls_stream() const { return tls_.get(); }
 
   // While reading is paused, on_data is not called. If the peer closes the connection meanwhile,
-  // on_closed is called and the unread input is discarded. A change costs one system call.
+  // on_closed is called and the unread input is discarded, unless the handlers ask for it. A change
+  // costs one system call.
   void pause_reading();
   void resume_reading();
 

@@ -18,8 +18,10 @@ inline SqlError make_lost_session_error() {
 // whole request.
 inline SqlError make_lost_session_after_commit_error() {
   return {.sqlstate = sqlstate::kTransactionResolutionUnknown,
-          .message = "session ended after this request had committed a transaction",
-          .detail = "The commits that were reported before this error are its only ones.",
+          .message = "session ended after a commit",
+          .detail =
+              "Each of its commits was reported before this error. Nothing after the last one has "
+              "committed.",
           .hint = "Reconnect, and do not repeat the committed transactions."};
 }
 

@@ -97,6 +97,7 @@ void RequestRunner::inherit_request() {
   });
   session_.progress.edit().restarted_write_size = restarted_write_size;
   account_for_takeover(is_waiting);
+  is_step_restarted_ = true;
   session_.reply.discard_output();
   session_.discard_unfinished_chunks();
   session_.staged_strings.expire_strings();
@@ -136,6 +137,7 @@ void RequestRunner::run_request() {
     }
     if (error) handle_error(std::move(*error));
     finish_step();
+    if (std::exchange(is_step_restarted_, false)) forget_released_advisory_locks();
     if (timed_statement_) [[unlikely]]
       finish_timing();
     if (session_.attachment->is_closing) return;
@@ -178,6 +180,20 @@ void RequestRunner::run_step() {
   } else if (!get_unread_input().empty()) {
     run_command();
   }
+}
+
+void RequestRunner::forget_released_advisory_locks() {
+  auto locks = session_.advisory_lock_counts.get_sorted_keys();
+  if (locks.empty()) return;
+  const LockState& state = session_.handle->get_link().get_manager().locks.get_state();
+  session_.handle->call_write_thread([&](Interrupts&) {
+    std::erase_if(locks, [&](const auto& lock) {
+      return state.is_held(session_.id, {kAdvisoryLockSpace, lock.second, LockScope::kSession,
+                                         LockTarget::make_key(lock.first)});
+    });
+  });
+  for (const auto& lock : locks) session_.advisory_lock_counts.erase(lock);
+  environment_.mark_changed(session_);
 }
 
 void RequestRunner::finish_step() {

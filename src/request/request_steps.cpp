@@ -244,7 +244,16 @@ void RequestRunner::finish_rows(const PortalPosition& position,
 }
 
 void RequestRunner::start_copy_in(const StatementPointer& source) {
-  const sql::CopyFormat format = *binder_.describe_source(*source)->copy_format;
+  // An empty piece locks the table, so that the data goes to the columns that the client is told
+  // of.
+  const sql::Statement& statement = *binder_.get_statement(*source);
+  StatementScope scope(environment_, session_, Purpose::kQuery);
+  std::string loader_state;
+  environment_.sql.load_copy_data(statement, loader_state, {}, false, scope.get_context());
+  const sql::CopyFormat format =
+      *environment_.sql.describe_statement(statement, {}, scope.get_context())->copy_format;
+  scope.finish_step();
+  session_.copy_loader_state.edit() = std::move(loader_state);
   postgres::append_copy_in_response(
       session_.reply.get_output(),
       format.is_binary ? postgres::Format::kBinary : postgres::Format::kText, format.column_count);

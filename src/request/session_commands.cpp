@@ -8,6 +8,7 @@
 #include "request/statement_binding.h"
 #include "request/transaction_block.h"
 #include "session/setting_definitions.h"
+#include "sql/catalog/authorizer.h"
 
 namespace holdfast {
 namespace {
@@ -79,6 +80,10 @@ class CommandVisitor {
   }
 
   CommandOutcome operator()(const sql::SetCommand& command) {
+    check_setting_privilege(command.name, [&] {
+      StatementScope scope(environment_, session_, StatementScope::Purpose::kDescription);
+      return sql::is_administrator(scope.get_context());
+    });
     if (command.is_local) warn_outside_block("SET LOCAL");
     if (command.name.empty()) {
       block_.edit_settings().restore_values({});

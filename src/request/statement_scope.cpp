@@ -74,6 +74,7 @@ StatementScope::StatementScope(SessionEnvironment& environment, Session& session
                       .lock_timeout = session.get_settings().lock_timeout,
                       .savepoint_number = view.savepoint_number,
                       .restarted_write_size = sum_restarted_write_size(session)}) {
+  context_.fetch_savepoint_number = choose_savepoint_number(session);
   context_.pinned_catalog = &portal.pinned_catalog;
   use_literal_analysis(*portal.source);
 }
@@ -113,7 +114,6 @@ StatementScope::~StatementScope() {
   for (const auto& [lock, count] : changed_lock_counts_) {
     if (count == 0) {
       session_.advisory_lock_counts.erase(lock);
-      session_.released_advisory_locks.push_back(lock);
     } else {
       session_.advisory_lock_counts.edit(lock) = count;
     }
@@ -197,6 +197,7 @@ std::vector<std::string_view> StatementScope::list_setting_names() const {
 
 void StatementScope::set_setting(std::string_view name, std::optional<std::string> value,
                                  bool is_local) {
+  check_setting_privilege(name, [&] { return sql::is_administrator(context_); });
   const TransactionBlock block(environment_, session_);
   if (const auto modes = block.parse_mode_setting(name, value)) {
     block.check_late_modes(*modes, context_.is_read_only);
@@ -219,11 +220,14 @@ sql::CheckedSetting StatementScope::check_setting(std::string_view name,
   return check_default_setting(name, value);
 }
 
-std::optional<std::int64_t> StatementScope::get_sequence_value(
-    std::optional<TreeId> sequence_id) const {
+std::optional<std::int64_t> StatementScope::get_sequence_value(TreeId sequence_id) const {
   const SequenceValues& values = changed_sequences_ ? *changed_sequences_ : *session_.sequences;
-  const auto entry = values.current_values.find(sequence_id.value_or(values.last_sequence_id));
+  const auto entry = values.current_values.find(sequence_id);
   return entry == values.current_values.end() ? std::nullopt : std::optional(entry->second);
+}
+
+TreeId StatementScope::get_last_sequence_id() const {
+  return (changed_sequences_ ? *changed_sequences_ : *session_.sequences).last_sequence_id;
 }
 
 void StatementScope::set_sequence_value(TreeId sequence_id, std::int64_t value) {
@@ -232,18 +236,20 @@ void StatementScope::set_sequence_value(TreeId sequence_id, std::int64_t value) 
   changed_sequences_->last_sequence_id = sequence_id;
 }
 
-void StatementScope::record_setval(TreeId counter_id, sql::SequencePosition position,
-                                   const sql::SequenceSetter& set) {
+void StatementScope::record_setval(TreeId counter_id, sql::SequencePosition current_position,
+                                   sql::SequencePosition position, const sql::SequenceSetter& set) {
   const std::uint64_t call_count = ++setval_counts_[counter_id];
   environment_.directory.run_on_owner(session_.id, [&] {
     SetvalCalls& calls = session_.setval_calls.edit(counter_id);
     environment_.mark_changed(session_);
-    if (call_count < calls.call_count) return;
-    const auto earlier_position =
-        call_count == calls.call_count ? std::optional(calls.last_position) : std::nullopt;
-    calls = {call_count, position};
+    if (call_count == 1 && calls.call_count == 1 && position == calls.last_position) return;
+    // If the counter is where the earlier attempt left it, all calls can run again. Otherwise a
+    // repeated one must not take it back over the values that were returned meanwhile.
+    const bool may_move_back = call_count > calls.call_count ||
+                               (call_count == 1 && current_position == calls.last_position);
+    if (may_move_back) calls = {call_count, position};
     session_.handle->post_effect(
-        [set, earlier_position](TransactionManager&, SessionId) { set(earlier_position); });
+        [set, may_move_back](TransactionManager&, SessionId) { set(may_move_back); });
     session_.handle->get_link().end_effects();
   });
 }
@@ -257,17 +263,20 @@ bool StatementScope::acquire_advisory_lock(std::string_view key, LockMode mode, 
   session_.check_new_object(
       session_.advisory_lock_counts.get_slots().size() + changed_lock_counts_.size(),
       "advisory locks");
-  std::uint64_t& count = edit_advisory_lock_count({std::string(key), mode});
   if (!access_.lock_key(kAdvisoryLockSpace, key, mode, policy, LockScope::kSession)) return false;
-  ++count;
+  ++edit_advisory_lock_count({std::string(key), mode});
   return true;
 }
 
 bool StatementScope::release_advisory_lock(std::string_view key, LockMode mode) {
-  std::uint64_t& count = edit_advisory_lock_count({std::string(key), mode});
-  if (count == 0) return false;
-  --count;
-  return true;
+  const AdvisoryLock lock{std::string(key), mode};
+  std::uint64_t& count = edit_advisory_lock_count(lock);
+  const bool was_held = count > 0;
+  if (was_held && --count == 0) access_.release_advisory_lock(key, mode);
+  // A statement can name any number of keys that its session does not hold.
+  if (count == 0 && session_.advisory_lock_counts.find(lock) == nullptr)
+    changed_lock_counts_.erase(lock);
+  return was_held;
 }
 
 void StatementScope::release_all_advisory_locks() {
@@ -275,6 +284,7 @@ void StatementScope::release_all_advisory_locks() {
     changed_lock_counts_.try_emplace(lock);
   }
   for (auto& [lock, count] : changed_lock_counts_) count = 0;
+  access_.release_all_advisory_locks();
 }
 
 bool StatementScope::signal_session(SessionId session_id, sql::SessionSignal signal) {

@@ -56,10 +56,11 @@ class StatementScope final : private sql::SessionServices {
   void set_setting(std::string_view name, std::optional<std::string> value, bool is_local) override;
   sql::CheckedSetting check_setting(std::string_view name,
                                     const std::optional<std::string>& value) const override;
-  std::optional<std::int64_t> get_sequence_value(std::optional<TreeId> sequence_id) const override;
+  std::optional<std::int64_t> get_sequence_value(TreeId sequence_id) const override;
+  TreeId get_last_sequence_id() const override;
   void set_sequence_value(TreeId sequence_id, std::int64_t value) override;
-  void record_setval(TreeId counter_id, sql::SequencePosition position,
-                     const sql::SequenceSetter& set) override;
+  void record_setval(TreeId counter_id, sql::SequencePosition current_position,
+                     sql::SequencePosition position, const sql::SequenceSetter& set) override;
   bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) override;
   bool release_advisory_lock(std::string_view key, LockMode mode) override;
   void release_all_advisory_locks() override;

@@ -165,6 +165,7 @@ std::optional<std::string> TransactionBlock::find_setting(std::string_view name)
   if (key == kReadOnlySetting) {
     return std::string(format_boolean_setting(session_.transaction->is_read_only));
   }
+  if (key == "session_authorization") return session_.identity->user_name;
   return session_.settings->find_value(key);
 }
 

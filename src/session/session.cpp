@@ -90,13 +90,6 @@ std::string_view Session::get_query_text() const {
 }
 
 void Session::settle_advisory_locks() {
-  if (!released_advisory_locks.empty()) {
-    handle->post_effect([locks = std::exchange(released_advisory_locks, {})](
-                            TransactionManager& manager, SessionId session_id) {
-      for (const auto& [key, mode] : locks)
-        manager.locks.release_advisory_lock(session_id, key, mode);
-    });
-  }
   if (!std::exchange(has_unsettled_advisory_locks, false)) return;
   handle->post_effect([held_locks = advisory_lock_counts.get_sorted_keys()](
                           TransactionManager& manager, SessionId session_id) {
@@ -118,7 +111,6 @@ void Session::drop_primary_state() {
   idle_timer.reset();
   snapshot_pin.reset();
   handle.reset();
-  released_advisory_locks.clear();
   start_hook.unlink();
   idle_hook.unlink();
   transaction_portals.clear();

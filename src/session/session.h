@@ -127,8 +127,7 @@ struct Session : SessionState {
   std::size_t unpaced_record_size =
       0;  // Mirrored since the request began or waited for the stream.
   bool is_marked_changed = false;
-  bool has_unsettled_advisory_locks = false;  // Beyond those in `released_advisory_locks`.
-  std::vector<std::pair<std::string, LockMode>> released_advisory_locks;
+  bool has_unsettled_advisory_locks = false;
 
   // Primary only.
   std::optional<Request> queued_request;

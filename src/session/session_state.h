@@ -64,7 +64,8 @@ struct ReadView {
   sql::ConcurrencyMode mode;
   Lsn snapshot_lsn;
   WriteId write_id_limit;
-  // A cursor's locks last as long as the cursor, whichever savepoint is current when it takes them.
+  // For the rows that a cursor locks before they are fetched, which must stay locked while it is
+  // open.
   SavepointNumber savepoint_number;
   std::string search_path;
 };
@@ -156,9 +157,9 @@ struct SequenceValues {
   TreeId last_sequence_id{};
 };
 
-// The setval calls of the unfinished step for one counter, in all of its attempts.
+// The setval calls of the unfinished step for one counter.
 struct SetvalCalls {
-  std::uint64_t call_count = 0;  // Of the attempt that made the most.
+  std::uint64_t call_count = 0;
   sql::SequencePosition last_position{};
 };
 

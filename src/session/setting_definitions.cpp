@@ -132,6 +132,8 @@ OptionalText require_value(std::string_view value) {
 constexpr std::string_view kOn = "on";
 constexpr std::string_view kOff = "off";
 constexpr std::string_view kHex = "hex";
+constexpr std::string_view kNone = "none";
+constexpr std::string_view kDefault = "default";
 
 OptionalText normalize_message_level(std::string_view value) {
   constexpr std::array<std::string_view, 11> kLevels = {"debug5", "debug4", "debug3", "debug2",
@@ -163,10 +165,12 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"log_min_duration_statement", "-1", normalize_optional_duration, false, true},
     {"max_identifier_length", "63", nullptr},
     {"max_index_keys", "32", nullptr},
+    {"role", kNone, require_value<kNone>},
     {"search_path", "\"$user\", public", normalize_search_path},
     {"server_encoding", "UTF8", nullptr, true},
     {"server_version", "15.0 (Holdfast)", nullptr, true},
     {"server_version_num", "150000", nullptr},
+    {"session_authorization", kDefault, require_value<kDefault>},
     {"standard_conforming_strings", kOn, require_value<kOn>, true},
     {"statement_timeout", "0", normalize_duration},
     {"TimeZone", "UTC", normalize_time_zone, true},
@@ -184,6 +188,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"escape_string_warning", kOn, normalize_boolean},
     {"jit", kOff, normalize_boolean},
     {"maintenance_work_mem", "64MB", accept_any_text},
+    {"quote_all_identifiers", kOff, normalize_boolean},
     {"row_security", kOn, normalize_boolean},
     {"synchronize_seqscans", kOn, normalize_boolean},
     {"synchronous_commit", kOn, accept_any_text},

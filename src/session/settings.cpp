@@ -47,6 +47,13 @@ std::string normalize_value(std::string_view name, std::string_view value) {
   return std::move(*canonical_value);
 }
 
+std::string normalize_new_value(const Settings& settings, std::string_view name,
+                                std::string_view value) {
+  // A DateStyle that names no field order keeps the current one.
+  if (make_key(name) != "datestyle") return normalize_value(name, value);
+  return normalize_value(name, fmt::format("{}, {}", *settings.find_value(name), value));
+}
+
 std::optional<std::string> find_initial_value(const SettingMap& startup_values,
                                               const std::string& key) {
   if (const auto entry = startup_values.find(key); entry != startup_values.end()) {
@@ -55,15 +62,6 @@ std::optional<std::string> find_initial_value(const SettingMap& startup_values,
   const SettingDefinition* definition = find_setting_definition(key);
   if (definition == nullptr) return std::nullopt;
   return std::string(definition->default_value);
-}
-
-void check_privilege(const SettingMap& startup_values, std::string_view name) {
-  const SettingDefinition* definition = get_writable_definition(name);
-  if (definition != nullptr && definition->needs_administrator &&
-      !startup_values.contains("is_superuser")) {
-    throw_sql_error(sqlstate::kInsufficientPrivilege,
-                    fmt::format("permission denied to set parameter \"{}\"", definition->name));
-  }
 }
 
 // Splits at whitespace. A backslash makes the next character literal.
@@ -115,6 +113,14 @@ sql::CheckedSetting check_default_setting(std::string_view name,
           .needs_administrator = definition == nullptr || definition->needs_administrator};
 }
 
+void check_setting_privilege(std::string_view name, absl::FunctionRef<bool()> is_administrator) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  if (definition != nullptr && definition->needs_administrator && !is_administrator()) {
+    throw_sql_error(sqlstate::kInsufficientPrivilege,
+                    fmt::format("permission denied to set parameter \"{}\"", definition->name));
+  }
+}
+
 void Settings::apply_role(bool is_administrator,
                           const std::map<std::string, std::string>& defaults) {
   if (is_administrator) startup_values["is_superuser"] = "on";
@@ -123,8 +129,8 @@ void Settings::apply_role(bool is_administrator,
 
 void Settings::set_startup_value(std::string_view name, std::string_view value) {
   if (name != "options") {
-    check_privilege(startup_values, name);
-    startup_values[make_key(name)] = normalize_value(name, value);
+    check_setting_privilege(name, [&] { return startup_values.contains("is_superuser"); });
+    startup_values[make_key(name)] = normalize_new_value(*this, name, value);
     return;
   }
   for (const std::string& word : split_options(value)) {
@@ -136,19 +142,15 @@ void Settings::set_startup_value(std::string_view name, std::string_view value) 
     }
     std::string option_name = word.substr(name_offset, separator - name_offset);
     std::ranges::replace(option_name, '-', '_');
-    check_privilege(startup_values, option_name);
-    startup_values[make_key(option_name)] =
-        normalize_value(option_name, word.substr(separator + 1));
+    if (option_name == "options") get_writable_definition(option_name);  // Throws.
+    set_startup_value(option_name, word.substr(separator + 1));
   }
 }
 
 void Settings::set_value(std::string_view name, const std::optional<std::string>& value,
                          bool is_local) {
-  check_privilege(startup_values, name);
   const std::string key = make_key(name);
-  // A DateStyle that names no field order keeps the current one.
-  const std::string prefix = key == "datestyle" ? *find_value(key) + ", " : "";
-  std::string new_value = value ? normalize_value(name, prefix + *value)
+  std::string new_value = value ? normalize_new_value(*this, name, *value)
                                 : find_initial_value(startup_values, key).value_or("");
   SettingMap& values = is_local ? assigned.local_values : assigned.session_values;
   if (values.size() >= kMaxSettingCount && !values.contains(key)) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -51,6 +53,9 @@ struct ParsedSettings {
 // See SessionServices::check_setting().
 sql::CheckedSetting check_default_setting(std::string_view name,
                                           const std::optional<std::string>& value);
+
+// Throws 42501 if only an administrator may set `name`, and the session's role is none.
+void check_setting_privilege(std::string_view name, absl::FunctionRef<bool()> is_administrator);
 
 // The run-time parameters of one session. Names are case-insensitive.
 struct Settings {

@@ -47,9 +47,8 @@ struct SequencePosition {
   friend bool operator==(const SequencePosition&, const SequencePosition&) = default;
 };
 
-// Performs a setval call. The argument is the position that an earlier attempt of the statement set
-// with the same call, if any. Never suspends, and may outlive the statement.
-using SequenceSetter = std::function<void(std::optional<SequencePosition>)>;
+// Performs a setval call. Never suspends, and may outlive the statement.
+using SequenceSetter = std::function<void(bool may_move_back)>;
 
 // Session state that SQL functions read and change. Changes take effect in the session, and are
 // mirrored, only if the statement completes.
@@ -69,15 +68,17 @@ class SessionServices {
     return {std::string(name), value};
   }
 
-  // For currval, and for lastval when `sequence_id` is absent.
+  // For currval and lastval.
   [[nodiscard]] virtual std::optional<std::int64_t> get_sequence_value(
-      std::optional<TreeId> sequence_id) const = 0;
+      TreeId sequence_id) const = 0;
+  // Of the latest set_sequence_value(), or 0.
+  [[nodiscard]] virtual TreeId get_last_sequence_id() const = 0;
   virtual void set_sequence_value(TreeId sequence_id, std::int64_t value) = 0;
-  // For the write thread. Records that the statement sets the counter to `position`, and runs `set`
-  // in the same frame, unless an earlier attempt of the statement made a later call too.
-  virtual void record_setval(TreeId /*counter_id*/, SequencePosition /*position*/,
-                             const SequenceSetter& set) {
-    set(std::nullopt);
+  // For the write thread. Records that the statement sets the counter from `current_position` to
+  // `position`, and runs `set` in the same frame, unless an earlier attempt has had that effect.
+  virtual void record_setval(TreeId /*counter_id*/, SequencePosition /*current_position*/,
+                             SequencePosition /*position*/, const SequenceSetter& set) {
+    set(/*may_move_back=*/true);
   }
 
   // Session-level advisory locks, which count repeated acquisitions.
@@ -129,6 +130,8 @@ struct ExecutionContext {
   // Present if an earlier step has opened the query and taken its table locks. Binding reads these
   // entries instead of the catalog.
   const CatalogEntries* pinned_catalog = nullptr;
+  // For a cursor: the current savepoint, which may follow that of `access`.
+  std::optional<SavepointNumber> fetch_savepoint_number;
   // For the input of string literals. Null: `format_settings`.
   const FormatSettings* literal_settings = nullptr;
 

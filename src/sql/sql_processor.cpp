@@ -67,6 +67,12 @@ bool has_nested_write(const StatementPlan& plan) {
          std::ranges::any_of(plan.ctes, &CtePlan::is_data_modifying);
 }
 
+bool locks_only_fetched_rows(const StatementPlan& plan) {
+  return plan.resumable_scan != nullptr ||
+         (plan.deferrable_lock != nullptr &&
+          !std::holds_alternative<LimitNode>(plan.root.plan->operation));
+}
+
 bool has_query(const ast::Statement& syntax) {
   return !std::holds_alternative<ast::CopyFrom>(syntax.node) &&
          !std::holds_alternative<ast::DdlStatement>(syntax.node) &&
@@ -376,6 +382,10 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
           return bound.plan->get_read_set().is_current(context.access, ReadMode::kSnapshot);
         });
       }
+      // A rollback to that savepoint must not unlock a row that the cursor has yet to return.
+      if (context.fetch_savepoint_number &&
+          (position || locks_only_fetched_rows(bound.plan->get_plan())))
+        context.access.set_savepoint_number(*context.fetch_savepoint_number);
       result = run_plan(bound, syntax, position, context, sink);
       return true;
     };

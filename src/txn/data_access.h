@@ -139,6 +139,9 @@ class DataAccess {
   // The lock functions return false only with kNoWait. `space` is a tree or a lock space.
   bool lock_key(TreeId space, std::string_view key, LockMode mode,
                 WaitPolicy policy = WaitPolicy::kWait, LockScope scope = LockScope::kTransaction);
+  // These two release session-scope locks in kAdvisoryLockSpace.
+  void release_advisory_lock(std::string_view key, LockMode mode);
+  void release_all_advisory_locks();
   // These two precede a kLocking read. They are granted only after the transactions that have
   // written an entry in the target have ended, and let those pass in the meantime.
   bool lock_entry(TreeId tree_id, std::string_view key, LockMode mode,
@@ -205,6 +208,7 @@ class DataAccess {
   [[nodiscard]] Lsn get_snapshot_lsn() const;
   [[nodiscard]] WriteId get_write_id_limit() const { return write_id_limit_; }
   [[nodiscard]] SavepointNumber get_savepoint_number() const { return savepoint_number_; }
+  void set_savepoint_number(SavepointNumber number) { savepoint_number_ = number; }
   // See LockTable::find_blockers().
   [[nodiscard]] std::vector<SessionId> find_blockers(SessionId session_id) {
     return run_on_write_thread([&] { return manager_.locks.find_blockers(session_id); });

@@ -14,3 +14,9 @@ def test_replication_parameter_may_be_false(cluster):
     ]:
         with pytest.raises(psycopg.OperationalError, match=expected_error):
             cluster.open_connection(replication=value)
+
+
+def test_date_style_parameter_keeps_the_field_order_of_options(cluster, monkeypatch):
+    monkeypatch.setenv("PGDATESTYLE", "ISO")
+    with cluster.open_connection(options="-c DateStyle=ISO,DMY") as connection:
+        assert connection.execute("SHOW DateStyle").fetchone() == ("ISO, DMY",)

@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -178,3 +179,26 @@ def test_service_manager_keeps_the_listeners_between_two_processes(cluster, tmp_
         assert query_value(cluster.open_connection(), "SELECT count(*) FROM sales") == 2
     finally:
         manager.stop_service()
+
+
+def test_one_of_two_draining_gateways_keeps_listening(create_cluster):
+    cluster = create_cluster(gateways=2)
+    connections = []
+    for name in ["gateway1", "gateway2"]:
+        connections.append(cluster.open_connection(host=str(cluster.directory / "run" / name)))
+        connections[-1].execute("BEGIN")
+    for gateway in cluster.fetch_status()["gateways"]:
+        os.kill(gateway["pid"], signal.SIGTERM)
+    time.sleep(1)
+    with cluster.open_connection(connect_timeout=5) as connection:
+        assert query_value(connection, "SELECT 1") == 1
+
+
+def test_drain_ends_a_session_that_is_idle_after_a_failed_copy(cluster):
+    connection, pid = cluster.open_connection(), get_gateway_pid(cluster)
+    connection.execute("CREATE TABLE sales (sale_id int)")
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation):
+        with connection.cursor().copy("COPY sales FROM STDIN") as copy:
+            copy.write("invalid\n" + "1\n" * 300_000)
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_running(pid), timeout_s=15)

@@ -126,6 +126,22 @@ def test_request_older_than_the_stored_outcomes_gets_an_unknown_outcome(client):
         assert expected_field in client.read_reply().payload
 
 
+LOST_CANCEL = pytest.mark.xfail(
+    raises=AssertionError, reason="only the primary remembers the cancel of a request in transit"
+)
+
+
+@pytest.mark.parametrize("has_takeover", [False, pytest.param(True, marks=LOST_CANCEL)])
+def test_cancel_hits_a_request_that_was_in_transit(cluster, client, has_takeover):
+    token = client.open_session()
+    client.cancel_request(token)
+    if has_takeover:
+        cluster.kill_node("primary")
+        connect_to_primary(client, cluster)
+    client.send_query(token, 1, "SELECT pg_sleep(1)", age_us=60_000_000)
+    assert b"C57014" in client.read_reply().payload
+
+
 def test_client_with_a_wrong_cluster_secret_is_refused(cluster, client):
     client.secret = b"not the cluster secret"
     with pytest.raises(PermissionError):

@@ -215,15 +215,15 @@ MUTATIONS = {
     "an unfinished statement is undone": [
         (
             "request/request_runner.cpp",
-            "session_.progress->first_write_id)",
-            "WriteId{~0ULL})",
+            "reserve_writes(session_.id, first_write_id)",
+            "reserve_writes(session_.id, WriteId{~0ULL})",
         )
     ],
     "a repeated statement keeps its time": [
         (
             "request/request_runner.cpp",
-            "RequestRunner::undo_step() {",
-            "RequestRunner::undo_step() { "
+            "RequestRunner::inherit_request() {",
+            "RequestRunner::inherit_request() { "
             "session_.progress.edit().arrival_time = loop_.get_wall_time();",
         )
     ],
@@ -289,8 +289,8 @@ MUTATIONS = {
     "a waiter keeps its position": [
         (
             "request/request_runner.cpp",
-            "RequestRunner::undo_step() {",
-            "RequestRunner::undo_step() { "
+            "RequestRunner::inherit_request() {",
+            "RequestRunner::inherit_request() { "
             "session_.handle->get_link().get_manager().locks.cancel_wait(session_.id);",
         )
     ],

@@ -301,3 +301,23 @@ def test_syntax_error_omits_the_password(admin, clause):
     with pytest.raises(psycopg.errors.SyntaxError) as error:
         admin.execute("ALTER USER app " + clause.format("s3cret"))
     assert "s3cret" not in error.value.diag.message_primary
+
+
+def test_session_of_a_demoted_administrator_cannot_change_the_statement_log(cluster, admin):
+    admin.execute("ALTER USER app SUPERUSER")
+    with log_in(cluster) as connection:
+        connection.execute("SET log_min_duration_statement = 1000")
+        admin.execute("ALTER USER app NOSUPERUSER")
+        for statement in [
+            "SET log_min_duration_statement = -1",
+            "SELECT set_config('log_min_duration_statement', '-1', false)",
+        ]:
+            with pytest.raises(InsufficientPrivilege):
+                connection.execute(statement)
+
+
+def test_lastval_needs_a_privilege_on_the_sequence(admin, app):
+    admin.execute("GRANT UPDATE ON ticket_numbers TO app")
+    app.execute("SELECT nextval('ticket_numbers')")
+    with pytest.raises(InsufficientPrivilege):
+        app.execute("SELECT lastval()")

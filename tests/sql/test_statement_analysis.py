@@ -69,3 +69,16 @@ def test_snapshot_reader_waits_for_no_lock(open_connection, begin_statement, id_
     client.execute(begin_statement)
     cursor = client.execute("SELECT * FROM trips WHERE id = ANY(%s)", [[*range(1, id_count + 1)]])
     assert cursor.fetchall() == [(1, None)]
+
+
+def test_copy_locks_its_table_before_the_first_row(open_connection):
+    migration, client = open_connection(), open_connection()
+    with client.cursor().copy("COPY trips FROM STDIN"):
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            migration.execute("BEGIN; LOCK trips IN SHARE MODE NOWAIT")
+
+
+def test_execution_uses_the_inferred_parameter_type(open_connection):
+    """A new primary knows only that type."""
+    result = open_connection().pgconn.exec_params(b"SELECT pg_typeof($1), $1 = 5", [b"5"])
+    assert result.get_value(0, 0) == b"integer"

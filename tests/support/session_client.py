@@ -27,10 +27,12 @@ TIMEOUT_S = 20
 HEARTBEAT_INTERVAL_S = 0.1
 TLS_CLOSURE_ERRORS = ssl.SSLEOFError, ssl.SSLZeroReturnError
 TOKEN_SIZE = 16
+BACKEND_KEY_HEADER = b"K\0\0\0\x0c"
 SERVING_STATE = 1
 CLIENT_HELLO, CLIENT_HEARTBEAT, NODE_STATUS = b"\1", b"\2", b"\1"
 REQUEST, SALT_REQUEST, OPEN_REQUEST = b"\0\0", b"\0\1", b"\0\2"
-REPLY, SALT_REPLY, OPEN_REPLY = b"\0", b"\1", b"\2"
+CANCEL_REQUEST = b"\0\3"
+REPLY, SALT_REPLY, OPEN_REPLY, CALL_COMPLETION = b"\0", b"\1", b"\2", b"\3"
 
 
 class ReplyStatus(IntEnum):
@@ -92,6 +94,7 @@ class SessionClient:
         self.client_id = secrets.randbits(64)
         self.connection_numbers = itertools.count(1)
         self.call_ids = itertools.count(1)
+        self.keys_by_token = {}
         self.stream = None
         self.write_lock = threading.RLock()
         # The heartbeat thread also takes this lock, because TLS forbids a write during a read.
@@ -196,7 +199,15 @@ class SessionClient:
         token = answer.read(TOKEN_SIZE)
         server_key = compute_hmac(salted_password, b"Server Key")
         assert read_bytes(answer) == compute_hmac(server_key, auth_message)
+        payload = read_bytes(answer)
+        key_offset = payload.index(BACKEND_KEY_HEADER) + len(BACKEND_KEY_HEADER)
+        self.keys_by_token[token] = struct.unpack_from("!II", payload, key_offset)
         return token
+
+    def cancel_request(self, token):
+        """Cancel the session's request, which may be in transit, without knowing its number."""
+        fields = [*map(encode_uint, self.keys_by_token[token]), b"\0"]
+        self.call_node(CANCEL_REQUEST, fields, CALL_COMPLETION)
 
     def send_query(self, token, sequence_number, statement, age_us=0):
         payload = encode_message(b"Q", statement)

@@ -175,10 +175,8 @@ void PreparedPlan::bind_literals(const StatementData& statement) {
 
 bool PreparedPlan::matches_statement(const StatementData& statement,
                                      std::span<const TypeId> parameter_types) const {
-  if (!std::ranges::equal(parameter_types, plan_->parameter_types) &&
-      !std::ranges::equal(parameter_types, requested_types_)) {
-    return false;
-  }
+  // The inferred types do not match, because a use of a parameter may precede its inference.
+  if (!std::ranges::equal(parameter_types, requested_types_)) return false;
   for (std::size_t index = 0; index < literal_bindings_.size(); ++index) {
     const LiteralBinding& binding = literal_bindings_[index];
     if (binding.type == TypeId::kUnspecified &&

@@ -34,12 +34,8 @@ SequencePosition read_position(const SequenceDefinition& sequence, Counters& cou
   return {counters.get_counter(sequence.pending_counter_id).value_or(sequence.first_value), false};
 }
 
-// A restarted statement must not take the sequence back over values that were returned since its
-// earlier attempt. It may compute another position, because it may have a newer snapshot.
-bool should_set_again(const SequenceDefinition& sequence, SequencePosition position,
-                      SequencePosition earlier_position, SequencePosition current_position) {
-  if (position == earlier_position) return false;
-  if (current_position == earlier_position) return true;
+bool is_ahead(const SequenceDefinition& sequence, SequencePosition position,
+              SequencePosition current_position) {
   if (position.value == current_position.value) return position.is_called;
   return (position.value > current_position.value) == (sequence.increment > 0);
 }
@@ -125,13 +121,10 @@ void set_sequence_position(ObjectId id, std::int64_t value, bool is_called,
   }
   const SequencePosition position{value, is_called};
   context.session.record_setval(
-      sequence.counter_id, position,
-      [sequence, position, counters = context.access.open_counters()](
-          std::optional<SequencePosition> earlier_position) {
-        if (earlier_position && !should_set_again(sequence, position, *earlier_position,
-                                                  read_position(sequence, counters))) {
+      sequence.counter_id, read_position(sequence, context.access), position,
+      [sequence, position, counters = context.access.open_counters()](bool may_move_back) {
+        if (!may_move_back && !is_ahead(sequence, position, read_position(sequence, counters)))
           return;
-        }
         if (!position.is_called) counters.set_counter(sequence.pending_counter_id, position.value);
         counters.set_counter(sequence.counter_id,
                              position.is_called ? std::optional(position.value) : std::nullopt);

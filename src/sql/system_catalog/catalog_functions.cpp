@@ -45,8 +45,14 @@ Value evaluate_currval(Arguments arguments, const CallContext& context) {
 }
 
 Value evaluate_lastval(Arguments /*arguments*/, const CallContext& context) {
-  if (const auto value = context.execution->session.get_sequence_value(std::nullopt)) {
-    return Value::from_integer(*value);
+  ExecutionContext& execution = *context.execution;
+  const ObjectId id = execution.session.get_last_sequence_id();
+  if (const auto value = execution.session.get_sequence_value(id)) {
+    if (const SequencePtr sequence =
+            CatalogReader(execution, ReadMode::kLatest).find_sequence(id)) {
+      check_sequence_privilege(*sequence, kSelectPrivilege | kUsagePrivilege, execution);
+      return Value::from_integer(*value);
+    }
   }
   throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
                   "lastval is not yet defined in this session");

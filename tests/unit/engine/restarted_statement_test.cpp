@@ -59,6 +59,38 @@ TEST_F(RestartedStatementTest, SetsAnotherPositionOnlyIfNoValueRepeats) {
   }
 }
 
+TEST_F(RestartedStatementTest, RunsItsLastSetvalEvenAfterFewerCalls) {
+  for (const int last_value : {500, 900}) {
+    other.run_query("UPDATE seats SET fare = id");
+    holder.run_query("SELECT pg_advisory_lock(1)");
+    EXPECT_EQ(waiter.run_query(
+                  "SELECT count(setval('tickets', fare)), pg_advisory_xact_lock(1) FROM seats"),
+              "(waiting)");
+    if (last_value == 900) expect_next_ticket(7);
+    other.run_query(fmt::format("UPDATE seats SET fare = CASE id WHEN 3 THEN {} END", last_value));
+    pair.take_over();
+    holder.run_query("SELECT pg_advisory_unlock(1)");
+    EXPECT_TRUE(waiter.wait_for_result().ends_with("D:1,|C:SELECT 1|Z:I"));
+    expect_next_ticket(last_value + 1);
+  }
+}
+
+TEST_F(RestartedStatementTest, ReleasesAnAdvisoryLockAtOnceAndForGood) {
+  holder.run_query("SELECT pg_advisory_lock(1)");
+  waiter.run_query("SELECT pg_advisory_lock(3), pg_advisory_lock(6)");
+  EXPECT_EQ(
+      waiter.run_query(
+          "SELECT count(*) FILTER (WHERE pg_advisory_unlock(id)), pg_advisory_lock(1) FROM seats"),
+      "(waiting)");
+  EXPECT_EQ(other.run_query("SELECT pg_try_advisory_lock(3) AS is_locked"),
+            "T:is_locked|D:t|C:SELECT 1|Z:I");
+  other.run_query("DELETE FROM seats WHERE id = 3");
+  pair.take_over();
+  holder.run_query("SELECT pg_advisory_unlock(1)");
+  EXPECT_TRUE(waiter.wait_for_result().ends_with("D:1,|C:SELECT 1|Z:I"));
+  EXPECT_TRUE(waiter.run_query("SELECT pg_advisory_unlock(3)").ends_with("D:f|C:SELECT 1|Z:I"));
+}
+
 TEST_F(RestartedStatementTest, LocksNoRowThatItsSnapshotLacked) {
   const std::string update = kBegin + "UPDATE seats SET fare = fare + 1";
   holder.run_query(update + " WHERE id = 6");

@@ -295,14 +295,13 @@ void TestSession::set_setting(std::string_view name, std::optional<std::string> 
   settings_[std::string(name)] = value.value_or("");
 }
 
-std::optional<std::int64_t> TestSession::get_sequence_value(
-    std::optional<TreeId> sequence_id) const {
+std::optional<std::int64_t> TestSession::get_sequence_value(TreeId sequence_id) const {
   const auto value = sequence_values_.find(sequence_id);
   return value == sequence_values_.end() ? std::nullopt : std::optional(value->second);
 }
 
 void TestSession::set_sequence_value(TreeId sequence_id, std::int64_t value) {
-  sequence_values_[sequence_id] = sequence_values_[std::nullopt] = value;
+  sequence_values_[last_sequence_id_ = sequence_id] = value;
 }
 
 bool TestSession::acquire_advisory_lock(std::string_view /*key*/, LockMode /*mode*/,

@@ -85,7 +85,8 @@ class TestSession final : public SessionServices {
 
   std::optional<std::string> get_setting(std::string_view name) const override;
   void set_setting(std::string_view name, std::optional<std::string> value, bool is_local) override;
-  std::optional<std::int64_t> get_sequence_value(std::optional<TreeId> sequence_id) const override;
+  std::optional<std::int64_t> get_sequence_value(TreeId sequence_id) const override;
+  TreeId get_last_sequence_id() const override { return last_sequence_id_; }
   void set_sequence_value(TreeId sequence_id, std::int64_t value) override;
   bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) override;
   bool release_advisory_lock(std::string_view key, LockMode mode) override;
@@ -132,7 +133,8 @@ class TestSession final : public SessionServices {
   Interrupts interrupts_;
   std::optional<TransactionBlock> block_;
   std::map<std::string, std::string, std::less<>> settings_;
-  std::map<std::optional<TreeId>, std::int64_t> sequence_values_;
+  std::map<TreeId, std::int64_t> sequence_values_;
+  TreeId last_sequence_id_{};
   QueryResult result_;
   Task task_;
 };
