@@ -20,6 +20,23 @@ it is known to be dead. The primary tells the standby the lowest such LSN, so th
 The first version kept the frames of a dead follower too. That wasted memory, and a test of a damaged WAL then failed, because the
 restarted node no longer read the WAL.
 
+**Result.** One run of `bench/peak --rate-fraction 0.6 --fault pause kill` on 20 shared cores, with the kill 30 s after the pause: no
+refusal or error, one image round for each rejoin, and both nodes caught up within 7 s. It had 70,000 cached pages, a fifth of the run
+that showed the fault, which has no script and was not repeated.
+
+The run with values of 1 to 20 MB of [the independent check](../independent-check.md) has no script either. An imitation, with a 16 MB
+pool, kills, pauses, old and empty disks, and six simulators on its eight cores, did not show its stalls of small requests in either
+version. These are single runs of 60 s, from before bulk writers got their 1 s of grace.
+
+| large writers | version | catch-ups from the WAL | longest small request | longest large write |
+|---|---|---|---|---|
+| 4 | c5539ba | 23 | 0.44 s | 2.4 s |
+| 4 | Fixed | 8 | 0.30 s | 2.8 s |
+| 10 | c5539ba | 22 | 0.33 s | 4.1 s, with a median of 2.3 s |
+| 10 | Fixed | 10 | 0.31 s | 4.4 s, with a median of 2.5 s |
+
+So large writes that saturate the pair still take over 3 s.
+
 **Cost.** Up to 256 MiB on each member while a follower is behind.
 
 **Test.** `test_spare_that_falls_behind_keeps_its_sessions` in `tests/fault/test_rejoin.py`. The order of loads has no test of its own.
