@@ -77,6 +77,25 @@ def test_check_keeps_ascii_rules_only_if_its_rows_need_them(connection):
     assert len(notices) == 1 and '"customers_email_check" now uses COLLATE "C"' in notices[0]
 
 
+def test_nullif_of_two_time_types_keeps_its_meaning(connection):
+    lookup = "SELECT id FROM journeys WHERE NULLIF(day, cancelled_at) = '2020-01-01'"
+    assert query_value(connection, "SELECT day::text FROM days") == "2020-01-01 00:00:00"
+    assert query_value(connection, lookup) == 1
+    check_outcomes(
+        connection,
+        {
+            "INSERT INTO journeys VALUES (2, '2020-01-01', '2021-01-01')": "23505",
+            "INSERT INTO journeys VALUES (2, '2020-01-02', '2021-01-01')": "INSERT 0 1",
+        },
+    )
+    assert query_value(connection, lookup) == 1
+    assert query_value(connection, "SELECT holdfast_check_table('journeys')") == 2
+
+
+def test_recursive_view_with_two_type_modifiers_is_readable(connection):
+    assert query_value(connection, "SELECT sum(fare) FROM totals") == 25
+
+
 @pytest.mark.parametrize(
     "repair",
     [

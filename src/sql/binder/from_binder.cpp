@@ -87,6 +87,15 @@ ScopeRelation bind_view(Scope& scope, const TablePtr& view_pointer, std::string_
   state.open_view_ids.pop_back();
   for (std::size_t index = 0; index < view.columns.size(); ++index) {
     ResultColumn& column = query->columns.at(index);
+    // An upgrade may have changed the type of the expression.
+    if (const TypeId type = view.columns[index].type_id; type != column.type_id) {
+      if (ExpressionPtr output =
+              try_coerce(state, query->outputs[index], {type}, CastContext::kAssignment)) {
+        query->outputs[index] = std::move(output);
+        column.type_id = type;
+        column.type_modifier = kNoTypeModifier;
+      }
+    }
     column.name = view.columns[index].name;
     column.table_oid = static_cast<std::uint32_t>(view.id);
     column.column_number = view.columns[index].number;

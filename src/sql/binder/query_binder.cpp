@@ -145,7 +145,7 @@ void bind_values(Scope& scope, const ast::Values& node) {
 }
 
 void check_recursive_union(const SetRelation& operation, const std::vector<ResultColumn>& columns,
-                           const RecursionTarget& recursion) {
+                           const RecursionTarget& recursion, bool is_in_view) {
   const std::string& name = recursion.node->name;
   if (operation.right->is_aggregated) {
     throw_sql_error(sqlstate::kInvalidRecursion,
@@ -154,7 +154,9 @@ void check_recursive_union(const SetRelation& operation, const std::vector<Resul
   for (std::size_t index = 0; index < operation.slots.size(); ++index) {
     const ResultColumn& initial = recursion.entry->columns[index];
     const ResultColumn& column = columns[index];
-    if (initial.type_id == column.type_id && initial.type_modifier == column.type_modifier)
+    // Earlier releases stored views without comparing the modifiers.
+    if (initial.type_id == column.type_id &&
+        (is_in_view || initial.type_modifier == column.type_modifier))
       continue;
     throw_sql_error(
         sqlstate::kDatatypeMismatch,
@@ -210,7 +212,7 @@ void bind_set_operation(Scope& scope, const ast::SetOperation& node, RecursionTa
   }
   expose_columns(scope, std::move(results));
   if (recursion.entry != nullptr && recursion.entry->work_table_reference_count > 0) {
-    check_recursive_union(operation, columns, recursion);
+    check_recursive_union(operation, columns, recursion, scope.state.is_in_view);
     operation.recursive_cte = recursion.entry->cte.get();
   }
   scope.query->from = make_relation(std::move(operation));

@@ -1,5 +1,6 @@
 #include "sql/catalog/expression_upgrade.h"
 
+#include <algorithm>
 #include <set>
 
 #include "sql/catalog/standard_functions.h"
@@ -53,9 +54,23 @@ std::string format_with_ascii_locale(const ast::Expression& expression) {
   });
 }
 
-bool depends_on_locale(const std::string& stored_text) {
+const ast::ConditionalFunction* find_cross_type_nullif(const ast::Expression& expression) {
+  const auto* call = std::get_if<ast::ConditionalFunction>(&expression.node);
+  if (call == nullptr || call->kind != ast::ConditionalFunction::Kind::kNullIf) return nullptr;
+  const auto is_literal = [](const ast::ExpressionPtr& argument) {
+    return std::holds_alternative<ast::Literal>(argument->node);
+  };
+  return std::ranges::any_of(call->arguments, is_literal) ? nullptr : call;
+}
+
+bool may_need_upgrade(const std::string& stored_text) {
   const ast::ExpressionPtr expression = parse_expression(stored_text);
-  return format_with_ascii_locale(*expression) != format_expression(*expression);
+  bool has_nullif = false;
+  const std::string text = format_expression(*expression, [&](const ast::Expression& node) {
+    has_nullif |= find_cross_type_nullif(node) != nullptr;
+    return std::nullopt;
+  });
+  return has_nullif || format_with_ascii_locale(*expression) != text;
 }
 
 std::string translate_re2_patterns(const std::string& stored_text) {

@@ -46,12 +46,13 @@ int get_literal_revision(const ast::Literal& literal) {
 }
 
 int get_node_revision(const ast::Expression& expression) {
+  if (find_cross_type_nullif(expression) != nullptr) return 2;
   return std::visit(
       Overloaded{
           [](const ast::FunctionCall& node) { return get_name_revision(node.name); },
           [](const ast::OperatorCall& node) { return get_name_revision(node.name); },
           [](const ast::ArrayComparison& node) { return get_name_revision(node.operator_name); },
-          [](const ast::Subscript&) { return 1; },
+          [](const ast::Subscript& node) { return node.is_next_dimension ? 2 : 1; },
           [](const ast::Literal& node) { return get_literal_revision(node); },
           [](const auto&) { return 0; }},
       expression.node);
@@ -105,7 +106,7 @@ std::optional<std::string> find_function_version(const IndexDefinition& index) {
 }
 
 bool is_check_outdated(const CheckDefinition& check, CatalogReader& catalog) {
-  return depends_on_locale(check.expression) && !catalog.find_index_version(check.id);
+  return may_need_upgrade(check.expression) && !catalog.find_index_version(check.id);
 }
 
 bool has_outdated_object(const TableDefinition& table, CatalogReader& catalog) {

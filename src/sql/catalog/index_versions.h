@@ -12,8 +12,8 @@ namespace holdfast::sql {
 // Returns nothing if no part of the index's expressions has ever changed its result.
 std::optional<std::string> find_function_version(const IndexDefinition& index);
 bool is_index_outdated(const IndexDefinition& index, CatalogReader& catalog);
-// A CHECK constraint that depends on the locale has a version entry too. One without it may date
-// from ASCII rules and RE2's syntax, and is upgraded before its table is next written.
+// A CHECK constraint for which may_need_upgrade() holds has a version entry too. One without it is
+// upgraded before its table is next written.
 bool is_check_outdated(const CheckDefinition& check, CatalogReader& catalog);
 bool has_outdated_object(const TableDefinition& table, CatalogReader& catalog);
 

@@ -6,6 +6,8 @@
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/table_data.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/sql_text.h"
+#include "sql/types/type_info.h"
 #include "sql/types/unicode.h"
 
 namespace holdfast::sql {
@@ -13,6 +15,34 @@ namespace {
 
 void apply_ascii_locale(std::string& stored_text) {
   if (!stored_text.empty()) stored_text = format_with_ascii_locale(*parse_expression(stored_text));
+}
+
+TypeId get_expression_type(CatalogEditor& editor, const TableDefinition& table,
+                           const ast::Expression& expression) {
+  return bind_standalone_expression(expression,
+                                    {.construct = "stored expressions", .table = &table},
+                                    editor.open_binding_context())
+      .expression->type_id;
+}
+
+// Casts the first argument of each NULLIF to the wider timestamp type that its result used to have.
+std::string format_with_nullif_casts(CatalogEditor& editor, const TableDefinition& table,
+                                     const ast::Expression& expression) {
+  return format_expression(
+      expression, [&](const ast::Expression& node) -> std::optional<std::string> {
+        using enum TypeId;
+        const ast::ConditionalFunction* call = find_cross_type_nullif(node);
+        if (call == nullptr) return std::nullopt;
+        const std::string value = format_with_nullif_casts(editor, table, *call->arguments[0]);
+        const std::string other = format_with_nullif_casts(editor, table, *call->arguments[1]);
+        const TypeId value_type = get_expression_type(editor, table, *parse_expression(value));
+        const TypeId other_type = get_expression_type(editor, table, *parse_expression(other));
+        if ((value_type != kDate || other_type != kTimestamp) &&
+            ((value_type != kDate && value_type != kTimestamp) || other_type != kTimestampTz)) {
+          return fmt::format("NULLIF({}, {})", value, other);
+        }
+        return fmt::format("NULLIF(({})::{}, {})", value, format_type_name(other_type), other);
+      });
 }
 
 void replace_index_tree(CatalogEditor& editor, const TableDefinition& table,
@@ -24,7 +54,11 @@ void replace_index_tree(CatalogEditor& editor, const TableDefinition& table,
 
 void rebuild_index(CatalogEditor& editor, const TableDefinition& table, IndexDefinition& index) {
   index.predicate = translate_re2_patterns(index.predicate);
-  for (IndexKey& key : index.keys) key.expression = translate_re2_patterns(key.expression);
+  for (IndexKey& key : index.keys) {
+    if (key.expression.empty()) continue;
+    key.expression = translate_re2_patterns(key.expression);
+    key.type_id = get_expression_type(editor, table, *parse_expression(key.expression));
+  }
   std::optional<std::string> duplicate_message;
   try {
     replace_index_tree(editor, table, index);
@@ -61,7 +95,8 @@ bool is_check_satisfied(CatalogEditor& editor, const TableDefinition& table,
 }
 
 void upgrade_check(CatalogEditor& editor, const TableDefinition& table, CheckDefinition& check) {
-  check.expression = translate_re2_patterns(check.expression);
+  check.expression = format_with_nullif_casts(
+      editor, table, *parse_expression(translate_re2_patterns(check.expression)));
   store_check_version(editor, check);
   if (!check.is_validated || is_check_satisfied(editor, table, check)) return;
   CheckDefinition ascii_check = check;
@@ -86,7 +121,7 @@ void upgrade_check(CatalogEditor& editor, const TableDefinition& table, CheckDef
 }  // namespace
 
 void store_check_version(CatalogEditor& editor, const CheckDefinition& check) {
-  if (!depends_on_locale(check.expression)) return;
+  if (!may_need_upgrade(check.expression)) return;
   editor.get_access().put_entry(kCatalogTree, make_index_version_key(check.id),
                                 encode_value("Unicode " + get_unicode_version()));
 }

@@ -23,3 +23,12 @@ CREATE TABLE laps (id int, value time DEFAULT '10:30.5');
 INSERT INTO laps VALUES (1);
 CREATE TABLE trips (id int, value timestamp DEFAULT '2024-01-15-10:30');
 INSERT INTO trips VALUES (1);
+
+CREATE TABLE journeys (id int, day date, cancelled_at timestamp
+  CHECK (extract(hour FROM NULLIF(day, cancelled_at)) = 0));
+CREATE UNIQUE INDEX ON journeys (NULLIF(day, cancelled_at));
+INSERT INTO journeys VALUES (1, '2020-01-01', '2021-01-01');
+CREATE VIEW days AS SELECT DISTINCT NULLIF(day, cancelled_at) AS day FROM journeys ORDER BY 1;
+
+CREATE VIEW totals AS WITH RECURSIVE route AS (
+  SELECT 10::numeric(7,2) AS fare UNION ALL SELECT fare + 5 FROM route WHERE fare < 15) SELECT * FROM route;
