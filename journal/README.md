@@ -99,6 +99,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 - [An independent check of the promises](independent-check.md)
 - [Checking isolation against outside tests](isolation-checks.md)
 - [PostgreSQL as the oracle, and the plans that it showed to be slow](sql-oracle.md)
+- [Generated schedules of concurrent writes](generated-schedules.md)
 - [Assumptions about etcd, the PostgreSQL protocol, fsync and OpenSSL](external-assumptions.md)
 - [Fuzzing and sanitizers](fuzzing-and-sanitizers.md)
 
@@ -106,30 +107,47 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 
 One entry for each cause: who found it, how it showed, the fix, its cost and its test.
 
+- [A role with the name of the initial administrator was listed twice](bugs/administrator-listed-twice.md)
 - [A rolled-back ALTER SEQUENCE left the sequence behind values that it had issued](bugs/alter-sequence-rollback.md)
 - [ALTER TABLE ran each action to its end, in written order](bugs/alter-table-action-order.md)
+- [A backup from a deposed primary lacked acknowledged commits](bugs/backup-from-deposed-primary.md)
 - [A parameter in BETWEEN failed with 42P08 if the bounds had different types](bugs/between-parameter-type.md)
 - [A bulk write kept the healthy spare from being admitted, and commits were refused](bugs/bulk-writers-outrun-followers.md)
 - [One long step on a worker caused a takeover on each node in turn, and all three aborted](bugs/busy-worker-taken-for-silence.md)
+- [Cancelling a task during a disk call blocked the event loop until the call returned](bugs/cancelled-disk-call-blocks-loop.md)
 - [Consecutive array subscripts were applied one after the other](bugs/chained-array-subscripts.md)
 - [A checkpoint filled the disks of all three nodes, which then could not restart](bugs/checkpoint-space.md)
 - [A clone of a disk replaced a member that still served](bugs/clone-replaces-member.md)
 - [After a takeover, an acknowledged commit still held its locks](bugs/committed-locks-after-takeover.md)
 - [Concatenating text and an integer was refused in an index or a generated column](bugs/concatenation-not-immutable.md)
+- [Concurrent index builds, concurrent drops and VALIDATE CONSTRAINT blocked writers](bugs/concurrent-ddl-blocks-writers.md)
+- [A restore dropped a U+FEFF at the start of a table's first value](bugs/copy-drops-leading-byte-order-mark.md)
 - [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
 - [A cursor over a sort or a join locked rows that it had not returned](bugs/cursor-locked-unfetched-rows.md)
 - [A pair that was cut off acknowledged commits after a forced promotion](bugs/cut-off-pair-after-promotion.md)
 - [A cycle of views could not be dropped, and blocked DDL on other tables](bugs/cycle-of-views.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
 - [A default or a view could name a sequence that was being dropped or renamed](bugs/definition-names-dropped-relation.md)
+- [`pair delete` without `--force` ended open transactions while the primary was paused](bugs/delete-assumes-no-sessions.md)
 - [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
+- [A dumped view's column took the new name of a renamed enum type](bugs/dumped-view-column-follows-enum.md)
 - [A dumped view could return a newer column under another name, or not be restored](bugs/dumped-view-sees-newer-columns.md)
+- [Conditions and arguments ran on rows that should not have reached them](bugs/early-evaluation.md)
+- [Expressions were merged or kept apart by their shape alone](bugs/equal-expressions.md)
+- [A gateway's credentials can stop a pair with one false notice (open)](bugs/false-witness-stops-pair.md)
 - [Deleting a referenced row left orphans if a referencing row moved during the scan](bugs/foreign-key-scan-missed-moved-rows.md)
 - [`format` refused a width that is given as an argument](bugs/format-width-argument.md)
 - [An exception in a built-in function aborted the node](bugs/function-exception-aborts-node.md)
+- [The idle timeout ended a session that was sending a pipeline or reading a reply](bugs/gateway-activity-counted-as-idle.md)
+- [A gateway authority with a second OU could certify nodes and administrators](bugs/gateway-authority-with-two-units.md)
+- [The gateway closed some connections too early, and others too late](bugs/gateway-closing-connections.md)
+- [A gateway at its open file limit could not reconnect to a node](bugs/gateway-descriptor-limit.md)
+- [A process with the gateway's user could read a node's data through /proc](bugs/gateway-reads-node-data-through-proc.md)
+- [A gateway used several times its memory_limit](bugs/gateway-uncounted-memory.md)
 - [Two gateways that had each lost another member tied, and the sessions of one ended](bugs/gateways-tie.md)
 - [An unrelated UPDATE changed a generated column](bugs/generated-column-recomputed.md)
 - [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)
+- [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
 - [`INTERVAL $1 MINUTE` was accepted, and read its parameter as seconds](bugs/interval-parameter-loses-unit.md)
 - [The interval `02:30.0` was read as hours and minutes](bugs/interval-zero-fraction.md)
 - [An inner JOIN USING always returned the left input's value](bugs/join-using-returns-left-value.md)
@@ -138,21 +156,29 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An autocommit SELECT with over 256 KiB of parameters took locks](bugs/large-bind-split-from-execute.md)
 - [A session or old row of over 32 MiB kept every restarted node out of the pair](bugs/large-session-blocks-rejoin.md)
 - [A checkpoint's undo was read a page at a time, and held three times](bugs/large-undo-in-checkpoints.md)
+- [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
+- [Four slow expressions blocked every larger statement of other sessions](bugs/long-jobs-block-other-sessions.md)
 - [One gateway host with packet loss caused a handover every few seconds](bugs/lossy-gateway-handovers.md)
 - [`11:59:59.9999999 PM` was stored as noon](bugs/meridiem-after-rounding.md)
 - [Most of PostgreSQL's zone abbreviations were invalid input](bugs/missing-zone-abbreviations.md)
 - [A cascade deleted rows that a NO ACTION key protects](bugs/no-action-after-cascades.md)
 - [NULLIF converted a date or a timestamp to the other argument's type](bugs/nullif-converts-time.md)
+- [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
+- [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
 - [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
 - [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
 - [A primary that had lost the gateways and etcd kept its role](bugs/primary-without-gateways-and-etcd.md)
 - [Locks and ON CONFLICT needed other privileges than in PostgreSQL](bugs/privileges-of-locks-and-upserts.md)
+- [A forced promotion dropped or revived the last commits of a log, and reported no loss](bugs/promotion-misjudges-last-commits.md)
 - [The purge waited behind scans of whole tables, until every write failed with 53200](bugs/purge-behind-scans.md)
+- [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
 - [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
 - [An optional group inside a loop captured wrongly, or aborted the primary](bugs/regex-optional-iterations-in-loop.md)
+- [A reinstated or promoted node shared a machine with another node of its pair](bugs/reinstatement-ignores-placement.md)
 - [RENAME COLUMN changed the join of a view with NATURAL JOIN](bugs/rename-changes-natural-join-view.md)
+- [One failure during a rename left the pair without a primary, and a reused name ended nodes](bugs/rename-with-one-failure.md)
 - [While etcd was down, a repair made a member give up its role](bugs/repair-without-etcd.md)
 - [After a restore of etcd, two histories had the same epoch](bugs/repeated-epoch-after-restore.md)
 - [On a slow link, one bulk write withheld the replies of all sessions](bugs/reply-permits-expire-in-transit.md)
@@ -164,21 +190,33 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A request that had committed was answered with "rolled back"](bugs/rollback-reported-for-committed-request.md)
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
 - [A row's identity was only its primary key](bugs/row-identity.md)
+- [A stored value whose text exceeded 64 MiB could not be read or dumped](bugs/row-text-over-value-limit.md)
 - [DDL on a sequence did not wait for callers of nextval, and the wrong readers locked it](bugs/sequence-functions-take-no-lock.md)
+- [Five small differences in a session's settings and state](bugs/session-state-differences.md)
 - [set_config was dropped, unseen or forgotten](bugs/set-config-effects.md)
 - [Open: members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
 - [With a slow etcd, a primary did not hand over](bugs/slow-etcd-handover.md)
+- [JSON paths with repeated keys, logarithms near 1, and two valid expressions that were refused](bugs/small-function-differences.md)
 - [Beside DDL, a snapshot saw a row that its own cascade had deleted, or lost its enum type](bugs/snapshot-beside-ddl.md)
-- [A standby with slow reads throttled every request, and the healthy spare did not replace it](bugs/standby-with-slow-reads-stays.md)
+- [A spare host handed its role back to a node whose disk was full](bugs/spare-host-resigns-to-full-node.md)
+- [Before Linux 6.13, stacks beyond the first 16,384 had no guard page](bugs/stacks-without-guard.md)
+- [A node with a stalled disk was ready, was never replaced, and made `backup` hang](bugs/stalled-disk-counts-as-healthy.md)
+- [A member with slow reads delayed requests without end, and the healthy spare did not replace it](bugs/standby-with-slow-reads-stays.md)
+- [`holdfast status` advised emptying the only copy of commits that a promotion had given up](bugs/status-advises-emptying-only-copy.md)
 - [A script of SET statements filled the primary's memory with frames](bugs/steps-mirror-without-flow-control.md)
+- [An orderly stop during a handover was not recorded](bugs/stop-during-handover-not-recorded.md)
+- [Indexes and CHECK constraints of 0.1.0 made valid writes fail after the upgrade](bugs/stored-expressions-of-first-release.md)
 - [A literal in a CHECK or an index changed its value with the column's type](bugs/stored-literal-follows-column-type.md)
+- [Two corrections of the binder broke stored indexes, constraints and views](bugs/stored-nullif-and-recursive-views.md)
 - [A relation name in a default or a CHECK was resolved at each write](bugs/stored-regclass-resolved-late.md)
 - [A syntax error repeated the password](bugs/syntax-error-repeats-password.md)
 - [A takeover counted as idle time and as waiting for a standby, and lock_timeout started again](bugs/takeover-counted-against-timeouts.md)
 - [The time in `2024-01-15-10:30:00` was taken for a zone offset](bugs/time-after-hyphen.md)
 - [`SET TIME ZONE INTERVAL '2' HOUR` set an offset of two seconds](bugs/time-zone-interval-fields.md)
+- [With hundreds of gateway threads, TLS handshakes timed out and kept a restarted node out of the pair](bugs/tls-handshakes-repeat.md)
 - [Long keys in descending order made a tree too tall, and a rollback then aborted every node](bugs/tree-height.md)
 - [One DELETE of large rows passed both memory limits](bugs/undo-of-large-rows.md)
+- [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
 - [ON CONFLICT looped for ever, dropped a row, or lost the row that it met](bugs/upsert-conflicts.md)
 - [VALUES had no column limit](bugs/values-without-column-limit.md)
 - [A view outlived the schema or the index in its literal, and every dump failed](bugs/view-literal-without-dependency.md)
