@@ -16,4 +16,4 @@ its lock with the same backoff. The validation takes ROW SHARE, and reads both r
 **Still open.** If writers stay faster than the build, its timeout grows until a round fits, so the pauses get long. The alternative was a
 build that never ends. Writers that maintain the unfinished index, as in PostgreSQL, would need a statement that commits several times.
 
-**Tests.** The last three of `tests/fault/test_concurrent_index.py`.
+**Tests.** The last three tests of `tests/fault/test_concurrent_index.py`.

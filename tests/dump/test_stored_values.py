@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 from dump_tools import read_contents
-from postgres_tools import query_column, query_value, run_tool
+from postgres_tools import query_column, query_value, run_psql, run_tool
 
 OBJECTS = """
     CREATE SCHEMA "Sales"; CREATE TYPE "Sales".status AS ENUM (E'\\uFEFFsold');
@@ -86,3 +86,20 @@ def test_value_whose_text_exceeds_the_value_limit(holdfast_uri, tmp_path, expres
             tmp_path / "dump",
         )
         assert query_value(connection, f"SELECT content = {expression} FROM scans")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a CopyData message has at most 64 MiB")
+def test_large_row_of_an_uncompressed_archive(holdfast_uri, tmp_path):
+    archive_path = tmp_path / "dump"
+    run_psql(holdfast_uri, "-cCREATE TABLE scans AS SELECT repeat(E'\\n', 33 << 20)")
+    run_tool("pg_dump", holdfast_uri, "--format=custom", "--compress=0", f"--file={archive_path}")
+    run_tool("pg_restore", f"--dbname={holdfast_uri}", "--clean", "--exit-on-error", archive_path)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="an array literal is stored with names")
+def test_default_with_an_array_of_names_follows_a_rename(holdfast_uri):
+    run_psql(
+        holdfast_uri,
+        "-cCREATE TABLE seats (); CREATE TABLE audit (relations regclass[] DEFAULT '{seats}')",
+        "-cALTER TABLE seats RENAME TO places; INSERT INTO audit DEFAULT VALUES",
+    )
