@@ -8,7 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from holdfast_tools.cluster import Node, wait_until
-from node_tools import start_without_waiting
+from node_tools import kill_nodes, start_without_waiting
 from postgres_tools import query_column
 from recovery_tools import (
     restore_snapshots,
@@ -133,3 +133,16 @@ def test_nodes_that_moved_return_to_their_last_pair(create_cluster):
     with start_without_waiting(cluster):
         promote_pair(cluster, "pair1")
         assert list_labels(cluster, "pair1") == ["first", "second"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a deletion leaves no trace on stopped nodes")
+def test_pair_that_was_deleted_while_down_does_not_get_its_name_back(create_cluster):
+    cluster = create_cluster(spares=0)
+    add_label(cluster, "pair1", "deleted")
+    take_etcd_snapshot(cluster)
+    kill_nodes(cluster, cluster.fetch_pair().nodes)
+    run_command(cluster, "pair", "delete", "pair1", "--force")
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+    cluster.start_processes()
+    assert cluster.fetch_pair().name != "pair1"

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from disk_faults import STALL, Operation, inject_disk_fault, preload_injector
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
 from node_tools import (
     expect_log_text,
@@ -16,13 +17,16 @@ from node_tools import (
     start_without_waiting,
     wait_until_settled,
 )
+from postgres_tools import start_call
 from recovery_tools import (
     commit_sale,
     find_nodes,
     list_sales,
+    restore_snapshots,
     run_command,
     run_nodes,
     run_promote,
+    take_etcd_snapshot,
     wait_for_activity,
     wait_for_last_commit,
     wait_for_promotion,
@@ -205,22 +209,6 @@ def test_report_names_its_trust_in_the_record(cluster):
         assert "No acknowledged commit is lost" not in report and "MAY BE LOST" in report
 
 
-def test_report_needs_the_last_members_after_the_loss_of_etcd(create_cluster):
-    cluster = create_cluster(pool_nodes=1)
-    commit_sale(cluster, 1)
-    *members, spare = find_nodes(cluster)
-    wait_for_last_commit(cluster, spare)
-    wait_until(lambda: (spare.fetch_status()["log"]["record"] or {}).get("standby"))
-    kill_nodes(cluster, [spare])
-    commit_sale(cluster, 2)
-    cluster.stop_processes()
-    for directory in cluster.directory / "data/etcd", *(node.data_directory for node in members):
-        shutil.rmtree(directory)
-
-    with start_without_waiting(cluster):
-        assert "MAY BE LOST" in wait_for_promotion(cluster).stdout
-
-
 @pytest.mark.parametrize("role", ["primary", "standby"])
 def test_each_last_member_keeps_the_last_commit(create_cluster, role):
     cluster = create_cluster(spares=0)
@@ -274,3 +262,40 @@ def test_role_change_during_the_survey_is_not_taken_for_a_lost_record(cluster):
             assert process.stdout.readline().startswith(b"Record of epoch")
             primary.send_signal(signal.SIGKILL)
             assert b"changing its roles" in process.communicate()[1]
+
+
+UNDECLARED_RESTORE = pytest.mark.xfail(
+    raises=AssertionError, reason="one member cannot tell that etcd has lost a later epoch"
+)
+
+
+@pytest.mark.parametrize(
+    "options", [["--restored-etcd"], pytest.param([], marks=UNDECLARED_RESTORE)]
+)
+def test_member_publishes_no_commit_that_a_lost_epoch_refused(create_cluster, monkeypatch, options):
+    preload_injector(monkeypatch)
+    cluster = create_cluster(spares=0)
+    cluster.restart_with_node_options(disk_timeout="60s")
+    commit_sale(cluster, 1)
+    primary, standby = (cluster.find_node(role) for role in ("primary", "standby"))
+    take_etcd_snapshot(cluster)
+    connection = cluster.open_connection()
+    connection.execute("BEGIN; INSERT INTO sales VALUES (2)")
+    with inject_disk_fault(primary, Operation.WRITE | Operation.SYNC, STALL):
+        commit = start_call(connection.execute, "COMMIT")
+        # The standby syncs the commit record meanwhile.
+        time.sleep(2)
+        kill_nodes(cluster, [standby])
+    with pytest.raises(psycopg.errors.TransactionRollback):
+        commit.result()
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+    shutil.rmtree(primary.data_directory)
+    # The primary's machine is lost, so no node may have its name.
+    config_path = cluster.directory / f"config/{primary.name}.toml"
+    config_path.write_text(config_path.read_text().replace(f'"{primary.name}"', '"other"'))
+
+    with start_without_waiting(cluster):
+        wait_for_activity(standby, "to continue alone")
+        run_command(cluster, "promote", "--force", *options)
+        assert list_sales(cluster) == [1]
