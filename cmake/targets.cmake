@@ -20,7 +20,8 @@ endfunction()
 # Links the program `target` with jemalloc, unless a sanitizer replaces the allocator.
 function(holdfast_use_jemalloc target)
   if(NOT HOLDFAST_SANITIZER)
-    target_sources(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src/allocator_options.cpp
+    target_sources(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src/allocator_hooks.cpp
+                                     ${PROJECT_SOURCE_DIR}/src/allocator_options.cpp
                                      ${PROJECT_SOURCE_DIR}/src/heap_reserve.cpp)
     target_link_libraries(${target} PRIVATE PkgConfig::jemalloc)
   endif()

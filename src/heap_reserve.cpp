@@ -10,12 +10,11 @@
 
 #include <array>
 #include <atomic>
-#include <csignal>
 #include <cstddef>
 #include <cstdint>
-#include <thread>
 
 #include "common/check.h"
+#include "common/detached_thread.h"
 
 namespace holdfast {
 namespace {
@@ -86,14 +85,7 @@ void* make_prefaulted_chunk() {
   std::size_t chunk_size = kChunkSize;
   HOLDFAST_CHECK(
       mallctl("arena.0.retain_grow_limit", nullptr, nullptr, &chunk_size, sizeof(chunk_size)) == 0);
-
-  // The thread inherits this mask, so it never takes a signal that an event loop waits for.
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread(refill_chunks).detach();
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  start_detached_thread(refill_chunks);
 }
 
 }  // namespace

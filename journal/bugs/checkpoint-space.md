@@ -19,6 +19,7 @@ allocator did not know the blocks after the last used one at all.
 | Guard | A spare refuses no writes, and an estimate can be wrong. So a checkpoint starts only if it fits, and is abandoned if it would take the WAL's last space. |
 | Relocation | Only while three times `disk_reserve` is available. |
 | Startup | Punches unused blocks until 256 MiB are free, and shortens the unused WAL segments before it creates one. |
+| Reload | A WAL that c5539ba wrote may hold a DELETE with more undo than the disk has space. After its rollback no checkpoint can ever fit, since it needs either the undo or new copies of the rows, while the old copies are intact in the last checkpoint. Such a node replays its WAL once more, and skips the writes that it now knows to be rolled back. That ends its sessions, seconds after its start. |
 
 Sharing the undo's pages between checkpoints would halve the reservation and save its repeated writing, but changes the
 format; it was not built.
@@ -30,6 +31,7 @@ test that appends blocks to the data file showed that the space never returned, 
 that fills over about a third of the disk is refused, even if it would have ended before the next checkpoint.
 
 **Tests.** In `test_disk_space.py`: `test_undo_of_a_large_delete_does_not_fill_the_disk`,
-`test_spare_postpones_a_checkpoint_for_which_it_has_no_space` and
+`test_spare_postpones_a_checkpoint_for_which_it_has_no_space`,
+`test_nodes_recover_with_more_undo_in_the_wal_than_free_space` and
 `test_nodes_restart_on_disks_that_an_unfinished_checkpoint_has_filled`. Also `LargeMetadataTest`, and
 `ScatteredInsertTest.ACheckpointOmitsTheUndoThatARollbackHasRestored`.

@@ -24,6 +24,7 @@
 #include "cli/server_options.h"
 #include "cli/status_command.h"
 #include "cli/switchover_command.h"
+#include "common/heap_limit.h"
 #include "io/termination_signals.h"
 #include "io/text_file.h"
 
@@ -49,6 +50,8 @@ void run_command(const EtcdProxyCommand& command) {
 
 void run_command(const NodeCommand& command) {
   start_logging(command.options.replica.node_name, command.log_level);
+  start_heap_monitor(command.options.replica.buffer_pool_size +
+                     command.options.limits.total_memory_limit);
   run_node(command.options);
 }
 

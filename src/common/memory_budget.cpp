@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "common/heap_limit.h"
+#include "common/large_strings.h"
 #include "common/sql_error.h"
 
 namespace holdfast {
@@ -29,8 +31,21 @@ void MemoryBudget::add_size(std::ptrdiff_t size) {
 }
 
 void MemoryBudget::check_growth(std::string_view consumer_name, std::size_t consumer_size) const {
+  const bool is_large = consumer_size > kSmallConsumerSize;
+  if (is_large) check_heap_bound(consumer_name, consumer_size);
+  check_used_size(consumer_name, consumer_size, is_large ? limit_ - limit_ / 8 : limit_);
+}
+
+void MemoryBudget::check_reply_growth(std::size_t reply_size) const {
+  if (reply_size <= kSmallReplySize) return;
+  check_heap_bound("reply", reply_size);
+  check_used_size("reply", reply_size, limit_ - limit_ / (needs_fragments(reply_size) ? 8 : 16));
+}
+
+void MemoryBudget::check_used_size(std::string_view consumer_name, std::size_t consumer_size,
+                                   std::size_t max_used_size) const {
   const std::size_t used_size = get_used_size();
-  if (used_size <= (consumer_size > kSmallConsumerSize ? limit_ - limit_ / 8 : limit_)) return;
+  if (used_size <= max_used_size) return;
   throw SqlException(
       {.sqlstate = sqlstate::kOutOfMemory,
        .message = "out of memory: the node's memory budget is exhausted",

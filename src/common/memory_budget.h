@@ -21,6 +21,7 @@ class MemoryBudget {
   // A consumer up to this size may use the last eighth of the budget, so that ordinary transactions
   // continue while large ones are refused.
   static constexpr std::size_t kSmallConsumerSize = std::size_t{256} << 10;
+  static constexpr std::size_t kSmallReplySize = std::size_t{16} << 10;
 
   MemoryBudget() = default;
   MemoryBudget(const MemoryBudget&) = delete;
@@ -32,6 +33,9 @@ class MemoryBudget {
   // Throws 53200 if the budget has no room for a consumer that has grown to `consumer_size`.
   // `consumer_name`, such as "transaction", appears in the error.
   void check_growth(std::string_view consumer_name, std::size_t consumer_size) const;
+  // Like check_growth(), for a reply. An idle session keeps its last one, so a reply of more than
+  // kSmallReplySize may use only the first half of the last eighth.
+  void check_reply_growth(std::size_t reply_size) const;
 
  private:
   friend class MemoryCharge;
@@ -43,6 +47,8 @@ class MemoryBudget {
   };
 
   void add_size(std::ptrdiff_t size);
+  void check_used_size(std::string_view consumer_name, std::size_t consumer_size,
+                       std::size_t max_used_size) const;
 
   std::size_t limit_ = std::numeric_limits<std::size_t>::max();
   Counter total_;

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/heap_limit.h"
 
 #include "common/sql_error.h"
 
@@ -287,7 +288,9 @@ void Scheduler::resume_task(TaskState& task) {
   task.is_running = true;
   const TaskLabel* const caller_label = std::exchange(running_task_label, get_pointer(task.label));
   const Scheduler* const caller_scheduler = std::exchange(running_scheduler, this);
+  task.heap_balance -= get_thread_heap_balance();
   task.fiber.resume();
+  task.heap_balance += get_thread_heap_balance();
   running_scheduler = caller_scheduler;
   running_task_label = caller_label;
   task.is_running = false;
@@ -296,6 +299,13 @@ void Scheduler::resume_task(TaskState& task) {
 
 void request_clock_check() {
   scheduler_detail::clock_check_threshold.store(kCallsPerClockCheck, std::memory_order_relaxed);
+}
+
+void Scheduler::check_task_heap() const {
+  // Above what an ordinary statement needs for its plan and its rows.
+  constexpr std::int64_t kSmallTaskSize = std::int64_t{1} << 20;
+  const std::int64_t size = current_task_->heap_balance + get_thread_heap_balance();
+  if (size > kSmallTaskSize) check_heap_bound("statement", size);
 }
 
 const TaskLabel* get_running_task_label() { return running_task_label; }

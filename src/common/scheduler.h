@@ -54,6 +54,8 @@ struct TaskState
   std::optional<TaskLabel> label;
   TaskPriority priority = TaskPriority::kNormal;
   TaskClass task_class = TaskClass::kMaintenance;
+  // The bytes that the task has allocated and not freed. While it runs, minus those of its thread.
+  std::int64_t heap_balance = 0;
   bool has_reserve_stack = false;
   bool is_running = false;
   bool is_cancelled = false;
@@ -121,6 +123,9 @@ class Scheduler {
   // Throws SQLSTATE 53200 if the task has one of the last stacks, which the requests that could end
   // its wait may need. A request calls it before a wait whose length a client controls.
   void check_stack_for_long_wait() const;
+  // Throws SQLSTATE 53200 if the process is near its memory bound, and the task has allocated too
+  // much of it.
+  void check_task_heap() const;
   [[nodiscard]] bool has_reserve_stack() const { return current_task_->has_reserve_stack; }
   // For a task that works for a suspended task of another thread, which has a reserve stack.
   void inherit_reserve_stack() { current_task_->has_reserve_stack = true; }

@@ -42,6 +42,8 @@ class Engine final : public ReplicatedState {
 
   Lsn get_published_lsn() const override { return transactions_.versions.get_published_lsn(); }
 
+  VersionStore& get_versions() override { return transactions_.versions; }
+
   MetadataSerializer capture_checkpoint() override {
     return transactions_.versions.capture_checkpoint();
   }

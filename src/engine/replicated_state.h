@@ -17,6 +17,8 @@
 
 namespace holdfast {
 
+class VersionStore;
+
 enum class EpochKind : std::uint8_t {
   kContinuation,  // Takeover or evict: sessions and open transactions continue.
   // Like kContinuation, but the former primary was silent, perhaps because of a running request.
@@ -69,6 +71,7 @@ class ReplicatedState {
 
   // Commit records in frames up to this LSN are published, unless an epoch start voided them.
   [[nodiscard]] virtual Lsn get_published_lsn() const = 0;
+  [[nodiscard]] virtual VersionStore& get_versions() = 0;
   // Captures the durable state that is not in the page store, as of the last applied or sealed
   // frame. Precondition: no frame is being applied, and the frame being built has no records. The
   // result serializes the captured state; it is called from a task and yields.

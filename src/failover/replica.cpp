@@ -64,6 +64,8 @@ class Replica::Implementation {
   void sample_sync_latency();
   void release_frames_of_dead_peers();
   void handle_verification_failure();
+  void reload_data_if_needed();
+  void restart_incarnation(DataCondition condition);
   void start_controller();
   void discard_corrupt_data(const std::string& cause);
   void stop_node(const std::string& message);
@@ -369,6 +371,7 @@ void Replica::Implementation::handle_tick() {
   admin_server_->handle_tick();
   context_.role_event.notify_all();
   handle_verification_failure();
+  reload_data_if_needed();
 }
 
 // A dead node has lost its sessions, so the WAL serves it as well.
@@ -411,6 +414,7 @@ void Replica::Implementation::handle_verification_failure() {
       self.configuration && self.configuration->configuration.has_member(options_.node_name);
   if (is_member && !status.is_in_sync &&
       !should_repair_only_member(self, peers_->get_live_statuses())) {
+    data->get_verifier().start_repair();
     return;
   }
   // The pair would stand still until the record can be changed.
@@ -452,9 +456,24 @@ void Replica::Implementation::discard_corrupt_data(const std::string& cause) {
   context_.record_mark(CoverageMark::kCorruptDataDiscarded);
   context_.logger.error("the data is corrupt: {}", cause);
   role_log_.record_role(Role::kSpare, tracker_.get_epoch(), "gave up the role to replace its data");
+  restart_incarnation(DataCondition::kCorrupt);
+}
+
+void Replica::Implementation::reload_data_if_needed() {
+  const LocalData* data = resources_.get_data();
+  if (!controller_ || data == nullptr || !data->needs_reload() ||
+      resources_.describe_log().condition != DataCondition::kIntact) {
+    return;
+  }
+  role_log_.record_role(Role::kSpare, tracker_.get_epoch(),
+                        "replays the WAL again, because the disk has no space for a rollback");
+  restart_incarnation(DataCondition::kClosed);
+}
+
+void Replica::Implementation::restart_incarnation(DataCondition condition) {
   controller_.reset();
   resources_.end_incarnation();
-  resources_.close_data(DataCondition::kCorrupt);
+  resources_.close_data(condition);
   peers_->broadcast_status();
   start_controller();
 }

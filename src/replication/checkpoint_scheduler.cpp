@@ -65,7 +65,7 @@ CheckpointScheduler::CheckpointScheduler(NodeContext& context, PageStore& store,
       became_stable_(context.scheduler) {}
 
 bool CheckpointScheduler::is_checkpoint_due() const {
-  if (is_postponed_) return true;
+  if (is_postponed_ || store_.is_repair_pending()) return true;
   const Duration age = context_.loop.get_time() - capture_time_;
   if (uncaptured_size_ >= context_.options.checkpoint_wal_size ||
       (uncaptured_size_ > 0 && age >= context_.options.checkpoint_interval)) {
@@ -83,9 +83,11 @@ void CheckpointScheduler::start_checkpoint_if_due(ReplicatedState& state, Positi
   if (task_.is_active() || !is_checkpoint_due()) return;
   if (!store_.get_disk_space().has_checkpoint_space()) {
     postpone_checkpoint();
+    find_skippable_writes(state.get_versions(), position);
     return;
   }
   is_postponed_ = false;
+  reload_lsn_.reset();
   const std::uint64_t captured_size = std::exchange(uncaptured_size_, 0);
   capture_time_ = context_.loop.get_time();
   captured_lsn_ = position.lsn;
@@ -108,6 +110,19 @@ void CheckpointScheduler::postpone_checkpoint() {
   if (now < next_warning_time_) return;
   next_warning_time_ = now + kMinWarningInterval;
   context_.logger.warn("postponing the checkpoint, because the disk has no space for it");
+}
+
+void CheckpointScheduler::find_skippable_writes(const VersionStore& versions, Position position) {
+  if (reload_lsn_ || !versions.has_pending_rollbacks()) return;
+  SkippedWrites& skipped = context_.skipped_writes;
+  const std::size_t previous_count = skipped.write_ids.size();
+  versions.get_table().visit_write_sets(replayed_end_id_, [&](const auto& write_set) {
+    if (write_set->state == WriteState::kRolledBack) skipped.write_ids.insert(write_set->id);
+  });
+  if (skipped.write_ids.size() == previous_count) return;
+  skipped.data_id = data_id_;
+  skipped.position = position;
+  reload_lsn_ = position.lsn;
 }
 
 void CheckpointScheduler::set_stable_lsn(Lsn lsn) {

@@ -44,13 +44,22 @@ class CheckpointScheduler {
   void start_checkpoint_if_due(ReplicatedState& state, Position position,
                                const EpochHistory& history);
   void set_stable_lsn(Lsn lsn);
+  // Notes that the write sets below `end_id` stem from the checkpoint and the WAL on disk.
+  void finish_replay(WriteId end_id) { replayed_end_id_ = end_id; }
 
+  // Returns whether the state must be loaded again, without NodeContext::skipped_writes. A replay
+  // builds undo without a check of the disk space. If that undo is rolled back, no checkpoint may
+  // ever fit, because it needs either the undo or new copies of the rows.
+  [[nodiscard]] bool needs_reload(Lsn durable_lsn) const {
+    return reload_lsn_ && *reload_lsn_ <= durable_lsn;
+  }
   [[nodiscard]] Lsn get_committed_lsn() const { return committed_lsn_; }
   [[nodiscard]] bool is_checkpoint_running() const { return task_.is_active(); }
 
  private:
   [[nodiscard]] bool is_checkpoint_due() const;
   void postpone_checkpoint();
+  void find_skippable_writes(const VersionStore& versions, Position position);
   bool run_checkpoint(const CheckpointMetadata& metadata, MetadataSerializer serialize_state);
 
   NodeContext& context_;
@@ -62,6 +71,8 @@ class CheckpointScheduler {
   std::uint64_t uncaptured_size_ = 0;
   TimePoint capture_time_;
   bool is_postponed_ = false;
+  WriteId replayed_end_id_{};
+  std::optional<Lsn> reload_lsn_;
   TimePoint next_warning_time_ = TimePoint::min();
   Signal became_stable_;
   Task task_;

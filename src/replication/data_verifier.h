@@ -20,14 +20,25 @@ class DataVerifier {
   // Notes damage that a transfer to another node has found.
   void record_failure(const std::exception_ptr& failure) { failure_ = failure; }
 
+  // For a node that no peer can replace: tries to rewrite the damaged page from memory, in the
+  // background. A success clears the failure and starts the verification again.
+  void start_repair();
+
   // Returns the CorruptionError or DiskError that was found, or null.
   [[nodiscard]] const std::exception_ptr& get_failure() const { return failure_; }
   [[nodiscard]] std::uint64_t get_completed_pass_count() const { return completed_pass_count_; }
 
  private:
+  void run_passes();
+  void repair_page();
+
+  NodeContext& context_;
+  PageStore& store_;
   std::exception_ptr failure_;
+  std::exception_ptr attempted_failure_;  // That of the last repair.
   std::uint64_t completed_pass_count_ = 0;
   Task task_;
+  Task repair_task_;
 };
 
 }  // namespace holdfast

@@ -7,6 +7,7 @@
 #include "common/large_strings.h"
 #include "replication/superseded_data.h"
 #include "storage/leaf_preloader.h"
+#include "txn/version_store.h"
 
 namespace holdfast {
 namespace {
@@ -93,6 +94,10 @@ void LocalData::load_state(const ReplicatedStateFactory& create_state) {
   const Position checkpoint_position = applied_position_;
   const std::string metadata = std::exchange(opened_metadata_, {});
   state_ = create_state(*store_, decode_checkpoint_metadata(metadata).state);
+  SkippedWrites& skipped = context_.skipped_writes;
+  const LogDescription& log = log_->get_description();
+  if (skipped.data_id != log.data_id || !log.contains_position(skipped.position)) skipped = {};
+  state_->get_versions().skip_writes(skipped.write_ids);
   WalReader reader(log_->get_wal(), checkpoint_position.lsn);
   WalReader preload_reader(log_->get_wal(), checkpoint_position.lsn);
   LeafPreloader preloader(*store_);
@@ -105,6 +110,7 @@ void LocalData::load_state(const ReplicatedStateFactory& create_state) {
     checkpoints_->count_entry(entry->payload.size());
     context_.scheduler.yield_if_due();
   }
+  checkpoints_->finish_replay(state_->get_versions().get_next_write_id());
   apply_task_ = context_.scheduler.start_task([this] { apply_queued_frames(); });
   context_.record_mark(CoverageMark::kWalReplayFinished);
   context_.logger.info("replayed the WAL from {} to {} in {} ms",

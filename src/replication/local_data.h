@@ -56,6 +56,10 @@ class LocalData {
   [[nodiscard]] DataVerifier& get_verifier() const { return *verifier_; }
   [[nodiscard]] CacheWarmer& get_cache_warmer() const { return *cache_warmer_; }
   [[nodiscard]] SpaceLevel get_space_level() const { return store_->get_disk_space().get_level(); }
+  // See CheckpointScheduler::needs_reload().
+  [[nodiscard]] bool needs_reload() const {
+    return checkpoints_->needs_reload(log_->get_durable_entry_lsn());
+  }
   [[nodiscard]] Lsn get_applied_lsn() const { return applied_position_.lsn; }
   [[nodiscard]] Epoch get_applied_epoch() const { return applied_position_.epoch; }
   [[nodiscard]] Lsn get_stable_lsn() const { return stable_lsn_; }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 
 #include "common/network.h"
@@ -15,6 +16,7 @@
 #include "replication/monitored_disk.h"
 #include "replication/replica_options.h"
 #include "replication/running_clock.h"
+#include "txn/write_set.h"
 
 namespace holdfast {
 
@@ -27,6 +29,13 @@ inline Duration get_tick_interval(const ReplicaOptions& options) {
 inline Duration get_latency_interval(const ReplicaOptions& options) {
   return std::max(options.failure_timeout, options.disk_timeout / 8);
 }
+
+// Write sets that a log with `position` has rolled back, so that its replay may skip their writes.
+struct SkippedWrites {
+  DataId data_id{};
+  Position position;
+  std::set<WriteId> write_ids;
+};
 
 // What all components of one replica share.
 struct NodeContext {
@@ -52,6 +61,7 @@ struct NodeContext {
   std::map<std::string, TimePoint> handshake_warning_times;  // By peer name.
   // By node name. Former peers stay, because a stream or a copy from one may still be in progress.
   std::map<std::string, std::string> peer_addresses;
+  SkippedWrites skipped_writes;
 };
 
 // Starts a new incarnation. The arguments must outlive the result.

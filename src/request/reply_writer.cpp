@@ -201,14 +201,19 @@ void ReplyWriter::append_copy_data(std::span<const sql::Value> row) {
 
 bool ReplyWriter::add_row(std::span<const sql::Value> row) {
   has_added_row_ = true;
+  const std::size_t previous_size = earlier_size_ + output_.size();
   if (description_->copy_format) {
     append_copy_data(row);
   } else {
     ++row_count_;
     append_data_row(row);
   }
+  constexpr std::size_t kSizePerCheck = MemoryBudget::kSmallReplySize;
+  if (const std::size_t size = earlier_size_ + output_.size();
+      size / kSizePerCheck != previous_size / kSizePerCheck) [[unlikely]] {
+    context_->access.get_memory_budget().check_reply_growth(size);
+  }
   if (needs_fragments(output_.size())) [[unlikely]] {
-    context_->access.get_memory_budget().check_growth("reply", output_.size());
     stage_parts(environment_, session_, {reply_.get_accepted_bytes(), output_}, &context_->access);
   }
   return !is_full();

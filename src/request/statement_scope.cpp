@@ -205,6 +205,7 @@ void StatementScope::set_setting(std::string_view name, std::optional<std::strin
     return;
   }
   if (!changed_settings_) changed_settings_ = std::make_unique<Settings>(*session_.settings);
+  if (value) changed_settings_->check_growth(environment_.memory_budget);
   changed_settings_->set_value(name, value, is_local);
   format_settings_ =
       changed_settings_->get_parsed_values().format.copy_with_time(context_.transaction_time);

@@ -189,6 +189,7 @@ std::optional<sql::TransactionModes> TransactionBlock::parse_mode_setting(
 void TransactionBlock::set_setting(std::string_view name, const std::optional<std::string>& value,
                                    bool is_local) {
   if (const auto modes = parse_mode_setting(name, value)) return set_modes(*modes);
+  if (value) session_.settings->check_growth(environment_.memory_budget);
   edit_settings().set_value(name, value, is_local);
 }
 

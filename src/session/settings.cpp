@@ -164,12 +164,14 @@ void Settings::set_value(std::string_view name, const std::optional<std::string>
   values[key] = std::move(new_value);
   has_unreported_changes = true;
   parsed_values.value.reset();
+  memory_size.value.reset();
 }
 
 void Settings::restore_values(AssignedSettings values) {
   assigned = std::move(values);
   has_unreported_changes = true;
   parsed_values.value.reset();
+  memory_size.value.reset();
 }
 
 std::optional<std::string> Settings::find_value(std::string_view name) const {
@@ -178,6 +180,25 @@ std::optional<std::string> Settings::find_value(std::string_view name) const {
     if (const auto entry = values->find(key); entry != values->end()) return entry->second;
   }
   return find_initial_value(startup_values, key);
+}
+
+std::size_t AssignedSettings::get_memory_size() const {
+  constexpr std::size_t kEntrySize = 96;
+  std::size_t size = 0;
+  for (const SettingMap* values : {&session_values, &local_values}) {
+    for (const auto& [name, value] : *values) size += kEntrySize + name.size() + value.size();
+  }
+  return size;
+}
+
+std::size_t Settings::get_memory_size() const {
+  if (!memory_size.value) memory_size.value = assigned.get_memory_size();
+  return *memory_size.value;
+}
+
+void Settings::check_growth(const MemoryBudget& budget) const {
+  if (get_memory_size() > MemoryBudget::kSmallConsumerSize)
+    budget.check_growth("session", get_memory_size());
 }
 
 const ParsedSettings& Settings::get_parsed_values() const {

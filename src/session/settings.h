@@ -10,6 +10,7 @@
 
 #include "common/encoding.h"
 #include "common/event_loop.h"
+#include "common/memory_budget.h"
 #include "sql/execution_context.h"
 #include "sql/session_command.h"
 #include "sql/types/format_settings.h"
@@ -21,6 +22,8 @@ using SettingMap = std::map<std::string, std::string, std::less<>>;
 
 // The values that a rollback restores.
 struct AssignedSettings {
+  [[nodiscard]] std::size_t get_memory_size() const;
+
   SettingMap session_values;
   SettingMap local_values;  // SET LOCAL; they hide session values until the transaction ends.
 };
@@ -69,6 +72,10 @@ struct Settings {
 
   [[nodiscard]] std::optional<std::string> find_value(std::string_view name) const;
   [[nodiscard]] const ParsedSettings& get_parsed_values() const;
+  // Of the values that a session can add after its login.
+  [[nodiscard]] std::size_t get_memory_size() const;
+  // Throws 53200 if those values are large, and `budget` has no room for more.
+  void check_growth(const MemoryBudget& budget) const;
 
   // Append a ParameterStatus for every reported setting, or for those that the client has not seen.
   void append_initial_statuses(std::string& output) const;
@@ -79,6 +86,7 @@ struct Settings {
   SettingMap reported_values;  // Only those that have differed from their startup value.
   bool has_unreported_changes = false;
   Transient<std::optional<ParsedSettings>> parsed_values;
+  Transient<std::optional<std::size_t>> memory_size;
 };
 
 }  // namespace holdfast

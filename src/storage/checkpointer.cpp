@@ -153,6 +153,32 @@ void Checkpointer::commit_checkpoint() {
   committed_generation_ = generation;
   file_.release_retired_blocks(committed_generation_);
   disk_space_.commit_checkpoint();
+  committed_.notify_all();
+}
+
+bool Checkpointer::repair_page(PageLocation location) {
+  if (!mark_page_for_rewrite(location)) return false;
+  repair_generation_ = map_.get_generation();
+  committed_.wait_until([this] { return committed_generation_ >= repair_generation_; });
+  return true;
+}
+
+// Every checkpoint replaces the manifest, and drops the page versions that are no longer current.
+bool Checkpointer::mark_page_for_rewrite(PageLocation location) {
+  const std::vector<PageLocation>& map_pages = committed_structure_->map_page_locations;
+  if (const auto map_page = std::ranges::find(map_pages, location); map_page != map_pages.end()) {
+    map_.mark_map_page_changed(map_page - map_pages.begin());
+    return true;
+  }
+  for (std::size_t id = 1; id < map_.get_map_page_count() * kPagesPerMapPage; ++id) {
+    if (id % kPagesPerMapPage == 0) scheduler_.yield_if_due();
+    const auto page_id = static_cast<PageId>(id);
+    if (map_.get_location(page_id) != location) continue;
+    const FrameIndex frame = pool_.find_frame(page_id);
+    if (frame != kNoFrame) pool_.mark_dirty(frame);
+    return frame != kNoFrame;
+  }
+  return true;
 }
 
 }  // namespace holdfast::storage

@@ -30,6 +30,10 @@ class Checkpointer {
   bool write_checkpoint(std::string_view metadata, const MetadataSerializer& serialize_tail,
                         const std::function<bool()>& should_pace);
   void commit_checkpoint();
+  bool repair_page(PageLocation location);
+  [[nodiscard]] bool is_repair_pending() const {
+    return repair_generation_ >= map_.get_generation();
+  }
 
   [[nodiscard]] const std::shared_ptr<const CheckpointStructure>& get_committed_structure() const {
     return committed_structure_;
@@ -41,6 +45,7 @@ class Checkpointer {
   void stage_pages(std::string_view metadata, const MetadataSerializer& serialize_tail,
                    const std::function<bool()>& should_pace);
   void pause_after_page();
+  bool mark_page_for_rewrite(PageLocation location);
 
   Scheduler& scheduler_;
   PageFile& file_;
@@ -51,6 +56,8 @@ class Checkpointer {
   DiskSpace& disk_space_;
   std::shared_ptr<const CheckpointStructure> committed_structure_;
   Generation committed_generation_ = 0;
+  Generation repair_generation_ = 0;  // The checkpoint that completes the last repair.
+  Signal committed_{scheduler_};
   // Also counts commits that were cancelled, since their superblock may have reached the disk.
   std::uint64_t last_sequence_number_ = 0;
   // The metadata that has not been taken: these bytes, and then those of the reader.

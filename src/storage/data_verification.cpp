@@ -52,10 +52,7 @@ void verify_adjacent_pages(StoreComponents& store, std::span<const StoredPage> p
   store.file.read_blocks(pages.front().location.block, contents);
   for (std::size_t index = 0; index < pages.size(); ++index) {
     const StoredPage& page = pages[index];
-    const auto is_current = [&] {
-      const PageLocation location = get_location(page.index);
-      return location.block == page.location.block && location.checksum == page.location.checksum;
-    };
+    const auto is_current = [&] { return get_location(page.index) == page.location; };
     if (!is_current() || is_page_intact(page.location, contents[index])) continue;
     // The page may have left the block and returned to it unchanged during the first read.
     store.file.read_blocks(page.location.block, std::span(contents).subspan(index, 1));

@@ -38,6 +38,8 @@ struct PageReference {
 // A reference to one version of a page. Since the referrer holds the checksum, a lost or
 // misdirected write fails verification like a damaged one.
 struct PageLocation {
+  bool operator==(const PageLocation&) const = default;
+
   BlockNumber block = 0;
   std::uint32_t checksum = 0;
 };

@@ -29,8 +29,9 @@ bool is_page_intact(PageLocation location, const char* page) {
 
 void verify_page(PageLocation location, const char* page) {
   if (!is_page_intact(location, page)) {
-    throw CorruptionError(fmt::format("checksum mismatch in file \"{}\" at offset {}",
-                                      kDataFileName, location.block * kPageSize));
+    throw PageCorruptionError(fmt::format("checksum mismatch in file \"{}\" at offset {}",
+                                          kDataFileName, location.block * kPageSize),
+                              location);
   }
 }
 

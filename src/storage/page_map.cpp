@@ -76,7 +76,11 @@ void PageMap::set_location(PageId page_id, PageLocation location, Generation gen
   }
   chunk.locations[index] = location;
   chunk.version_generations[index] = generation;
-  if (!std::exchange(chunk.differs_from_stored, true)) ++changed_chunk_count_;
+  mark_map_page_changed(to_integer(page_id) / kPagesPerMapPage);
+}
+
+void PageMap::mark_map_page_changed(std::size_t index) {
+  if (!std::exchange(chunks_[index]->differs_from_stored, true)) ++changed_chunk_count_;
 }
 
 bool PageMap::should_relocate(PageId page_id) const {

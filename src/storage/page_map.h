@@ -45,6 +45,8 @@ class PageMap {
 
   [[nodiscard]] std::size_t get_map_page_count() const { return chunks_.size(); }
   [[nodiscard]] std::size_t get_changed_map_page_count() const { return changed_chunk_count_; }
+  // Makes the next checkpoint store the map page again.
+  void mark_map_page_changed(std::size_t index);
   // Returns the map page as of the end of the preceding generation, and stages it if it changed.
   // Precondition: every page version of that generation is staged.
   PageLocation capture_map_page(std::size_t index);

@@ -73,6 +73,12 @@ void PageStore::commit_checkpoint() { components_->checkpointer.commit_checkpoin
 
 void PageStore::verify_data_file() { storage::verify_data_file(*components_); }
 
+bool PageStore::repair_page(storage::PageLocation location) {
+  return components_->checkpointer.repair_page(location);
+}
+
+bool PageStore::is_repair_pending() const { return components_->checkpointer.is_repair_pending(); }
+
 void PageStore::set_residency_observer(std::function<void(const ResidencyHint&)> observer) {
   components_->residency_mirror.set_observer(std::move(observer));
 }

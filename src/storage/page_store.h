@@ -12,6 +12,7 @@
 #include "common/disk.h"
 #include "common/ids.h"
 #include "common/scheduler.h"
+#include "storage/page.h"
 
 namespace holdfast {
 
@@ -133,6 +134,11 @@ class PageStore {
   // Reads the committed checkpoint's structure and the stored version of every page, beside traffic
   // and without using the pool. Throws CorruptionError. Suspends for at least 1 ms per page.
   void verify_data_file();
+  // Replaces the damaged page at `location` from memory, and suspends until a checkpoint without
+  // that page is committed. Returns false if the page is current and not resident.
+  bool repair_page(storage::PageLocation location);
+  // Returns whether repair_page() waits for a checkpoint to begin.
+  [[nodiscard]] bool is_repair_pending() const;
 
   // `observer` is told of leaves that enter the pool, become hot and leave it. It must not call the
   // store.

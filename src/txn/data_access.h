@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "common/heap_limit.h"
 #include "storage/tree_access.h"
 #include "txn/entry_buffer.h"
 #include "txn/key_range.h"
@@ -223,6 +224,9 @@ class DataAccess {
   void check_interrupts() {
     thread_.scheduler->yield_if_due();
     thread_.interrupts->throw_if_raised();
+    // The engine's own reads run in tasks that live long, and cannot fail.
+    if (is_near_heap_bound() && session_id_ != SessionId{}) [[unlikely]]
+      thread_.scheduler->check_task_heap();
   }
   [[nodiscard]] Scheduler& get_scheduler() const { return *thread_.scheduler; }
   [[nodiscard]] Interrupts& get_interrupts() const { return *thread_.interrupts; }

@@ -55,8 +55,7 @@ void UndoCleaner::take_purged_sets() {
 }
 
 void UndoCleaner::wait_until_idle() {
-  changed_.wait_until(
-      [this] { return rollback_batches_.empty() && scan_batches_.empty() && !is_purging(); });
+  changed_.wait_until([this] { return !is_rolling_back() && !is_purging(); });
 }
 
 void UndoCleaner::run_rollbacks() {

@@ -26,6 +26,9 @@ class UndoCleaner {
   // Purges the write sets that were published up to `lsn`, a bounded batch at a time.
   void start_purge(Lsn lsn);
   [[nodiscard]] bool is_purging() const { return !purged_sets_.empty(); }
+  [[nodiscard]] bool is_rolling_back() const {
+    return !rollback_batches_.empty() || !scan_batches_.empty();
+  }
   // Suspends until every batch is finished.
   void wait_until_idle();
 

@@ -37,6 +37,7 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
             state_.next_write_id = get_successor(opening.write_id);
           },
           [&](const WriteRecord& write) {
+            if (skipped_ids_.contains(write.write_id)) return;
             TreeSlot slot(pages_, write.tree_id, write.key, get_max_entry_size(write));
             apply_write(slot, write);
           },
@@ -44,10 +45,13 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
             assembler_.apply_fragment(edit_write_set(fragment.write_id).session_id, fragment);
           },
           [&](const AssembledWriteRecord& write) {
+            if (skipped_ids_.contains(write.write_id)) return;
             TreeSlot slot(pages_, write.tree_id, write.key, kMaxValueSize);
             apply_write(slot, write);
           },
-          [&](const AppendRecord& append) { apply_append(append); },
+          [&](const AppendRecord& append) {
+            if (!skipped_ids_.contains(append.write_id)) apply_append(append);
+          },
           [&](const AllocateIdRecord& allocation) {
             edit_write_set(allocation.write_id).allocated_ids.push_back(allocation.id);
             state_.next_id = get_successor(allocation.id);

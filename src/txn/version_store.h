@@ -34,6 +34,8 @@ class VersionStore {
 
   // Applies a record of the frame `lsn`. Only one that changes a tree can suspend.
   void apply_record(const DataRecord& record, Lsn lsn);
+  // Makes apply_record() ignore the writes of `write_ids`, which later records must roll back.
+  void skip_writes(std::set<WriteId> write_ids) { skipped_ids_ = std::move(write_ids); }
   // Has no effect if this node has the undo already.
   void apply_undo_image(const UndoImageRecord& image);
 
@@ -86,6 +88,7 @@ class VersionStore {
   [[nodiscard]] WriteId get_next_write_id() const { return state_.next_write_id; }
   [[nodiscard]] std::optional<std::int64_t> get_counter(TreeId id) const;
   [[nodiscard]] bool has_written_system_tree(SessionId session_id, TreeId tree_id) const;
+  [[nodiscard]] bool has_pending_rollbacks() const { return cleaner_.is_rolling_back(); }
   [[nodiscard]] const TransactionTable& get_table() const { return table_; }
   [[nodiscard]] PageStore& get_pages() const { return pages_; }
 
@@ -135,6 +138,7 @@ class VersionStore {
   ScalarState state_;
   SharedState shared_state_;
   absl::btree_set<TreeId> changed_counters_;
+  std::set<WriteId> skipped_ids_;
   Lsn restored_lsn_{};  // The checkpoint lacked the undo of the commits up to this LSN.
   SnapshotRegistry snapshots_;
   SnapshotExpiry expiry_;

@@ -1,6 +1,7 @@
 """A full disk refuses writes, stops no node, and is freed by ROLLBACK, TRUNCATE and DROP."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
 import psycopg
@@ -199,3 +200,33 @@ def test_nodes_restart_on_disks_that_an_unfinished_checkpoint_has_filled(cluster
     cluster.start_processes()
     wait_until_accepted(cluster.open_connection(), INSERT_ROWS.format(101, 10_000))
     assert count_rows(cluster, "imports") == 10_000
+
+
+@pytest.mark.parametrize("row_size", [1000, 96_000])
+def test_nodes_recover_with_more_undo_in_the_wal_than_free_space(cluster, row_size):
+    """Earlier releases accepted such a DELETE. Here the disks shrink after it."""
+    nodes = cluster.fetch_pair().nodes
+    for node in nodes:
+        limit_disk_capacity(node, 10 * CAPACITY)
+    connection = cluster.open_connection()
+    row_count = load_rows(connection, row_size, CAPACITY // 2)
+    load_lsn = cluster.find_node("primary").fetch_status()["stream"]["published_lsn"]
+    cluster.restart_with_node_options(checkpoint_interval="1h", disk_reserve="16MB")
+    nodes = cluster.fetch_pair().nodes
+    for node in nodes:
+        wait_until(lambda: node.fetch_status()["stream"]["checkpoint_lsn"] >= load_lsn)
+    connection = cluster.open_connection()
+    connection.execute("BEGIN; DELETE FROM imports")
+    cluster.open_connection().execute("INSERT INTO sales VALUES (1)")
+    kill_nodes(cluster, nodes)
+    for node in nodes:
+        limit_disk_capacity(node, CAPACITY * 9 // 10)
+    cluster.start_processes()
+
+    def insert_rows():
+        with suppress(psycopg.OperationalError), cluster.open_connection() as new_connection:
+            return new_connection.execute(INSERT_ROWS.format(-1000, -1) + " ON CONFLICT DO NOTHING")
+
+    wait_until(insert_rows)
+    wait_until_settled(cluster)
+    assert (count_rows(cluster, "imports"), count_rows(cluster, "sales")) == (row_count + 1000, 1)

@@ -1,5 +1,6 @@
 """A damaged page on a pair's only member is never served, and is repaired whenever that is safe."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import psycopg
@@ -101,3 +102,42 @@ def test_only_member_exits_if_no_node_can_repair_it(create_cluster):
         with start_without_waiting(cluster):
             wait_until(lambda: fetch_role(cluster, node) == "down")
     assert (Path(node.data_directory) / "data").exists()
+
+
+@pytest.mark.parametrize(
+    "is_cached",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="a data copy cannot leave out a page that is lost"
+            ),
+        ),
+    ],
+)
+def test_intact_tables_accept_commits_beside_a_damaged_page(create_cluster, is_cached):
+    table = create_table(create_cluster, spares=0)
+    cluster = table.cluster
+    node = cluster.find_node("primary")
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE sales (id int)")
+    if is_cached:
+        connection.execute("SELECT payload FROM large WHERE key = 2000")
+    else:
+        for key in range(3000, table.keys[-1], 6):
+            connection.execute("SELECT payload FROM large WHERE key = %s", [key])
+    standby = cluster.kill_node("standby")
+    wait_until(lambda: node.fetch_status()["standby"] is None)
+    for path in Path(standby.data_directory).iterdir():
+        path.unlink()
+    damage_cold_page(Path(node.data_directory))
+
+    with start_without_waiting(cluster):
+        wait_until(lambda: "cannot send the data file" in cluster.get_log_path(node).read_text())
+        with suppress(TimeoutError):
+            wait_until(lambda: node.fetch_status()["standby"], timeout_s=30 if is_cached else 10)
+        assert node.fetch_status()["standby"] == standby.name
+    connection.execute("INSERT INTO sales VALUES (1)")
+    promote_node(cluster, standby)
+    table.check_content()

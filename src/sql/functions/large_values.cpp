@@ -6,6 +6,7 @@
 #include "common/large_strings.h"
 #include "sql/execution_context.h"
 #include "sql/types/format_settings.h"
+#include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
 #include "sql/types/wire_format.h"
 
@@ -106,6 +107,7 @@ void append_large_output(std::string& output, TypeId type, const Value& value, I
 
 void append_large_key_value(std::string& output, TypeId type, const Value& value, KeyOrder order,
                             const ExecutionContext& context) {
+  check_encoded_row_size(output.size());
   // For `output` and a sort buffer or hash table, which also gets the value.
   append_in_background(output, 3, context,
                        [=](std::string& key) { append_key_value(key, type, value, order); });

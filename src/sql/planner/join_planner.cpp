@@ -314,6 +314,7 @@ class JoinSearch {
 
 JoinPlan plan_join(PlannerState& state, const RelationPtr& relation,
                    const ExpressionList& conditions, const OrderRequest& order) {
+  state.access.check_interrupts();
   const JoinGraph graph = build_join_graph(relation, conditions);
   JoinPlan result{.path = JoinSearch(state, graph, order).find_best_path()};
   if (!graph.one_time_conditions.empty()) {

@@ -14,6 +14,7 @@
 #include "sql/types/interval.h"
 #include "sql/types/json.h"
 #include "sql/types/numeric.h"
+#include "sql/types/storage_encoding.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -74,6 +75,7 @@ std::size_t count_plain_bytes(std::string_view bytes) {
 }
 
 void append_string(std::string& output, std::string_view bytes) {
+  check_encoded_row_size(output.size());
   while (true) {
     const std::size_t size = count_plain_bytes(bytes);
     output.append(bytes.data(), size);

@@ -1,10 +1,21 @@
 #include "sql/types/storage_encoding.h"
 
+#include <fmt/core.h>
+
 #include <bit>
 
 #include "common/check.h"
 #include "common/large_strings.h"
+#include "common/sql_error.h"
 #include "sql/types/ascii.h"
+
+void holdfast::sql::check_encoded_row_size(std::size_t size) {
+  // A buffered row may hold a value of the maximum size several times, as a key and as a column.
+  constexpr std::size_t kMaxSize = std::size_t{256} << 20;
+  if (size <= kMaxSize) return;
+  throw_sql_error(sqlstate::kProgramLimitExceeded,
+                  fmt::format("row is too big: its encoding exceeds {} bytes", kMaxSize));
+}
 
 namespace holdfast::sql::storage_detail {
 namespace {
@@ -96,6 +107,7 @@ void append_general_value(std::string& output, const Value& value) {
       if (bytes.size() < kIntegerTag - kShortStringTag) {
         append_tag(output, kShortStringTag + bytes.size());
       } else {
+        check_encoded_row_size(output.size() + bytes.size());
         reserve_large_append(output, bytes.size());
         append_tag(output, kLongStringTag);
         append_integer(output, std::ssize(bytes));

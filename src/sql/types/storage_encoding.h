@@ -10,6 +10,10 @@
 // The readers trust their input, which comes from checksummed pages and frames.
 namespace holdfast::sql {
 
+// Throws 54000 if a row that is being encoded has grown to `size` bytes, far above the limit of a
+// row. Its columns may share one large value, so no other limit has counted those bytes yet.
+void check_encoded_row_size(std::size_t size);
+
 namespace storage_detail {
 
 // The first byte. Values below kShortStringTag are the integers 0 to 127.

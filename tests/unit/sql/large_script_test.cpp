@@ -9,6 +9,10 @@ TEST(LargeScriptTest, CountsALiteralAsOneTokenAndIgnoresSeparators) {
   const std::pair<std::string_view, std::size_t> cases[] = {
       {"VALUES (1, 2.5), ($1, $2);", 5},
       {"a+b", 3},
+      {"-- comment\ra+b", 4},
+      {"a.b.c", 3},
+      {"(), ( ), ()", 3},
+      {"E'a'\n'\\'' a+b", 4},
       {"/* /* */ ' */ a+b", 4},
       {"'it''s, 1, 2' x", 2},
       {R"(E'a\' b '' c' x)", 2},

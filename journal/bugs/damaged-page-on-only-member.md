@@ -1,0 +1,22 @@
+# One damaged page on the only member stopped all commits, although the page was still cached
+
+**Found by** an independent tester of failover (a model), as a reproduction of a known issue.
+
+**How it showed.** The standby returned empty, and a page of one table was damaged on the primary's disk. Every data copy
+and backup failed at that page, so the pair never got a standby, although the primary still read all rows from its pool.
+
+**Cause.** The only repair was a copy from another node.
+
+**Fix.** A node that no peer can replace marks the resident page as changed, or the map page, and takes a checkpoint at
+once. That also replaces a damaged manifest, or a damaged old version of a page. It then verifies its file again. A node
+that a peer can replace still copies everything, because its disk may have more damage.
+
+**Still open: a damaged page that is not cached.** A copy could mark the page as lost, and statements that need it could
+fail with XX001. But the only member cannot know that the rows are lost: an absent node may have them, and would be
+overwritten by, or continue from, a history without them. So this needs an operator's command, a mark in the stored format,
+and a rule for the rollback, purge and replay that need the page. It was not attempted in the time available.
+
+**Cost.** Each damaged page takes one more checkpoint and one more start of the copy. A backup that finds the damage fails,
+and the next one succeeds.
+
+**Test.** `test_intact_tables_accept_commits_beside_a_damaged_page`, which is an expected failure for the uncached page.
