@@ -1,5 +1,8 @@
 """Each check accepts a correct history, and reports a history that was altered to violate it."""
 
+from unittest.mock import Mock
+
+import psycopg
 import pytest
 from history import (
     LIST,
@@ -15,7 +18,14 @@ from history import (
     Write,
 )
 from history_checker import Allowances, check_history, list_violations
-from recorded_workload import run_recorded_workload
+from recorded_workload import (
+    SCHEMA,
+    WAITER_COUNT,
+    Client,
+    RecordedSession,
+    RecordedWorkload,
+    run_recorded_workload,
+)
 
 LIST_A, LIST_B, RANGE_A, RANGE_B = (LIST, 1), (LIST, 2), (RANGE, 1), (RANGE, 2)
 COMMITTED, ABORTED, UNKNOWN = Outcome.COMMITTED, Outcome.ABORTED, Outcome.UNKNOWN
@@ -176,6 +186,7 @@ def test_checker_reports_only_the_altered_history(name):
         (MISSING_STANDBY, make_statement(LOCKING, 20), []),
         (MISSING_STANDBY, make_statement(COMMIT, 1, "08007"), ["unexpected error"]),
         (SESSION_LOSS, make_statement(COMMIT, 30, "08007"), []),
+        (SESSION_LOSS, make_statement(COMMIT, 4.9, "40000"), ["early refusal"]),
         (SESSION_LOSS, make_statement(LOCKING, 0, "23505"), ["unexpected error"]),
         (Allowances(), make_statement(COMMIT, 5.1, "40000"), ["time bound", "unexpected error"]),
     ],
@@ -192,3 +203,43 @@ def test_workload_records_input_for_every_check_across_a_takeover(cluster):
     assert history.cursor_scans and history.final_seat_owners
     assert history.lock_queues and all(None not in item.grant_ranks for item in history.lock_queues)
     assert {collection for collection, _ in history.final_elements} == {LIST, RANGE}
+
+
+def create_failing_session(workload, error):
+    session = RecordedSession(workload)
+    session.connection.close()
+    session.connection = Mock(**{"execute.side_effect": error})
+    return session
+
+
+@pytest.mark.parametrize(
+    "error_type, expected_outcome",
+    [
+        (psycopg.errors.CrashShutdown, ABORTED),
+        (psycopg.errors.TransactionResolutionUnknown, UNKNOWN),
+        (psycopg.errors.AdminShutdown, UNKNOWN),
+        (psycopg.OperationalError, UNKNOWN),
+    ],
+)
+def test_only_a_lost_session_is_a_definite_rollback(error_type, expected_outcome):
+    session = create_failing_session(RecordedWorkload(Mock), error_type())
+    with pytest.raises(error_type), session.record_transaction() as transaction:
+        session.commit_transaction(transaction, COMMIT, "COMMIT")
+    assert transaction.outcome == expected_outcome
+
+
+def test_failed_probe_leaves_no_call_on_the_connection_of_a_waiter(cluster):
+    workload = RecordedWorkload(cluster.open_connection)
+    client = Client(workload, seed=0)
+    client.get_session().connection.execute(SCHEMA)
+    client.sessions.append(create_failing_session(workload, psycopg.OperationalError()))
+    for waiter in map(client.get_session, range(2, 2 + WAITER_COUNT)):
+        # Keeps the waiter's call in progress after the holder's rollback.
+        waiter.run_statement = lambda kind, text, run=waiter.run_statement: run(
+            kind, f"{text} + length(pg_sleep(0.3)::text)"
+        )
+    with pytest.raises(psycopg.OperationalError):
+        client.queue_waiters()
+    waiter_statements = [item for item in workload.history.statements if "pg_sleep" in item.text]
+    assert [statement.sqlstate for statement in waiter_statements] == [None]
+    client.close_sessions()

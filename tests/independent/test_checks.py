@@ -64,9 +64,13 @@ class Example:
         )
         self.add_transaction("probe", 13, (Action.LOCK_NOWAIT, [2], []))[0].sqlstate = "55P03"
         self.add_transaction("booking", 30, BEGIN, (Action.SELL, [70, 1, 1], []), COMMIT)
-        self.add_transaction("holder", 40, create_append(3, "30"))
+        holder_commit = self.add_transaction(
+            "holder", 39, BEGIN, create_append(3, "30"), COMMIT, workload=Workload.LOCK_QUEUE
+        )[2]
+        holder_commit.start_time, holder_commit.end_time = 49.8, 49.9
         self.add_waiter("waiter1", 41, "30 31")
         self.add_waiter("waiter2", 43, "30 31 32")
+        self.add_transaction("counter", 43.5, (Action.COUNT_WAITERS, [3], [[1]]))
         refused_commit = self.add_transaction("refused", 102, create_append(4, "40"))[0]
         refused_commit.rows, refused_commit.sqlstate, refused_commit.end_time = [], "40000", 107.01
         self.get_request("first", 2).replies = [Reply(0, 1, 0, "a", 2.1), Reply(1, 2, 0, "a", 3)]
@@ -233,6 +237,17 @@ def swap_waiters(example: Example) -> None:
     example.final_lists[3] = "30 32 31"
 
 
+@register_mutation("check_queue_entry")
+def drop_waiter_from_queue(example: Example) -> None:
+    example.get_request("counter").rows = [["0"]]
+
+
+@register_mutation("check_queue_entry")
+def enqueue_waiter_late(example: Example) -> None:
+    example.transactions["waiter2"].enqueue_time = 48
+    example.add_transaction("late_counter", 46.1, (Action.COUNT_WAITERS, [3], [[1]]))
+
+
 @register_mutation("check_survival")
 def end_session_in_takeover(example: Example) -> None:
     example.faults.append(Fault(FaultKind.KILL, "", 6, 6, 8, 9))
@@ -282,6 +297,18 @@ def stall_read_without_standby(example: Example) -> None:
 @register_mutation("check_stalls")
 def never_wake_waiter(example: Example) -> None:
     example.get_request("waiter2").end_time = math.inf
+
+
+@register_mutation("check_stalls")
+def wake_waiters_late(example: Example) -> None:
+    for name in ("waiter1", "waiter2"):
+        example.get_request(name).end_time = 53
+
+
+@register_mutation("check_stalls")
+def stall_locking_statement_without_a_holder(example: Example) -> None:
+    example.transactions["reader"].workload = Workload.CONTENDED
+    example.get_request("reader").end_time = 10.01
 
 
 @register_mutation("check_repeated_replies")

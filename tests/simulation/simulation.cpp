@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <list>
+#include <map>
+#include <tuple>
 
 #include "common/digest.h"
 #include "simulation/fault_injector.h"
@@ -397,12 +399,13 @@ class Simulation {
       // Reading every page would expose corruption that has stayed latent so far.
       if (injector_.has_corrupted_disk()) break;
       const Epoch epoch = world_.etcd.get_configuration()->epoch;
-      const std::optional<std::string> difference = find_digest_difference();
+      const std::optional<DigestDifference> difference = find_digest_difference();
       if (!difference) break;
       // A digest reads pages, so a slow member can be replaced meanwhile. The new epoch changes the
       // state, and the digests are then of different positions.
-      if (world_.etcd.get_configuration()->epoch == epoch || attempt_count == kMaxAttemptCount) {
-        world_.report_violation(*difference);
+      if (difference->is_at_one_position || world_.etcd.get_configuration()->epoch == epoch ||
+          attempt_count == kMaxAttemptCount) {
+        world_.report_violation(difference->message);
         return false;
       }
     }
@@ -417,13 +420,32 @@ class Simulation {
            });
   }
 
-  std::optional<std::string> find_digest_difference() {
+  struct DigestDifference {
+    std::string message;
+    // Neither node changed its LSN or role before its digest was complete.
+    bool is_at_one_position = false;
+  };
+
+  std::optional<DigestDifference> find_digest_difference() {
+    const auto get_progress = [](const SimulatedNode& node) {
+      const ReplicaStatus status = node.get_status().value();
+      return std::tuple(status.end_position.lsn, status.applied_lsn, status.role_change_count,
+                        status.has_volatile_state);
+    };
+    std::map<std::string, decltype(get_progress(*pair_.nodes.front()))> initial_progress;
+    for (const auto& node : pair_.nodes) initial_progress[node->get_name()] = get_progress(*node);
+    const auto is_unchanged = [&](const SimulatedNode& node) {
+      return get_progress(node) == initial_progress.at(node.get_name());
+    };
+
     SimulatedNode& primary = *pair_.find_node(Role::kPrimary);
     const std::uint64_t expected_digest = primary.compute_digest();
+    const bool is_primary_unchanged = is_unchanged(primary);
     for (const auto& node : pair_.nodes) {
       if (node->compute_digest() != expected_digest) {
-        return fmt::format("the state of {} differs from that of the primary {}", node->get_name(),
-                           primary.get_name());
+        return DigestDifference{fmt::format("the state of {} differs from that of the primary {}",
+                                            node->get_name(), primary.get_name()),
+                                is_primary_unchanged && is_unchanged(*node)};
       }
     }
     return std::nullopt;

@@ -211,8 +211,7 @@ def find_time_bound_violations(history, allowances):
         if bound_s is not None and statement.duration_s > bound_s:
             yield f"time bound: {statement} took {statement.duration_s:.3f} s, over {bound_s} s"
         if statement.sqlstate == REFUSAL_SQLSTATE and statement.duration_s < COMMIT_TIMEOUT_S:
-            if not allowances.session_loss:
-                yield f"early refusal: {statement} waited only {statement.duration_s:.3f} s"
+            yield f"early refusal: {statement} waited only {statement.duration_s:.3f} s"
 
 
 def is_session_loss(sqlstate):

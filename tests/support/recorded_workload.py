@@ -18,6 +18,7 @@ import psycopg
 from history import (
     CONNECTION_FAILURE_SQLSTATE,
     LIST,
+    LOST_SESSION_SQLSTATE,
     RANGE,
     CursorScan,
     History,
@@ -110,7 +111,8 @@ class RecordedSession:
             self.run_statement(*arguments)
             transaction.outcome = Outcome.COMMITTED
         except psycopg.Error as error:
-            if is_session_loss(get_sqlstate(error)):
+            sqlstate = get_sqlstate(error)
+            if is_session_loss(sqlstate) and sqlstate != LOST_SESSION_SQLSTATE:
                 transaction.outcome = Outcome.UNKNOWN
             raise
 

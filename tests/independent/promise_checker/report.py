@@ -20,6 +20,7 @@ CHECKS: list[Callable[[Analysis], Iterator[str]]] = [
     data_checks.check_serializability,
     session_checks.check_lock_exclusion,
     session_checks.check_waiter_order,
+    session_checks.check_queue_entry,
     session_checks.check_survival,
     session_checks.check_refusals,
     session_checks.check_stalls,

@@ -71,6 +71,28 @@ def check_waiter_order(analysis: Analysis) -> Iterator[str]:
                     yield f"{second.name} overtook {first.name} in the lock queue of key {key}"
 
 
+def check_queue_entry(analysis: Analysis) -> Iterator[str]:
+    """A request for a held lock is in its queue within 3 s, and stays there."""
+    locks_by_key = group_locks_by_key(analysis)
+    for effects, probe in analysis.requests:
+        if probe.action != Action.COUNT_WAITERS or probe.sqlstate is not None:
+            continue
+        locks = locks_by_key[probe.arguments[0]]
+        if not any(
+            lock.request.end_time < probe.start_time and probe.end_time < lock.held_time
+            for _, lock in locks
+        ):
+            continue
+        expected_count = sum(
+            min(waiter.transaction.enqueue_time, lock.request.start_time + STALL_LIMIT)
+            < probe.start_time
+            and probe.end_time < lock.request.end_time
+            for waiter, lock in locks
+        )
+        if int(probe.rows[0][0]) < expected_count:
+            yield f"fewer than {expected_count} waiters: {describe_request(effects, probe)}"
+
+
 def is_expected_error(effects: Effects, request: Request) -> bool:
     if request.action == Action.LOCK_NOWAIT:
         return request.sqlstate == "55P03"
@@ -122,20 +144,55 @@ def can_wait_for_lock(effects: Effects, request: Request) -> bool:
     return not never_waits and request.action in LOCKING_ACTIONS
 
 
+def list_locked_keys(effects: Effects, end_time: float) -> set[int]:
+    """Returns the keys and services of the locking requests that had ended by `end_time`."""
+    keys: set[int] = set()
+    for request in effects.transaction.requests:
+        if can_wait_for_lock(effects, request) and request.end_time <= end_time:
+            match request.action:
+                case Action.APPEND:
+                    keys.add(request.arguments[0])
+                case Action.SELL:
+                    keys.add(request.arguments[1])
+                case Action.READ | Action.DECLARE_LISTS | Action.READ_TICKETS:
+                    keys.update(range(request.arguments[0], request.arguments[1] + 1))
+    return keys
+
+
+def get_release_time(analysis: Analysis, effects: Effects, request: Request) -> float:
+    """Returns when the last transaction for which `request` may have waited ended, or -infinity."""
+    keys = list_locked_keys(effects, request.end_time)
+    just_before_end_time = math.nextafter(request.end_time, -math.inf)
+    return max(
+        (
+            other.transaction.requests[-1].end_time
+            for other in analysis.effects
+            if other is not effects
+            and other.transaction.requests[-1].start_time < request.end_time
+            and other.transaction.requests[-1].end_time > request.start_time
+            and keys & list_locked_keys(other, just_before_end_time)
+        ),
+        default=-math.inf,
+    )
+
+
 def get_duration_limit(analysis: Analysis, effects: Effects, request: Request) -> float:
-    if can_wait_for_lock(effects, request):
-        return math.inf
     interval = (request.start_time, request.end_time)
     limit = STALL_LIMIT
     if request is effects.commit_request and effects.has_writes:
         if analysis.overlaps_fault(FaultKind.NO_STANDBY, *interval):
             limit = REFUSAL_DELAY + REFUSAL_TOLERANCE
+    if can_wait_for_lock(effects, request):
+        # Without a standby, each commit keeps its locks for 5 s, and their waiters block others.
+        standby_time = analysis.get_fault_end_time(FaultKind.NO_STANDBY, *interval)
+        release_time = max(standby_time, get_release_time(analysis, effects, request))
+        limit += max(0, release_time - request.start_time)
     recovery_time = analysis.get_fault_end_time(FaultKind.ALL_NODES, *interval)
     return max(limit, recovery_time + STALL_LIMIT - request.start_time)
 
 
 def check_stalls(analysis: Analysis) -> Iterator[str]:
-    """Every request is answered: within 3 s unless it waits for a lock, a standby or a restart."""
+    """Every request is answered within 3 s after any wait for a lock, a standby or a restart."""
     for effects, request in analysis.requests:
         if request.duration > STALL_LIMIT:
             if request.duration >= get_duration_limit(analysis, effects, request):
