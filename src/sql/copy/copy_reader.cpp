@@ -125,7 +125,9 @@ bool CopyReader::read_text_row() {
   input_.remove_prefix(*line_size);
   const std::string_view ending = input_.substr(0, input_.starts_with("\r\n") ? 2 : 1);
   input_.remove_prefix(ending.size());
-  if (state_.line_number == 0 && !keeps_byte_order_mark_ && line.starts_with(kByteOrderMark)) {
+  // A dump ends every line with LF alone.
+  const bool is_mark_data = keeps_byte_order_mark_ && ending == "\n";
+  if (state_.line_number == 0 && !is_mark_data && line.starts_with(kByteOrderMark)) {
     line.remove_prefix(kByteOrderMark.size());
   }
   state_.line_number += 1 + embedded_line_count;
