@@ -11,10 +11,10 @@
 namespace holdfast {
 namespace {
 
-// Returns whether data with `log` may be removed before its replacement is complete. Intact data
-// may be the second copy of commits, so two other nodes must have all of those on disk.
+// Returns whether two other nodes have every commit of `log` on disk. Only then may data be removed
+// before its replacement is complete, because the source could be lost meanwhile.
 bool is_data_dispensable(const LogDescription& log, const auto& live_peers) {
-  if (log.condition != DataCondition::kIntact) return log.condition != DataCondition::kClosed;
+  if (log.condition != DataCondition::kIntact) return false;
   return std::ranges::count_if(live_peers, [&](const PeerStatus& peer) {
            return peer.log.condition == DataCondition::kIntact && peer.log.data_id == log.data_id &&
                   peer.log.durable_lsn >= log.end_position.lsn &&
@@ -111,9 +111,15 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
   const auto is_source_alive = [&] {
     return std::ranges::count(peers_.get_live_statuses(), copy.source, &PeerStatus::member) > 0;
   };
+  // The commits of corrupt data are unknown, but the source was selected because it has them all.
+  LogDescription log = resources_.describe_log();
+  if (log.condition != DataCondition::kIntact) {
+    for (const PeerStatus& peer : peers_.get_live_statuses()) {
+      if (peer.member == copy.source) log = peer.log;
+    }
+  }
   const auto can_remove_old_data = [&] {
-    return !copy.keeps_old_files &&
-           is_data_dispensable(resources_.describe_log(), peers_.get_live_statuses());
+    return !copy.keeps_old_files && is_data_dispensable(log, peers_.get_live_statuses());
   };
   const std::unique_ptr<CheckpointImporter> importer = fetch_data_copy(
       context_, copy.source,

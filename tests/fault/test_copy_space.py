@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from disk_faults import COPY_MESSAGE, limit_disk_capacity, preload_injector
+from disk_faults import COPY_MESSAGE, invert_bytes, limit_disk_capacity, preload_injector
 from holdfast_tools.cluster import wait_until
 from large_table import LargeTable
 from node_tools import (
@@ -26,7 +26,7 @@ def create_outdated_node(create_cluster, monkeypatch):
     """A function that stops the standby until the primary has recycled the WAL that it needs."""
     preload_injector(monkeypatch)
 
-    def create_node(spare_count):
+    def create_node(spare_count, is_corrupt):
         cluster = create_cluster(spares=spare_count)
         cluster.restart_with_node_options(
             wal_retention_size="1MB", checkpoint_wal_size="4MB", disk_reserve="4MB"
@@ -38,6 +38,8 @@ def create_outdated_node(create_cluster, monkeypatch):
         wait_until(lambda: fetch_role(cluster, node) == "down")
         for path in Path(node.data_directory).glob("wal-*.spare"):
             path.unlink()
+        if is_corrupt:
+            invert_bytes(Path(node.data_directory, "data"), [20, 4096 + 20])  # Both superblocks.
         limit_disk_capacity(node, measure_used_size(node) + (24 << 20))
 
         primary_directory = Path(cluster.find_node("primary").data_directory)
@@ -56,16 +58,18 @@ def create_outdated_node(create_cluster, monkeypatch):
     return create_node
 
 
-def test_old_data_makes_room_if_two_nodes_have_its_commits(create_outdated_node):
-    cluster, table, node = create_outdated_node(spare_count=1)
+@pytest.mark.parametrize("is_corrupt", [False, True])
+def test_old_data_makes_room_if_two_nodes_have_its_commits(create_outdated_node, is_corrupt):
+    cluster, table, node = create_outdated_node(spare_count=1, is_corrupt=is_corrupt)
     with expect_log_text(cluster, node, "removing the old data", COPY_MESSAGE):
         cluster.start_processes()
     wait_until_settled(cluster)
     table.check_content()
 
 
-def test_the_second_copy_of_the_commits_is_kept(create_outdated_node):
-    cluster, table, node = create_outdated_node(spare_count=0)
+@pytest.mark.parametrize("is_corrupt", [False, True])
+def test_the_second_copy_of_the_commits_is_kept(create_outdated_node, is_corrupt):
+    cluster, table, node = create_outdated_node(spare_count=0, is_corrupt=is_corrupt)
     data_size = measure_file_size(node, "data")
     with start_without_waiting(cluster):
         log_path = cluster.get_log_path(node)
