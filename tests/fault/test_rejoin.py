@@ -144,14 +144,15 @@ def test_spare_is_admitted_under_a_load_that_saturates_its_link(networked_cluste
         while not is_finished.is_set():
             connection.execute(statement)
 
-    for connection in [cluster.open_connection() for _ in range(1 if load == "insert" else 40)]:
-        start_call(run_load, connection)
+    connections = [cluster.open_connection() for _ in range(1 if load == "insert" else 40)]
+    load_calls = [start_call(run_load, connection) for connection in connections]
     try:
         time.sleep(1)
         cluster.kill_processes(cluster.find_node("standby").name)
         start_time = time.monotonic()
         writer.execute("COMMIT")
         assert time.monotonic() - start_time < MAX_STALL_S
+        assert not [call.exception() for call in load_calls if call.done()]
     finally:
         is_finished.set()
 
