@@ -15,4 +15,8 @@ among themselves, with promises on disk, which is a second consensus protocol be
 
 The manual now says that the member must not have restarted. No commit is lost, and the pair resumes with etcd.
 
-**Test.** `test_replies_resume_when_a_member_restarts_while_etcd_is_down` is expected to fail.
+Since [the lease](cut-off-pair-after-promotion.md), a restart of the spare has the same effect, because a node learns its pair only from etcd.
+Its refused connections cannot count for the lease: a firewall that rejects packets looks the same. That case could be fixed by starting
+a node from a stored assignment, which was not attempted.
+
+**Tests.** `test_replies_resume_when_a_member_restarts_while_etcd_is_down` and its counterpart for the spare are expected to fail.

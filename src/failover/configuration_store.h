@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/event_loop.h"
 
@@ -13,7 +14,7 @@ struct StoredValue {
   std::int64_t revision = 0;  // 0 if the key is absent.
 };
 
-// One key of a linearizable store: a pair's configuration record in etcd. Both functions must be
+// One key of a linearizable store: a pair's configuration record in etcd. The functions must be
 // called from a task, suspend it for at most `timeout`, and return nothing if no answer arrived.
 class ConfigurationStore {
  public:
@@ -21,6 +22,9 @@ class ConfigurationStore {
 
   // The result may be stale, so it never authorizes a role change by itself.
   virtual std::optional<StoredValue> read_value(Duration timeout) = 0;
+  // Returns the key as a majority of the store's members have it locally, which needs no leader, or
+  // nothing if the members are not known or too few answer. `timeout` applies to each.
+  virtual std::vector<StoredValue> read_majority(Duration /*timeout*/) { return {}; }
   // Writes `value` if the key has the revision of `expected` and, unless that is empty, its value:
   // a store that has lost its data reuses revisions. Returns the key's state after the attempt,
   // whether or not the comparison held. An attempt without an answer may still take effect later.

@@ -56,6 +56,14 @@ bool ConfigurationTracker::may_have_missed_epoch() const {
   return !up_to_date_time_ || context_.loop.get_time() - *up_to_date_time_ >= kMinRestoreDuration;
 }
 
+bool ConfigurationTracker::read_majority(Duration timeout) {
+  const std::vector<StoredValue> values = store_.read_majority(timeout);
+  for (const StoredValue& value : values) {
+    if (value.revision != 0) learn_from_peer({parse_configuration(value.value), value.revision});
+  }
+  return !values.empty();
+}
+
 bool ConfigurationTracker::read_record(Duration timeout) {
   return handle_answer(store_.read_value(timeout));
 }

@@ -28,6 +28,8 @@ class ConfigurationTracker {
 
   // Reads the record. Suspends, and returns whether the store answered within `timeout`.
   bool read_record(Duration timeout);
+  // Likewise, with ConfigurationStore::read_majority().
+  bool read_majority(Duration timeout);
   // Returns whether the record can be written, which a node checks before it gives up anything for
   // a change. Suspends, unless that has been shown within `max_age`.
   bool check_availability(Duration max_age);

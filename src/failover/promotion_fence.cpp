@@ -22,7 +22,9 @@ PromotionFence::PromotionFence(NodeContext& context, const ReplicaResources& res
       resources_(resources),
       tracker_(tracker),
       attempt_deadline_(context.loop.get_time() + kReplyPeriod),
-      task_(context.scheduler.start_task([this] { check_periodically(); }, TaskPriority::kHigh)) {
+      task_(context.scheduler.start_task([this] { check_periodically(); }, TaskPriority::kHigh)),
+      majority_task_(context.scheduler.start_task([this] { renew_lease_from_majority(); },
+                                                  TaskPriority::kHigh)) {
   update_reply_deadline();
 }
 
@@ -59,7 +61,8 @@ void PromotionFence::renew_lease(const PeerMonitor& peers) {
   if (resources_.get_primary() != nullptr) {
     for (const PeerStatus& peer : peers.get_live_statuses()) {
       const std::optional<TimePoint> echo_time = peers.get_echo_time(peer.member.node_name);
-      if (peer.member != record.get_mirror() || !echo_time) continue;
+      if (peer.member != record.get_mirror() || !echo_time || peer.remaining_lease == Duration{})
+        continue;
       relayed_lease_end_time_ =
           std::max(relayed_lease_end_time_, *echo_time + peer.remaining_lease);
     }
@@ -74,10 +77,28 @@ void PromotionFence::renew_lease(const PeerMonitor& peers) {
   }
 }
 
+// The spare's machine may also have the store's leader, and be too slow for both. A promotion is in
+// the log of one member of any majority, which applies it unless it loses its leader just then.
+void PromotionFence::renew_lease_from_majority() {
+  constexpr Duration kInterval = kCheckInterval / kRequestsPerCheck;
+  while (true) {
+    context_.scheduler.sleep_for(kInterval);
+    // A read that etcd answers leaves more.
+    if (!has_spare() || get_remaining_lease() >= kReplyPeriod - kCheckInterval - kInterval ||
+        !tracker_.get_latest() ||
+        !tracker_.get_latest()->configuration.has_member(context_.self.node_name)) {
+      continue;
+    }
+    const TimePoint start_time = context_.loop.get_time();
+    if (!tracker_.read_majority(kInterval) || is_replaced_primary()) continue;
+    own_lease_end_time_ = std::max(own_lease_end_time_, start_time + kReplyPeriod);
+    update_reply_deadline();
+  }
+}
+
 void PromotionFence::update_reply_deadline() {
-  const bool has_spare = context_.options.peers.size() > 1;
   context_.reply_deadline =
-      has_spare
+      has_spare()
           ? std::min(attempt_deadline_, std::max(own_lease_end_time_, relayed_lease_end_time_))
           : attempt_deadline_;
 }

@@ -28,7 +28,9 @@ class PromotionFence {
   void check_periodically();
   bool read_record();
   void renew_lease(const PeerMonitor& peers);
+  void renew_lease_from_majority();
   void update_reply_deadline();
+  [[nodiscard]] bool has_spare() const { return context_.options.peers.size() > 1; }
   [[nodiscard]] bool is_replaced_primary() const;
 
   NodeContext& context_;
@@ -41,6 +43,7 @@ class PromotionFence {
   TimePoint relayed_lease_end_time_;
   bool has_warned_ = false;
   Task task_;
+  Task majority_task_;
 };
 
 }  // namespace holdfast

@@ -84,6 +84,11 @@ std::optional<StoredValue> EtcdClient::read_value(const std::string& key, Durati
                    parse_range_response);
 }
 
+std::optional<StoredValue> EtcdClient::read_local_value(const std::string& key, Duration timeout) {
+  return call_etcd("/v3/kv/range", {{"key", absl::Base64Escape(key)}, {"serializable", true}},
+                   timeout, parse_range_response);
+}
+
 std::optional<StoredValue> EtcdClient::read_revision(const std::string& key, Duration timeout) {
   return call_etcd("/v3/kv/range", {{"key", absl::Base64Escape(key)}, {"keys_only", true}}, timeout,
                    parse_range_response);
@@ -137,7 +142,7 @@ std::optional<StoredValue> EtcdClient::call_etcd(const std::string& path, const 
          .path = path,
          .json_body = body.dump(),
          // Without this header, a member that has no leader blocks the request for seconds.
-         .headers = {{"Grpc-Metadata-Hasleader", "true"}},
+         .headers = {{"Grpc-Metadata-Hasleader", body.contains("serializable") ? "false" : "true"}},
          .timeout = remaining_time});
     try {
       check_result(result);

@@ -45,6 +45,8 @@ class EtcdClient {
   std::optional<StoredValue> swap_and_move(const std::string& key, const StoredValue& expected,
                                            const std::string& value,
                                            const std::optional<KeyMove>& move, Duration timeout);
+  // Like read_value, but the member answers from its own store, even without a leader.
+  std::optional<StoredValue> read_local_value(const std::string& key, Duration timeout);
   // Like read_value, but leaves the value empty.
   std::optional<StoredValue> read_revision(const std::string& key, Duration timeout);
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -19,10 +21,25 @@ class EtcdConfigurationStore final : public ConfigurationStore {
  public:
   EtcdConfigurationStore(SystemEventLoop& loop, Scheduler& scheduler, EtcdOptions options,
                          std::string key)
-      : client_(loop, scheduler, std::move(options)), key_(std::move(key)) {}
+      : client_(loop, scheduler, options), key_(std::move(key)) {
+    // Fewer addresses may be those of a load balancer, or of a minority.
+    const std::set endpoints(options.endpoints.begin(), options.endpoints.end());
+    if (endpoints.size() < 3) return;
+    for (const std::string& endpoint : endpoints) {
+      member_clients_.emplace_back(loop, scheduler, EtcdOptions{{endpoint}, options.tls_directory});
+    }
+  }
 
   std::optional<StoredValue> read_value(Duration timeout) override {
     return client_.read_value(key_, timeout);
+  }
+  std::vector<StoredValue> read_majority(Duration timeout) override {
+    std::vector<StoredValue> values;
+    for (EtcdClient& client : member_clients_) {
+      if (auto value = client.read_local_value(key_, timeout)) values.push_back(std::move(*value));
+      if (values.size() > member_clients_.size() / 2) return values;
+    }
+    return {};
   }
   std::optional<StoredValue> compare_and_swap(const StoredValue& expected, const std::string& value,
                                               Duration timeout) override {
@@ -31,6 +48,7 @@ class EtcdConfigurationStore final : public ConfigurationStore {
 
  private:
   EtcdClient client_;
+  std::list<EtcdClient> member_clients_;
   std::string key_;
 };
 

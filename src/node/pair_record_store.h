@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "failover/configuration.h"
 #include "node/etcd_configuration_store.h"
 
@@ -16,6 +18,14 @@ class PairRecordStore final : public ConfigurationStore {
 
   std::optional<StoredValue> read_value(Duration timeout) override {
     return check_answer(store_.read_value(timeout));
+  }
+  std::vector<StoredValue> read_majority(Duration timeout) override {
+    std::vector<StoredValue> values = store_.read_majority(timeout);
+    const auto is_of_another_pair = [&](const StoredValue& stored) {
+      return stored.revision != 0 && parse_configuration(stored.value).data_id != data_id_;
+    };
+    if (std::ranges::any_of(values, is_of_another_pair)) values.clear();
+    return values;
   }
   std::optional<StoredValue> compare_and_swap(const StoredValue& expected, const std::string& value,
                                               Duration timeout) override {

@@ -157,3 +157,14 @@ def test_pair_keeps_serving_when_the_spare_is_lost_with_the_etcd_leader(networke
         cluster.network.set_dropped_links(list_two_way_links(lost_hosts, cluster.hosts))
         time.sleep(2 * OBSERVATION_S)
         workload.wait_for_progress()
+
+
+def test_pair_keeps_serving_without_the_spare_while_etcd_makes_no_progress(networked_cluster):
+    """A slow link of the machine with the spare and etcd's leader has this effect."""
+    cluster = networked_cluster
+    with run_recorded_workload(cluster.open_connection) as workload:
+        lost_hosts = [cluster.find_node("spare").name, ETCD_MEMBERS[0]]
+        links = list_two_way_links(lost_hosts, cluster.hosts)
+        with cluster.network.drop_links(links + list_two_way_links(ETCD_MEMBERS, ETCD_MEMBERS)):
+            time.sleep(3 * OBSERVATION_S)
+            workload.wait_for_progress()

@@ -7,7 +7,7 @@ import time
 import pytest
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
 from network_namespaces import list_one_way_links, list_two_way_links
-from networked_cluster import GATEWAYS, OBSERVATION_S, PEER_PORT
+from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S, PEER_PORT
 from recorded_workload import run_recorded_workload
 
 
@@ -50,12 +50,16 @@ def test_primary_stops_before_a_forced_promotion_finishes(networked_cluster):
     assert cluster.fetch_node_status(spare)["role"] == "primary"
 
 
-def test_pair_that_is_cut_off_acknowledges_nothing_after_a_forced_promotion(networked_cluster):
+@pytest.mark.parametrize("etcd_member_count", [0, 1])
+def test_pair_that_is_cut_off_acknowledges_nothing_after_a_forced_promotion(
+    networked_cluster, etcd_member_count
+):
     cluster = networked_cluster
     primary, standby, spare = (
         cluster.find_node(role).name for role in ("primary", "standby", "spare")
     )
-    cut_off_hosts = [primary, standby, GATEWAYS[1]]
+    followers = [name for name in ETCD_MEMBERS[::-1] if name != cluster.find_etcd_leader()]
+    cut_off_hosts = [primary, standby, GATEWAYS[1], *followers[:etcd_member_count]]
     with cluster.open_connection(GATEWAYS[1]) as connection:
         connection.execute("CREATE TABLE sales (sale_id int)")
         other_hosts = set(cluster.hosts) - set(cut_off_hosts)

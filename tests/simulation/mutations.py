@@ -244,7 +244,7 @@ MUTATIONS = {
     "replies wait for a recent read of the record": [
         (STREAM, "expiry_time, context_.reply_deadline", "expiry_time, TimePoint::max()")
     ],
-    "a pair with a spare needs a lease": [(FENCE, "context_.options.peers.size() > 1", "false")],
+    "a pair with a spare needs a lease": [(FENCE, "has_spare() ?", "false ?")],
     "a lease needs an answer of etcd": [(FENCE, "if (has_answer) own_lease", "own_lease")],
     "the standby passes its lease on": [
         (FENCE, "*echo_time + peer.remaining_lease", "TimePoint{}")

@@ -155,6 +155,17 @@ TEST_P(PromotionFenceTest, PairWithoutASpareServesWithoutEtcd) {
   expect_steady_replies();
 }
 
+TEST_P(PromotionFenceTest, PrimaryWithoutALeaseReportsThatItIsStalled) {
+  int report_count = 0;
+  cluster.world.on_log_line = [&](const std::string&, std::string_view line) {
+    report_count += line.starts_with("holding all replies");
+  };
+  cut_members_from_etcd();
+  cluster.world.clock.run_for(seconds(5));
+  cluster.world.on_log_line = nullptr;
+  EXPECT_EQ(report_count, 1);
+}
+
 TEST_P(PromotionFenceTest, PairResumesWhenEtcdReturns) {
   cut_members_from_etcd();
   cluster.world.clock.run_for(seconds(5));
