@@ -15,4 +15,5 @@ now refers to its payload weakly.
 
 **Cost.** A session with a request of 4 to 32 KiB can now be evicted. Large replies take turns. Neither was timed.
 
-**Tests.** The last four of `tests/fault/test_gateway_connections.py`.
+**Tests.** The last three of `tests/fault/test_gateway_connections.py`, and `FragmentChannelTest`. A test of the last row with one pair passed
+without the fix, so that row has only the unit test.

@@ -376,11 +376,11 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
     ExecutionResult result;
     const auto lock_and_run = [&] {
       if (is_executed && !lock_tables(*bound.plan, syntax, is_resumed, context)) return false;
-      if (syntax.has_write_or_lock &&
-          context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking) {
-        context.access.mirror_snapshot([&] {
+      if (context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking) {
+        context.access.restore_mirrored_snapshot([&] {
           return bound.plan->get_read_set().is_current(context.access, ReadMode::kSnapshot);
         });
+        if (syntax.has_write_or_lock) context.access.mirror_snapshot();
       }
       // A rollback to that savepoint must not unlock a row that the cursor has yet to return.
       if (context.fetch_savepoint_number &&

@@ -377,11 +377,15 @@ bool DataAccess::lock_key(TreeId space, std::string_view key, LockMode mode, Wai
 }
 
 void DataAccess::release_advisory_lock(std::string_view key, LockMode mode) {
-  run_on_write_thread([&] { manager_.locks.release_advisory_lock(session_id_, key, mode); });
+  run_on_write_thread([&] {
+    mirror_snapshot();
+    manager_.locks.release_advisory_lock(session_id_, key, mode);
+  });
 }
 
 void DataAccess::release_all_advisory_locks() {
   run_on_write_thread([&] {
+    mirror_snapshot();
     manager_.locks.release_advisory_locks_if(session_id_, [](const LockRequest&) { return true; });
   });
 }
@@ -539,8 +543,8 @@ void DataAccess::refresh_snapshot() {
   *thread_.snapshot = pin_snapshot();
 }
 
-void DataAccess::mirror_snapshot(absl::FunctionRef<bool()> is_usable) {
-  // A plan that locks rows runs on the write thread.
+// A plan that locks rows or releases an advisory lock runs on the write thread.
+void DataAccess::restore_mirrored_snapshot(absl::FunctionRef<bool()> is_usable) {
   if (!owns_snapshot_ || !is_on_write_thread()) return;
   const auto inherited = manager_.inherited_snapshots.find(session_id_);
   if (inherited != manager_.inherited_snapshots.end() &&
@@ -548,7 +552,11 @@ void DataAccess::mirror_snapshot(absl::FunctionRef<bool()> is_usable) {
     const Lsn new_lsn = std::exchange(snapshot_lsn_, inherited->second.get_lsn());
     if (!is_usable()) snapshot_lsn_ = new_lsn;
   }
-  manager_.locks.set_statement_snapshot(session_id_, snapshot_lsn_);
+}
+
+void DataAccess::mirror_snapshot() {
+  if (owns_snapshot_ && snapshot_lsn_ != kNoSnapshotLsn && is_on_write_thread())
+    manager_.locks.set_statement_snapshot(session_id_, snapshot_lsn_);
 }
 
 Lsn DataAccess::get_snapshot_lsn() const {

@@ -176,9 +176,11 @@ class DataAccess {
   void release_snapshot();
   // Makes Entry::is_newer_than_snapshot report at least the commits from now on.
   void keep_snapshot();
-  // Precedes a statement's first row lock. Mirrors its snapshot, if that is its own. A restarted
-  // statement first returns to that of its earlier attempt, if `is_usable()` holds there.
-  void mirror_snapshot(absl::FunctionRef<bool()> is_usable);
+  // Returns a restarted statement to the snapshot that its earlier attempt has mirrored, if any,
+  // and if `is_usable()` holds there.
+  void restore_mirrored_snapshot(absl::FunctionRef<bool()> is_usable);
+  // See StatementSnapshotRecord. Has no effect on a transaction's or a cursor's snapshot.
+  void mirror_snapshot();
   // Returns a reader of the latest snapshot that sees the same writes of the transaction. For the
   // write thread.
   [[nodiscard]] std::unique_ptr<DataAccess> open_latest_snapshot() const;

@@ -34,8 +34,9 @@ struct ReleaseSessionLockRecord {
   LockRequest request;
 };
 
-// The snapshot from which the running statement chooses the rows to lock. With another one, a
-// restart could request a row out of order while it holds the locks of its first attempt.
+// The snapshot of a running statement that locks rows or has released an advisory lock. With
+// another one, its restart could request a row out of order, or see the writes of that lock's next
+// holder.
 struct StatementSnapshotRecord {
   std::optional<Lsn> snapshot_lsn;  // Absent when the statement has ended.
 };

@@ -97,7 +97,8 @@ void LockState::apply_record(const LockRecord& record) {
                  },
              },
              record.change);
-  if (!locks.holds_locks() && !locks.waiter) sessions_.erase_value(session_id);
+  if (!locks.holds_locks() && !locks.waiter && !locks.statement_snapshot_lsn)
+    sessions_.erase_value(session_id);
 }
 
 void LockState::apply_grant(SessionId session_id, SessionLocks& locks, const LockRequest& request) {

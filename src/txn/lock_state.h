@@ -89,7 +89,7 @@ class LockState {
   // Resets the fields that are not mirrored, for a primary that becomes a follower.
   void drop_primary_state();
 
-  // Returns nullptr if the session neither holds nor awaits a lock.
+  // Returns nullptr if the session neither holds nor awaits a lock, and has no statement snapshot.
   [[nodiscard]] SessionLocks* find_session(SessionId session_id) const {
     return sessions_.find_value(session_id);
   }

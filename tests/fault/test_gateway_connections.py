@@ -8,7 +8,6 @@ import socket
 import struct
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -164,15 +163,4 @@ def test_partly_read_replies_count_whole(cluster, resources):
         stream.sendall(encode_message(b"Q", "SELECT repeat('x', 50000000)"))
         receive_bytes(stream, 44_000_000)
         stream.sendall(encode_message(b"Q", "SELECT 1"))
-    assert measure_peak_size(gateway) <= MEMORY_BOUND
-
-
-def test_large_replies_arrive_in_turn(cluster, resources):
-    session_count = 12
-    gateway = replace_gateway(cluster, resources, MEMORY_LIMIT, f"--threads={session_count}")
-    streams = [open_socket(cluster, resources) for _ in range(session_count)]
-    for stream in streams:
-        stream.sendall(encode_message(b"Q", "SELECT repeat('x', 50000000)"))
-    with ThreadPoolExecutor(session_count) as pool:
-        list(pool.map(lambda stream: receive_bytes(stream, 50_000_000), streams))
     assert measure_peak_size(gateway) <= MEMORY_BOUND

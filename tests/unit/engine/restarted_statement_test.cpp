@@ -76,19 +76,28 @@ TEST_F(RestartedStatementTest, RunsItsLastSetvalEvenAfterFewerCalls) {
 }
 
 TEST_F(RestartedStatementTest, ReleasesAnAdvisoryLockAtOnceAndForGood) {
-  holder.run_query("SELECT pg_advisory_lock(1)");
-  waiter.run_query("SELECT pg_advisory_lock(3), pg_advisory_lock(6)");
-  EXPECT_EQ(
-      waiter.run_query(
-          "SELECT count(*) FILTER (WHERE pg_advisory_unlock(id)), pg_advisory_lock(1) FROM seats"),
-      "(waiting)");
-  EXPECT_EQ(other.run_query("SELECT pg_try_advisory_lock(3) AS is_locked"),
-            "T:is_locked|D:t|C:SELECT 1|Z:I");
-  other.run_query("DELETE FROM seats WHERE id = 3");
+  waiter.run_query("SELECT pg_advisory_lock(3)");
+  // The restart sees another value of the sequence, and so does not repeat the release.
+  waiter.send_query(
+      "SELECT CASE nextval('tickets') WHEN 1 THEN pg_advisory_unlock(3) END, pg_sleep(2)");
+  EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+  EXPECT_TRUE(other.run_query("SELECT pg_try_advisory_lock(3)").ends_with("D:t|C:SELECT 1|Z:I"));
   pair.take_over();
-  holder.run_query("SELECT pg_advisory_unlock(1)");
-  EXPECT_TRUE(waiter.wait_for_result().ends_with("D:1,|C:SELECT 1|Z:I"));
+  EXPECT_TRUE(waiter.wait_for_result(3s).ends_with("C:SELECT 1|Z:I"));
   EXPECT_TRUE(waiter.run_query("SELECT pg_advisory_unlock(3)").ends_with("D:f|C:SELECT 1|Z:I"));
+}
+
+TEST_F(RestartedStatementTest, ReadsNothingOfTheNextHolderOfAnAdvisoryLock) {
+  waiter.run_query("SELECT pg_advisory_lock(1)");
+  waiter.send_query("SELECT fare, pg_advisory_unlock(1), pg_sleep(2) FROM seats WHERE id = 3");
+  EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+  other.run_query("SELECT pg_advisory_xact_lock(1); UPDATE seats SET fare = 1");
+  for (int count = 0; count < 2; ++count) {
+    pair.take_over();
+    EXPECT_TRUE(pair.are_digests_equal());
+  }
+  EXPECT_TRUE(waiter.wait_for_result(3s).ends_with("D:0,t,|C:SELECT 1|Z:I"));
+  EXPECT_EQ(waiter.run_query("SELECT max(fare) FROM seats"), "T:max|D:1|C:SELECT 1|Z:I");
 }
 
 TEST_F(RestartedStatementTest, LocksNoRowThatItsSnapshotLacked) {
