@@ -202,8 +202,16 @@ TEST_F(TakeoverTest, LetsASpareJoinAfterATakeoverThatOutlastedTheCommitTimeout) 
 
 TEST_F(TakeoverTest, ReleasesTheLocksOfAnAcknowledgedCommitFirst) {
   first.run_query("BEGIN;" + make_update("a") + "; SELECT * FROM seats FOR UPDATE");
-  // The reply leaves with the publication, whose frame the standby never gets.
-  EXPECT_EQ(first.run_query("COMMIT"), "C:COMMIT|Z:I");
+  pair.is_publication_enabled = false;
+  EXPECT_EQ(first.run_query("COMMIT"), "(waiting)");
+  // The standby gets no frame from the publication on. The read starts the frame before it.
+  pair.corrupt_mirrored_frame = [&](std::string& records) {
+    if (!pair.get_primary().get_oldest_pending_commit()) records.clear();
+  };
+  pair.is_publication_enabled = true;
+  read_owner();
+  EXPECT_EQ(first.wait_for_result(), "C:COMMIT|Z:I");
+  pair.corrupt_mirrored_frame = {};
   pair.take_over();
   EXPECT_EQ(pair.get_primary().get_statistics().lock_count, 0U);
 }
