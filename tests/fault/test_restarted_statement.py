@@ -1,0 +1,24 @@
+"""A statement that a takeover restarts, near the node's memory limit."""
+
+import pytest
+from postgres_tools import start_call
+
+CHARGED_TWICE = pytest.mark.xfail(
+    raises=AssertionError, reason="the first attempt's undo still occupies total_memory_limit"
+)
+
+
+@pytest.mark.parametrize("has_takeover", [False, pytest.param(True, marks=CHARGED_TWICE)])
+def test_update_that_needs_over_half_of_the_total_memory(cluster, has_takeover):
+    cluster.restart_with_node_options(total_memory_limit="64MB")
+    holder, writer = cluster.open_connection(), cluster.open_connection()
+    holder.execute("CREATE TABLE notes (id int PRIMARY KEY, note text)")
+    holder.execute("INSERT INTO notes SELECT n, repeat('x', 1000) FROM generate_series(1, 33000) n")
+    holder.execute("BEGIN; SELECT FROM notes WHERE id = 33000 FOR UPDATE")
+    writer.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
+    update = start_call(writer.execute, "UPDATE notes SET note = note")
+    cluster.wait_for_lock_waiters(1)
+    if has_takeover:
+        cluster.kill_node("primary")
+    holder.execute("ROLLBACK")
+    assert update.exception(timeout=30) is None
