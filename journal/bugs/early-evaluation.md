@@ -21,7 +21,8 @@ PostgreSQL orders conditions by cost, and protects only a `security_barrier` vie
 
 A list of conditions now also stops at the first NULL, since a NULL in the guarded column leaked the row otherwise.
 
-**Cost.** On a view with joins, a condition outside the short list in `condition_order.cpp` uses no index. A value window function decodes
+**Cost.** On a view with joins, a condition outside the short list in `condition_order.cpp` used no index, until
+[prefilters](view-condition-scans.md) were added. A value window function decodes
 the row that it reads. Neither was timed.
 
 **Tests.** `tests/unit/sql/scripts/evaluation_order.txt`, `ViewConditionsTest`, and `test_expressions_are_evaluated_as_often_as_in_postgres`.

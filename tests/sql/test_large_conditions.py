@@ -51,3 +51,18 @@ def test_a_sort_has_at_most_as_many_keys_as_a_result_has_columns(connection):
 def test_a_values_list_has_the_column_limit_of_a_result(connection):
     with pytest.raises(psycopg.errors.TooManyColumns):
         connection.execute(f"SELECT 1 FROM (VALUES ({join_terms('{}')})) wide")
+
+
+def test_a_conflict_target_matches_a_long_predicate_in_another_order(connection):
+    values = join_terms("{}")
+    connection.execute(f"CREATE UNIQUE INDEX ON seat (fare) WHERE id IN ({values}) AND fare > 0")
+    connection.execute(
+        "INSERT INTO seat VALUES (1, 2), (2, 2) "
+        f"ON CONFLICT (fare) WHERE fare > 0 AND id IN ({values}) DO NOTHING"
+    )
+    assert connection.execute("SELECT id FROM seat WHERE fare = 2").fetchall() == [(1,)]
+
+
+def test_repeated_group_keys_count_once(connection):
+    keys = ",".join(["fare"] * 1700)
+    assert connection.execute(f"SELECT fare FROM seat GROUP BY {keys}").fetchall() == [(1,)]

@@ -130,7 +130,9 @@ class CallBinder {
   }
 
   ExpressionPtr bind_key(const ast::Expression& expression, std::string_view operation) {
+    const auto first_slot = static_cast<Slot>(state_.statement.slots.size());
     ExpressionPtr key = resolve_unknown_type(state_, bind_expression(scope_, expression));
+    if (scope_.query != nullptr) key = match_repeated_calls(*scope_.query, key, first_slot);
     check_comparable(state_, *key, operation, get_start_location(expression));
     return key;
   }

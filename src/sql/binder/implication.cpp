@@ -113,9 +113,9 @@ bool is_implied(const ExpressionPtr& condition, const ExpressionPtr& predicate, 
                 std::int64_t& remaining_step_count) {
   if (--remaining_step_count < 0) return false;
   const auto compare_atoms = [&] {
-    remaining_step_count -= count_values(*condition) * count_values(*predicate);
-    return remaining_step_count < 0 ? are_expressions_equal(condition, predicate)
-                                    : is_atom_implied(condition, predicate);
+    const bool is_equal = are_expressions_equal(condition, predicate);
+    remaining_step_count -= count_values(*condition) * (is_equal ? 1 : count_values(*predicate));
+    return is_equal || (remaining_step_count >= 0 && is_atom_implied(condition, predicate));
   };
   if (depth == kMaxProofDepth) return compare_atoms();
   const auto implies_operand = [&](const ExpressionPtr& operand) {

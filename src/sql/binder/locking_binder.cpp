@@ -51,6 +51,8 @@ void lock_relation(BoundStatement& statement, Relation& relation, RowLock lock, 
                  },
                  [&](QueryRelation& node) {
                    check_lockable(*node.query, lock.mode);
+                   // A role that may update the rows needs no barrier (planner/condition_order.h).
+                   node.query->has_view_rows = false;
                    const bool is_view = node.view_id != kNoObject;
                    if (is_view && !is_in_view)
                      statement.required_privileges[node.view_id] |= kUpdatePrivilege;

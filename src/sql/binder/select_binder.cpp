@@ -98,8 +98,20 @@ ExpressionPtr bind_key(Scope& scope, const ast::Expression& node, Clause clause)
   return key;
 }
 
+// An earlier release may have stored a view with more keys.
+void check_key_count(const Scope& scope, std::size_t count) {
+  if (!scope.state.is_in_view) check_output_count(count);
+}
+
+// An earlier release may have stored a view whose keys differ by a cast such as `x::bpchar`.
+bool contains_key(const Scope& scope, const ExpressionList& keys, const ExpressionPtr& key) {
+  if (!scope.state.is_in_view) return contains_expression(keys, key);
+  return std::ranges::any_of(
+      keys, [&](const ExpressionPtr& other) { return are_expressions_equal(other, key); });
+}
+
 void bind_order_by(Scope& scope, const ast::Query& node) {
-  check_output_count(node.order_by.size());
+  check_key_count(scope, node.order_by.size());
   for (const ast::SortItem& item : node.order_by) {
     scope.query->order_by.push_back(
         {bind_key(scope, *item.expression, make_output_clause("ORDER BY")), item.is_descending,
@@ -113,11 +125,11 @@ void bind_limit(Scope& scope, const ast::Query& node) {
 }
 
 void bind_group_by(Scope& scope, const ast::ExpressionList& keys) {
-  check_output_count(keys.size());
   BoundQuery& query = *scope.query;
   for (const ast::ExpressionPtr& node : keys) {
     add_group_key(scope.state.statement, query,
                   bind_key(scope, *node, {.name = "GROUP BY", .allows_generators = true}));
+    check_key_count(scope, query.group_keys.size());
   }
 }
 
@@ -125,7 +137,9 @@ void bind_group_by(Scope& scope, const ast::ExpressionList& keys) {
 void bind_named_windows(Scope& scope, const std::vector<ast::Window>& definitions) {
   const auto bind_window_key = [&](const ast::Expression& node, std::string_view operation) {
     const Clause clause{.name = "window definitions", .allows_aggregates = true};
+    const auto first_slot = static_cast<Slot>(scope.state.statement.slots.size());
     ExpressionPtr key = resolve_unknown_type(scope.state, bind_in_clause(scope, node, clause));
+    key = match_repeated_calls(*scope.query, key, first_slot);
     check_comparable(scope.state, *key, operation, get_start_location(node));
     return key;
   };
@@ -153,7 +167,7 @@ void bind_distinct(Scope& scope, const ast::Query& node) {
                      query.outputs[index]->location);
   }
   for (std::size_t index = 0; index < query.order_by.size(); ++index) {
-    if (contains_expression(query.distinct_keys, query.order_by[index].expression)) continue;
+    if (contains_key(scope, query.distinct_keys, query.order_by[index].expression)) continue;
     throw_error_at(get_start_location(*node.order_by[index].expression),
                    sqlstate::kInvalidColumnReference,
                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
@@ -163,7 +177,7 @@ void bind_distinct(Scope& scope, const ast::Query& node) {
 // Afterwards, unless ORDER BY is absent, the DISTINCT ON keys are a prefix of it.
 void bind_distinct_on(Scope& scope, const ast::ExpressionList& keys) {
   BoundQuery& query = *scope.query;
-  check_output_count(keys.size());
+  check_key_count(scope, keys.size());
   query.is_distinct_on = true;
   for (const ast::ExpressionPtr& node : keys) {
     query.distinct_keys.push_back(bind_key(scope, *node, make_output_clause("DISTINCT ON")));
@@ -171,12 +185,12 @@ void bind_distinct_on(Scope& scope, const ast::ExpressionList& keys) {
   if (query.order_by.empty()) return;
   ExpressionList leading_keys;
   for (const SortExpression& key : query.order_by) {
-    if (!contains_expression(query.distinct_keys, key.expression)) break;
+    if (!contains_key(scope, query.distinct_keys, key.expression)) break;
     leading_keys.push_back(key.expression);
   }
   const bool has_other_sort_key = leading_keys.size() < query.order_by.size();
   for (std::size_t index = 0; index < keys.size(); ++index) {
-    if (contains_expression(leading_keys, query.distinct_keys[index])) continue;
+    if (contains_key(scope, leading_keys, query.distinct_keys[index])) continue;
     if (has_other_sort_key) {
       throw_error_at(get_start_location(*keys[index]), sqlstate::kInvalidColumnReference,
                      "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
@@ -236,7 +250,9 @@ void bind_outputs(Scope& scope, const std::vector<ast::SelectItem>& items, Claus
         add_output(scope, std::move(column.name), std::move(column.value), true);
       }
     } else {
-      ExpressionPtr value = bind_in_clause(scope, node, clause);
+      const auto first_slot = static_cast<Slot>(scope.state.statement.slots.size());
+      ExpressionPtr value =
+          match_window_keys(*scope.query, bind_in_clause(scope, node, clause), first_slot);
       add_output(
           scope,
           item.alias.empty() ? derive_column_name(node, scope.state.subquery_names) : item.alias,
@@ -268,6 +284,7 @@ void bind_select(Scope& scope, const ast::Query& node, const ast::Select& select
   query.is_aggregated =
       !query.group_keys.empty() || !query.aggregates.empty() || select.having != nullptr;
   if (query.is_aggregated) {
+    match_grouped_generators(query);
     apply_grouping(scope.state, query);
   }
   std::erase_if(query.windows, [](const BoundWindow& window) { return window.calls.empty(); });

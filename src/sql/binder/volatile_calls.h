@@ -1,8 +1,8 @@
 #pragma once
 
 // Equal calls of an aggregate, a window function or a set-returning function share one result,
-// unless they are volatile. A key of ORDER BY, GROUP BY or DISTINCT ON that equals an output or an
-// earlier key as a whole still stands for that one.
+// unless they are volatile. A key of ORDER BY, GROUP BY, DISTINCT ON or a window that equals an
+// output or an earlier key as a whole still stands for that one.
 
 #include "sql/binder/bound_query.h"
 
@@ -17,5 +17,11 @@ ExpressionPtr replace_repeated_calls(const BoundQuery& query, const ExpressionPt
 // Returns the output or key that differs from `key` only by repeated calls, and removes the calls
 // of `key`, which have the slots from `first_slot` on. If there is none, returns `key`.
 ExpressionPtr match_repeated_calls(BoundQuery& query, const ExpressionPtr& key, Slot first_slot);
+// The same for an output, which matches only a window key that is not an output yet.
+ExpressionPtr match_window_keys(BoundQuery& query, const ExpressionPtr& output, Slot first_slot);
+
+// Replaces each expression after grouping that differs from a group key only by repeated
+// set-returning calls with that key, and removes those calls.
+void match_grouped_generators(BoundQuery& query);
 
 }  // namespace holdfast::sql

@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/fiber.h"
 #include "sql/functions/large_values.h"
+#include "sql/planner/prefilters.h"
 #include "sql/types/comparison.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/storage_encoding.h"
@@ -19,6 +20,20 @@ bool is_execution_constant(const Expression& expression) {
   return expression.kind == ExpressionKind::kConstant ||
          expression.kind == ExpressionKind::kParameter ||
          expression.kind == ExpressionKind::kCached;
+}
+
+// See kErrorGuardFunction.
+Value evaluate_guarded_condition(Evaluator& evaluator, const Expression& condition) {
+  // Invalid values, names and sizes. Any other error, such as a cancel, ends the statement.
+  constexpr auto kDataErrorClasses =
+      std::to_array<std::string_view>({"0A", "22", "3D", "3F", "42", "54"});
+  try {
+    if (!condition.has_subquery) return evaluator.evaluate_expression(condition);
+  } catch (const SqlException& exception) {
+    const std::string_view code = exception.get_error().sqlstate.code;
+    if (std::ranges::count(kDataErrorClasses, code.substr(0, 2)) == 0) throw;
+  }
+  return Value::from_bool(true);
 }
 
 }  // namespace
@@ -134,6 +149,8 @@ Value Evaluator::evaluate_call(const Expression& expression) {
     if (function.is_strict && (arguments[0].is_null() || arguments[1].is_null())) return {};
     return compute_result(expression, arguments);
   }
+  if (is_error_guard(expression))
+    return evaluate_guarded_condition(*this, *expression.arguments[0]);
   std::array<Value, 4> few_arguments;
   if (argument_count <= few_arguments.size()) {
     return call_function(expression, std::span(few_arguments).first(argument_count));

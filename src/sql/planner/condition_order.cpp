@@ -6,6 +6,7 @@
 
 #include "common/fiber.h"
 #include "common/overloaded.h"
+#include "sql/planner/prefilters.h"
 
 namespace holdfast::sql {
 namespace {
@@ -14,8 +15,9 @@ namespace {
 constexpr auto kTotalFunctionNames = std::to_array<std::string_view>(
     {"lower", "upper", "length", "btrim", "->", "->>", "@>", "<@", "&&", "?"});
 // Only the second argument can be invalid.
-constexpr auto kPatternOperatorNames =
-    std::to_array<std::string_view>({"~~", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*"});
+constexpr auto kRegexOperatorNames = std::to_array<std::string_view>({"~", "!~", "~*", "!~*"});
+// A pattern that ends with the escape character fails only on a text that matches the rest.
+constexpr auto kLikeOperatorNames = std::to_array<std::string_view>({"~~", "!~~", "~~*", "!~~*"});
 
 bool reads_row(const Expression& expression, const SlotSet* slots) {
   return slots != nullptr ? reads_any_slot(expression, *slots) : expression.has_slot;
@@ -30,7 +32,12 @@ bool is_total_conversion(TypeId source, TypeId target) {
 
 bool is_total_call(const Expression& call, const SlotSet* slots) {
   const Function& function = *call.function;
-  if (std::ranges::count(kPatternOperatorNames, function.name) > 0) {
+  if (std::ranges::count(kLikeOperatorNames, function.name) > 0) {
+    const Expression& pattern = *call.arguments[1];
+    return call.kind == ExpressionKind::kCall && pattern.kind == ExpressionKind::kConstant &&
+           (pattern.constant.is_null() || !pattern.constant.get_string().ends_with('\\'));
+  }
+  if (std::ranges::count(kRegexOperatorNames, function.name) > 0) {
     return !reads_row(*call.arguments[1], slots);
   }
   return function.comparison_kind != ComparisonKind::kNone ||
@@ -42,7 +49,7 @@ bool is_total_call(const Expression& call, const SlotSet* slots) {
 
 bool can_fail_on_row(const Expression& expression, const SlotSet* slots) {
   check_stack_depth();
-  if (!expression.has_slot) return false;
+  if (!expression.has_slot || is_error_guard(expression)) return false;
   if (expression.kind == ExpressionKind::kSubquery ||
       (expression.function != nullptr && !is_total_call(expression, slots))) {
     return reads_row(expression, slots);
@@ -56,7 +63,7 @@ bool can_fail_on_row(const Expression& expression, const SlotSet* slots) {
 }
 
 bool is_condition_barrier(const BoundQuery& query) {
-  if (!query.has_view_rows || has_locked_table(*query.from)) return false;
+  if (!query.has_view_rows) return false;
   ExpressionList conditions = query.conditions;
   const Relation* relation = query.from.get();
   while (const auto* join = std::get_if<InnerJoin>(&relation->node)) {

@@ -4,7 +4,7 @@
 // its values. Three rules ensure that:
 //   - Of the conditions on one scan, those that can fail run last, and those of a view first.
 //   - A view that hides rows in any other way is not merged into a query with such a condition.
-//   - Nor is such a condition pushed down into it.
+//   - Nor is such a condition pushed down into it. Only its prefilter is (prefilters.h).
 
 #include "sql/binder/bound_query.h"
 
@@ -15,7 +15,7 @@ namespace holdfast::sql {
 bool can_fail_on_row(const Expression& expression, const SlotSet* slots = nullptr);
 
 // Returns whether `query` has rows of a view, and hides rows otherwise than by plain conditions on
-// one table. Locked rows do not count: only a role that may update a table can lock them.
+// one table. A view that the query locks does not count: that needs the privilege to update it.
 bool is_condition_barrier(const BoundQuery& query);
 
 // Returns whether the query that has `relation` in FROM may lock rows of it.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "common/fiber.h"
+#include "sql/planner/prefilters.h"
 
 namespace holdfast::sql {
 namespace {
@@ -88,7 +89,8 @@ double estimate_selectivity(const PlannerState& state, const Expression& conditi
     case ExpressionKind::kIsNull:
       return kNullSelectivity;
     case ExpressionKind::kCall:
-      return estimate_comparison(state, condition);
+      return is_error_guard(condition) ? estimate_selectivity(state, *condition.arguments[0])
+                                       : estimate_comparison(state, condition);
     case ExpressionKind::kAny:
       return std::min(kRangeSelectivity, estimate_comparison(state, condition) *
                                              estimate_array_length(*condition.arguments[1]));

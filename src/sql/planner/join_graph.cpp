@@ -8,6 +8,7 @@
 
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/planner/prefilters.h"
 
 namespace holdfast::sql {
 namespace {
@@ -15,10 +16,8 @@ namespace {
 class GraphBuilder {
  public:
   JoinGraph build_graph(const RelationPtr& relation, const ExpressionList& conditions) {
-    append_conditions(conditions, graph_.result_conditions);
-    add_relation(relation);
-    std::ranges::reverse(graph_.result_conditions);
-    for (ExpressionList& own_conditions : own_conditions_) std::ranges::reverse(own_conditions);
+    insert_conditions(conditions, graph_.result_conditions, 0);
+    add_relation(relation, graph_.result_conditions.size());
     while (propagate_constants()) {
     }
     for (std::size_t index = 0; index < graph_.items.size(); ++index) {
@@ -34,35 +33,42 @@ class GraphBuilder {
   }
 
  private:
-  // Appends in reverse. Conditions arrive from the outside in, and must run from the inside out
-  // (condition_order.h).
-  static void append_conditions(const ExpressionList& conditions, ExpressionList& conjuncts) {
-    const std::ptrdiff_t initial_count = std::ssize(conjuncts);
-    for (const ExpressionPtr& condition : conditions) append_conjuncts(condition, conjuncts);
-    std::reverse(conjuncts.begin() + initial_count, conjuncts.end());
+  // Inserts before the last `outer_count` conjuncts, and returns that count plus the new conjuncts.
+  // Conditions arrive from the outside in, and must run from the inside out (condition_order.h).
+  // Those of sibling inputs keep their order, because a lateral input reads the earlier ones.
+  static std::size_t insert_conditions(const ExpressionList& conditions, ExpressionList& conjuncts,
+                                       std::size_t outer_count) {
+    ExpressionList added;
+    for (const ExpressionPtr& condition : conditions) append_conjuncts(condition, added);
+    conjuncts.insert(conjuncts.end() - static_cast<std::ptrdiff_t>(outer_count), added.begin(),
+                     added.end());
+    return outer_count + added.size();
   }
 
   [[nodiscard]] bool are_null_rows_rejected(const Relation& relation) const {
     const SlotSet slots = get_assigned_slots(relation);
     return std::ranges::any_of(graph_.result_conditions, [&](const ExpressionPtr& condition) {
-      return rejects_null_slots(*condition, slots);
+      return rejects_null_slots(*remove_error_guards(condition), slots);
     });
   }
 
-  void add_relation(const RelationPtr& relation) {
+  // `outer_count` is the number of result conditions that come from the enclosing relations.
+  void add_relation(const RelationPtr& relation, std::size_t outer_count) {
     check_stack_depth();
     if (const auto* inner_join = std::get_if<InnerJoin>(&relation->node)) {
-      append_conditions(inner_join->conditions, graph_.result_conditions);
-      for (const RelationPtr& input : inner_join->inputs) add_relation(input);
+      outer_count =
+          insert_conditions(inner_join->conditions, graph_.result_conditions, outer_count);
+      for (const RelationPtr& input : inner_join->inputs) add_relation(input, outer_count);
       return;
     }
     const auto* join = std::get_if<OuterJoin>(&relation->node);
     if (join == nullptr || join->kind == JoinKind::kFull) {
       add_item(relation, JoinKind::kInner, {});
     } else if (join->kind == JoinKind::kLeft && are_null_rows_rejected(*join->right)) {
-      add_relation(make_relation(InnerJoin{{join->left, join->right}, join->conditions}));
+      add_relation(make_relation(InnerJoin{{join->left, join->right}, join->conditions}),
+                   outer_count);
     } else {
-      add_relation(join->left);
+      add_relation(join->left, outer_count);
       add_item(join->right, join->kind, join->conditions);
     }
   }
@@ -73,11 +79,11 @@ class GraphBuilder {
                       fmt::format("a query can join at most {} relations", kMaxJoinItemCount));
     }
     ExpressionList& own_conditions = own_conditions_.emplace_back();
-    append_conditions(conditions, own_conditions);
+    insert_conditions(conditions, own_conditions, 0);
     // The conditions inside the item are equivalent to ON conditions. Lifting them exposes a lone
     // table to index lookups, and makes lateral references available as hash keys.
     while (const auto* join = std::get_if<InnerJoin>(&relation->node)) {
-      append_conditions(join->conditions, own_conditions);
+      insert_conditions(join->conditions, own_conditions, own_conditions.size());
       if (join->inputs.size() > 1) {
         relation = make_relation(InnerJoin{.inputs = join->inputs});
         break;
@@ -162,6 +168,11 @@ class GraphBuilder {
     JoinItem& first_item = graph_.items[items.find_first()];
     if (items.count() == 1 && first_item.kind == JoinKind::kInner) {
       first_item.local_conditions.push_back(condition);
+    } else if (remove_error_guards(condition) != condition) {
+      // As an index key, its operand would be evaluated on another item's rows without the guard.
+      graph_.conditions.push_back({make_expression(ExpressionKind::kCoalesce, TypeId::kBool,
+                                                   {condition, make_boolean(false)}),
+                                   std::move(items)});
     } else {
       graph_.conditions.push_back({condition, std::move(items)});
     }

@@ -7,6 +7,7 @@
 #include "common/fiber.h"
 #include "common/overloaded.h"
 #include "sql/planner/condition_order.h"
+#include "sql/planner/prefilters.h"
 
 namespace holdfast::sql {
 namespace {
@@ -224,7 +225,10 @@ void move_having_to_where(BoundQuery& query) {
       return false;
     }
     ExpressionPtr row_condition = substitute_slots(condition, substitution);
-    if (is_barrier && can_fail_on_row(*row_condition)) return false;
+    if (is_barrier && can_fail_on_row(*row_condition)) {
+      append_prefilter(row_condition, get_slots(*row_condition), query.conditions);
+      return false;
+    }
     query.conditions.push_back(std::move(row_condition));
     return true;
   });
@@ -277,19 +281,25 @@ BoundQuery push_down_conditions(const BoundQuery& query, const std::vector<Slot>
   }
   const SlotSubstitution substitution = make_substitution(slots, query.outputs);
   const bool is_barrier = is_condition_barrier(query);
+  const bool is_lateral = !get_outer_slots(result).empty();
   SlotSet output_slots;
   for (const ExpressionPtr& output : query.outputs) collect_slots(*output, output_slots);
   for (const ExpressionPtr& condition : conditions) {
     ExpressionPtr inner_condition;
-    if (accepts_conditions && !condition->is_volatile() &&
+    // An index scan would evaluate a guarded operand on the outer row, which may be hidden.
+    const bool can_lose_guard = is_lateral && remove_error_guards(condition) != condition;
+    if (accepts_conditions && !condition->is_volatile() && !can_lose_guard &&
         !reads_any_slot(*condition, unavailable_slots)) {
       inner_condition = substitute_slots(condition, substitution);
     }
-    if (inner_condition == nullptr ||
-        (is_barrier && can_fail_on_row(*inner_condition, &output_slots))) {
+    ExpressionList& inner_conditions = query.is_aggregated ? result.having : result.conditions;
+    if (inner_condition == nullptr) {
       remaining_conditions.push_back(condition);
+    } else if (is_barrier && can_fail_on_row(*inner_condition, &output_slots)) {
+      remaining_conditions.push_back(condition);
+      append_prefilter(inner_condition, output_slots, inner_conditions);
     } else {
-      append_conjuncts(inner_condition, query.is_aggregated ? result.having : result.conditions);
+      append_conjuncts(inner_condition, inner_conditions);
     }
   }
   move_having_to_where(result);

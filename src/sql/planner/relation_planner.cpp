@@ -5,9 +5,11 @@
 
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/planner/condition_order.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/path_builder.h"
+#include "sql/planner/prefilters.h"
 #include "sql/planner/query_planner.h"
 #include "sql/planner/query_simplifier.h"
 #include "sql/planner/scan_planner.h"
@@ -68,6 +70,31 @@ std::vector<BoundQuery*> collect_union_inputs(const SetRelation& node) {
   return inputs;
 }
 
+// Returns whether equal values of `type` are identical, unlike 2.5 and 2.50. An omission is safe.
+bool has_unique_representation(TypeId type) {
+  using enum TypeId;
+  return type == kBool || type == kInt2 || type == kInt4 || type == kInt8 || type == kText ||
+         type == kVarchar || type == kDate || type == kTimestamp || type == kTimestampTz ||
+         type == kUuid || type == kBytea;
+}
+
+// Returns whether `condition` has one result for all rows that `node` takes for equal.
+bool treats_equal_rows_alike(const Expression& condition, const SetRelation& node) {
+  SlotSet ambiguous_slots;
+  for (const TypedSlot& column : node.slots) {
+    if (!has_unique_representation(column.type_id)) ambiguous_slots.insert(column.slot);
+  }
+  if (!reads_any_slot(condition, ambiguous_slots)) return true;
+  if (condition.kind == ExpressionKind::kIsNull)
+    return condition.arguments[0]->kind == ExpressionKind::kSlot;
+  return std::ranges::any_of(get_key_comparisons(condition), [&](const KeyComparison& comparison) {
+    const auto column = std::ranges::find(node.slots, comparison.operand->index, &TypedSlot::slot);
+    return comparison.operand->kind == ExpressionKind::kSlot && column != node.slots.end() &&
+           have_same_family(column->type_id, comparison.operand_type) &&
+           !reads_any_slot(*comparison.value, ambiguous_slots);
+  });
+}
+
 // Returns the cheapest plan of a relation that is not a stored table.
 class RelationPlanner {
  public:
@@ -78,6 +105,31 @@ class RelationPlanner {
   Path plan_relation() {
     check_stack_depth();
     return std::visit([this](const auto& node) { return plan_node(node); }, relation_->node);
+  }
+
+  // A view that a fallible condition keeps from being merged can still provide `order`, and stop
+  // early. Returns nothing for any other relation.
+  std::optional<Path> plan_barrier_view(OrderRequest order) {
+    const auto* node = std::get_if<QueryRelation>(&relation_->node);
+    if (node == nullptr || (order.keys.empty() && order.row_goal == kAllRows)) return std::nullopt;
+    const BoundQuery& query = *node->query;
+    if (!can_flatten_query(query) || !is_condition_barrier(query) ||
+        has_locked_table(*query.from) || state_.remaining_replan_count == 0) {
+      return std::nullopt;
+    }
+    SlotSubstitution substitution;
+    for (std::size_t index = 0; index < node->slots.size(); ++index) {
+      substitution[node->slots[index]] = query.outputs[index];
+    }
+    const SlotSet slots(node->slots.begin(), node->slots.end());
+    for (SortExpression& key : order.keys) {
+      if (key.expression->is_volatile() ||
+          !std::ranges::includes(slots, get_slots(*key.expression)))
+        return std::nullopt;
+      key.expression = substitute_slots(key.expression, substitution);
+    }
+    --state_.remaining_replan_count;
+    return plan_filtered_query(*node->query, node->slots, conditions_, &order);
   }
 
  private:
@@ -125,19 +177,22 @@ class RelationPlanner {
   }
 
   // Returns a plan that leaves the outputs of `query` in `slots` and applies `conditions` to them.
+  // With an `order`, the query must consist of FROM and WHERE alone.
   Path plan_filtered_query(BoundQuery& query, const std::vector<Slot>& slots,
-                           const ExpressionList& conditions) {
+                           const ExpressionList& conditions, const OrderRequest* order = nullptr) {
     simplify_query(state_, query);
     ExpressionList remaining_conditions;
     BoundQuery filtered_query =
         push_down_conditions(query, slots, conditions, remaining_conditions);
-    Path path = plan_query(state_, filtered_query);
+    Path path = order != nullptr
+                    ? plan_join(state_, filtered_query.from, filtered_query.conditions, *order).path
+                    : plan_query(state_, filtered_query);
     std::vector<SlotAssignment> assignments;
     for (std::size_t index = 0; index < slots.size(); ++index) {
       assignments.push_back({slots[index], query.outputs[index]});
       state_.distinct_counts.emplace(slots[index], path.rows);
     }
-    path.is_ordered = false;
+    path.is_ordered &= order != nullptr;
     return add_filter(state_, add_projection(path, std::move(assignments)), remaining_conditions);
   }
 
@@ -185,12 +240,18 @@ class RelationPlanner {
   Path plan_node(const SetRelation& node) {
     ExpressionList input_conditions;
     ExpressionList output_conditions;
+    const SlotSet slots = get_assigned_slots(*relation_);
     for (const ExpressionPtr& condition : conditions_) {
-      // A condition may tell equal rows apart. In the right input of EXCEPT that would keep a row
-      // of the left one, and in the left input it could fail on a row that is removed.
-      const bool can_push_down = node.recursive_cte == nullptr && !condition->is_volatile() &&
-                                 node.kind != ast::SetOperation::Kind::kExcept;
-      (can_push_down ? input_conditions : output_conditions).push_back(condition);
+      const bool can_push_down = node.recursive_cte == nullptr && !condition->is_volatile();
+      const bool is_except = node.kind == ast::SetOperation::Kind::kExcept;
+      (can_push_down && !is_except ? input_conditions : output_conditions).push_back(condition);
+      // In the left input of EXCEPT, the condition itself could fail on a row that is removed. In
+      // the right one, telling equal rows apart would keep a row of the left one.
+      if (can_push_down && is_except) {
+        append_prefilter(condition, slots, input_conditions, [&](const Expression& operand) {
+          return treats_equal_rows_alike(operand, node);
+        });
+      }
     }
     if (node.kind == ast::SetOperation::Kind::kUnion && node.recursive_cte == nullptr) {
       return add_filter(state_, plan_union(node, input_conditions), output_conditions);
@@ -257,8 +318,10 @@ std::vector<Path> plan_item(PlannerState& state, const JoinItem& item, const Ord
       if (table->lock || is_index_restricted(scan, input_slots)) is_hash_useful = false;
     }
   } else {
-    paths.push_back(RelationPlanner(state, item.relation, item.local_conditions).plan_relation());
+    RelationPlanner planner(state, item.relation, item.local_conditions);
+    paths.push_back(planner.plan_relation());
     paths.back().is_ordered = order.keys.empty();
+    if (std::optional<Path> path = planner.plan_barrier_view(order)) paths.push_back(*path);
     const auto* cte = std::get_if<CteRelation>(&item.relation->node);
     is_hash_useful &= std::holds_alternative<TableRelation>(item.relation->node) ||
                       (cte != nullptr && cte->dependency == nullptr);

@@ -10,6 +10,7 @@
 #include "sql/planner/cost_model.h"
 #include "sql/planner/key_conditions.h"
 #include "sql/planner/path_builder.h"
+#include "sql/planner/prefilters.h"
 
 namespace holdfast::sql {
 namespace {
@@ -37,7 +38,8 @@ struct TupleList {
 struct ScanRequest {
   PlannerState& state;
   const TableRelation& table;
-  const ExpressionList& conditions;
+  const ExpressionList& conditions;          // Without error guards.
+  const ExpressionList& guarded_conditions;  // Parallel to `conditions`.
   const OrderRequest& order;
   SlotSet table_slots;
   std::vector<KeyCondition> key_conditions;
@@ -65,7 +67,7 @@ class ScanBuilder {
     match_key_conditions();
     ExpressionList filter_conditions;
     for (std::size_t index = 0; index < is_consumed_.size(); ++index) {
-      if (!is_consumed_[index]) filter_conditions.push_back(request_.conditions[index]);
+      if (!is_consumed_[index]) filter_conditions.push_back(request_.guarded_conditions[index]);
     }
     node_.target = get_table_slots(request_.table);
     node_.filter = make_filter_condition(std::move(filter_conditions));
@@ -291,8 +293,11 @@ class ScanBuilder {
 };
 
 std::vector<ScanPath> plan_tree_scans(PlannerState& state, const TableRelation& table,
-                                      const ExpressionList& conditions, const OrderRequest& order) {
-  ScanRequest request{state, table, conditions, order};
+                                      const ExpressionList& guarded_conditions,
+                                      const OrderRequest& order) {
+  ExpressionList conditions(guarded_conditions.size());
+  std::ranges::transform(guarded_conditions, conditions.begin(), remove_error_guards);
+  ScanRequest request{state, table, conditions, guarded_conditions, order};
   for (Slot slot = table.first_slot; slot < table.get_key_slot(); ++slot) {
     request.table_slots.insert(slot);
   }
@@ -369,6 +374,9 @@ std::vector<ScanPath> plan_scans(PlannerState& state, const TableRelation& table
         condition.arguments.size() > remaining_branch_count) {
       continue;
     }
+    // Such a guard passes rows outside its index range, which the later branches would then skip.
+    if (condition.has_subquery && remove_error_guards(conditions[index]) != conditions[index])
+      continue;
     remaining_branch_count -= condition.arguments.size();
     const Path cheapest = std::ranges::min(scans, {}, get_scan_cost).path;
     if (auto scan = plan_branch_scans(state, table, conditions, index, cheapest)) {

@@ -31,12 +31,15 @@ TEST_F(ViewConditionsTest, NoConditionFailsOnARowThatAViewHides) {
            "SELECT id, code FROM booking JOIN agent ON name = agent WHERE is_visible",
            "SELECT DISTINCT id, code FROM booking JOIN agent ON name = agent AND is_visible",
            "SELECT id, code FROM booking GROUP BY id, code HAVING min(agent) = 'own'",
+           R"(SELECT z.id, z.code FROM booking b, LATERAL (SELECT DISTINCT c.id, b.code, b.agent
+                  FROM booking c WHERE c.id <= b.id) z, agent WHERE name = z.agent AND is_visible)",
            "SELECT id, code FROM booking INTERSECT SELECT 1, '1'",
            "TABLE past UNION SELECT id, code FROM booking JOIN agent ON name = agent AND id = 1",
        }) {
     set_up_database("DROP VIEW IF EXISTS own; CREATE VIEW own AS " + definition);
     for (const std::string query : {
              "SELECT id FROM own WHERE code::int > 0",
+             "SELECT id FROM own WHERE id = code::int",
              "SELECT id FROM (SELECT id, code::int AS number FROM own) typed WHERE number > 0",
              "SELECT own.id FROM own JOIN booking ON booking.id = own.code::int",
              "SELECT own.id FROM booking JOIN own ON own.id = booking.id AND own.code::int > 0",
@@ -46,6 +49,13 @@ TEST_F(ViewConditionsTest, NoConditionFailsOnARowThatAViewHides) {
              "SELECT min(id) FROM own GROUP BY code HAVING code::int > 0",
              "SELECT * FROM (SELECT code::int AS number FROM own GROUP BY 1) sums WHERE number > 0",
              "SELECT id FROM own WHERE code::int BETWEEN 1 AND 2 OR id = 9",
+             "SELECT id FROM own, LATERAL (SELECT FROM unnest(ARRAY[1]) WHERE code::int > 0) z",
+             R"(SELECT id FROM (SELECT id, code FROM own, agent WHERE is_visible
+                                FOR UPDATE OF agent) q WHERE code::int > 0)",
+             R"(SELECT id FROM own WHERE code NOT LIKE 'sec%\')",
+             "SELECT id FROM own WHERE id = 9 OR lower(code) LIKE '1%' AND code::int > 0",
+             "SELECT id FROM own WHERE code::int = (SELECT 1) OR id = 9",
+             "SELECT id FROM own WHERE code::int > 0 ORDER BY id DESC LIMIT 1",
          }) {
       EXPECT_EQ(run_sql(query), "1") << definition << "\n" << query;
     }
@@ -58,6 +68,14 @@ TEST_F(ViewConditionsTest, ConditionsThatCannotFailReachTheIndexesOfAJoinView) {
               HasSubstr("booking_code"));
   EXPECT_THAT(run_sql("EXPLAIN SELECT * FROM own WHERE id = 1 + 1 AND code::int > 0"),
               Not(HasSubstr("Seq Scan")));
+}
+
+TEST_F(ViewConditionsTest, AConditionStillFailsOnAVisibleRow) {
+  set_up_database("CREATE VIEW own AS SELECT id, code FROM booking JOIN agent ON name = agent");
+  EXPECT_THAT(run_sql("SELECT id FROM own WHERE code::int > 0"), HasSubstr("22P02"));
+  EXPECT_THAT(run_sql("SELECT * FROM (SELECT code FROM booking EXCEPT SELECT '1') q "
+                      "WHERE code::int > 0"),
+              HasSubstr("22P02"));
 }
 
 }  // namespace

@@ -1,0 +1,57 @@
+#include "sql/planner/prefilters.h"
+
+#include <algorithm>
+
+#include "common/fiber.h"
+#include "sql/binder/expression_builder.h"
+#include "sql/planner/condition_order.h"
+
+namespace holdfast::sql {
+namespace {
+
+bool is_connective(const Expression& expression) {
+  return expression.kind == ExpressionKind::kAnd || expression.kind == ExpressionKind::kOr;
+}
+
+// Returns null if every row passes.
+ExpressionPtr make_prefilter(const ExpressionPtr& condition, const SlotSet& slots,
+                             absl::FunctionRef<bool(const Expression&)> is_usable) {
+  check_stack_depth();
+  if (is_connective(*condition)) {
+    ExpressionList operands;
+    for (const ExpressionPtr& argument : condition->arguments) {
+      operands.push_back(make_prefilter(argument, slots, is_usable));
+    }
+    const bool has_omission = std::erase(operands, nullptr) > 0;
+    if (condition->kind == ExpressionKind::kAnd) return make_condition(operands);
+    return has_omission ? nullptr : make_or(operands);
+  }
+  if (!is_usable(*condition)) return nullptr;
+  if (!can_fail_on_row(*condition, &slots)) return condition;
+  return make_expression({.kind = ExpressionKind::kCall,
+                          .type_id = TypeId::kBool,
+                          .arguments = {condition},
+                          .function = &kErrorGuardFunction,
+                          .argument_types = {TypeId::kBool}});
+}
+
+}  // namespace
+
+const Function kErrorGuardFunction{"true_on_error", {TypeId::kBool}, TypeId::kBool};
+
+void append_prefilter(const ExpressionPtr& condition, const SlotSet& slots,
+                      ExpressionList& conjuncts,
+                      absl::FunctionRef<bool(const Expression&)> is_usable) {
+  if (const ExpressionPtr prefilter = make_prefilter(condition, slots, is_usable)) {
+    append_conjuncts(prefilter, conjuncts);
+  }
+}
+
+ExpressionPtr remove_error_guards(const ExpressionPtr& condition) {
+  return rewrite_expression(condition, [](const ExpressionPtr& node) -> ExpressionPtr {
+    if (is_error_guard(*node)) return node->arguments.front();
+    return is_connective(*node) ? nullptr : node;
+  });
+}
+
+}  // namespace holdfast::sql
