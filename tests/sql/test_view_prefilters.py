@@ -13,11 +13,18 @@ SCHEMA = """
     CREATE INDEX ON booking (code);
     CREATE INDEX ON booking (created);
     CREATE INDEX ON booking (fare);
+    CREATE INDEX ON booking (round(fare));
     CREATE INDEX ON booking ((seat_count * 2)) WHERE seat_count + 1 < 100;
     INSERT INTO trip SELECT n, 'T' || n FROM generate_series(1, 500) n;
     INSERT INTO booking SELECT n, n / 20 + 1, 'R' || n, n, '2020-01-01'::date + n, n
         FROM generate_series(1, 5000) n;
-    CREATE VIEW trip_booking AS SELECT b.*, name FROM booking b JOIN trip t ON t.id = trip_id"""
+    CREATE VIEW trip_booking AS SELECT b.*, name FROM booking b JOIN trip t ON t.id = trip_id;
+    CREATE VIEW numbered_booking AS SELECT b.id, t.id AS trip_id, name FROM booking b, trip t
+        WHERE seat_count >= t.id"""
+
+
+def expect_full_scan(source, reason):
+    return pytest.param(source, [1], marks=pytest.mark.xfail(raises=AssertionError, reason=reason))
 
 
 @pytest.fixture(scope="module")
@@ -42,6 +49,18 @@ def connections(server_uris):
         ("trip_booking WHERE substr(name, 2) = '1' AND id % 10 = 0", [10]),
         ("(SELECT id FROM booking EXCEPT SELECT id FROM trip) q WHERE id IN (5, 600)", [600]),
         ("(SELECT id, fare FROM booking EXCEPT SELECT 5, 5.0) q WHERE fare IN (5, 6)", [6]),
+        expect_full_scan(
+            "numbered_booking WHERE trip_id = 1 AND id = substr(name, 2)::int",
+            "An index key would cast a value of a row that the view may hide",
+        ),
+        expect_full_scan(
+            "trip_booking WHERE substr(name, 2) = (SELECT '1') AND seat_count % 20 = 1",
+            "A prefilter with a subquery is not evaluated",
+        ),
+        expect_full_scan(
+            "(SELECT id, fare FROM booking EXCEPT SELECT 5, 5.0) q WHERE round(fare) = 1",
+            "A function of a numeric column could tell equal rows of EXCEPT apart",
+        ),
     ],
 )
 def test_a_serializable_lookup_does_not_lock_an_unrelated_row(connections, source, expected_ids):
@@ -49,7 +68,10 @@ def test_a_serializable_lookup_does_not_lock_an_unrelated_row(connections, sourc
     with reader.transaction():
         reader.execute("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
         assert sorted(row[0] for row in reader.execute(f"SELECT id FROM {source}")) == expected_ids
-        writer.execute("UPDATE booking SET seat_count = seat_count + 1 WHERE id = 4000")
+        try:
+            writer.execute("UPDATE booking SET seat_count = seat_count + 1 WHERE id = 4000")
+        except psycopg.errors.LockNotAvailable as error:
+            raise AssertionError("the query locked booking 4000") from error
 
 
 @pytest.mark.parametrize("order", ["id", "created DESC"])
