@@ -86,9 +86,15 @@ void RequestRunner::start_request(Request request) {
 void RequestRunner::inherit_request() {
   bool is_waiting = false;
   std::size_t restarted_write_size = 0;
+  auto released_locks = session_.advisory_lock_counts.get_sorted_keys();
   session_.handle->call_write_thread([&](Interrupts&) {
     TransactionManager& manager = session_.handle->get_link().get_manager();
     is_waiting = manager.locks.get_state().find_waiter(session_.id) != nullptr;
+    std::erase_if(released_locks, [&](const auto& lock) {
+      return manager.locks.get_state().is_held(
+          session_.id,
+          {kAdvisoryLockSpace, lock.second, LockScope::kSession, LockTarget::make_key(lock.first)});
+    });
     if (commits_.is_prepared(session_.id)) return;
     const WriteId first_write_id = session_.progress->first_write_id;
     manager.versions.reserve_writes(session_.id, first_write_id);
@@ -97,7 +103,7 @@ void RequestRunner::inherit_request() {
   });
   session_.progress.edit().restarted_write_size = restarted_write_size;
   account_for_takeover(is_waiting);
-  is_step_restarted_ = true;
+  session_.released_advisory_locks = {released_locks.begin(), released_locks.end()};
   session_.reply.discard_output();
   session_.discard_unfinished_chunks();
   session_.staged_strings.expire_strings();
@@ -137,7 +143,6 @@ void RequestRunner::run_request() {
     }
     if (error) handle_error(std::move(*error));
     finish_step();
-    if (std::exchange(is_step_restarted_, false)) forget_released_advisory_locks();
     if (timed_statement_) [[unlikely]]
       finish_timing();
     if (session_.attachment->is_closing) return;
@@ -180,20 +185,6 @@ void RequestRunner::run_step() {
   } else if (!get_unread_input().empty()) {
     run_command();
   }
-}
-
-void RequestRunner::forget_released_advisory_locks() {
-  auto locks = session_.advisory_lock_counts.get_sorted_keys();
-  if (locks.empty()) return;
-  const LockState& state = session_.handle->get_link().get_manager().locks.get_state();
-  session_.handle->call_write_thread([&](Interrupts&) {
-    std::erase_if(locks, [&](const auto& lock) {
-      return state.is_held(session_.id, {kAdvisoryLockSpace, lock.second, LockScope::kSession,
-                                         LockTarget::make_key(lock.first)});
-    });
-  });
-  for (const auto& lock : locks) session_.advisory_lock_counts.erase(lock);
-  environment_.mark_changed(session_);
 }
 
 void RequestRunner::finish_step() {

@@ -49,9 +49,6 @@ class RequestRunner {
   void run_step();
   void wait_for_stream_capacity();
   void account_for_takeover(bool is_waiting);
-  // Forgets the advisory locks that the interrupted attempt has released, and its repetition has
-  // not. Suspends.
-  void forget_released_advisory_locks();
   void finish_step();
   void finish_reply(ReplyStatus status);
   void handle_error(SqlError error);
@@ -128,7 +125,6 @@ class RequestRunner {
   // An earlier primary may have sent the whole reply of such a request, so it is never partial.
   bool has_run_final_commit_ = false;
   bool is_reply_implied_by_commit_ = false;
-  bool is_step_restarted_ = false;
   bool is_work_refused_ = false;
 };
 

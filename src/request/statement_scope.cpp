@@ -154,6 +154,14 @@ void StatementScope::fix_transaction_snapshot() {
 }
 
 void StatementScope::apply_settings() {
+  if (!session_.released_advisory_locks.empty()) {
+    throw SqlException(
+        {.sqlstate = sqlstate::kSerializationFailure,
+         .message = "could not restart a statement that has released advisory locks",
+         .detail = fmt::format(
+             "Before a takeover it released {} locks that it would now keep. They stay released.",
+             session_.released_advisory_locks.size())});
+  }
   if (changed_settings_) {
     TransactionBlock(environment_, session_).edit_settings() = std::move(*changed_settings_);
   }
@@ -265,7 +273,9 @@ bool StatementScope::acquire_advisory_lock(std::string_view key, LockMode mode, 
       session_.advisory_lock_counts.get_slots().size() + changed_lock_counts_.size(),
       "advisory locks");
   if (!access_.lock_key(kAdvisoryLockSpace, key, mode, policy, LockScope::kSession)) return false;
-  ++edit_advisory_lock_count({std::string(key), mode});
+  const AdvisoryLock lock{std::string(key), mode};
+  ++edit_advisory_lock_count(lock);
+  session_.released_advisory_locks.erase(lock);
   return true;
 }
 
@@ -273,7 +283,10 @@ bool StatementScope::release_advisory_lock(std::string_view key, LockMode mode) 
   const AdvisoryLock lock{std::string(key), mode};
   std::uint64_t& count = edit_advisory_lock_count(lock);
   const bool was_held = count > 0;
-  if (was_held && --count == 0) access_.release_advisory_lock(key, mode);
+  if (was_held && --count == 0) {
+    session_.released_advisory_locks.erase(lock);
+    access_.release_advisory_lock(key, mode);
+  }
   // A statement can name any number of keys that its session does not hold.
   if (count == 0 && session_.advisory_lock_counts.find(lock) == nullptr)
     changed_lock_counts_.erase(lock);
@@ -282,10 +295,15 @@ bool StatementScope::release_advisory_lock(std::string_view key, LockMode mode) 
 
 void StatementScope::release_all_advisory_locks() {
   for (const auto& [lock, slot] : session_.advisory_lock_counts.get_slots()) {
-    changed_lock_counts_.try_emplace(lock);
+    changed_lock_counts_.try_emplace(lock, slot.value);
   }
-  for (auto& [lock, count] : changed_lock_counts_) count = 0;
-  access_.release_all_advisory_locks();
+  session_.released_advisory_locks.clear();
+  // The session may also hold locks that an earlier attempt of the statement took after this call.
+  access_.run_on_write_thread([&] {
+    for (auto& [lock, count] : changed_lock_counts_) {
+      if (std::exchange(count, 0) > 0) access_.release_advisory_lock(lock.first, lock.second);
+    }
+  });
 }
 
 bool StatementScope::signal_session(SessionId session_id, sql::SessionSignal signal) {

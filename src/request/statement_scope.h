@@ -42,7 +42,7 @@ class StatementScope final : private sql::SessionServices {
   // Fixes the transaction's snapshot and mode, if this is its first query.
   void fix_transaction_view();
   // These two are called after the step's last suspension. The second does both of the others.
-  void apply_settings();
+  void apply_settings();  // Throws 40001 if a restart has not repeated the release of a lock.
   void finish_step();
 
  private:

@@ -91,6 +91,8 @@ std::string_view Session::get_query_text() const {
 
 void Session::settle_advisory_locks() {
   if (!std::exchange(has_unsettled_advisory_locks, false)) return;
+  for (const auto& lock : std::exchange(released_advisory_locks, {}))
+    advisory_lock_counts.erase(lock);
   handle->post_effect([held_locks = advisory_lock_counts.get_sorted_keys()](
                           TransactionManager& manager, SessionId session_id) {
     manager.locks.release_advisory_locks_if(session_id, [&](const LockRequest& lock) {
@@ -118,6 +120,7 @@ void Session::drop_primary_state() {
   latest_statement.reset();
   latest_text.clear();
   has_unsettled_advisory_locks = false;
+  released_advisory_locks.clear();
   queued_request.reset();
   early_cancel.reset();
   unrepeated_signal_count = 0;

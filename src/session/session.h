@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -85,7 +86,7 @@ struct Session : SessionState {
   // Resets the state of the transaction, whose remaining portals become those of the session.
   void forget_transaction();
   // Releases the advisory locks whose count is zero, including any that an unfinished step
-  // took on an earlier primary.
+  // took on an earlier primary, and forgets those that it released there.
   void settle_advisory_locks();
   // Throws 54000 if `count` of `description`, such as "savepoints", leaves no room for another.
   static void check_object_count(std::size_t count, std::string_view description);
@@ -128,6 +129,8 @@ struct Session : SessionState {
       0;  // Mirrored since the request began or waited for the stream.
   bool is_marked_changed = false;
   bool has_unsettled_advisory_locks = false;
+  // Those that an earlier attempt of the step has released, and this one has not yet named.
+  std::set<std::pair<std::string, LockMode>> released_advisory_locks;
 
   // Primary only.
   std::optional<Request> queued_request;

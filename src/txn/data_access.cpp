@@ -383,13 +383,6 @@ void DataAccess::release_advisory_lock(std::string_view key, LockMode mode) {
   });
 }
 
-void DataAccess::release_all_advisory_locks() {
-  run_on_write_thread([&] {
-    mirror_snapshot();
-    manager_.locks.release_advisory_locks_if(session_id_, [](const LockRequest&) { return true; });
-  });
-}
-
 bool DataAccess::lock_entry(TreeId tree_id, std::string_view key, LockMode mode,
                             WaitPolicy policy) {
   const LockRequest request{tree_id, mode, LockScope::kTransaction, LockTarget::make_key(key),

@@ -140,9 +140,8 @@ class DataAccess {
   // The lock functions return false only with kNoWait. `space` is a tree or a lock space.
   bool lock_key(TreeId space, std::string_view key, LockMode mode,
                 WaitPolicy policy = WaitPolicy::kWait, LockScope scope = LockScope::kTransaction);
-  // These two release session-scope locks in kAdvisoryLockSpace.
+  // Releases a session-scope lock in kAdvisoryLockSpace.
   void release_advisory_lock(std::string_view key, LockMode mode);
-  void release_all_advisory_locks();
   // These two precede a kLocking read. They are granted only after the transactions that have
   // written an entry in the target have ended, and let those pass in the meantime.
   bool lock_entry(TreeId tree_id, std::string_view key, LockMode mode,

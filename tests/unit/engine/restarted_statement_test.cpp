@@ -83,8 +83,20 @@ TEST_F(RestartedStatementTest, ReleasesAnAdvisoryLockAtOnceAndForGood) {
   EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
   EXPECT_TRUE(other.run_query("SELECT pg_try_advisory_lock(3)").ends_with("D:t|C:SELECT 1|Z:I"));
   pair.take_over();
-  EXPECT_TRUE(waiter.wait_for_result(3s).ends_with("C:SELECT 1|Z:I"));
+  EXPECT_EQ(waiter.wait_for_result(3s), "E:40001|Z:I");
   EXPECT_TRUE(waiter.run_query("SELECT pg_advisory_unlock(3)").ends_with("D:f|C:SELECT 1|Z:I"));
+}
+
+TEST_F(RestartedStatementTest, KeepsALockThatItTookAfterReleasingAll) {
+  waiter.run_query("SELECT pg_advisory_lock(1)");
+  waiter.send_query("SELECT pg_advisory_unlock_all(), pg_advisory_lock(2), pg_sleep(3)");
+  EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+  EXPECT_EQ(other.run_query("SELECT pg_advisory_lock(1), pg_advisory_lock(2)"), "(waiting)");
+  pair.take_over();
+  EXPECT_TRUE(waiter.wait_for_result(4s).ends_with("C:SELECT 1|Z:I"));
+  EXPECT_EQ(other.wait_for_result(), "(waiting)");
+  waiter.run_query("SELECT pg_advisory_unlock_all()");
+  EXPECT_TRUE(other.wait_for_result().ends_with("C:SELECT 1|Z:I"));
 }
 
 TEST_F(RestartedStatementTest, ReadsNothingOfTheNextHolderOfAnAdvisoryLock) {
