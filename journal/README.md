@@ -126,9 +126,11 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A cursor over a sort or a join locked rows that it had not returned](bugs/cursor-locked-unfetched-rows.md)
 - [A pair that was cut off acknowledged commits after a forced promotion](bugs/cut-off-pair-after-promotion.md)
 - [A cycle of views could not be dropped, and blocked DDL on other tables](bugs/cycle-of-views.md)
+- [One damaged page on the only member stopped all commits, although the page was still cached](bugs/damaged-page-on-only-member.md)
 - [A node that needed a data copy exited at every restart if its disk was over half full](bugs/data-copy-space.md)
 - [A default or a view could name a sequence that was being dropped or renamed](bugs/definition-names-dropped-relation.md)
 - [`pair delete` without `--force` ended open transactions while the primary was paused](bugs/delete-assumes-no-sessions.md)
+- [Any role change excused a difference between the simulator's digests](bugs/digest-difference-excused-by-epoch.md)
 - [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
 - [A dumped view's column took the new name of a renamed enum type](bugs/dumped-view-column-follows-enum.md)
 - [A dumped view could return a newer column under another name, or not be restored](bugs/dumped-view-sees-newer-columns.md)
@@ -146,6 +148,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A gateway used several times its memory_limit](bugs/gateway-uncounted-memory.md)
 - [Two gateways that had each lost another member tied, and the sessions of one ended](bugs/gateways-tie.md)
 - [An unrelated UPDATE changed a generated column](bugs/generated-column-recomputed.md)
+- [Errors still revealed the rows that a view hides](bugs/hidden-row-errors.md)
 - [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)
 - [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
 - [`INTERVAL $1 MINUTE` was accepted, and read its parameter as seconds](bugs/interval-parameter-loses-unit.md)
@@ -156,6 +159,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An autocommit SELECT with over 256 KiB of parameters took locks](bugs/large-bind-split-from-execute.md)
 - [A session or old row of over 32 MiB kept every restarted node out of the pair](bugs/large-session-blocks-rejoin.md)
 - [A checkpoint's undo was read a page at a time, and held three times](bugs/large-undo-in-checkpoints.md)
+- [The independent check put no time bound on a request that can wait for a lock](bugs/lock-waits-without-time-bound.md)
 - [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
 - [Four slow expressions blocked every larger statement of other sessions](bugs/long-jobs-block-other-sessions.md)
 - [One gateway host with packet loss caused a handover every few seconds](bugs/lossy-gateway-handovers.md)
@@ -174,6 +178,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A forced promotion dropped or revived the last commits of a log, and reported no loss](bugs/promotion-misjudges-last-commits.md)
 - [The purge waited behind scans of whole tables, until every write failed with 53200](bugs/purge-behind-scans.md)
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
+- [The independent check accepted any delay before a waiter entered its queue](bugs/queue-entry-not-checked.md)
 - [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
 - [An optional group inside a loop captured wrongly, or aborted the primary](bugs/regex-optional-iterations-in-loop.md)
 - [A reinstated or promoted node shared a machine with another node of its pair](bugs/reinstatement-ignores-placement.md)
@@ -182,6 +187,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [While etcd was down, a repair made a member give up its role](bugs/repair-without-etcd.md)
 - [After a restore of etcd, two histories had the same epoch](bugs/repeated-epoch-after-restore.md)
 - [On a slow link, one bulk write withheld the replies of all sessions](bugs/reply-permits-expire-in-transit.md)
+- [Memory that no limit counted took a node past its documented size](bugs/resident-memory.md)
 - [A takeover repeated setval, so nextval returned values twice](bugs/restart-repeated-setval.md)
 - [Open: a member that restarts while etcd is down does not bring the replies back](bugs/restart-without-etcd.md)
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
@@ -192,6 +198,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A row's identity was only its primary key](bugs/row-identity.md)
 - [A stored value whose text exceeded 64 MiB could not be read or dumped](bugs/row-text-over-value-limit.md)
 - [DDL on a sequence did not wait for callers of nextval, and the wrong readers locked it](bugs/sequence-functions-take-no-lock.md)
+- [Allowing lost sessions turned off checks that do not depend on them](bugs/session-loss-allowance-too-wide.md)
 - [Five small differences in a session's settings and state](bugs/session-state-differences.md)
 - [set_config was dropped, unseen or forgotten](bugs/set-config-effects.md)
 - [Open: members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
@@ -209,6 +216,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A literal in a CHECK or an index changed its value with the column's type](bugs/stored-literal-follows-column-type.md)
 - [Two corrections of the binder broke stored indexes, constraints and views](bugs/stored-nullif-and-recursive-views.md)
 - [A relation name in a default or a CHECK was resolved at each write](bugs/stored-regclass-resolved-late.md)
+- [New checks refused views and conflict targets that the last release accepted](bugs/stricter-key-checks.md)
 - [A syntax error repeated the password](bugs/syntax-error-repeats-password.md)
 - [A takeover counted as idle time and as waiting for a standby, and lock_timeout started again](bugs/takeover-counted-against-timeouts.md)
 - [The time in `2024-01-15-10:30:00` was taken for a zone offset](bugs/time-after-hyphen.md)
@@ -217,6 +225,9 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Long keys in descending order made a tree too tall, and a rollback then aborted every node](bugs/tree-height.md)
 - [One DELETE of large rows passed both memory limits](bugs/undo-of-large-rows.md)
 - [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
+- [Two fault tests were changed for races that nobody had reproduced](bugs/unreplayed-test-races.md)
 - [ON CONFLICT looped for ever, dropped a row, or lost the row that it met](bugs/upsert-conflicts.md)
 - [VALUES had no column limit](bugs/values-without-column-limit.md)
+- [A lookup through a join view or EXCEPT scanned and locked whole tables](bugs/view-condition-scans.md)
 - [A view outlived the schema or the index in its literal, and every dump failed](bugs/view-literal-without-dependency.md)
+- [Volatile calls in window keys and group keys ran once for each mention](bugs/volatile-keys.md)
