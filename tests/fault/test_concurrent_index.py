@@ -197,3 +197,27 @@ def test_validation_admits_writers_of_the_referenced_table(cluster, connection):
     while not deletion.done():
         validator.execute(f"{validate}; ROLLBACK")
     deletion.result()
+
+
+@pytest.mark.parametrize("level", ["read committed", "serializable"])
+def test_validation_finds_a_violating_row_that_keeps_moving(cluster, level):
+    writer, validator = cluster.open_connection(), cluster.open_connection()
+    writer.execute(
+        """CREATE TABLE trains (id int PRIMARY KEY); INSERT INTO trains VALUES (1);
+        CREATE TABLE tickets (id int PRIMARY KEY, train_id int);
+        INSERT INTO tickets SELECT id, 1 FROM generate_series(1, 100000) id;
+        INSERT INTO tickets VALUES (1000000, 99);
+        ALTER TABLE tickets ADD FOREIGN KEY (train_id) REFERENCES trains NOT VALID"""
+    )
+    validator.execute(f"SET default_transaction_isolation = '{level}'")
+
+    def validate_repeatedly():
+        for _ in range(20):
+            with suppress(errors.ForeignKeyViolation):
+                validator.execute("ALTER TABLE tickets VALIDATE CONSTRAINT tickets_train_id_fkey")
+                raise AssertionError("the key was validated")
+
+    validation = start_call(validate_repeatedly)
+    while not validation.done():
+        writer.execute("UPDATE tickets SET id = -id WHERE id IN (-1000000, 1000000)")
+    validation.result()

@@ -317,7 +317,8 @@ void ForeignKeyEnforcer::run_check(const ForeignKeyCheck& check) {
   std::string_view subject = check.subject;
   const Row key = read_key(subject, constraint->foreign_key);
   const TableDefinition& referenced_table = constraint->referenced_table;
-  if (has_referenced_row(referenced_table, constraint->foreign_key, key, runtime_.get_access())) {
+  if (has_referenced_row(referenced_table, constraint->foreign_key, key, runtime_.get_access(),
+                         ReadMode::kLatest)) {
     return;
   }
   check_removed_key(*constraint, check);
@@ -380,25 +381,25 @@ void ForeignKeyEnforcer::validate_table(const TableDefinition& table,
                                         const ForeignKeyDefinition& foreign_key,
                                         const TableDefinition& referenced_table) {
   DataAccess& access = runtime_.get_access();
-  for (TableScanner scanner(table, access, ReadMode::kLatest); scanner.read_next();) {
+  // VALIDATE CONSTRAINT admits writers, so both tables are read as of one snapshot. That of a
+  // transaction may have a referenced row that was deleted before the key was added.
+  access.keep_snapshot();
+  access.refresh_snapshot();
+  const bool has_old_snapshot =
+      runtime_.get_context().concurrency_mode == ConcurrencyMode::kTransactionSnapshot;
+  const ReadMode mode = has_old_snapshot ? ReadMode::kLatest : ReadMode::kSnapshot;
+  for (TableScanner scanner(table, access, ReadMode::kSnapshot); scanner.read_next();) {
     const Row key = extract_columns(scanner.get_row(), foreign_key.columns);
-    if (!needs_referenced_row(foreign_key, key)) continue;
-    const auto lacks_referenced_row = [&] {
-      return count_nulls(key) > 0 ||
-             !has_referenced_row(referenced_table, foreign_key, key, access);
-    };
-    const auto has_same_reference = [&] {
-      const auto entry = access.read_entry(table.tree_id, scanner.get_key(), ReadMode::kLatest);
-      if (!entry) return false;
-      Row row(table.columns.size());
-      RowFormat(table).decode_row(scanner.get_key(), entry->value, row);
-      return are_columns_identical(foreign_key.columns, row, scanner.get_row());
-    };
-    // VALIDATE CONSTRAINT admits writers, who may remove or add both rows between two reads.
-    if (lacks_referenced_row() && has_same_reference() && lacks_referenced_row()) {
-      throw_missing_referenced_row(table, foreign_key, referenced_table, key,
-                                   runtime_.get_context());
+    if (!needs_referenced_row(foreign_key, key) ||
+        (count_nulls(key) == 0 &&
+         has_referenced_row(referenced_table, foreign_key, key, access, mode))) {
+      continue;
     }
+    const auto entry = access.read_entry(table.tree_id, scanner.get_key(), mode);
+    if (has_old_snapshot && (!entry || entry->is_newer_than_snapshot)) {
+      throw_concurrent_change(fmt::format("table \"{}\"", table.name));
+    }
+    throw_missing_referenced_row(table, foreign_key, referenced_table, key, runtime_.get_context());
   }
 }
 

@@ -62,10 +62,8 @@ Row extract_columns(std::span<const Value> row, std::span<const ColumnNumber> co
 
 bool has_referenced_row(const TableDefinition& referenced_table,
                         const ForeignKeyDefinition& foreign_key, std::span<const Value> key,
-                        DataAccess& access) {
-  return ReferencedEntry(referenced_table, foreign_key, key)
-      .read_row_key(access, ReadMode::kLatest)
-      .has_value();
+                        DataAccess& access, ReadMode mode) {
+  return ReferencedEntry(referenced_table, foreign_key, key).read_row_key(access, mode).has_value();
 }
 
 bool lock_referenced_row(const TableDefinition& referenced_table,

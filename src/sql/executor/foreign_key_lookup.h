@@ -15,10 +15,10 @@ namespace holdfast::sql {
 // Returns the values of `columns` in `row`.
 Row extract_columns(std::span<const Value> row, std::span<const ColumnNumber> columns);
 
-// Returns whether the latest version of `referenced_table` has `key`. Takes no lock.
+// Returns whether `referenced_table` has `key`. Takes no lock.
 bool has_referenced_row(const TableDefinition& referenced_table,
                         const ForeignKeyDefinition& foreign_key, std::span<const Value> key,
-                        DataAccess& access);
+                        DataAccess& access, ReadMode mode);
 
 // Locks the row of `referenced_table` that has `key` with kForKeyShare. Returns false if there is
 // none. Under a transaction snapshot, the snapshot must see the key, and its removal is 40001.
