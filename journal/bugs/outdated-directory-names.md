@@ -20,7 +20,7 @@ loses its data. A claim needs both. Refusing to serve instead of renaming would 
 the temporary name. The steps now repeat until the directory is unchanged.
 
 **Limits.** A deletion leaves no trace on nodes that were down, so the deleted pair serves until a node with a later claim starts. Renames by earlier
-releases have no time, and are not repeated.
+releases have no time, and are not repeated. The first version also renamed healthy pairs: see [name-claims-rename-healthy-pairs.md](name-claims-rename-healthy-pairs.md).
 
 **Cost.** A file `name` in each data directory. `name_time` replaces `former_names` in the directory; earlier directories are read unchanged.
 

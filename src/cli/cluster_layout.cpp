@@ -162,7 +162,9 @@ FleetDirectory ClusterLayout::build_initial_directory() const {
                                     .machine = node->name}};
   }
   for (const PairLayout& pair : pairs_) {
-    directory.pairs[pair.name] = {.spare_count = options_.spare_count};
+    // The earliest known time, so that the nodes repeat their renames if etcd loses its data.
+    directory.pairs[pair.name] = {.spare_count = options_.spare_count,
+                                  .name_time = std::chrono::microseconds(1)};
     for (const ProcessLayout& node : pair.nodes) assign_node(directory, node.name, pair.name);
   }
   return directory;

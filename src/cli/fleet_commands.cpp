@@ -30,11 +30,6 @@ struct FleetCommand {
   bool is_forced = false;
 };
 
-std::chrono::microseconds get_unix_time() {
-  return std::chrono::floor<std::chrono::microseconds>(
-      std::chrono::system_clock::now().time_since_epoch());
-}
-
 // Prints `nodes` with the role that each reports, or "unreachable".
 void print_nodes(FleetClient& fleet, const std::vector<DirectoryNode>& nodes, bool is_json) {
   const std::vector<nlohmann::json> statuses = fleet.fetch_statuses(nodes);

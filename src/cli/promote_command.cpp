@@ -99,6 +99,12 @@ void print_assumptions(const PromotionPlan& plan) {
         "This assumes that etcd has the latest record. If etcd was restored from a snapshot or "
         "forced into a new cluster, add --restored-etcd: later commits MAY BE LOST.\n");
   }
+  if (plan.assumes_no_later_promotion) {
+    fmt::print(
+        "This assumes that no node without a log above was promoted with --force since these nodes "
+        "last served. If one was, start it and its standby first: otherwise their commits are "
+        "lost.\n");
+  }
   if (plan.unconfirmed_position) {
     fmt::print("The log's commits after {} are kept, although they MAY HAVE BEEN REFUSED.\n",
                format_position(*plan.unconfirmed_position));

@@ -131,7 +131,8 @@ Epoch get_log_epoch(const Configuration& record) {
   return record.standby ? record.start_position.epoch : record.epoch;
 }
 
-// Only the members of `record` could have started a later epoch, and their logs would show it.
+// Short of a forced promotion, only the members of `record` could have started a later epoch, and
+// their logs would show it.
 bool has_all_members(const std::vector<PeerStatus>& nodes, const Configuration& record) {
   const std::optional<Member>& mirror = record.get_mirror();
   return find_node(nodes, record.primary.node_name) != nullptr &&
@@ -252,7 +253,8 @@ PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
 
   PromotionPlan plan{.loss_risk = settlement.loss_risk,
                      .latest_record = latest,
-                     .assumes_current_record = trusts_record && !has_all_members(nodes, latest)};
+                     .assumes_current_record = trusts_record && !has_all_members(nodes, latest),
+                     .assumes_no_later_promotion = !evidence.is_etcd_current};
   Lsn published_lsn = log.published_lsn;
   if (log.restore_point) published_lsn = std::max(published_lsn, log.restore_point->published_lsn);
   for (const Configuration& other : evidence.records) {

@@ -42,6 +42,8 @@ struct PromotionPlan {
   Configuration latest_record;  // In etcd or a data directory. `loss_risk` refers to it.
   // A member is absent, so only etcd says that no later epoch exists.
   bool assumes_current_record = false;
+  // Without a current record, no node shows whether absent nodes were promoted after its epoch.
+  bool assumes_no_later_promotion = false;
   // The commits after it are published without proof that they were not refused.
   std::optional<Position> unconfirmed_position;
 };

@@ -18,6 +18,13 @@ std::uint64_t get_release_count(const FleetDirectory& directory, const std::stri
   return entry == directory.release_counts.end() ? 0 : entry->second;
 }
 
+bool is_claim_later(const FleetDirectory& directory, const std::string& pair_name,
+                    const NameClaim& claim) {
+  const auto pair = directory.pairs.find(pair_name);
+  return pair != directory.pairs.end() && !lacks_name_time(directory, pair_name) &&
+         claim.name_time > pair->second.name_time;
+}
+
 }  // namespace
 
 std::string format_name_claim(const NameClaim& claim) {
@@ -36,11 +43,33 @@ std::optional<NameClaim> parse_name_claim(std::string_view text) try {
   return std::nullopt;
 }
 
+microseconds get_unix_time() {
+  return std::chrono::floor<microseconds>(std::chrono::system_clock::now().time_since_epoch());
+}
+
 void set_name_time(FleetDirectory& directory, const std::string& pair_name, microseconds time) {
   for (const auto& [name, pair] : directory.pairs) {
     time = std::max(time, pair.name_time + microseconds(1));
   }
   directory.pairs.at(pair_name).name_time = time;
+}
+
+bool lacks_name_time(const FleetDirectory& directory, const std::string& pair_name) {
+  const auto pair = directory.pairs.find(pair_name);
+  return pair != directory.pairs.end() && pair->second.name_time == microseconds::zero();
+}
+
+bool has_outdated_name_time(const FleetDirectory& directory, const std::string& pair_name,
+                            const NameClaim& claim) {
+  return !claim.is_deleted && claim.pair_name == pair_name &&
+         is_claim_later(directory, pair_name, claim);
+}
+
+void restore_name_time(FleetDirectory& directory, const NameClaim& claim) {
+  directory.pairs.at(claim.pair_name).name_time = claim.name_time;
+  if (claim.release_count > get_release_count(directory, claim.pair_name)) {
+    directory.release_counts[claim.pair_name] = claim.release_count;
+  }
 }
 
 std::optional<NameClaim> update_name_claim(const FleetDirectory& directory,
@@ -61,8 +90,7 @@ std::optional<NameClaim> update_name_claim(const FleetDirectory& directory,
 // The counts start again after the loss of etcd's data, and the times come from different clocks,
 // so both must agree.
 bool has_outdated_holder(const FleetDirectory& directory, const NameClaim& claim) {
-  const auto pair = directory.pairs.find(claim.pair_name);
-  return pair != directory.pairs.end() && claim.name_time > pair->second.name_time &&
+  return is_claim_later(directory, claim.pair_name, claim) &&
          claim.release_count > get_release_count(directory, claim.pair_name);
 }
 
@@ -76,17 +104,13 @@ std::string make_outdated_name(const FleetDirectory& directory, const std::strin
 
 bool can_restore_name(const FleetDirectory& directory, const std::string& pair_name,
                       const NameClaim& claim) {
-  const auto pair = directory.pairs.find(pair_name);
   return !claim.is_deleted && !directory.pairs.contains(claim.pair_name) &&
-         pair != directory.pairs.end() && claim.name_time > pair->second.name_time;
+         is_claim_later(directory, pair_name, claim);
 }
 
 void restore_name(FleetDirectory& directory, const std::string& pair_name, const NameClaim& claim) {
   rename_pair(directory, pair_name, claim.pair_name);
-  directory.pairs.at(claim.pair_name).name_time = claim.name_time;
-  if (claim.release_count > get_release_count(directory, claim.pair_name)) {
-    directory.release_counts[claim.pair_name] = claim.release_count;
-  }
+  restore_name_time(directory, claim);
 }
 
 }  // namespace holdfast

@@ -26,9 +26,21 @@ std::string format_name_claim(const NameClaim& claim);
 // Returns nothing if `text` is damaged.
 std::optional<NameClaim> parse_name_claim(std::string_view text);
 
+std::chrono::microseconds get_unix_time();
+
 // Sets the name_time of a pair that has just got its name to `time`, or after that of every pair.
 void set_name_time(FleetDirectory& directory, const std::string& pair_name,
                    std::chrono::microseconds time);
+
+// Returns whether the pair `pair_name` exists without a name_time. Earlier releases drop that field
+// whenever they write the directory, so no claim counts as later than such a pair's name.
+bool lacks_name_time(const FleetDirectory& directory, const std::string& pair_name);
+
+// Returns whether the pair `pair_name` has the claimed name, but got it again after its name_time.
+bool has_outdated_name_time(const FleetDirectory& directory, const std::string& pair_name,
+                            const NameClaim& claim);
+// Writes the claim's time and count, after which no earlier claim can rename the claimed pair.
+void restore_name_time(FleetDirectory& directory, const NameClaim& claim);
 
 // Returns the claim that `node`, whose data is that of its present or former pair, should store.
 std::optional<NameClaim> update_name_claim(const FleetDirectory& directory,

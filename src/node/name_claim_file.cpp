@@ -55,6 +55,7 @@ bool NameClaimFile::has_other_data(const std::string& pair_name) {
 // directory, so that also validates the records that it has read.
 void NameClaimFile::correct_directory() {
   read_files();
+  set_missing_name_time();
   if (!claim_) return;
   // Other nodes make their corrections at the same time.
   for (std::int64_t revision = -1; revision != fleet_.get_directory_revision();) {
@@ -62,7 +63,21 @@ void NameClaimFile::correct_directory() {
     rename_outdated_holder();
     retire_from_left_pair();
     restore_own_name();
+    restore_own_name_time();
   }
+}
+
+// The present name counts as the latest, because an earlier release may have renamed the pair.
+void NameClaimFile::set_missing_name_time() {
+  const std::string pair_name = fleet_.get_directory().get_node(node_name_).pair_name;
+  if (!data_id_ || !lacks_name_time(fleet_.get_directory(), pair_name)) return;
+  std::chrono::microseconds time = get_unix_time();
+  if (claim_) time = std::max(time, claim_->name_time + std::chrono::microseconds(1));
+  fleet_.update_directory([&](FleetDirectory& directory) {
+    if (lacks_name_time(directory, pair_name) && has_own_data(pair_name)) {
+      set_name_time(directory, pair_name, time);
+    }
+  });
 }
 
 void NameClaimFile::rename_outdated_holder() {
@@ -111,13 +126,30 @@ void NameClaimFile::restore_own_name() {
   fleet_.update_directory(rename_own_pair, move);
 }
 
+// Otherwise a node that has missed the reversal of a rename or deletion would repeat that change.
+void NameClaimFile::restore_own_name_time() {
+  const auto is_due = [&](const FleetDirectory& directory) {
+    return has_outdated_name_time(directory, directory.get_node(node_name_).pair_name, *claim_);
+  };
+  if (!is_due(fleet_.get_directory())) return;
+  fleet_.update_directory([&](FleetDirectory& directory) {
+    if (is_due(directory) && !has_other_data(claim_->pair_name)) {
+      restore_name_time(directory, *claim_);
+    }
+  });
+}
+
 void NameClaimFile::update_claim() {
   const DirectoryNode node = fleet_.get_directory().get_node(node_name_);
   if (node.state == NodeState::kUnassigned) return;
   read_files();
-  if (!data_id_ || (claim_ && can_restore_name(fleet_.get_directory(), node.pair_name, *claim_)))
-    return;
-  const std::optional<NameClaim> claim = update_name_claim(fleet_.get_directory(), node, claim_);
+  const FleetDirectory& directory = fleet_.get_directory();
+  // correct_directory() still needs the stored claim.
+  const bool is_correction_due =
+      claim_ && (can_restore_name(directory, node.pair_name, *claim_) ||
+                 has_outdated_name_time(directory, node.pair_name, *claim_));
+  if (!data_id_ || is_correction_due) return;
+  const std::optional<NameClaim> claim = update_name_claim(directory, node, claim_);
   if (claim == claim_ || (!claim->is_deleted && !has_own_data(claim->pair_name))) return;
   try {
     write_private_file(data_directory_ / kFileName, format_name_claim(*claim));

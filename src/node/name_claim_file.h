@@ -34,6 +34,8 @@ class NameClaimFile {
   void rename_outdated_holder();
   void retire_from_left_pair();
   void restore_own_name();
+  void restore_own_name_time();
+  void set_missing_name_time();
 
   FleetClient& fleet_;
   std::string node_name_;

@@ -17,6 +17,7 @@ from recovery_tools import (
     take_etcd_snapshot,
     wait_for_activity,
 )
+from released_data import DIRECTORY_KEY, read_etcd_value, write_etcd_value
 
 
 def add_label(cluster, pair_name, label):
@@ -133,6 +134,79 @@ def test_nodes_that_moved_return_to_their_last_pair(create_cluster):
     with start_without_waiting(cluster):
         promote_pair(cluster, "pair1")
         assert list_labels(cluster, "pair1") == ["first", "second"]
+
+
+def test_returning_node_does_not_repeat_a_reverted_rename(create_cluster):
+    cluster = create_cluster(buffer_pool="16MB")
+    take_etcd_snapshot(cluster)
+    rename_pairs(cluster, ("pair1", "sales"))
+    spare = cluster.find_node("spare")
+    wait_for_stored_name([spare], "sales")
+    claim_path = Path(spare.data_directory) / "name"
+    outdated_claim = claim_path.read_text()
+    rename_pairs(cluster, ("sales", "pair1"))
+    wait_for_stored_name(cluster.fetch_pair().nodes, "pair1")
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+    with start_without_waiting(cluster):
+        promote_pair(cluster, "pair1")
+        cluster.wait_until_in_sync()
+
+    kill_nodes(cluster, [node for node in cluster.fetch_pair().nodes if node.name == spare.name])
+    # The file of a node that has been down since the first rename.
+    claim_path.write_text(outdated_claim)
+    cluster.start_processes()
+    assert cluster.fetch_pair().name == "pair1"
+    wait_for_stored_name([spare], "pair1")
+
+
+def write_directory_in_first_format(cluster):
+    """Drop the fields that a node of 0.1.0 drops when it writes the directory."""
+    directory = json.loads(read_etcd_value(cluster, DIRECTORY_KEY))
+    del directory["release_counts"]
+    for pair in directory["pairs"].values():
+        del pair["name_time"]
+    write_etcd_value(cluster, DIRECTORY_KEY, json.dumps(directory))
+
+
+def test_returning_node_keeps_a_name_whose_time_was_dropped(create_cluster):
+    cluster = create_cluster(buffer_pool="16MB")
+    rename_pairs(cluster, ("pair1", "staging"))
+    spare = cluster.find_node("spare")
+    wait_for_stored_name([spare], "staging")
+    kill_nodes(cluster, [spare])
+    rename_pairs(cluster, ("staging", "sales"))
+    members = [cluster.find_node(role) for role in ("primary", "standby")]
+    wait_for_stored_name(members, "sales")
+    claim_paths = [Path(node.data_directory) / "name" for node in members]
+    previous_claim = claim_paths[0].read_text()
+    write_directory_in_first_format(cluster)
+    # Until they read that directory, the members would revert a wrong rename.
+    wait_until(lambda: all(path.read_text() != previous_claim for path in claim_paths))
+
+    cluster.start_processes()
+    assert cluster.fetch_pair().name == "sales"
+    wait_for_stored_name([spare], "sales")
+
+
+def test_deleted_pair_does_not_rename_a_successor_whose_time_was_dropped(create_cluster):
+    cluster = create_cluster(spares=0, pool_nodes=2, buffer_pool="16MB")
+    claim_paths = [Path(node.data_directory) / "name" for node in cluster.fetch_pair().nodes]
+    wait_for_stored_name(cluster.fetch_pair().nodes, "pair1")
+    run_command(cluster, "pair", "delete", "pair1", "--force")
+    wait_until(lambda: all(json.loads(path.read_text())["deleted"] for path in claim_paths))
+    run_command(cluster, "pair", "create", "pair1", "--nodes", "pool-node1", "pool-node2")
+
+    def has_name_time():
+        pairs = json.loads(read_etcd_value(cluster, DIRECTORY_KEY))["pairs"]
+        return all(pair.get("name_time") for pair in pairs.values())
+
+    with cluster.open_connection() as connection:
+        connection.execute("BEGIN; CREATE TABLE labels (label text)")
+        write_directory_in_first_format(cluster)
+        wait_until(has_name_time)
+        assert "release_counts" not in read_etcd_value(cluster, DIRECTORY_KEY)
+        connection.execute("COMMIT")
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="a deletion leaves no trace on stopped nodes")

@@ -299,3 +299,35 @@ def test_member_publishes_no_commit_that_a_lost_epoch_refused(create_cluster, mo
         wait_for_activity(standby, "to continue alone")
         run_command(cluster, "promote", "--force", *options)
         assert list_sales(cluster) == [1]
+
+
+def promote_former_members(cluster, tmp_path):
+    """Promote the spare, commit sale 2, and keep only the former members' disks from before that.
+
+    Return the report of their promotion with an empty etcd.
+    """
+    commit_sale(cluster, 1)
+    primary, standby, spare = find_nodes(cluster)
+    wait_for_last_commit(cluster, spare)
+    kill_nodes(cluster, [primary, standby])
+    for node in primary, standby:
+        shutil.copytree(node.data_directory, tmp_path / node.name)
+    wait_until(lambda: run_promote(cluster).returncode == 0)
+    run_command(cluster, "promote", "--force")
+    cluster.start_processes()
+    commit_sale(cluster, 2)
+    cluster.stop_processes()
+    for node in primary, standby, spare:
+        shutil.rmtree(node.data_directory)
+    for node in primary, standby:
+        shutil.move(tmp_path / node.name, node.data_directory)
+    return promote_after_etcd_loss(cluster)
+
+
+def test_report_names_its_assumption_of_no_later_promotion(cluster, tmp_path):
+    assert "was promoted with --force since" in promote_former_members(cluster, tmp_path)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a promotion leaves no trace on stopped nodes")
+def test_former_members_detect_a_later_promotion(cluster, tmp_path):
+    assert "No acknowledged commit is lost" not in promote_former_members(cluster, tmp_path)

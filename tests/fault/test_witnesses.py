@@ -60,6 +60,9 @@ def test_restored_etcd_leads_to_the_nodes_that_it_has_in_the_pool(create_cluster
 
     with start_without_waiting(cluster):
         expect_refusal(old_nodes[0])
+        # wait_for_promotion() waits only for the nodes that are in the pair.
+        new_names = {node.name for node in new_nodes}
+        wait_until(lambda: new_names <= {node.name for node in cluster.fetch_pair().nodes})
         assert "No acknowledged commit is lost" in wait_for_promotion(cluster).stdout
         assert list_sales(cluster) == [1, 2]
         commit_sale(cluster, 3)
