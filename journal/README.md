@@ -143,6 +143,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The idle timeout ended a session that was sending a pipeline or reading a reply](bugs/gateway-activity-counted-as-idle.md)
 - [A gateway authority with a second OU could certify nodes and administrators](bugs/gateway-authority-with-two-units.md)
 - [The gateway closed some connections too early, and others too late](bugs/gateway-closing-connections.md)
+- [A gateway's death ends its open transactions (open)](bugs/gateway-death-ends-sessions.md)
 - [A gateway at its open file limit could not reconnect to a node](bugs/gateway-descriptor-limit.md)
 - [A process with the gateway's user could read a node's data through /proc](bugs/gateway-reads-node-data-through-proc.md)
 - [A gateway used several times its memory_limit](bugs/gateway-uncounted-memory.md)
@@ -227,6 +228,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
 - [Two fault tests were changed for races that nobody had reproduced](bugs/unreplayed-test-races.md)
 - [ON CONFLICT looped for ever, dropped a row, or lost the row that it met](bugs/upsert-conflicts.md)
+- [VALIDATE CONSTRAINT accepted a foreign key that a moving row violated](bugs/validation-misses-moved-row.md)
 - [VALUES had no column limit](bugs/values-without-column-limit.md)
 - [A lookup through a join view or EXCEPT scanned and locked whole tables](bugs/view-condition-scans.md)
 - [A view outlived the schema or the index in its literal, and every dump failed](bugs/view-literal-without-dependency.md)

@@ -78,6 +78,19 @@ def test_pipeline_is_not_idle(cluster):
         assert query_value(connection, "SELECT count(*) FROM seats") == 25
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="the idle timer starts after every request")
+def test_session_is_not_idle_before_sync(cluster, resources):
+    stream = open_socket(cluster, resources, f"{IDLE_TIMEOUT}; BEGIN; SELECT pg_advisory_lock(1)")
+    stream.sendall(
+        encode_message(b"P", "", "SELECT 1", suffix=bytes(2))
+        + encode_message(b"B", "", "", suffix=bytes(6))
+        + encode_message(b"E", "", suffix=bytes(4))
+        + encode_message(b"H")
+    )
+    time.sleep(5)
+    assert not query_value(cluster.open_connection(), "SELECT pg_try_advisory_lock(1)")
+
+
 def test_idle_time_starts_when_the_reply_has_been_read(cluster, resources):
     observer = cluster.open_connection()
     count_locks = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"

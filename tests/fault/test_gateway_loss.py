@@ -76,3 +76,10 @@ def test_cancel_reaches_a_request_that_its_gateway_resends_late(networked_cluste
     assert update.exception(timeout=10).sqlstate == "57014"
     holder.execute("ROLLBACK")
     assert query_value(waiter, INCREMENT) == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the driver's socket ends with the gateway")
+def test_transaction_continues_after_its_gateway_dies(networked_cluster):
+    holder = open_lock_holder(networked_cluster)
+    networked_cluster.kill_processes(LOST_GATEWAY)
+    assert start_call(holder.execute, "COMMIT").exception(timeout=30) is None

@@ -1,4 +1,6 @@
-"""A statement that a takeover restarts, near the node's memory limit."""
+"""Statements that a takeover restarts."""
+
+from concurrent.futures import wait
 
 import pytest
 from postgres_tools import start_call
@@ -22,3 +24,24 @@ def test_update_that_needs_over_half_of_the_total_memory(cluster, has_takeover):
         cluster.kill_node("primary")
     holder.execute("ROLLBACK")
     assert update.exception(timeout=30) is None
+
+
+RELEASED_AGAIN = pytest.mark.xfail(
+    raises=AssertionError, reason="the restart releases the lock that the statement took again"
+)
+
+
+@pytest.mark.parametrize("has_takeover", [False, pytest.param(True, marks=RELEASED_AGAIN)])
+def test_statement_keeps_an_advisory_lock_that_it_took_again(cluster, has_takeover):
+    blocker, holder, waiter = (cluster.open_connection() for _ in range(3))
+    blocker.execute("SELECT pg_advisory_lock(2)")
+    holder.execute("SELECT pg_advisory_lock(1)")
+    statement = "SELECT pg_advisory_unlock(1), pg_advisory_lock(1), pg_advisory_lock(2)"
+    relock = start_call(holder.execute, statement)
+    cluster.wait_for_lock_waiters(1)
+    start_call(waiter.execute, "SELECT pg_advisory_lock(1)")
+    cluster.wait_for_lock_waiters(2)
+    if has_takeover:
+        cluster.kill_node("primary")
+    blocker.execute("SELECT pg_advisory_unlock(2)")
+    assert wait([relock], timeout=10).done and relock.exception() is None
