@@ -163,7 +163,7 @@ def test_returning_node_does_not_repeat_a_reverted_rename(create_cluster):
 def write_directory_in_first_format(cluster):
     """Drop the fields that a node of 0.1.0 drops when it writes the directory."""
     directory = json.loads(read_etcd_value(cluster, DIRECTORY_KEY))
-    del directory["release_counts"]
+    directory.pop("release_counts", None)
     for pair in directory["pairs"].values():
         del pair["name_time"]
     write_etcd_value(cluster, DIRECTORY_KEY, json.dumps(directory))
@@ -220,3 +220,21 @@ def test_pair_that_was_deleted_while_down_does_not_get_its_name_back(create_clus
     restore_snapshots(cluster)
     cluster.start_processes()
     assert cluster.fetch_pair().name != "pair1"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a directory without name times is not corrected")
+def test_rename_is_repeated_after_a_snapshot_of_an_earlier_release(create_cluster):
+    cluster = create_cluster(spares=0)
+    kill_nodes(cluster, cluster.fetch_pair().nodes)
+    write_directory_in_first_format(cluster)
+    take_etcd_snapshot(cluster)
+    cluster.start_processes()
+    rename_pairs(cluster, ("pair1", "sales"))
+    nodes = cluster.fetch_pair().nodes
+    wait_for_stored_name(nodes, "sales")
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        wait_for_activity(nodes[0], "cannot recover", "serving", "mirroring")
+        assert cluster.fetch_pair().name == "sales"
