@@ -51,6 +51,24 @@ std::size_t sum_restarted_write_size(const Session& session) {
   return session.transaction->restarted_write_size + session.progress->restarted_write_size;
 }
 
+// Throws 40001 if a restart could not return to the snapshot that its earlier attempt has mirrored.
+// That attempt may have released the lock, and a newer snapshot contains the next holder's commits.
+void check_snapshot_restored(const Session& session, const sql::ExecutionContext& context) {
+  if (context.concurrency_mode == ConcurrencyMode::kTwoPhaseLocking) return;
+  context.access.run_on_write_thread([&] {
+    const auto& snapshots = session.handle->get_link().get_manager().inherited_snapshots;
+    const auto inherited = snapshots.find(session.id);
+    if (inherited == snapshots.end() ||
+        inherited->second.get_lsn() == context.access.get_snapshot_lsn()) {
+      return;
+    }
+    throw SqlException({.sqlstate = sqlstate::kSerializationFailure,
+                        .message = "could not restart a statement that releases advisory locks",
+                        .detail = "Its snapshot from before a takeover has expired, or predates a "
+                                  "schema change. Locks that it has released stay released."});
+  });
+}
+
 }  // namespace
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session, Purpose purpose)
@@ -280,6 +298,7 @@ bool StatementScope::acquire_advisory_lock(std::string_view key, LockMode mode, 
 }
 
 bool StatementScope::release_advisory_lock(std::string_view key, LockMode mode) {
+  check_snapshot_restored(session_, context_);
   const AdvisoryLock lock{std::string(key), mode};
   std::uint64_t& count = edit_advisory_lock_count(lock);
   const bool was_held = count > 0;
@@ -294,6 +313,7 @@ bool StatementScope::release_advisory_lock(std::string_view key, LockMode mode) 
 }
 
 void StatementScope::release_all_advisory_locks() {
+  check_snapshot_restored(session_, context_);
   for (const auto& [lock, slot] : session_.advisory_lock_counts.get_slots()) {
     changed_lock_counts_.try_emplace(lock, slot.value);
   }

@@ -548,8 +548,11 @@ void DataAccess::restore_mirrored_snapshot(absl::FunctionRef<bool()> is_usable) 
 }
 
 void DataAccess::mirror_snapshot() {
-  if (owns_snapshot_ && snapshot_lsn_ != kNoSnapshotLsn && is_on_write_thread())
+  // The first attempt's snapshot stays mirrored, so that each restart knows if it has another one.
+  if (owns_snapshot_ && snapshot_lsn_ != kNoSnapshotLsn && is_on_write_thread() &&
+      !manager_.inherited_snapshots.contains(session_id_)) {
     manager_.locks.set_statement_snapshot(session_id_, snapshot_lsn_);
+  }
 }
 
 Lsn DataAccess::get_snapshot_lsn() const {

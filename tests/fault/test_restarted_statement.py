@@ -45,3 +45,22 @@ def test_statement_keeps_an_advisory_lock_that_it_took_again(cluster, has_takeov
         cluster.kill_node("primary")
     blocker.execute("SELECT pg_advisory_unlock(2)")
     assert wait([relock], timeout=10).done and relock.exception() is None
+
+
+REQUESTED_AGAIN = pytest.mark.xfail(
+    raises=AssertionError, reason="the restart requests the lock that the statement has released"
+)
+
+
+@pytest.mark.parametrize("has_takeover", [False, pytest.param(True, marks=REQUESTED_AGAIN)])
+def test_statement_does_not_wait_for_an_advisory_lock_that_it_released(cluster, has_takeover):
+    blocker, holder, next_holder = (cluster.open_connection() for _ in range(3))
+    blocker.execute("SELECT pg_advisory_lock(2)")
+    statement = "SELECT pg_advisory_lock(1), pg_advisory_unlock(1), pg_advisory_lock(2)"
+    call = start_call(holder.execute, statement)
+    cluster.wait_for_lock_waiters(1)
+    next_holder.execute("SELECT pg_advisory_lock(1)")
+    if has_takeover:
+        cluster.kill_node("primary")
+    blocker.execute("SELECT pg_advisory_unlock(2)")
+    assert wait([call], timeout=10).done and call.exception() is None

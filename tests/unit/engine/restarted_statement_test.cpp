@@ -112,6 +112,25 @@ TEST_F(RestartedStatementTest, ReadsNothingOfTheNextHolderOfAnAdvisoryLock) {
   EXPECT_EQ(waiter.run_query("SELECT max(fare) FROM seats"), "T:max|D:1|C:SELECT 1|Z:I");
 }
 
+TEST_F(RestartedStatementTest, FailsIfItReleasesAnAdvisoryLockWithoutItsSnapshot) {
+  for (const char* statement :
+       {"SELECT fare, pg_advisory_unlock(1), pg_sleep(2) FROM seats WHERE id = 3",
+        "SELECT fare, pg_advisory_unlock_all(), pg_sleep(2) FROM seats WHERE id = 3",
+        "UPDATE seats SET fare = 0 WHERE id = 6 RETURNING pg_advisory_unlock(1), pg_sleep(2)"}) {
+    SCOPED_TRACE(statement);
+    waiter.run_query("SELECT pg_advisory_lock(1)");
+    waiter.run_query(kBegin);
+    EXPECT_EQ(waiter.run_query(statement), "(waiting)");
+    other.run_query("SELECT pg_advisory_xact_lock(1); UPDATE seats SET fare = 1 WHERE id = 3");
+    EXPECT_EQ(other.run_query(fmt::format("COMMENT ON TABLE seats IS '{}'", statement)),
+              "C:COMMENT|Z:I");
+    pair.take_over();
+    EXPECT_TRUE(waiter.wait_for_result(3s).ends_with("E:40001|Z:E"));
+    waiter.run_query("ROLLBACK");
+    EXPECT_TRUE(waiter.run_query("SELECT pg_advisory_unlock(1)").ends_with("D:f|C:SELECT 1|Z:I"));
+  }
+}
+
 TEST_F(RestartedStatementTest, LocksNoRowThatItsSnapshotLacked) {
   const std::string update = kBegin + "UPDATE seats SET fare = fare + 1";
   holder.run_query(update + " WHERE id = 6");
