@@ -160,12 +160,14 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An autocommit SELECT with over 256 KiB of parameters took locks](bugs/large-bind-split-from-execute.md)
 - [A session or old row of over 32 MiB kept every restarted node out of the pair](bugs/large-session-blocks-rejoin.md)
 - [A checkpoint's undo was read a page at a time, and held three times](bugs/large-undo-in-checkpoints.md)
+- [A late answer from etcd extended the lease, so a replaced pair acknowledged commits](bugs/late-etcd-answer-extends-lease.md)
 - [The independent check put no time bound on a request that can wait for a lock](bugs/lock-waits-without-time-bound.md)
 - [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
 - [Four slow expressions blocked every larger statement of other sessions](bugs/long-jobs-block-other-sessions.md)
 - [One gateway host with packet loss caused a handover every few seconds](bugs/lossy-gateway-handovers.md)
 - [`11:59:59.9999999 PM` was stored as noon](bugs/meridiem-after-rounding.md)
 - [Most of PostgreSQL's zone abbreviations were invalid input](bugs/missing-zone-abbreviations.md)
+- [The nodes' corrections of the directory renamed healthy pairs](bugs/name-claims-rename-healthy-pairs.md)
 - [A cascade deleted rows that a NO ACTION key protects](bugs/no-action-after-cascades.md)
 - [NULLIF converted a date or a timestamp to the other argument's type](bugs/nullif-converts-time.md)
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
@@ -177,6 +179,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A primary that had lost the gateways and etcd kept its role](bugs/primary-without-gateways-and-etcd.md)
 - [Locks and ON CONFLICT needed other privileges than in PostgreSQL](bugs/privileges-of-locks-and-upserts.md)
 - [A forced promotion dropped or revived the last commits of a log, and reported no loss](bugs/promotion-misjudges-last-commits.md)
+- [After the loss of etcd's data, `promote` missed an earlier promotion and reported no loss](bugs/promotion-misses-earlier-promotion.md)
 - [The purge waited behind scans of whole tables, until every write failed with 53200](bugs/purge-behind-scans.md)
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
 - [The independent check accepted any delay before a waiter entered its queue](bugs/queue-entry-not-checked.md)

@@ -12,6 +12,8 @@ namespace holdfast {
 struct StoredValue {
   std::string value;
   std::int64_t revision = 0;  // 0 if the key is absent.
+  // When the answered request was sent, if the store may answer a call with an earlier request.
+  TimePoint request_time = TimePoint::max();
 };
 
 // One key of a linearizable store: a pair's configuration record in etcd. The functions must be

@@ -56,16 +56,21 @@ bool ConfigurationTracker::may_have_missed_epoch() const {
   return !up_to_date_time_ || context_.loop.get_time() - *up_to_date_time_ >= kMinRestoreDuration;
 }
 
-bool ConfigurationTracker::read_majority(Duration timeout) {
+std::optional<TimePoint> ConfigurationTracker::read_majority(Duration timeout) {
+  TimePoint request_time = context_.loop.get_time();
   const std::vector<StoredValue> values = store_.read_majority(timeout);
   for (const StoredValue& value : values) {
     if (value.revision != 0) learn_from_peer({parse_configuration(value.value), value.revision});
+    request_time = std::min(request_time, value.request_time);
   }
-  return !values.empty();
+  return values.empty() ? std::nullopt : std::optional(request_time);
 }
 
-bool ConfigurationTracker::read_record(Duration timeout) {
-  return handle_answer(store_.read_value(timeout));
+std::optional<TimePoint> ConfigurationTracker::read_record(Duration timeout) {
+  const TimePoint start_time = context_.loop.get_time();
+  const std::optional<StoredValue> answer = store_.read_value(timeout);
+  if (!handle_answer(answer)) return std::nullopt;
+  return std::min(start_time, answer->request_time);
 }
 
 // A late answer would not do for a slow store, because the probe changes with each progress write.

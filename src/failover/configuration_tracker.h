@@ -26,10 +26,11 @@ class ConfigurationTracker {
   // Notes that a status of `sender` echoes one that this node sent at `echo_time`.
   void learn_echo(const Member& sender, TimePoint echo_time);
 
-  // Reads the record. Suspends, and returns whether the store answered within `timeout`.
-  bool read_record(Duration timeout);
+  // Reads the record. Suspends, and returns nothing unless the store answered within `timeout`.
+  // The answer is at least as recent as the returned time.
+  std::optional<TimePoint> read_record(Duration timeout);
   // Likewise, with ConfigurationStore::read_majority().
-  bool read_majority(Duration timeout);
+  std::optional<TimePoint> read_majority(Duration timeout);
   // Returns whether the record can be written, which a node checks before it gives up anything for
   // a change. Suspends, unless that has been shown within `max_age`.
   bool check_availability(Duration max_age);

@@ -89,9 +89,9 @@ void PromotionFence::renew_lease_from_majority() {
         !tracker_.get_latest()->configuration.has_member(context_.self.node_name)) {
       continue;
     }
-    const TimePoint start_time = context_.loop.get_time();
-    if (!tracker_.read_majority(kInterval) || is_replaced_primary()) continue;
-    own_lease_end_time_ = std::max(own_lease_end_time_, start_time + kReplyPeriod);
+    const std::optional<TimePoint> request_time = tracker_.read_majority(kInterval);
+    if (!request_time || is_replaced_primary()) continue;
+    own_lease_end_time_ = std::max(own_lease_end_time_, *request_time + kReplyPeriod);
     update_reply_deadline();
   }
 }
@@ -106,27 +106,32 @@ void PromotionFence::update_reply_deadline() {
 void PromotionFence::check_periodically() {
   while (true) {
     const TimePoint start_time = context_.loop.get_time();
-    bool has_answer = read_record();
+    std::optional<TimePoint> request_time = read_record();
     // After a pause of the process, the first answer may be that of a request from before it.
-    if (has_answer && start_time >= attempt_deadline_) has_answer = read_record();
+    if (request_time && start_time >= attempt_deadline_) request_time = read_record();
     if (!is_replaced_primary()) {
       attempt_deadline_ = start_time + kReplyPeriod;
-      if (has_answer) own_lease_end_time_ = std::max(own_lease_end_time_, attempt_deadline_);
+      if (request_time) {
+        own_lease_end_time_ = std::max(own_lease_end_time_, *request_time + kReplyPeriod);
+      }
       update_reply_deadline();
     }
-    // A lease must not expire after an election has ended.
-    const Duration interval = has_answer ? kCheckInterval : kCheckInterval / kRequestsPerCheck;
+    // A lease must not expire after an election has ended, or because an answer was late.
+    const bool is_current = request_time && *request_time >= start_time;
+    const Duration interval = is_current ? kCheckInterval : kCheckInterval / kRequestsPerCheck;
     context_.scheduler.sleep_for(
         std::max(start_time + interval - context_.loop.get_time(), Duration{}));
   }
 }
 
-// Returns whether the store answered. Takes at most kCheckInterval.
-bool PromotionFence::read_record() {
+// Like ConfigurationTracker::read_record(). Takes at most kCheckInterval.
+std::optional<TimePoint> PromotionFence::read_record() {
   for (int count = 0; count < kRequestsPerCheck; ++count) {
-    if (tracker_.read_record(kCheckInterval / kRequestsPerCheck)) return true;
+    if (const auto request_time = tracker_.read_record(kCheckInterval / kRequestsPerCheck)) {
+      return request_time;
+    }
   }
-  return false;
+  return std::nullopt;
 }
 
 bool PromotionFence::is_replaced_primary() const {

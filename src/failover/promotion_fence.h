@@ -26,7 +26,7 @@ class PromotionFence {
 
  private:
   void check_periodically();
-  bool read_record();
+  std::optional<TimePoint> read_record();
   void renew_lease(const PeerMonitor& peers);
   void renew_lease_from_majority();
   void update_reply_deadline();

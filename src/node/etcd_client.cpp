@@ -149,6 +149,7 @@ std::optional<StoredValue> EtcdClient::call_etcd(const std::string& path, const 
       const json response = json::parse(result.body);
       check_raft_term(response);
       StoredValue stored = parse_response(response);
+      stored.request_time = result.send_time;
       if (failing_paths_.erase(path) > 0 && failing_paths_.empty()) {
         spdlog::info("etcd at {} answers again", endpoints_[endpoint_index_]);
       }
@@ -198,8 +199,10 @@ HttpResult EtcdClient::wait_for_result(HttpRequest request) {
     ++pending.count;
     pending.last_send_time = loop_.get_time();
     request.timeout += kMaxAnswerLateness;
-    http_client_.send_request(std::move(request), [&loop = loop_,
-                                                   deliver_result](HttpResult result) {
+    http_client_.send_request(std::move(request), [&loop = loop_, deliver_result,
+                                                   send_time =
+                                                       pending.last_send_time](HttpResult result) {
+      result.send_time = send_time;
       loop.post_callback([deliver_result, result = std::move(result)] { deliver_result(result); });
     });
   } else {

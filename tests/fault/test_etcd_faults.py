@@ -10,6 +10,7 @@ from history_checker import Allowances
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
 from network_namespaces import list_two_way_links
 from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
+from postgres_tools import start_call
 from recorded_workload import run_recorded_workload
 
 # More than the nodes' etcd_timeout of 250 ms.
@@ -168,3 +169,19 @@ def test_pair_keeps_serving_without_the_spare_while_etcd_makes_no_progress(netwo
         with cluster.network.drop_links(links + list_two_way_links(ETCD_MEMBERS, ETCD_MEMBERS)):
             time.sleep(3 * OBSERVATION_S)
             workload.wait_for_progress()
+
+
+def test_late_answers_from_etcd_do_not_extend_the_lease(create_proxied_cluster):
+    """An answer that is older than the lease may precede a forced promotion of the spare."""
+    cluster, proxies = create_proxied_cluster()
+    connection = cluster.open_connection()
+    cluster.kill_node("spare")
+    for proxy in proxies:
+        proxy.delay_s = 4
+    time.sleep(8)
+    query = start_call(connection.execute, "SELECT 1")
+    time.sleep(5)
+    assert not query.done()
+    for proxy in proxies:
+        proxy.delay_s = 0
+    query.result(timeout=20)

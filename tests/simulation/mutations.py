@@ -245,7 +245,9 @@ MUTATIONS = {
         (STREAM, "expiry_time, context_.reply_deadline", "expiry_time, TimePoint::max()")
     ],
     "a pair with a spare needs a lease": [(FENCE, "has_spare() ?", "false ?")],
-    "a lease needs an answer of etcd": [(FENCE, "if (has_answer) own_lease", "own_lease")],
+    "a lease needs an answer of etcd": [
+        (FENCE, "if (request_time) {", "request_time = start_time; {")
+    ],
     "the standby passes its lease on": [
         (FENCE, "*echo_time + peer.remaining_lease", "TimePoint{}")
     ],
