@@ -54,7 +54,8 @@ void BlockingCallPool::wait_for_call(const std::shared_ptr<Call>& call) {
   });
   submit_call(call);
   call->completion.wait_until([&] { return call->is_complete; });
-  if (call->failure) std::rethrow_exception(call->failure);
+  // The worker may hold the last reference to `call`, and must not free the exception.
+  if (call->failure) std::rethrow_exception(std::exchange(call->failure, nullptr));
 }
 
 void BlockingCallPool::submit_call(const std::shared_ptr<Call>& call) {
