@@ -192,6 +192,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a restore of etcd, two histories had the same epoch](bugs/repeated-epoch-after-restore.md)
 - [On a slow link, one bulk write withheld the replies of all sessions](bugs/reply-permits-expire-in-transit.md)
 - [Memory that no limit counted took a node past its documented size](bugs/resident-memory.md)
+- [After COMMENT ON, a restarted statement read outside its advisory lock](bugs/restart-lost-snapshot-after-unlock.md)
 - [A takeover repeated setval, so nextval returned values twice](bugs/restart-repeated-setval.md)
 - [Open: a member that restarts while etcd is down does not bring the replies back](bugs/restart-without-etcd.md)
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
