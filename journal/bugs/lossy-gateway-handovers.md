@@ -15,5 +15,7 @@ to it only after a difference of 6 s.
 **Cost.** The first handover still happens. While one gateway loses packets, a real cut between another and the primary can stall that
 one for 6 s, which is below the 10 s after which its sessions end.
 
+**Open.** A later run of the first case, on a busy machine, had 2 handovers in 60 s. `test_lossy_gateway_causes_at_most_one_handover` may fail likewise.
+
 **Tests.** `SwitchoverTest.ClientWithPacketLossCausesAtMostOneHandover`, and `EachOfSeveralCutsFromThePrimaryCausesAPromptHandover` for the
 opposite.

@@ -112,6 +112,9 @@ In one run of `bench/peak --short --rate-fraction 0.4 --fault kill pause cut` on
 
 The window remains where no spare can join: in a pair without one, and while the spare is rebuilding its state.
 
+A later run of the case with packet loss, on a busy machine, refused nothing, but a lossy primary stayed a member for 6.4 s and one statement took
+6.1 s. The cause is not known. `test_lossy_primary_stalls_no_statement_beyond_the_bound` may fail likewise.
+
 ## Tests
 
 `CandidateTest`, `TransitionsTest`, the scenarios `stepwise` and `degraded`, and `tests/fault/test_candidates.py`.
