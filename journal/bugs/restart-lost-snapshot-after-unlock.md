@@ -14,8 +14,6 @@ because that misses one which the statement has taken again.
 **Cost.** A statement that writes also fails in this case if its first attempt had not yet reached the release. One that has lost its snapshot
 takes another new one at each further takeover.
 
-**Still open.** The same tester showed that a restart repeats earlier advisory calls: it waits for a lock that it had taken and released, which can
-end in 40P01, and it releases a lock that it had taken again. Skipping those calls needs their keys and results in the mirrored session state,
-because a restart may make other calls. That was not tried. `tests/fault/test_restarted_statement.py` has an expected failure for each.
+The same tester showed that a restart [repeated earlier advisory calls](restart-repeated-advisory-calls.md).
 
 **Test.** `RestartedStatementTest.FailsIfItReleasesAnAdvisoryLockWithoutItsSnapshot`.

@@ -90,10 +90,10 @@ void RequestRunner::inherit_request() {
   session_.handle->call_write_thread([&](Interrupts&) {
     TransactionManager& manager = session_.handle->get_link().get_manager();
     is_waiting = manager.locks.get_state().find_waiter(session_.id) != nullptr;
-    std::erase_if(released_locks, [&](const auto& lock) {
-      return manager.locks.get_state().is_held(
-          session_.id,
-          {kAdvisoryLockSpace, lock.second, LockScope::kSession, LockTarget::make_key(lock.first)});
+    if (const SessionLocks* locks = manager.locks.get_state().find_session(session_.id))
+      session_.call_log.start_replay(locks->statement_calls);
+    std::erase_if(released_locks, [&](const AdvisoryLock& lock) {
+      return !session_.has_released_advisory_lock(lock);
     });
     if (commits_.is_prepared(session_.id)) return;
     const WriteId first_write_id = session_.progress->first_write_id;
@@ -192,6 +192,7 @@ void RequestRunner::finish_step() {
   session_.handle->finish_step(session_.transaction->keeps_every_lock());
   forget_sent_signals(session_);
   session_.setval_calls.erase_from({});
+  session_.call_log.clear();
   RequestProgress& progress = session_.progress.edit();
   progress.message_offset += std::exchange(command_size_, 0);
   progress.first_write_id = session_.handle->get_next_write_id();

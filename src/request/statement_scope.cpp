@@ -69,6 +69,17 @@ void check_snapshot_restored(const Session& session, const sql::ExecutionContext
   });
 }
 
+// Throws 40001 if a restart relies on an advisory lock that its earlier attempt has released.
+void check_advisory_locks_held(const Session& session) {
+  if (session.released_advisory_locks.empty()) return;
+  throw SqlException(
+      {.sqlstate = sqlstate::kSerializationFailure,
+       .message = "could not restart a statement that has released advisory locks",
+       .detail = fmt::format(
+           "Before a takeover it released {} locks that it would now need. They stay released.",
+           session.released_advisory_locks.size())});
+}
+
 }  // namespace
 
 StatementScope::StatementScope(SessionEnvironment& environment, Session& session, Purpose purpose)
@@ -172,14 +183,7 @@ void StatementScope::fix_transaction_snapshot() {
 }
 
 void StatementScope::apply_settings() {
-  if (!session_.released_advisory_locks.empty()) {
-    throw SqlException(
-        {.sqlstate = sqlstate::kSerializationFailure,
-         .message = "could not restart a statement that has released advisory locks",
-         .detail = fmt::format(
-             "Before a takeover it released {} locks that it would now keep. They stay released.",
-             session_.released_advisory_locks.size())});
-  }
+  check_advisory_locks_held(session_);
   if (changed_settings_) {
     TransactionBlock(environment_, session_).edit_settings() = std::move(*changed_settings_);
   }
@@ -263,20 +267,47 @@ void StatementScope::set_sequence_value(TreeId sequence_id, std::int64_t value) 
   changed_sequences_->last_sequence_id = sequence_id;
 }
 
+void StatementScope::log_call(const LoggedCall& call, const CallResult& result) {
+  if (const std::optional<CallLogChange> change = session_.call_log.append_call(call, result)) {
+    LockTable& locks = session_.handle->get_link().get_manager().locks;
+    access_.run_on_write_thread(
+        [&] { locks.set_statement_calls(session_.id, {change->offset, change->bytes}); });
+  }
+}
+
+sql::SequencePosition StatementScope::record_sequence_read(
+    TreeId counter_id, bool is_nextval, absl::FunctionRef<sql::SequencePosition()> read) {
+  const LoggedCall call = SequenceReadCall{counter_id, is_nextval};
+  if (const auto result = session_.call_log.replay_call(call)) return result->position;
+  check_advisory_locks_held(session_);
+  const sql::SequencePosition position = read();
+  log_call(call, {.position = position});
+  return position;
+}
+
 void StatementScope::record_setval(TreeId counter_id, sql::SequencePosition current_position,
                                    sql::SequencePosition position, const sql::SequenceSetter& set) {
   const std::uint64_t call_count = ++setval_counts_[counter_id];
+  const LoggedCall call = SetvalCall{counter_id, position};
+  if (session_.call_log.replay_call(call)) return;
+  check_advisory_locks_held(session_);
   environment_.directory.run_on_owner(session_.id, [&] {
     SetvalCalls& calls = session_.setval_calls.edit(counter_id);
     environment_.mark_changed(session_);
-    if (call_count == 1 && calls.call_count == 1 && position == calls.last_position) return;
+    const bool is_repeated =
+        call_count == 1 && calls.call_count == 1 && position == calls.last_position;
     // If the counter is where the earlier attempt left it, all calls can run again. Otherwise a
     // repeated one must not take it back over the values that were returned meanwhile.
-    const bool may_move_back = call_count > calls.call_count ||
-                               (call_count == 1 && current_position == calls.last_position);
+    const bool may_move_back =
+        call_count > calls.call_count || current_position == calls.last_position;
     if (may_move_back) calls = {call_count, position};
     session_.handle->post_effect(
-        [set, may_move_back](TransactionManager&, SessionId) { set(may_move_back); });
+        [set, is_repeated, may_move_back, change = session_.call_log.append_call(call)](
+            TransactionManager& manager, SessionId session_id) {
+          if (!is_repeated) set(may_move_back);
+          if (change)
+            manager.locks.set_statement_calls(session_id, {change->offset, change->bytes});
+        });
     session_.handle->get_link().end_effects();
   });
 }
@@ -290,11 +321,33 @@ bool StatementScope::acquire_advisory_lock(std::string_view key, LockMode mode, 
   session_.check_new_object(
       session_.advisory_lock_counts.get_slots().size() + changed_lock_counts_.size(),
       "advisory locks");
-  if (!access_.lock_key(kAdvisoryLockSpace, key, mode, policy, LockScope::kSession)) return false;
-  const AdvisoryLock lock{std::string(key), mode};
-  ++edit_advisory_lock_count(lock);
+  const LockCall call{{std::string(key), mode}};
+  const AdvisoryLock& lock = call.lock;
+  if (const std::optional<CallResult> result = session_.call_log.replay_call(call)) {
+    if (!result->is_granted) return false;
+    ++edit_advisory_lock_count(lock);
+    if (access_.run_on_write_thread([&] { return session_.has_released_advisory_lock(lock); }))
+      session_.released_advisory_locks.insert(lock);
+    return true;
+  }
+  const bool is_granted =
+      access_.lock_key(kAdvisoryLockSpace, key, mode, policy, LockScope::kSession);
+  if (is_granted) {
+    ++edit_advisory_lock_count(lock);
+    session_.released_advisory_locks.erase(lock);
+  }
+  log_call(call, {.is_granted = is_granted});
+  return is_granted;
+}
+
+void StatementScope::give_up_advisory_lock(const AdvisoryLock& lock) {
   session_.released_advisory_locks.erase(lock);
-  return true;
+  const LoggedCall call = UnlockCall{lock};
+  if (session_.call_log.replay_call(call)) return;
+  access_.run_on_write_thread([&] {
+    access_.release_advisory_lock(lock.first, lock.second);
+    log_call(call);
+  });
 }
 
 bool StatementScope::release_advisory_lock(std::string_view key, LockMode mode) {
@@ -302,10 +355,7 @@ bool StatementScope::release_advisory_lock(std::string_view key, LockMode mode) 
   const AdvisoryLock lock{std::string(key), mode};
   std::uint64_t& count = edit_advisory_lock_count(lock);
   const bool was_held = count > 0;
-  if (was_held && --count == 0) {
-    session_.released_advisory_locks.erase(lock);
-    access_.release_advisory_lock(key, mode);
-  }
+  if (was_held && --count == 0) give_up_advisory_lock(lock);
   // A statement can name any number of keys that its session does not hold.
   if (count == 0 && session_.advisory_lock_counts.find(lock) == nullptr)
     changed_lock_counts_.erase(lock);
@@ -317,11 +367,10 @@ void StatementScope::release_all_advisory_locks() {
   for (const auto& [lock, slot] : session_.advisory_lock_counts.get_slots()) {
     changed_lock_counts_.try_emplace(lock, slot.value);
   }
-  session_.released_advisory_locks.clear();
   // The session may also hold locks that an earlier attempt of the statement took after this call.
   access_.run_on_write_thread([&] {
     for (auto& [lock, count] : changed_lock_counts_) {
-      if (std::exchange(count, 0) > 0) access_.release_advisory_lock(lock.first, lock.second);
+      if (std::exchange(count, 0) > 0) give_up_advisory_lock(lock);
     }
   });
 }

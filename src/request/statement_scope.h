@@ -46,8 +46,6 @@ class StatementScope final : private sql::SessionServices {
   void finish_step();
 
  private:
-  using AdvisoryLock = std::pair<std::string, LockMode>;
-
   StatementScope(SessionEnvironment& environment, Session& session, sql::ConcurrencyMode mode,
                  std::string search_path, const AccessOptions& options);
 
@@ -59,6 +57,8 @@ class StatementScope final : private sql::SessionServices {
   std::optional<std::int64_t> get_sequence_value(TreeId sequence_id) const override;
   TreeId get_last_sequence_id() const override;
   void set_sequence_value(TreeId sequence_id, std::int64_t value) override;
+  sql::SequencePosition record_sequence_read(
+      TreeId counter_id, bool is_nextval, absl::FunctionRef<sql::SequencePosition()> read) override;
   void record_setval(TreeId counter_id, sql::SequencePosition current_position,
                      sql::SequencePosition position, const sql::SequenceSetter& set) override;
   bool acquire_advisory_lock(std::string_view key, LockMode mode, WaitPolicy policy) override;
@@ -69,6 +69,9 @@ class StatementScope final : private sql::SessionServices {
   void send_notice(std::string_view severity, const SqlError& notice) override;
 
   std::uint64_t& edit_advisory_lock_count(const AdvisoryLock& lock);
+  // For a lock whose count has become zero.
+  void give_up_advisory_lock(const AdvisoryLock& lock);
+  void log_call(const LoggedCall& call, const CallResult& result = {});
 
   SessionEnvironment& environment_;
   Session& session_;

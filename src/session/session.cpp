@@ -102,6 +102,13 @@ void Session::settle_advisory_locks() {
   });
 }
 
+bool Session::has_released_advisory_lock(const AdvisoryLock& lock) const {
+  return call_log.has_pending_release(lock) ||
+         !handle->get_link().get_manager().locks.get_state().is_held(
+             id, {kAdvisoryLockSpace, lock.second, LockScope::kSession,
+                  LockTarget::make_key(lock.first)});
+}
+
 void Session::update_measurements() {
   memory_charge.set_size(get_memory_size());
   const bool is_idle = transaction->block_state == BlockState::kIdle;
@@ -121,6 +128,7 @@ void Session::drop_primary_state() {
   latest_text.clear();
   has_unsettled_advisory_locks = false;
   released_advisory_locks.clear();
+  call_log.clear();
   queued_request.reset();
   early_cancel.reset();
   unrepeated_signal_count = 0;

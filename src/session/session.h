@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/random.h"
+#include "session/call_log.h"
 #include "session/request_statistics.h"
 #include "session/session_state.h"
 #include "txn/transaction_handle.h"
@@ -88,6 +89,9 @@ struct Session : SessionState {
   // Releases the advisory locks whose count is zero, including any that an unfinished step
   // took on an earlier primary, and forgets those that it released there.
   void settle_advisory_locks();
+  // For the write thread, and a `lock` that this attempt of the step counts as held. Returns
+  // whether an earlier attempt has released it at a later point.
+  [[nodiscard]] bool has_released_advisory_lock(const AdvisoryLock& lock) const;
   // Throws 54000 if `count` of `description`, such as "savepoints", leaves no room for another.
   static void check_object_count(std::size_t count, std::string_view description);
   // Also throws 53200 if the node's memory budget has no room.
@@ -129,8 +133,9 @@ struct Session : SessionState {
       0;  // Mirrored since the request began or waited for the stream.
   bool is_marked_changed = false;
   bool has_unsettled_advisory_locks = false;
-  // Those that an earlier attempt of the step has released, and this one has not yet named.
-  std::set<std::pair<std::string, LockMode>> released_advisory_locks;
+  // Those that an earlier attempt of the step has released, and this one still counts as held.
+  std::set<AdvisoryLock> released_advisory_locks;
+  CallLog call_log;
 
   // Primary only.
   std::optional<Request> queued_request;

@@ -74,6 +74,12 @@ class SessionServices {
   // Of the latest set_sequence_value(), or 0.
   [[nodiscard]] virtual TreeId get_last_sequence_id() const = 0;
   virtual void set_sequence_value(TreeId sequence_id, std::int64_t value) = 0;
+  // Returns `read()`, which advances the counter if `is_nextval`, unless an earlier attempt of the
+  // statement has recorded the result of this call.
+  virtual SequencePosition record_sequence_read(TreeId /*counter_id*/, bool /*is_nextval*/,
+                                                absl::FunctionRef<SequencePosition()> read) {
+    return read();
+  }
   // For the write thread. Records that the statement sets the counter from `current_position` to
   // `position`, and runs `set` in the same frame, unless an earlier attempt has had that effect.
   virtual void record_setval(TreeId /*counter_id*/, SequencePosition /*current_position*/,

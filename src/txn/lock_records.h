@@ -41,10 +41,17 @@ struct StatementSnapshotRecord {
   std::optional<Lsn> snapshot_lsn;  // Absent when the statement has ended.
 };
 
+// Replaces the CallLog of a running statement from `offset` on. It has no effect on a shorter log,
+// as on a follower that has yet to get its image. Both are empty when the statement has ended.
+struct StatementCallsRecord {
+  std::uint64_t offset;
+  std::string_view bytes;
+};
+
 struct LockRecord {
   SessionId session_id;
   std::variant<GrantRecord, EnqueueRecord, DequeueRecord, ReleaseTransactionLocksRecord,
-               ReleaseSessionLockRecord, StatementSnapshotRecord>
+               ReleaseSessionLockRecord, StatementSnapshotRecord, StatementCallsRecord>
       change;
 };
 

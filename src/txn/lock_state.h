@@ -50,6 +50,7 @@ struct SessionLocks {
   std::optional<std::string> turn_request;  // The one of those that is a turn; see LockTable.
   std::unique_ptr<Waiter> waiter;
   std::optional<Lsn> statement_snapshot_lsn;  // See StatementSnapshotRecord.
+  std::string statement_calls;                // See StatementCallsRecord.
   // Waiters to reconsider when this session releases a lock or leaves a queue. Not mirrored.
   WaiterList dependents;
   // Earlier requests no longer wait for this session's lock in kTransactionLockSpace. Not mirrored.
@@ -57,6 +58,9 @@ struct SessionLocks {
 
   [[nodiscard]] bool holds_locks() const {
     return !transaction_locks.empty() || !session_requests.empty();
+  }
+  [[nodiscard]] bool has_statement_state() const {
+    return waiter || statement_snapshot_lsn || !statement_calls.empty();
   }
 };
 
@@ -89,7 +93,7 @@ class LockState {
   // Resets the fields that are not mirrored, for a primary that becomes a follower.
   void drop_primary_state();
 
-  // Returns nullptr if the session neither holds nor awaits a lock, and has no statement snapshot.
+  // Returns nullptr if the session neither holds nor awaits a lock, and has no statement state.
   [[nodiscard]] SessionLocks* find_session(SessionId session_id) const {
     return sessions_.find_value(session_id);
   }
@@ -143,7 +147,7 @@ class LockState {
   [[nodiscard]] std::uint64_t get_visit_count() const {
     return visit_count_ + waiter_index_.get_visit_count();
   }
-  // Of the locks of all transactions.
+  // Of the locks of all transactions, and the calls of all statements.
   [[nodiscard]] std::size_t get_total_memory_size() const { return total_memory_size_; }
 
  private:
@@ -160,6 +164,7 @@ class LockState {
   void apply_dequeue(SessionLocks& locks);
   void apply_transaction_release(SessionLocks& locks, SavepointNumber first_number);
   void apply_session_release(SessionId session_id, SessionLocks& locks, const LockRequest& request);
+  void apply_statement_calls(SessionLocks& locks, const StatementCallsRecord& record);
   void erase_from_index(const LockGroup& group, absl::FunctionRef<void()> after_each);
   void free_released_locks();
 

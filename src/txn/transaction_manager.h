@@ -33,18 +33,19 @@ struct TransactionManager {
     versions.roll_back_writes(session_id, WriteId{});
     locks.cancel_wait(session_id);
     locks.release_transaction_locks(session_id);
-    forget_statement_snapshot(session_id);
+    forget_statement_state(session_id);
   }
 
   // A queue entry remains after an error, or if a repeated step no longer needed its lock.
   void finish_step(SessionId session_id) {
     locks.cancel_wait(session_id);
     locks.release_turn(session_id);
-    forget_statement_snapshot(session_id);
+    forget_statement_state(session_id);
   }
 
-  void forget_statement_snapshot(SessionId session_id) {
+  void forget_statement_state(SessionId session_id) {
     locks.set_statement_snapshot(session_id, std::nullopt);
+    locks.set_statement_calls(session_id, {});
     inherited_snapshots.erase(session_id);
   }
 

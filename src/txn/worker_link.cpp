@@ -28,8 +28,8 @@ TransactionSummary summarize_transaction(const TransactionManager& manager, Sess
           .has_writes = table.find_transaction(session_id) != nullptr,
           .has_locks = has_reserved_writes || locks != nullptr,
           .has_step_state =
-              has_reserved_writes || (locks != nullptr && (locks->waiter || locks->turn_request ||
-                                                           locks->statement_snapshot_lsn))};
+              has_reserved_writes ||
+              (locks != nullptr && (locks->turn_request || locks->has_statement_state()))};
 }
 
 WorkerLink::WorkerLink(TransactionManager& manager, WorkerThread* thread,

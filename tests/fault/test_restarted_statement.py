@@ -26,12 +26,7 @@ def test_update_that_needs_over_half_of_the_total_memory(cluster, has_takeover):
     assert update.exception(timeout=30) is None
 
 
-RELEASED_AGAIN = pytest.mark.xfail(
-    raises=AssertionError, reason="the restart releases the lock that the statement took again"
-)
-
-
-@pytest.mark.parametrize("has_takeover", [False, pytest.param(True, marks=RELEASED_AGAIN)])
+@pytest.mark.parametrize("has_takeover", [False, True])
 def test_statement_keeps_an_advisory_lock_that_it_took_again(cluster, has_takeover):
     blocker, holder, waiter = (cluster.open_connection() for _ in range(3))
     blocker.execute("SELECT pg_advisory_lock(2)")
@@ -47,12 +42,7 @@ def test_statement_keeps_an_advisory_lock_that_it_took_again(cluster, has_takeov
     assert wait([relock], timeout=10).done and relock.exception() is None
 
 
-REQUESTED_AGAIN = pytest.mark.xfail(
-    raises=AssertionError, reason="the restart requests the lock that the statement has released"
-)
-
-
-@pytest.mark.parametrize("has_takeover", [False, pytest.param(True, marks=REQUESTED_AGAIN)])
+@pytest.mark.parametrize("has_takeover", [False, True])
 def test_statement_does_not_wait_for_an_advisory_lock_that_it_released(cluster, has_takeover):
     blocker, holder, next_holder = (cluster.open_connection() for _ in range(3))
     blocker.execute("SELECT pg_advisory_lock(2)")

@@ -87,8 +87,10 @@ SequencePosition read_sequence_position(ObjectId id, ExecutionContext& context) 
   SequencePtr sequence = CatalogReader(context, ReadMode::kLatest).find_sequence(id);
   // The counters of a dropped sequence last as long as a snapshot can see it.
   if (!sequence && !context.locks_read_tables) sequence = CatalogReader(context).find_sequence(id);
-  return get_sequence_position(sequence ? *sequence : read_sequence(id, context.access),
-                               context.access);
+  const SequenceDefinition definition = sequence ? *sequence : read_sequence(id, context.access);
+  return context.session.record_sequence_read(definition.counter_id, /*is_nextval=*/false, [&] {
+    return get_sequence_position(definition, context.access);
+  });
 }
 
 std::int64_t advance_sequence(ObjectId id, ExecutionContext& context) {
@@ -98,10 +100,16 @@ std::int64_t advance_sequence(ObjectId id, ExecutionContext& context) {
   check_writable(context, "nextval");
   const SequenceDefinition sequence =
       lock_sequence(id, kUsagePrivilege | kUpdatePrivilege, context);
-  const SequencePosition position = get_sequence_position(sequence, context.access);
+  const CounterAccess counters = context.access.open_counters();
+  const auto advance = [&] {
+    const SequencePosition position = read_position(sequence, counters);
+    const std::int64_t value =
+        position.is_called ? compute_successor(sequence, position.value) : position.value;
+    counters.set_counter(sequence.counter_id, value);
+    return SequencePosition{value, true};
+  };
   const std::int64_t value =
-      position.is_called ? compute_successor(sequence, position.value) : position.value;
-  context.access.set_counter(sequence.counter_id, value);
+      context.session.record_sequence_read(sequence.counter_id, /*is_nextval=*/true, advance).value;
   context.session.set_sequence_value(sequence.id, value);
   return value;
 }

@@ -11,6 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 const std::string kBegin = "BEGIN ISOLATION LEVEL READ COMMITTED;";
+// False in a restart.
+const std::string kIsFirst = "clock_timestamp() < now() + interval '50 ms'";
 
 class RestartedStatementTest : public ::testing::Test {
  protected:
@@ -77,14 +79,76 @@ TEST_F(RestartedStatementTest, RunsItsLastSetvalEvenAfterFewerCalls) {
 
 TEST_F(RestartedStatementTest, ReleasesAnAdvisoryLockAtOnceAndForGood) {
   waiter.run_query("SELECT pg_advisory_lock(3)");
-  // The restart sees another value of the sequence, and so does not repeat the release.
   waiter.send_query(
-      "SELECT CASE nextval('tickets') WHEN 1 THEN pg_advisory_unlock(3) END, pg_sleep(2)");
+      fmt::format("SELECT CASE WHEN {} THEN pg_advisory_unlock(3) END, pg_sleep(2)", kIsFirst));
   EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
   EXPECT_TRUE(other.run_query("SELECT pg_try_advisory_lock(3)").ends_with("D:t|C:SELECT 1|Z:I"));
   pair.take_over();
   EXPECT_EQ(waiter.wait_for_result(3s), "E:40001|Z:I");
   EXPECT_TRUE(waiter.run_query("SELECT pg_advisory_unlock(3)").ends_with("D:f|C:SELECT 1|Z:I"));
+}
+
+TEST_F(RestartedStatementTest, ReplaysItsSequenceCalls) {
+  holder.run_query("SELECT pg_advisory_lock(1)");
+  waiter.send_query(
+      "SELECT setval('tickets', nextval('tickets') + 99), setval('tickets', 5), nextval('tickets'),"
+      "setval('tickets', 50, false), nextval('tickets'), pg_advisory_lock(1)");
+  EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+  for (int ticket = 51; ticket < 55; ++ticket) {
+    expect_next_ticket(ticket);
+    ticket % 2 == 0 ? pair.take_over() : pair.switch_over();
+    EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+    EXPECT_TRUE(pair.are_digests_equal());
+  }
+  holder.run_query("SELECT pg_advisory_unlock(1)");
+  EXPECT_TRUE(waiter.wait_for_result().ends_with("D:100,5,6,50,50,|C:SELECT 1|Z:I"));
+  EXPECT_EQ(waiter.run_query("SELECT lastval()"), "T:lastval|D:50|C:SELECT 1|Z:I");
+  expect_next_ticket(55);
+}
+
+TEST_F(RestartedStatementTest, ReplaysWhatItDidUnderAnAdvisoryLock) {
+  holder.run_query("SELECT pg_advisory_lock(2), pg_advisory_lock(3)");
+  waiter.send_query(
+      "SELECT pg_try_advisory_lock(3), pg_advisory_lock(1), (SELECT last_value FROM tickets),"
+      "nextval('tickets'), nextval('tickets'), pg_advisory_unlock(1), pg_advisory_lock(2)");
+  EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+  holder.run_query("SELECT pg_advisory_lock(1), pg_advisory_unlock(3)");
+  expect_next_ticket(3);
+  pair.take_over();
+  pair.take_over();
+  holder.run_query("SELECT pg_advisory_unlock(2)");
+  EXPECT_TRUE(waiter.wait_for_result().ends_with("D:f,,1,1,2,t,|C:SELECT 1|Z:I"));
+  EXPECT_EQ(other.run_query("SELECT objid FROM pg_locks WHERE locktype = 'advisory' ORDER BY 1"),
+            "T:objid|D:1|D:2|C:SELECT 2|Z:I");
+  expect_next_ticket(4);
+}
+
+TEST_F(RestartedStatementTest, MakesNoNewSequenceCallUnderALockThatItHasReleased) {
+  for (const char* call : {"nextval('tickets')", "setval('tickets', 9)"}) {
+    waiter.send_query(
+        fmt::format("SELECT pg_advisory_lock(1), CASE WHEN NOT {} THEN {} END,"
+                    "pg_advisory_unlock(1), pg_advisory_lock(1), pg_sleep(2)",
+                    kIsFirst, call));
+    EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+    pair.take_over();
+    EXPECT_TRUE(waiter.wait_for_result(3s).ends_with("E:40001|Z:I"));
+    EXPECT_EQ(other.run_query("SELECT FROM pg_locks WHERE locktype = 'advisory'"),
+              other.run_query("SELECT WHERE false"));
+  }
+  expect_next_ticket(1);
+}
+
+TEST_F(RestartedStatementTest, RepeatsCallsThatExceedTheLog) {
+  holder.run_query("SELECT pg_advisory_lock(2)");
+  waiter.send_query(
+      "SELECT count(*) FILTER (WHERE pg_try_advisory_lock(1) AND nextval('tickets') > 0 AND "
+      "pg_advisory_unlock(1)), pg_advisory_lock(2) FROM generate_series(1, 20000)");
+  EXPECT_EQ(waiter.wait_for_result(), "(waiting)");
+  pair.take_over();
+  EXPECT_TRUE(pair.are_digests_equal());
+  holder.run_query("SELECT pg_advisory_unlock(2)");
+  EXPECT_TRUE(waiter.wait_for_result().ends_with("D:20000,|C:SELECT 1|Z:I"));
+  expect_next_ticket(40001);
 }
 
 TEST_F(RestartedStatementTest, KeepsALockThatItTookAfterReleasingAll) {
