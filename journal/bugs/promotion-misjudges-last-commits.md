@@ -17,7 +17,7 @@ the nodes of other pairs too. It reads the record again after the survey, becaus
 
 **What cannot be proved.** With one member and a record, an acknowledged last commit and a refused one under an outdated record look the same, and
 neither a snapshot restore nor `--force-new-cluster` reliably changes an id that etcd reports. So the report names the assumption, and
-`--restored-etcd` drops it. Without that option, such a member can still publish a refused commit. Files without any record keep their last commits,
+`--restored-etcd` drops it. [A later fix](promotion-trusts-restored-record.md) made the default safe. Files without any record keep their last commits,
 and the report says that those may have been refused.
 
 **Wrong guess.** Requiring the record of the log's own epoch failed when the node had already stored a later one. A current etcd lists every node,

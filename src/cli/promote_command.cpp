@@ -1,6 +1,6 @@
 #include "cli/promote_command.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
@@ -12,6 +12,7 @@
 #include "failover/recovery.h"
 #include "fleet/placement.h"
 #include "node/admin_client.h"
+#include "node/etcd_uptime.h"
 #include "node/log_survey.h"
 
 namespace holdfast::cli {
@@ -30,6 +31,7 @@ struct PromoteCommand {
   std::optional<std::string> node_name;
   bool is_forced = false;
   bool is_etcd_restored = false;
+  bool is_etcd_intact = false;
 };
 
 struct Survey {
@@ -70,6 +72,16 @@ std::string describe_loss(const PromotionPlan& plan) {
         "Commits ARE LOST: that log ends at {2} without the commit at {0}, which {1} has seen.",
         format_position(plan.lost_commit->position), plan.lost_commit->witness, end);
   }
+  if (plan.unexamined_node_names &&
+      (plan.loss_risk == LossRisk::kNone || plan.loss_risk == LossRisk::kOnlyIfDiskIsOld)) {
+    return fmt::format(
+        "Commits after {} MAY BE LOST, if {} served later. Without a record that is known to be "
+        "current, only their logs would show that.",
+        last_commit,
+        plan.unexamined_node_names->empty()
+            ? "other nodes"
+            : fmt::format("any of the nodes {}", fmt::join(*plan.unexamined_node_names, ", ")));
+  }
   switch (plan.loss_risk) {
     case LossRisk::kNone:
       return "No acknowledged commit is lost.";
@@ -93,11 +105,29 @@ std::string describe_loss(const PromotionPlan& plan) {
   HOLDFAST_UNREACHABLE();
 }
 
-void print_assumptions(const PromotionPlan& plan) {
-  if (plan.assumes_current_record) {
+// The cause for which a plan with an undecided_position is refused.
+std::string describe_undecided_commits(const PromotionPlan& plan) {
+  return fmt::format(
+      "the log's commits after {} were acknowledged if etcd has the latest record, and may have "
+      "been "
+      "refused otherwise. No member of etcd shows that it has been running since that record was "
+      "written. Start the other member. Or add --intact-etcd, which keeps those commits, if etcd "
+      "has "
+      "only restarted; or --restored-etcd, which rolls them back, if it was restored from a "
+      "snapshot or forced into a new cluster",
+      format_position(*plan.undecided_position));
+}
+
+void print_assumptions(const PromotionPlan& plan, RecordRecency recency) {
+  if (plan.assumes_current_record && recency == RecordRecency::kLatest) {
     fmt::print(
-        "This assumes that etcd has the latest record. If etcd was restored from a snapshot or "
-        "forced into a new cluster, add --restored-etcd: later commits MAY BE LOST.\n");
+        "This relies on etcd having the latest record. If an earlier one was put back, even while "
+        "etcd kept running, add --restored-etcd.\n");
+  }
+  if (plan.unexamined_node_names && recency == RecordRecency::kUnknown) {
+    fmt::print(
+        "etcd may have restarted since it stored the record. If it was neither restored nor forced "
+        "into a new cluster, add --intact-etcd for an exact report.\n");
   }
   if (plan.assumes_no_later_promotion) {
     fmt::print(
@@ -224,6 +254,15 @@ void wait_until_primary(AdminClient& client, const AdminCall& call) {
   }
 }
 
+RecordRecency determine_recency(const FleetClient& fleet, const PromoteCommand& command,
+                                const std::optional<VersionedConfiguration>& record) {
+  if (!record || command.is_etcd_restored) return RecordRecency::kRestored;
+  return command.is_etcd_intact ||
+                 has_etcd_run_since_write(fleet.get_etcd_options(), command.pair_name, *record)
+             ? RecordRecency::kLatest
+             : RecordRecency::kUnknown;
+}
+
 void run_promotion(const AdminOptions& options, PromoteCommand command) {
   FleetClient fleet = create_fleet_client(options);
   const FleetDirectory& directory = fleet.fetch_directory();
@@ -242,8 +281,12 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
         "cannot promote: the pair is changing its roles by itself; see `holdfast status`");
   }
 
+  const RecordRecency recency = determine_recency(fleet, command, stored);
   PromotionPlan plan = plan_forced_promotion(record, survey.inspections, survey.absent_node_count,
-                                             command.node_name, command.is_etcd_restored);
+                                             command.node_name, recency);
+  if (plan.undecided_position) {
+    throw std::runtime_error("cannot promote: " + describe_undecided_commits(plan));
+  }
   const std::string& node_name = plan.record.primary.node_name;
   if (!record) check_data_name(fleet, node_name, command.pair_name);
   // An earlier promotion may have started from the same outdated record.
@@ -252,7 +295,7 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
   fmt::print("Node {} {}{} the primary. Sessions end.\n{}\n", node_name,
              command.node_name ? "" : "has the longest log, and ",
              command.is_forced ? "becomes" : "would become", describe_loss(plan));
-  print_assumptions(plan);
+  print_assumptions(plan, recency);
   if (survey.absent_node_count > 0) {
     fmt::print("Make sure that the nodes that do not answer are stopped or powered off.\n");
   }
@@ -287,9 +330,13 @@ void add_promote_command(CLI::App& parent) {
       [command](const AdminOptions& options) { run_promotion(options, *command); });
   subcommand.add_option("--node", command->node_name,
                         "Promote this node instead of that with the longest log");
-  subcommand.add_flag(
+  CLI::Option* restored_option = subcommand.add_flag(
       "--restored-etcd", command->is_etcd_restored,
       "etcd was restored or forced into a new cluster, so its record may be outdated");
+  subcommand
+      .add_flag("--intact-etcd", command->is_etcd_intact,
+                "etcd has only restarted, so its record is the latest")
+      ->excludes(restored_option);
   subcommand.add_flag("--force", command->is_forced,
                       "Promote the node, and accept the stated loss");
 }

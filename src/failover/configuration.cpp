@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
@@ -11,6 +12,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int kConfigurationFormatVersion = 1;
+// The copy of the record in a data directory must fit into one block.
+constexpr std::size_t kMaxNodeNameCount = 32;
 
 Json format_member(const Member& member) {
   return {{"node_name", member.node_name},
@@ -30,6 +33,12 @@ Member parse_member(const Json& json) {
 
 }  // namespace
 
+void Configuration::add_node_name(const std::string& node_name) {
+  if (std::ranges::count(node_names, node_name) > 0) return;
+  if (node_names.size() >= kMaxNodeNameCount) node_names.erase(node_names.begin());
+  node_names.push_back(node_name);
+}
+
 std::string format_configuration(const Configuration& configuration) {
   Json json{{"format_version", kConfigurationFormatVersion},
             {"epoch", configuration.epoch},
@@ -44,6 +53,7 @@ std::string format_configuration(const Configuration& configuration) {
             {"write_time", configuration.write_time.time_since_epoch() / std::chrono::seconds(1)}};
   if (configuration.voided_epoch != Epoch{}) json["voided_epoch"] = configuration.voided_epoch;
   if (configuration.candidate) json["candidate"] = format_member(*configuration.candidate);
+  if (!configuration.node_names.empty()) json["node_names"] = configuration.node_names;
   return json.dump();
 }
 
@@ -56,19 +66,19 @@ Configuration parse_configuration(std::string_view text) {
                       kConfigurationFormatVersion));
     }
     const Json& standby = json.at("standby");
-    return {
-        .epoch = json.at("epoch"),
-        .data_id = json.at("data_id"),
-        .primary = parse_member(json.at("primary")),
-        .standby = standby.is_null() ? std::nullopt : std::optional(parse_member(standby)),
-        .candidate = json.contains("candidate") ? std::optional(parse_member(json["candidate"]))
-                                                : std::nullopt,
-        .start_position = {json.at("start_epoch"), json.at("start_lsn")},
-        .published_lsn = json.at("published_lsn"),
-        .published_epoch = json.value("published_epoch", Epoch{}),
-        .forced_epoch = json.at("forced_epoch"),
-        .voided_epoch = json.value("voided_epoch", Epoch{}),
-        .write_time = WallTime(std::chrono::seconds(json.at("write_time").get<std::int64_t>()))};
+    return {.epoch = json.at("epoch"),
+            .data_id = json.at("data_id"),
+            .primary = parse_member(json.at("primary")),
+            .standby = standby.is_null() ? std::nullopt : std::optional(parse_member(standby)),
+            .candidate = json.contains("candidate") ? std::optional(parse_member(json["candidate"]))
+                                                    : std::nullopt,
+            .start_position = {json.at("start_epoch"), json.at("start_lsn")},
+            .published_lsn = json.at("published_lsn"),
+            .published_epoch = json.value("published_epoch", Epoch{}),
+            .forced_epoch = json.at("forced_epoch"),
+            .voided_epoch = json.value("voided_epoch", Epoch{}),
+            .write_time = WallTime(std::chrono::seconds(json.at("write_time").get<std::int64_t>())),
+            .node_names = json.value("node_names", std::vector<std::string>{})};
   } catch (const Json::exception& error) {
     throw std::runtime_error(
         fmt::format("the pair's configuration record is invalid: {}", error.what()));

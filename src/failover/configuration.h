@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/event_loop.h"
 #include "common/ids.h"
@@ -24,6 +25,9 @@ struct Configuration {
 
   [[nodiscard]] Position get_published_position() const { return {published_epoch, published_lsn}; }
 
+  // Adds `node_name` to node_names, which drops its oldest entry when it is full.
+  void add_node_name(const std::string& node_name);
+
   Epoch epoch{};
   DataId data_id{};
   Member primary;  // It clears its resources when it exits, so that any successor may recover.
@@ -43,7 +47,10 @@ struct Configuration {
   // The last epoch whose record an only member recovered from without its start position, or 0. The
   // pair's history may lack epochs up to this one, whose commit records are then void.
   Epoch voided_epoch{};
-  WallTime write_time;  // In whole seconds. Only for operators.
+  WallTime write_time;  // In whole seconds. Only for operators and their commands.
+  // The nodes that have been in the pair, and so may have been promoted by force. Empty in the
+  // records of earlier releases.
+  std::vector<std::string> node_names;
 
   friend bool operator==(const Configuration&, const Configuration&) = default;
 };

@@ -120,7 +120,7 @@ std::optional<std::string> ConfigurationTracker::probe_write(Duration timeout) {
 
 bool ConfigurationTracker::write_configuration(Configuration next, Epoch replaced_epoch,
                                                std::optional<Epoch> unused_epoch) {
-  set_write_time(next);
+  complete_record(next);
   const Configuration first_version = next;
   bool has_warned = false;
   while (get_epoch() <= replaced_epoch) {
@@ -149,12 +149,19 @@ bool ConfigurationTracker::write_configuration(Configuration next, Epoch replace
 }
 
 bool ConfigurationTracker::amend_configuration(Configuration next, Duration timeout) {
-  set_write_time(next);
+  complete_record(next);
   return handle_answer(
       store_.compare_and_swap(StoredValue(stored_), format_configuration(next), timeout));
 }
 
-void ConfigurationTracker::set_write_time(Configuration& configuration) const {
+void ConfigurationTracker::add_node_names(Configuration& configuration) const {
+  configuration.add_node_name(context_.self.node_name);
+  for (const PeerAddress& peer : context_.options.peers)
+    configuration.add_node_name(peer.node_name);
+}
+
+void ConfigurationTracker::complete_record(Configuration& configuration) const {
+  add_node_names(configuration);
   configuration.write_time =
       std::chrono::floor<std::chrono::seconds>(context_.loop.get_wall_time());
 }

@@ -44,6 +44,9 @@ class ConfigurationTracker {
   // returns whether the store answered within `timeout`.
   bool amend_configuration(Configuration next, Duration timeout);
 
+  // Adds this node and its peers to the node_names of `configuration`, as every write does.
+  void add_node_names(Configuration& configuration) const;
+
   // Returns why the record cannot be written, according to the last periodic probe.
   [[nodiscard]] const std::optional<std::string>& get_write_failure() const {
     return write_failure_;
@@ -70,7 +73,7 @@ class ConfigurationTracker {
   void probe_periodically();
   // Returns why a write would fail. Suspends.
   std::optional<std::string> probe_write(Duration timeout);
-  void set_write_time(Configuration& configuration) const;
+  void complete_record(Configuration& configuration) const;
   [[nodiscard]] bool may_have_missed_epoch() const;
   bool handle_answer(const std::optional<StoredValue>& answer);
   void learn_configuration(VersionedConfiguration versioned);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 #include <stdexcept>
 
 #include "failover/recovery.h"
@@ -195,12 +196,30 @@ Settlement settle_by_members(const Evidence& evidence, const LogDescription& log
   return {log.end_position.lsn, LossRisk::kUnknown, true};
 }
 
+// Returns whether a member shows that `log` has no commit record after `lsn`. A member of `record`
+// that answers has opened its log since it last served.
+bool has_no_commit_after(Lsn lsn, const LogDescription& log, const std::vector<PeerStatus>& nodes,
+                         const Configuration& record) {
+  return std::ranges::any_of(nodes, [&](const PeerStatus& node) {
+    return record.has_member(node.member.node_name) && node.log.end_position == log.end_position &&
+           std::max(node.log.last_commit_lsn, node.log.checkpoint_lsn) <= lsn;
+  });
+}
+
+// See PromotionPlan::unexamined_node_names.
+std::optional<std::vector<std::string>> list_unexamined_nodes(const std::vector<PeerStatus>& nodes,
+                                                              std::vector<std::string> node_names) {
+  if (node_names.empty()) return node_names;
+  std::erase_if(node_names, [&](const auto& name) { return find_node(nodes, name) != nullptr; });
+  return node_names.empty() ? std::nullopt : std::optional(node_names);
+}
+
 }  // namespace
 
 PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
                                     const Inspections& inspections, std::size_t absent_node_count,
                                     const std::optional<std::string>& node_name,
-                                    bool is_etcd_restored) {
+                                    RecordRecency recency) {
   for (const NodeInspection& inspection : inspections) check_node(record, inspection);
   Evidence evidence{.nodes = list_intact_nodes(record, inspections),
                     .has_every_answer = absent_node_count == 0};
@@ -227,6 +246,9 @@ PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
   Configuration previous{
       .epoch = std::max({latest.epoch, nodes.front().log.end_position.epoch, last_commit.epoch}),
       .data_id = data_id};
+  for (const Configuration& other : evidence.records | std::views::reverse) {
+    for (const std::string& name : other.node_names) previous.add_node_name(name);
+  }
   // A node serves only under a record that includes every promotion that it has heard of.
   for (const NodeInspection& inspection : inspections) {
     previous.epoch = std::max(previous.epoch, inspection.status.forced_epoch);
@@ -238,7 +260,8 @@ PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
   const bool is_latest_plausible = !evidence.records.empty() && latest.epoch == previous.epoch &&
                                    !was_bypassed &&
                                    (latest.standby || last_commit.lsn <= latest.published_lsn);
-  evidence.is_etcd_current = record && record->epoch == previous.epoch && !is_etcd_restored;
+  evidence.is_etcd_current =
+      record && record->epoch == previous.epoch && recency != RecordRecency::kRestored;
   const bool trusts_record = is_latest_plausible && evidence.is_etcd_current;
   Settlement settlement;
   if (trusts_record || (is_latest_plausible && log.end_position.epoch < get_log_epoch(latest))) {
@@ -254,7 +277,11 @@ PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
   PromotionPlan plan{.loss_risk = settlement.loss_risk,
                      .latest_record = latest,
                      .assumes_current_record = trusts_record && !has_all_members(nodes, latest),
-                     .assumes_no_later_promotion = !evidence.is_etcd_current};
+                     .assumes_no_later_promotion =
+                         !evidence.is_etcd_current || recency == RecordRecency::kUnknown};
+  if (plan.assumes_no_later_promotion) {
+    plan.unexamined_node_names = list_unexamined_nodes(nodes, previous.node_names);
+  }
   Lsn published_lsn = log.published_lsn;
   if (log.restore_point) published_lsn = std::max(published_lsn, log.restore_point->published_lsn);
   for (const Configuration& other : evidence.records) {
@@ -274,6 +301,13 @@ PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
   }
   if (settlement.may_publish_refused_commits && settlement.published_lsn > published_lsn) {
     plan.unconfirmed_position = log.history.get_position(published_lsn);
+  }
+  if (plan.assumes_current_record && recency == RecordRecency::kUnknown && latest.standby &&
+      log.end_position > latest.start_position && settlement.published_lsn > published_lsn) {
+    if (!has_no_commit_after(published_lsn, log, nodes, latest)) {
+      plan.undecided_position = log.history.get_position(published_lsn);
+    }
+    settlement.published_lsn = published_lsn;
   }
   previous.epoch = Epoch{to_integer(previous.epoch) + kUnseenEpochAllowance};
   // No incarnation is named, so the node acts as a restarted member.

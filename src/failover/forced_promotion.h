@@ -7,6 +7,7 @@
 // A log does not show whether its last commits were acknowledged, or refused by a later epoch. They
 // are published up to where a record or a witness confirms them, and to the end of the log only if
 // no later epoch exists: both members of its last epoch answer, or one does under a current record.
+// If the record may or may not be current, nobody can settle them but the operator.
 
 #include <cstdint>
 #include <optional>
@@ -23,6 +24,13 @@ struct NodeInspection {
   std::optional<WallTime> last_frame_time;     // When it last received a frame, since it started.
   std::optional<Configuration> stored_record;  // See failover/record_file.h.
   std::vector<WitnessedCommit> witnessed_commits;
+};
+
+// What is known about the record in etcd, apart from what the nodes show.
+enum class RecordRecency : std::uint8_t {
+  kLatest,    // etcd has kept every write.
+  kUnknown,   // etcd has restarted since it stored the record, perhaps from a snapshot.
+  kRestored,  // The record counts only as much as the copy in a data directory.
 };
 
 // Which acknowledged commits the promoted log may lack.
@@ -44,18 +52,23 @@ struct PromotionPlan {
   bool assumes_current_record = false;
   // Without a current record, no node shows whether absent nodes were promoted after its epoch.
   bool assumes_no_later_promotion = false;
+  // Set if that is in doubt: the nodes that have been in the pair and show no log. It is empty if
+  // no record names the pair's nodes. It overrides a `loss_risk` of kNone or kOnlyIfDiskIsOld.
+  std::optional<std::vector<std::string>> unexamined_node_names;
+  // The commits after it were acknowledged if the record is the latest, and may have been refused
+  // otherwise. A plan with such a position must not be executed.
+  std::optional<Position> undecided_position;
   // The commits after it are published without proof that they were not refused.
   std::optional<Position> unconfirmed_position;
 };
 
 // `inspections` come from the nodes that answered, and `absent_node_count` others did not. Throws
 // std::runtime_error if a primary is running or about to, or if no node can be promoted. If logs
-// have diverged, so that each has commits of its own, `node_name` must choose one. With
-// `is_etcd_restored`, `record` counts only as much as the copy in a data directory.
+// have diverged, so that each has commits of its own, `node_name` must choose one.
 PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
                                     const std::vector<NodeInspection>& inspections,
                                     std::size_t absent_node_count,
                                     const std::optional<std::string>& node_name = {},
-                                    bool is_etcd_restored = false);
+                                    RecordRecency recency = RecordRecency::kLatest);
 
 }  // namespace holdfast

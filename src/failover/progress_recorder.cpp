@@ -70,6 +70,7 @@ std::optional<Configuration> ProgressRecorder::make_current_record() const {
     record.start_position.lsn = std::max(record.start_position.lsn,
                                          resources_.get_data()->get_state()->get_published_lsn());
   }
+  tracker_.add_node_names(record);
   return record;
 }
 

@@ -25,6 +25,16 @@ void write_record_file(Disk& disk, const Configuration& record) {
   disk.sync_directory();
 }
 
+// A restored store may have the same epoch with fewer node_names.
+bool is_copy_outdated(const std::optional<Configuration>& copy,
+                      const std::optional<VersionedConfiguration>& latest) {
+  if (!latest || !copy) return latest.has_value();
+  const Configuration& record = latest->configuration;
+  if (record.epoch != copy->epoch) return record.epoch > copy->epoch;
+  return !record.node_names.empty() &&
+         std::ranges::count(copy->node_names, record.node_names.back()) == 0;
+}
+
 }  // namespace
 
 std::optional<Configuration> parse_record_file(std::string_view text) {
@@ -45,7 +55,7 @@ RecordFile::RecordFile(NodeContext& context, const ReplicaResources& resources,
     : task_(context.scheduler.start_task([this, &context, &resources, &tracker] {
         record_ = read_record_file(context.disk);
         const auto is_write_due = [&] {
-          if (tracker.get_epoch() <= (record_ ? record_->epoch : Epoch{})) return false;
+          if (!is_copy_outdated(record_, tracker.get_latest())) return false;
           const LogDescription log = resources.describe_log();
           // A directory without data stays empty, so that its node can return to the pool.
           return log.condition == DataCondition::kIntact && log.data_id == tracker.get_data_id();

@@ -1,7 +1,7 @@
 #pragma once
 
 // A copy of the pair's latest record in the data directory. It gives no node a role. After etcd has
-// lost the record, it tells a forced promotion which nodes were the last members.
+// lost the record, it tells a forced promotion which nodes were in the pair.
 
 #include <optional>
 
@@ -17,7 +17,7 @@ std::optional<Configuration> parse_record_file(std::string_view text);
 // Returns nothing if the file is absent or damaged. Suspends.
 std::optional<Configuration> read_record_file(Disk& disk);
 
-// Updates the file shortly after each change of epoch. Nothing waits for it.
+// Updates the file shortly after each change of epoch or of node_names. Nothing waits for it.
 class RecordFile {
  public:
   RecordFile(NodeContext& context, const ReplicaResources& resources,

@@ -226,7 +226,8 @@ Configuration make_solo_configuration(const Configuration& current, const Member
           .start_position = start_position,
           .published_lsn = std::min(published_lsn, start_position.lsn),
           .forced_epoch = current.forced_epoch,
-          .voided_epoch = current.voided_epoch};
+          .voided_epoch = current.voided_epoch,
+          .node_names = current.node_names};
 }
 
 Configuration make_pair_configuration(const Configuration& current, const Member& standby,

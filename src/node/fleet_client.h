@@ -47,6 +47,8 @@ class FleetClient {
   void cancel_retries() { is_cancelled_ = true; }
   [[nodiscard]] bool is_cancelled() const { return is_cancelled_; }
 
+  [[nodiscard]] const EtcdOptions& get_etcd_options() const { return options_; }
+
   // Transfers the directory only if it has changed. Never returns an older one than before. The
   // reference is valid until the next call.
   const FleetDirectory& fetch_directory();

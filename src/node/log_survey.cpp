@@ -33,6 +33,9 @@ NodeLog parse_node_log(const DirectoryNode& node, const json& status) {
     result.log.history.record_frame({start.at(0), start.at(1)});
   }
   result.log.end_position = result.log.history.get_position(fields.at("end_lsn"));
+  // An earlier release reports neither.
+  result.log.checkpoint_lsn = fields.value("checkpoint_lsn", result.log.end_position.lsn);
+  result.log.last_commit_lsn = fields.value("last_commit_lsn", Lsn{});
   if (const json& record = fields.at("record"); !record.is_null()) {
     result.stored_record = parse_configuration(record.dump());
   }
@@ -50,6 +53,8 @@ json format_log(const LogDescription& log, const std::optional<Configuration>& s
           {"epoch_starts", epoch_starts},
           {"end_lsn", log.end_position.lsn},
           {"published_lsn", log.published_lsn},
+          {"checkpoint_lsn", log.checkpoint_lsn},
+          {"last_commit_lsn", log.last_commit_lsn},
           {"record", stored_record ? json::parse(format_configuration(*stored_record)) : json()}};
 }
 

@@ -264,15 +264,7 @@ def test_role_change_during_the_survey_is_not_taken_for_a_lost_record(cluster):
             assert b"changing its roles" in process.communicate()[1]
 
 
-UNDECLARED_RESTORE = pytest.mark.xfail(
-    raises=AssertionError, reason="one member cannot tell that etcd has lost a later epoch"
-)
-
-
-@pytest.mark.parametrize(
-    "options", [["--restored-etcd"], pytest.param([], marks=UNDECLARED_RESTORE)]
-)
-def test_member_publishes_no_commit_that_a_lost_epoch_refused(create_cluster, monkeypatch, options):
+def test_member_publishes_no_commit_that_a_lost_epoch_refused(create_cluster, monkeypatch):
     preload_injector(monkeypatch)
     cluster = create_cluster(spares=0)
     cluster.restart_with_node_options(disk_timeout="60s")
@@ -297,7 +289,34 @@ def test_member_publishes_no_commit_that_a_lost_epoch_refused(create_cluster, mo
 
     with start_without_waiting(cluster):
         wait_for_activity(standby, "to continue alone")
-        run_command(cluster, "promote", "--force", *options)
+        run_command(cluster, "promote", "--force", expected_error="may have been refused")
+        run_command(cluster, "promote", "--force", "--restored-etcd")
+        assert list_sales(cluster) == [1]
+
+
+@pytest.mark.parametrize("has_etcd_restarted", [False, True])
+def test_one_member_keeps_its_last_commit(create_cluster, has_etcd_restarted):
+    cluster = create_cluster(spares=0)
+    cluster.restart_with_node_options(progress_interval="60m")
+    primary, standby = (cluster.find_node(role) for role in ("primary", "standby"))
+    commit_sale(cluster, 1)
+    kill_nodes(cluster, [standby, primary])
+    options = []
+    if has_etcd_restarted:
+        cluster.stop_processes()
+        # The start time of etcd and the write time of the record each have an error of 1 s.
+        time.sleep(2)
+        options = ["--intact-etcd"]
+    shutil.rmtree(primary.data_directory)
+    config_path = cluster.directory / f"config/{primary.name}.toml"
+    config_path.write_text(config_path.read_text().replace(f'"{primary.name}"', '"other"'))
+
+    with start_without_waiting(cluster):
+        wait_for_activity(standby, "to continue alone")
+        if has_etcd_restarted:
+            assert "No acknowledged commit is lost" not in run_promote(cluster).stdout
+        report = run_command(cluster, "promote", "--force", *options)
+        assert "No acknowledged commit is lost" in report
         assert list_sales(cluster) == [1]
 
 
@@ -324,10 +343,9 @@ def promote_former_members(cluster, tmp_path):
     return promote_after_etcd_loss(cluster)
 
 
-def test_report_names_its_assumption_of_no_later_promotion(cluster, tmp_path):
-    assert "was promoted with --force since" in promote_former_members(cluster, tmp_path)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="a promotion leaves no trace on stopped nodes")
 def test_former_members_detect_a_later_promotion(cluster, tmp_path):
-    assert "No acknowledged commit is lost" not in promote_former_members(cluster, tmp_path)
+    spare = cluster.find_node("spare")
+    report = promote_former_members(cluster, tmp_path)
+    assert "No acknowledged commit is lost" not in report
+    assert f"MAY BE LOST, if any of the nodes {spare.name} served later" in report
+    assert "was promoted with --force since" in report

@@ -225,8 +225,9 @@ PromotionPlan SimulatedPair::plan_promotion(const std::optional<std::string>& no
   for (const auto& node : nodes) {
     if (node->is_running()) inspections.push_back(node->inspect_node());
   }
-  return plan_forced_promotion(world_.etcd.get_configuration(), inspections,
-                               nodes.size() - inspections.size(), node_name, is_etcd_restored);
+  return plan_forced_promotion(
+      world_.etcd.get_configuration(), inspections, nodes.size() - inspections.size(), node_name,
+      is_etcd_restored ? RecordRecency::kRestored : RecordRecency::kLatest);
 }
 
 }  // namespace holdfast::testing

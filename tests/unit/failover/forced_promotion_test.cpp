@@ -119,9 +119,43 @@ TEST(ForcedPromotionTest, RestoredDataKeepsTheCommitsOfItsBackup) {
 TEST(ForcedPromotionTest, OneMemberProvesNothingUnderARestoredRecord) {
   const std::vector nodes{make_node("b", 4, 90)};
   EXPECT_TRUE(plan_forced_promotion(make_record(true), nodes, 1).assumes_current_record);
-  const PromotionPlan plan = plan_forced_promotion(make_record(true), nodes, 1, {}, true);
+  const PromotionPlan plan =
+      plan_forced_promotion(make_record(true), nodes, 1, {}, RecordRecency::kRestored);
   EXPECT_LT(plan.record.published_lsn, Lsn{90});
   EXPECT_EQ(plan.loss_risk, LossRisk::kUnknown);
+}
+
+TEST(ForcedPromotionTest, LastCommitsOfOneMemberAreUndecidedAfterARestartOfEtcd) {
+  std::vector nodes{make_node("b", 4, 90)};
+  LogDescription& log = nodes[0].status.log;
+  log.published_lsn = Lsn{80};
+  const auto is_undecided = [&] {
+    return plan_forced_promotion(make_record(true), nodes, 1, {}, RecordRecency::kUnknown)
+        .undecided_position.has_value();
+  };
+  log.last_commit_lsn = Lsn{80};
+  EXPECT_FALSE(is_undecided());
+  // The checkpoint may hold a commit record.
+  log.checkpoint_lsn = Lsn{85};
+  EXPECT_TRUE(is_undecided());
+  log.checkpoint_lsn = Lsn{70};
+  log.last_commit_lsn = Lsn{85};
+  EXPECT_TRUE(is_undecided());
+  nodes.push_back(make_node("a", 4, 90));
+  EXPECT_FALSE(is_undecided());
+}
+
+TEST(ForcedPromotionTest, NamesTheFormerNodesThatShowNoLog) {
+  std::vector nodes{make_node("a", 4, 90), make_node("b", 4, 90)};
+  const auto list_unexamined_nodes = [&] {
+    return plan_forced_promotion(std::nullopt, nodes, 0).unexamined_node_names;
+  };
+  nodes[0].stored_record = make_record(true);
+  EXPECT_EQ(list_unexamined_nodes(), std::vector<std::string>{});
+  nodes[0].stored_record->node_names = {"a", "b", "c"};
+  EXPECT_EQ(list_unexamined_nodes(), std::vector<std::string>{"c"});
+  nodes.push_back(make_node("c", 4, 80));
+  EXPECT_EQ(list_unexamined_nodes(), std::nullopt);
 }
 
 TEST(ForcedPromotionTest, RefusesWhileThePairCanStillAct) {

@@ -1,0 +1,28 @@
+# After a restore of etcd, promoting one member published a refused commit
+
+**Found by** an independent tester of the operator's tools (a model), as a gap in [an earlier fix](promotion-misjudges-last-commits.md).
+
+**How it showed.** The primary evicted its standby and refused a commit that the standby had logged. The primary's machine was lost, etcd returned
+to a snapshot from before the eviction, and `promote --force` published the commit, unless the operator had added `--restored-etcd`.
+
+**Cause.** The command took the record for the latest unless it was told otherwise. The member's disk and the record are the same whether
+the commit was acknowledged, or refused in an epoch that etcd has lost.
+
+| option | outcome |
+|---|---|
+| Always roll such commits back | Rejected. It loses acknowledged commits in the ordinary case, in which etcd is intact. |
+| Store etcd's cluster id and Raft term in the record | Rejected. `etcdctl snapshot restore` can give the same id, and starts the term again, so both can match. |
+| **Ask etcd since when it runs, and refuse to guess otherwise** | Chosen. |
+
+**Fix.** A restore and `--force-new-cluster` both restart etcd. So the record is current if one member serves it in a linearizable read, and its
+`process_start_time_seconds` precedes the record's write time. Otherwise etcd may have been restored or only restarted. If the log may then have a
+commit that neither a record nor a witness confirms, the command fails, and asks for the other member, `--intact-etcd` or `--restored-etcd`.
+If it has none, the promotion proceeds, and the report says `MAY BE LOST`.
+
+**Limits.** The comparison uses two machines' clocks, and each time has an error of 1 s. It does not notice an earlier record that is put into a running etcd,
+or an etcd that resumes from a snapshot of its memory. The report names that reliance.
+
+**Cost.** After a power failure that also restarts etcd and destroys a member, the operator may need one more option. So may one whose etcd does not serve `/metrics`.
+
+**Tests.** `test_member_publishes_no_commit_that_a_lost_epoch_refused`, `test_one_member_keeps_its_last_commit`, and
+`ForcedPromotionTest.LastCommitsOfOneMemberAreUndecidedAfterARestartOfEtcd`.
