@@ -15,11 +15,5 @@ rejected, because PostgreSQL refuses it, also in a dump.
 
 **Cost.** One scan, which blocks writers, for each existing CHECK with a case mapping or a regular expression.
 
-**Still open.**
-
-- Flags in the middle of a pattern, a count over 255 for a group, `^*` and `[a-c-e]` are not translated, nor are the patterns of views and defaults.
-- A stored date or time literal is parsed again. `time DEFAULT '10:30.5'` now has PostgreSQL's value, and `'2024-01-15-10:30'` is
-  refused. A default has no version, so its text does not tell which release read it; keeping its value would also need each release's
-  parser. That was not attempted.
-
-**Tests.** `tests/compatibility/test_released_definitions.py`, on a backup that 0.1.0 wrote, with expected failures for what is open.
+**Tests.** `tests/compatibility/test_released_definitions.py`, on a backup that 0.1.0 wrote. The translation has since moved to
+[the upgrade of definitions](stored-text-read-by-new-rules.md), which covers views, defaults and time literals too.

@@ -14,7 +14,7 @@ adds the cast that used to be implicit. A view casts an output to the type of it
 
 **Cost.** Such indexes are rebuilt, and such constraints validated, once, whatever their types.
 
-**Still open.** Inside a larger expression of a view, an index or a generated column, such a NULLIF has its new type, as in PostgreSQL. The dump
-of such a recursive view is refused by both servers until the view is replaced.
+**Still open.** The dump of such a recursive view is refused by both servers until the view is replaced. The NULLIF inside larger expressions
+was [fixed later](stored-text-read-by-new-rules.md).
 
 **Tests.** `test_nullif_of_two_time_types_keeps_its_meaning` and `test_recursive_view_with_two_type_modifiers_is_readable`.

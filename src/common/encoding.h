@@ -58,6 +58,7 @@ struct Trailing {
 
   T* operator->() { return &value; }
   const T* operator->() const { return &value; }
+  bool operator==(const Trailing&) const = default;
 };
 
 namespace encoding_detail {

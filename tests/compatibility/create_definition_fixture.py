@@ -1,6 +1,9 @@
-"""Writes a backup with the definitions of sql/definitions.sql. HOLDFAST_PROGRAM must be 0.1.0.
+"""Writes a backup of the definitions that the release HOLDFAST_PROGRAM stores for sql/NAME.sql.
 
-Usage: PYTHONPATH=python:tests/support python3 tests/compatibility/create_definition_fixture.py DIR
+Usage, with PYTHONPATH=python:tests/support: create_definition_fixture.py DIRECTORY NAME...
+
+definitions/ is from 4c65a43 with `definitions`, definitions/4c65a43 with `literals patterns`, and
+definitions/c5539ba with `literals`.
 """
 
 import sys
@@ -13,13 +16,14 @@ from released_data import read_sql
 
 
 def main():
-    if len(sys.argv) != 2:
+    if len(sys.argv) < 3:
         sys.exit(__doc__)
     output_directory = Path(sys.argv[1])
     output_directory.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as directory:
         with run_cluster(Path(directory), spares=0, buffer_pool="16MB") as cluster:
-            cluster.open_connection().execute(read_sql("definitions"))
+            for name in sys.argv[2:]:
+                cluster.open_connection().execute(read_sql(name))
             archive_backup(cluster, output_directory)
 
 

@@ -1,22 +1,27 @@
-"""The expressions of sql/definitions.sql, which 0.1.0 stored, keep their meaning."""
+"""The expressions that the releases stored (create_definition_fixture.py) keep their meaning."""
 
 import lzma
 
 import psycopg
 import pytest
-from postgres_tools import query_value
+from postgres_tools import query_value, run_tool
 from released_data import COMPATIBILITY_DIRECTORY
 
 
 @pytest.fixture
-def connection(create_cluster, tmp_path):
-    path = tmp_path / "backup"
-    path.write_bytes(
-        lzma.decompress((COMPATIBILITY_DIRECTORY / "definitions/backup.xz").read_bytes())
-    )
-    with create_cluster(
-        spares=0, buffer_pool="16MB", backups=[path]
-    ).open_connection() as connection:
+def restore_backup(create_cluster, tmp_path):
+    def restore(release=""):
+        archive_path = COMPATIBILITY_DIRECTORY / "definitions" / release / "backup.xz"
+        path = tmp_path / "backup"
+        path.write_bytes(lzma.decompress(archive_path.read_bytes()))
+        return create_cluster(spares=0, buffer_pool="16MB", backups=[path])
+
+    return restore
+
+
+@pytest.fixture
+def connection(restore_backup):
+    with restore_backup().open_connection() as connection:
         yield connection
 
 
@@ -107,13 +112,86 @@ def test_refused_expression_can_be_replaced(connection, repair):
     connection.execute(repair)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only some of RE2's syntax is translated")
 def test_flag_in_the_middle_of_a_pattern(connection):
     check_outcomes(connection, {"UPDATE notes SET visit_count = 1": "UPDATE 1"})
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a stored time literal is parsed again")
 @pytest.mark.parametrize("table", ["laps", "trips"])
 def test_default_keeps_its_value(connection, table):
     check_outcomes(connection, {f"INSERT INTO {table} VALUES (2)": "INSERT 0 1"})
     assert query_value(connection, f"SELECT count(DISTINCT value) FROM {table}") == 1
+
+
+def check_stored_results(connection, name):
+    """Compare the view `name` with the rows that the release computed for it."""
+    expected, actual = (
+        connection.execute(f"SELECT * FROM {relation} ORDER BY 1").fetchall()
+        for relation in (f"{name}_results", name)
+    )
+    assert actual == expected
+
+
+def check_literals(connection):
+    check_stored_results(connection, "times")
+    check_stored_results(connection, "nested_times")
+    check_outcomes(
+        connection,
+        {
+            "INSERT INTO defaults DEFAULT VALUES": "INSERT 0 1",
+            "UPDATE stops SET visit_count = visit_count + 1": "UPDATE 1",
+            "INSERT INTO stops (wait, arrival) VALUES ('2:31:00', '2025-01-01')": "23514",
+            "INSERT INTO stops (wait, arrival) VALUES ('2:30:00', '2025-01-01')": "23505",
+            "INSERT INTO stops (wait, arrival) VALUES ('2:30:00', '2024-01-01')": "INSERT 0 1",
+            "DELETE FROM stops WHERE arrival = '2024-01-01'": "DELETE 1",
+        },
+    )
+    assert len(set(connection.execute("SELECT defaults::text FROM defaults"))) == 1
+    assert query_value(connection, "SELECT holdfast_check_table('stops')") == 1
+
+
+@pytest.mark.parametrize("release", ["4c65a43", "c5539ba"])
+def test_time_literals_keep_their_values(restore_backup, release):
+    connection = restore_backup(release).open_connection()
+    check_literals(connection)
+    # These changes store the upgraded text, which must not be upgraded again.
+    connection.execute(
+        """ALTER TABLE defaults ADD CHECK (true); ALTER TABLE stops RENAME code TO label;
+        CREATE VIEW later AS SELECT FROM times, nested_times"""
+    )
+    check_literals(connection)
+
+
+@pytest.mark.parametrize("release", ["4c65a43", "c5539ba"])
+def test_dump_has_the_values_of_time_literals(restore_backup, create_cluster, tmp_path, release):
+    source, target = restore_backup(release), create_cluster(spares=0, buffer_pool="16MB")
+    run_tool("pg_dump", source.uri, "--format=custom", f"--file={tmp_path / 'dump'}")
+    run_tool("pg_restore", f"--dbname={target.uri}", "--exit-on-error", tmp_path / "dump")
+    check_literals(target.open_connection())
+
+
+def test_cascade_evaluates_upgraded_text(restore_backup):
+    connection = restore_backup("4c65a43").open_connection()
+    connection.execute("DELETE FROM slots WHERE start = '08:00'")
+    assert query_value(connection, "SELECT start::text FROM runs") == "10:30:00.5"
+
+
+def test_new_text_in_an_old_definition_has_current_rules(restore_backup):
+    connection = restore_backup("4c65a43").open_connection()
+    connection.execute(
+        """ALTER TABLE runs ADD length interval DEFAULT interval '02:30.0';
+        ALTER TABLE runs ADD finish time DEFAULT '10:30.5';
+        DROP VIEW patterns; CREATE OR REPLACE VIEW clock AS SELECT time '10:30.5' AS value"""
+    )
+    assert (
+        connection.execute(
+            """WITH run AS (INSERT INTO runs DEFAULT VALUES RETURNING *)
+        SELECT start::text, length::text, finish::text, value::text FROM run, clock"""
+        ).fetchall()
+        == [("10:30:00.5", "00:02:30", "00:10:30.5", "00:10:30.5")]
+    )
+
+
+def test_re2_patterns_of_views_and_defaults(restore_backup):
+    connection = restore_backup("4c65a43").open_connection()
+    check_stored_results(connection, "patterns")
+    assert query_value(connection, "INSERT INTO codes DEFAULT VALUES RETURNING code") == "ab"

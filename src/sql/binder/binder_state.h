@@ -22,6 +22,8 @@ struct LiteralParameter {
 // The name of the first column of each bound subquery. For lookup only.
 using SubqueryNames = std::map<const ast::Query*, std::string>;
 
+class TextUpgrader;
+
 // What all scopes of one statement share.
 struct BinderState {
   const BindingContext& context;
@@ -37,6 +39,7 @@ struct BinderState {
   bool is_in_view = false;  // Names are resolved without the search path, and need no privilege.
   std::vector<ObjectId> open_view_ids;  // The views whose queries are being bound.
   bool is_describing_view = false;      // The query will not run, so a cycle of views is no error.
+  TextUpgrader* text_upgrader = nullptr;  // Set while the text that a release stored is upgraded.
 };
 
 // Nested views can multiply the size of a statement, so the total is limited.

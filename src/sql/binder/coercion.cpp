@@ -10,6 +10,7 @@
 
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/record_fields.h"
+#include "sql/binder/text_upgrader.h"
 #include "sql/catalog/enums.h"
 #include "sql/catalog/oid_input.h"
 #include "sql/functions/large_values.h"
@@ -297,6 +298,10 @@ ExpressionPtr bind_parameter(const BinderState& state, int number, ast::Location
 
 ExpressionPtr try_coerce(BinderState& state, const ExpressionPtr& expression, ResolvedType target,
                          CastContext context) {
+  if (state.text_upgrader != nullptr) {
+    if (const ExpressionPtr literal = state.text_upgrader->upgrade_literal(*expression, target))
+      return try_coerce(state, literal, target, context);
+  }
   const bool is_interval_literal =
       target.type_id == TypeId::kInterval && target.type_modifier != kNoTypeModifier &&
       expression->type_id == TypeId::kUnknown && !expression->constant.is_null();

@@ -11,6 +11,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/function_binder.h"
 #include "sql/binder/record_fields.h"
+#include "sql/binder/text_upgrader.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -232,7 +233,10 @@ class NodeBinder {
     // PostgreSQL has an operator for each two of these types, so it converts neither.
     const bool keeps_type =
         get_type_info(arguments[0]->type_id).category == TypeCategory::kDateTime &&
-        equality.argument_types[0] != TypeId::kInterval;
+        equality.argument_types[0] != TypeId::kInterval &&
+        (state_.text_upgrader == nullptr ||
+         !state_.text_upgrader->upgrade_null_if(location_, arguments[0]->type_id,
+                                                equality.argument_types[0]));
     const ExpressionPtr value = sharing.share_operand(
         keeps_type ? arguments[0]
                    : coerce_implicitly(state_, arguments[0], equality.argument_types[0]));
@@ -325,6 +329,7 @@ class NodeBinder {
 ExpressionPtr bind_expression(Scope& scope, const ast::Expression& expression) {
   check_stack_depth();
   scope.state.context.execution.access.check_interrupts();
+  if (scope.state.text_upgrader != nullptr) scope.state.text_upgrader->upgrade_patterns(expression);
   return std::visit(NodeBinder(scope, expression.location), expression.node);
 }
 

@@ -34,7 +34,7 @@ std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& 
   std::vector<BoundIndex> indexes;
   for (const IndexDefinition& definition : table.indexes) {
     BoundIndex& index = indexes.emplace_back(BoundIndex{.definition = &definition});
-    index.is_outdated = is_index_outdated(definition, state.context.catalog);
+    index.is_outdated = is_index_outdated(table, definition, state.context.catalog);
     for (const IndexKey& key : definition.keys) {
       index.keys.push_back(
           key.column_number == 0

@@ -5,6 +5,7 @@
 #include "sql/catalog/authorizer.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_scan.h"
+#include "sql/catalog/definition_upgrade.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/parser/name_text.h"
 #include "txn/table_lock_key.h"
@@ -152,8 +153,16 @@ TablePtr CatalogReader::get_table(const ast::RelationName& name) {
 TablePtr CatalogReader::find_table(ObjectId id) {
   if (id < kFirstUserTree) return find_virtual_table(id);
   if (const auto known = tables_by_id_.find(id); known != tables_by_id_.end()) return known->second;
-  return tables_by_id_[id] =
-             decode_definition<TableDefinition>(read_value(make_definition_key(id)));
+  TablePtr& table = tables_by_id_[id] =
+      decode_definition<TableDefinition>(read_value(make_definition_key(id)));
+  // The entry ends the recursion through a cycle of views.
+  if (table && context_ != nullptr && may_change_in_upgrade(*table)) {
+    auto upgraded_table = std::make_shared<TableDefinition>(*table);
+    ExecutionContext context = *context_;
+    upgrade_definition(*upgraded_table, *this, context);
+    table = std::move(upgraded_table);
+  }
+  return table;
 }
 
 SequencePtr CatalogReader::find_sequence(ObjectId id) {

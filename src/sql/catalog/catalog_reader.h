@@ -60,6 +60,8 @@ class CatalogReadSet {
 // returned definitions outlive the reader. Any lookup may suspend.
 //
 // An empty `schema` stands for the search path, which is public in a reader without a context.
+// Such a reader does not upgrade definitions (definition_upgrade.h), so their text must not be
+// bound.
 class CatalogReader {
  public:
   CatalogReader(DataAccess& access, ReadMode mode) : access_(access), mode_(mode) {}

@@ -59,8 +59,8 @@ std::string_view get_kind_name(RelationKind kind) {
 
 const std::string& TableDefinition::get_original_name(ObjectId table_id,
                                                       const ColumnDefinition& column) const {
-  const auto names = extension->original_column_names->find(table_id);
-  if (names == extension->original_column_names->end()) return column.name;
+  const auto names = extension->text->original_column_names.find(table_id);
+  if (names == extension->text->original_column_names.end()) return column.name;
   const auto entry = names->second.find(column.number);
   return entry == names->second.end() ? column.name : entry->second;
 }

@@ -144,19 +144,30 @@ struct GeneratedColumn {
   bool operator==(const GeneratedColumn&) const = default;
 };
 
+// What became of the SQL text that a release stored (definition_upgrade.h).
+struct TextUpgrade {
+  bool is_complete = false;  // The text has its meaning under this program's rules.
+  // The indexes and CHECK constraints whose text changed, until they are rebuilt or validated.
+  std::vector<ObjectId> outdated_ids;
+
+  bool operator==(const TextUpgrade&) const = default;
+};
+
+struct TextExtension {
+  // For a view: the names that columns had when it was created, if they were renamed since.
+  std::map<ObjectId, std::map<ColumnNumber, std::string>> original_column_names;
+  Trailing<TextUpgrade> upgrade;
+
+  bool operator==(const TextExtension&) const = default;
+};
+
 struct TableExtension {
   std::string schema{kPublicSchema};
   std::map<ObjectId, Annotations> annotations;
   std::vector<GeneratedColumn> generated_columns;
+  Trailing<TextExtension> text;
 
-  // For a view: the names that columns had when it was created, if they were renamed since.
-  Trailing<std::map<ObjectId, std::map<ColumnNumber, std::string>>> original_column_names;
-
-  bool operator==(const TableExtension& other) const {
-    return schema == other.schema && annotations == other.annotations &&
-           generated_columns == other.generated_columns &&
-           original_column_names.value == other.original_column_names.value;
-  }
+  bool operator==(const TableExtension&) const = default;
 };
 
 // A table, a view, or a virtual table: a read-only relation of pg_catalog that has no tree, and

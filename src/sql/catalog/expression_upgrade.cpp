@@ -1,38 +1,24 @@
 #include "sql/catalog/expression_upgrade.h"
 
 #include <algorithm>
-#include <set>
 
 #include "sql/catalog/standard_functions.h"
 #include "sql/functions/function_registry.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
-#include "sql/regex/re2_translation.h"
 
 namespace holdfast::sql {
 namespace {
-
-bool is_regex_operator(std::string_view name) {
-  return name == "~" || name == "!~" || name == "~*" || name == "!~*";
-}
 
 bool has_locale(std::string_view operator_name) {
   return is_regex_operator(operator_name) || operator_name.ends_with("~~*");
 }
 
-// Returns the operand that is a regular expression, or null.
-const ast::Expression* find_pattern_operand(const ast::Expression& expression) {
-  if (const auto* operation = std::get_if<ast::OperatorCall>(&expression.node)) {
-    return operation->left && is_regex_operator(operation->name) ? operation->right.get() : nullptr;
-  }
-  const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
-  if (call == nullptr || call->arguments.size() < 2) return nullptr;
-  const bool has_pattern = call->name.starts_with("regexp_") ||
-                           (call->name == "substring" && call->arguments.size() == 2);
-  return has_pattern ? call->arguments[1].get() : nullptr;
-}
-
 }  // namespace
+
+bool is_regex_operator(std::string_view name) {
+  return name == "~" || name == "!~" || name == "~*" || name == "!~*";
+}
 
 std::string format_with_ascii_locale(const ast::Expression& expression) {
   ast::Expression copy = expression;
@@ -65,31 +51,7 @@ const ast::ConditionalFunction* find_cross_type_nullif(const ast::Expression& ex
 
 bool may_need_upgrade(const std::string& stored_text) {
   const ast::ExpressionPtr expression = parse_expression(stored_text);
-  bool has_nullif = false;
-  const std::string text = format_expression(*expression, [&](const ast::Expression& node) {
-    has_nullif |= find_cross_type_nullif(node) != nullptr;
-    return std::nullopt;
-  });
-  return has_nullif || format_with_ascii_locale(*expression) != text;
-}
-
-std::string translate_re2_patterns(const std::string& stored_text) {
-  if (stored_text.empty()) return stored_text;
-  std::set<const ast::Expression*> patterns;
-  bool is_changed = false;
-  const auto translate_node = [&](const ast::Expression& node) -> std::optional<std::string> {
-    patterns.insert(find_pattern_operand(node));
-    if (!patterns.contains(&node)) return std::nullopt;
-    if (const auto* cast = std::get_if<ast::Cast>(&node.node)) patterns.insert(cast->operand.get());
-    const auto* literal = std::get_if<ast::Literal>(&node.node);
-    if (literal == nullptr) return std::nullopt;
-    const std::string pattern = regex::translate_re2_pattern(literal->text);
-    if (pattern == literal->text) return std::nullopt;
-    is_changed = true;
-    return format_string_literal(pattern);
-  };
-  const std::string text = format_expression(*parse_expression(stored_text), translate_node);
-  return is_changed ? text : stored_text;
+  return format_with_ascii_locale(*expression) != format_expression(*expression);
 }
 
 }  // namespace holdfast::sql

@@ -82,6 +82,10 @@ std::string format_zone_version(const ast::Expression& expression) {
   return fmt::format(", {} {:x}", zone->name(), hash_zone_rules(*zone));
 }
 
+bool has_upgraded_text(const TableDefinition& table, ObjectId object_id) {
+  return std::ranges::count(table.extension->text->upgrade->outdated_ids, object_id) > 0;
+}
+
 bool is_writing_action(ReferentialAction action) {
   return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
 }
@@ -105,18 +109,24 @@ std::optional<std::string> find_function_version(const IndexDefinition& index) {
   return fmt::format("{}, Unicode {}{}", revision, get_unicode_version(), zone_versions);
 }
 
-bool is_check_outdated(const CheckDefinition& check, CatalogReader& catalog) {
-  return may_need_upgrade(check.expression) && !catalog.find_index_version(check.id);
+bool is_check_outdated(const TableDefinition& table, const CheckDefinition& check,
+                       CatalogReader& catalog) {
+  return has_upgraded_text(table, check.id) ||
+         (may_need_upgrade(check.expression) && !catalog.find_index_version(check.id));
 }
 
 bool has_outdated_object(const TableDefinition& table, CatalogReader& catalog) {
   return std::ranges::any_of(
-             table.indexes, [&](const auto& index) { return is_index_outdated(index, catalog); }) ||
-         std::ranges::any_of(table.checks,
-                             [&](const auto& check) { return is_check_outdated(check, catalog); });
+             table.indexes,
+             [&](const auto& index) { return is_index_outdated(table, index, catalog); }) ||
+         std::ranges::any_of(table.checks, [&](const auto& check) {
+           return is_check_outdated(table, check, catalog);
+         });
 }
 
-bool is_index_outdated(const IndexDefinition& index, CatalogReader& catalog) {
+bool is_index_outdated(const TableDefinition& table, const IndexDefinition& index,
+                       CatalogReader& catalog) {
+  if (has_upgraded_text(table, index.id)) return true;
   const std::optional<std::string> version = find_function_version(index);
   return version && catalog.find_index_version(index.id) != version;
 }

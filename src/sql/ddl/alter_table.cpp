@@ -64,7 +64,7 @@ void rename_column(CatalogEditor& editor, TableDefinition& table, const std::str
   // The new name could capture a reference to a column of another table, or change a NATURAL JOIN.
   for (const ObjectId view_id : table.dependent_view_ids) {
     TableDefinition& view = editor.edit_table(view_id, LockMode::kAccessShare);
-    view.extension->original_column_names.value[table.id].emplace(column.number, old_name);
+    view.extension->text->original_column_names[table.id].emplace(column.number, old_name);
   }
   column.name = new_name;
   const auto rename_in = [&](std::string& text) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/definition_upgrade.h"
 #include "sql/catalog/enums.h"
 #include "sql/system_catalog/definition_text.h"
 
@@ -124,8 +125,15 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
                  context_.concurrency_mode == ConcurrencyMode::kTransactionSnapshot)) {
     throw_concurrent_change(fmt::format("the relation with OID {}", to_integer(id)));
   }
+  auto definition = decode_value<StoredDefinition>(entry->value);
+  if (auto* table = std::get_if<TableDefinition>(&definition)) {
+    CatalogReader catalog(context_, ReadMode::kLatest);
+    upgrade_definition(*table, catalog, context_);
+  }
+  // The upgrade alone is no change, so it is stored with the first one.
   EditedDefinition& edited = definitions_by_id_[id];
-  edited = {decode_value<StoredDefinition>(entry->value), std::string(entry->value)};
+  edited.stored_value = encode_value(definition);
+  edited.definition = std::move(definition);
   return edited.definition;
 }
 
@@ -186,7 +194,11 @@ TableDefinition& CatalogEditor::create_table(const ast::RelationName& name, Rela
   const ObjectId id = register_relation(name, kind);
   const TreeId tree_id = kind == RelationKind::kTable ? get_access().allocate_id() : kNoObject;
   return definitions_by_id_[id].definition.emplace<TableDefinition>(TableDefinition{
-      .id = id, .name = name.name, .kind = kind, .tree_id = tree_id, .extension = {{name.schema}}});
+      .id = id,
+      .name = name.name,
+      .kind = kind,
+      .tree_id = tree_id,
+      .extension = {{.schema = name.schema, .text = {{.upgrade = {{.is_complete = true}}}}}}});
 }
 
 SequenceDefinition& CatalogEditor::create_sequence(const ast::RelationName& name) {

@@ -122,7 +122,7 @@ void create_view(CatalogEditor& editor, const ast::CreateView& statement) {
   view.view_query = make_stored_view_query(statement, record, editor.open_reader());
 
   clear_view_dependencies(editor, view);
-  view.extension->original_column_names->clear();
+  view.extension->text.value = {.upgrade = {{.is_complete = true}}};
   for (const ViewDependency& dependency : description.dependencies) {
     if (dependency.table_id < kFirstUserTree) continue;
     view.view_dependencies.push_back(dependency);

@@ -7,7 +7,6 @@
 #include "sql/ddl/table_data.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
-#include "sql/types/type_info.h"
 #include "sql/types/unicode.h"
 
 namespace holdfast::sql {
@@ -25,26 +24,6 @@ TypeId get_expression_type(CatalogEditor& editor, const TableDefinition& table,
       .expression->type_id;
 }
 
-// Casts the first argument of each NULLIF to the wider timestamp type that its result used to have.
-std::string format_with_nullif_casts(CatalogEditor& editor, const TableDefinition& table,
-                                     const ast::Expression& expression) {
-  return format_expression(
-      expression, [&](const ast::Expression& node) -> std::optional<std::string> {
-        using enum TypeId;
-        const ast::ConditionalFunction* call = find_cross_type_nullif(node);
-        if (call == nullptr) return std::nullopt;
-        const std::string value = format_with_nullif_casts(editor, table, *call->arguments[0]);
-        const std::string other = format_with_nullif_casts(editor, table, *call->arguments[1]);
-        const TypeId value_type = get_expression_type(editor, table, *parse_expression(value));
-        const TypeId other_type = get_expression_type(editor, table, *parse_expression(other));
-        if ((value_type != kDate || other_type != kTimestamp) &&
-            ((value_type != kDate && value_type != kTimestamp) || other_type != kTimestampTz)) {
-          return fmt::format("NULLIF({}, {})", value, other);
-        }
-        return fmt::format("NULLIF(({})::{}, {})", value, format_type_name(other_type), other);
-      });
-}
-
 void replace_index_tree(CatalogEditor& editor, const TableDefinition& table,
                         IndexDefinition& index) {
   editor.get_access().drop_id(index.tree_id);
@@ -53,10 +32,8 @@ void replace_index_tree(CatalogEditor& editor, const TableDefinition& table,
 }
 
 void rebuild_index(CatalogEditor& editor, const TableDefinition& table, IndexDefinition& index) {
-  index.predicate = translate_re2_patterns(index.predicate);
   for (IndexKey& key : index.keys) {
     if (key.expression.empty()) continue;
-    key.expression = translate_re2_patterns(key.expression);
     key.type_id = get_expression_type(editor, table, *parse_expression(key.expression));
   }
   std::optional<std::string> duplicate_message;
@@ -95,8 +72,6 @@ bool is_check_satisfied(CatalogEditor& editor, const TableDefinition& table,
 }
 
 void upgrade_check(CatalogEditor& editor, const TableDefinition& table, CheckDefinition& check) {
-  check.expression = format_with_nullif_casts(
-      editor, table, *parse_expression(translate_re2_patterns(check.expression)));
   store_check_version(editor, check);
   if (!check.is_validated || is_check_satisfied(editor, table, check)) return;
   CheckDefinition ascii_check = check;
@@ -142,7 +117,7 @@ void rebuild_outdated_indexes(std::span<const ObjectId> table_ids, ExecutionCont
     // This mode conflicts with itself, so two writers cannot deadlock by upgrading it.
     TableDefinition& table = editor.edit_table(table_id, LockMode::kShareRowExclusive);
     for (IndexDefinition& index : table.indexes) {
-      if (!is_index_outdated(index, editor.open_reader())) continue;
+      if (!is_index_outdated(table, index, editor.open_reader())) continue;
       try {
         rebuild_index(editor, table, index);
       } catch (SqlException& exception) {
@@ -154,8 +129,10 @@ void rebuild_outdated_indexes(std::span<const ObjectId> table_ids, ExecutionCont
       }
     }
     for (CheckDefinition& check : table.checks) {
-      if (is_check_outdated(check, editor.open_reader())) upgrade_check(editor, table, check);
+      if (is_check_outdated(table, check, editor.open_reader()))
+        upgrade_check(editor, table, check);
     }
+    table.extension->text->upgrade->outdated_ids.clear();
     editor.flush_changes();
   }
 }

@@ -215,7 +215,7 @@ std::shared_ptr<ForeignKeyEnforcer::OpenTable> ForeignKeyEnforcer::open_table(Ob
   lock_table(access, table_id, mode);
   if (!table || !table->read_set.is_current(access, ReadMode::kLatest)) {
     table.reset();
-    CatalogReader reader(access, ReadMode::kLatest);
+    CatalogReader reader(runtime_.get_context(), ReadMode::kLatest);
     const TablePtr definition = reader.find_table(table_id);
     if (!definition) return nullptr;
     table = std::make_shared<OpenTable>(

@@ -33,7 +33,8 @@ class DateTimeParser {
         input_(ascii::trim_spaces(text)),
         zone_(settings.time_zone),
         is_day_first_(settings.is_day_first),
-        current_time_(settings.transaction_time) {}
+        current_time_(settings.transaction_time),
+        rules_(settings.input_rules) {}
 
   std::int64_t parse_value() {
     if (const auto timestamp = parse_special_value()) {
@@ -51,7 +52,10 @@ class DateTimeParser {
     if (type_ == TypeId::kDate) return check_date_range(convert_civil_day_to_date(get_day()));
     const std::int64_t local = join_timestamp({get_day(), time_.value_or(0)});
     if (type_ == TypeId::kTimestamp) return check_timestamp_range(local);
-    if (!zone_name_.empty()) zone_ = get_time_zone_or_abbreviation(zone_name_, local);
+    if (!zone_name_.empty()) {
+      zone_ = get_time_zone_or_abbreviation(zone_name_,
+                                            rules_ == InputRules::kFirstRelease ? 0 : local);
+    }
     if (!offset_seconds_) return convert_local_to_utc(local, zone_);
     return check_timestamp_range(
         subtract_checked(local, *offset_seconds_ * kMicrosecondsPerSecond, type_));
@@ -72,6 +76,11 @@ class DateTimeParser {
 
   void require_syntax(bool is_valid) const {
     if (!is_valid) throw_invalid_input(type_, text_);
+  }
+
+  // For a condition that the releases did not check.
+  void require_current_syntax(bool is_valid) const {
+    require_syntax(is_valid || rules_ != InputRules::kCurrent);
   }
 
   [[nodiscard]] std::int64_t convert_digits(std::string_view digits) const {
@@ -116,7 +125,8 @@ class DateTimeParser {
   }
 
   void skip_date_separator() {
-    if (is_date_complete()) return require_syntax(!is_hyphen_in_date_ || !input_.starts_with('-'));
+    if (is_date_complete())
+      return require_current_syntax(!is_hyphen_in_date_ || !input_.starts_with('-'));
     if (input_.size() < 2 || (input_[0] != '-' && input_[0] != '/' && input_[0] != '.')) {
       is_hyphen_in_date_ = true;
       return;
@@ -130,7 +140,8 @@ class DateTimeParser {
     if (ascii::consume_character(input_, ':')) {
       const std::int64_t minute = read_number();
       // Two fields with a fraction are minutes and seconds.
-      if (input_.starts_with('.')) return set_time(0, convert_digits(digits), minute);
+      if (input_.starts_with('.') && rules_ != InputRules::kFirstRelease)
+        return set_time(0, convert_digits(digits), minute);
       const std::int64_t second = ascii::consume_character(input_, ':') ? read_number() : 0;
       return set_time(convert_digits(digits), minute, second);
     }
@@ -196,7 +207,7 @@ class DateTimeParser {
         ascii::convert_to_lower(ascii::consume_while(input_, ascii::is_letter));
     if (word == "t") {
       ascii::skip_spaces(input_);
-      return require_syntax(!input_.empty() && ascii::is_digit(input_.front()));
+      return require_current_syntax(!input_.empty() && ascii::is_digit(input_.front()));
     }
     if (word == "at" || word == "ad" || find_name_index(kWeekdayNames, word)) return;
     if (word == "bc") {
@@ -222,7 +233,9 @@ class DateTimeParser {
 
   // Rounding or a leap second may have carried `time_` into the next hour, so `hour_` decides.
   void apply_meridiem(bool is_afternoon) {
-    require_syntax(time_ && !std::exchange(has_meridiem_, true));
+    require_syntax(time_.has_value());
+    require_current_syntax(!std::exchange(has_meridiem_, true));
+    if (rules_ != InputRules::kCurrent) hour_ = *time_ / kMicrosecondsPerHour;
     constexpr std::int64_t kHoursPerHalfDay = 12;
     if (hour_ > kHoursPerHalfDay) throw_field_overflow();
     const std::int64_t hour = hour_ % kHoursPerHalfDay + (is_afternoon ? kHoursPerHalfDay : 0);
@@ -270,6 +283,7 @@ class DateTimeParser {
   absl::TimeZone zone_;
   bool is_day_first_;
   std::optional<WallTime> current_time_;
+  InputRules rules_;
 
   std::vector<std::string_view> date_numbers_;
   std::optional<int> month_;  // From a month name.

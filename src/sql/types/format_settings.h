@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "common/event_loop.h"
+#include "sql/types/input_rules.h"
 
 namespace holdfast::sql {
 
@@ -19,6 +20,7 @@ struct FormatSettings {
   bool has_iso_intervals = false;  // IntervalStyle iso_8601 instead of postgres.
   // The start of the transaction. Without it, inputs such as 'now' and 'today' fail with 0A000.
   std::optional<WallTime> transaction_time;
+  InputRules input_rules = InputRules::kCurrent;
 
   [[nodiscard]] FormatSettings copy_with_time(WallTime time) const {
     FormatSettings copy = *this;

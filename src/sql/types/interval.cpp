@@ -62,8 +62,11 @@ Interval scale_interval(const Interval& interval, Operation scale) {
 
 class IntervalParser {
  public:
-  IntervalParser(std::string_view text, TypeModifier modifier)
-      : text_(text), input_(ascii::trim_spaces(text)), range_(get_field_range(modifier)) {}
+  IntervalParser(std::string_view text, TypeModifier modifier, InputRules rules)
+      : text_(text),
+        input_(ascii::trim_spaces(text)),
+        range_(get_field_range(modifier)),
+        has_current_rules_(rules == InputRules::kCurrent) {}
 
   Interval parse_value() {
     if (ascii::consume_character(input_, 'P')) {
@@ -114,7 +117,7 @@ class IntervalParser {
     if (!integer) throw_field_overflow();
     return {is_negative, *integer,
             ascii::parse_number<double>("0." + std::string(fraction)).value_or(0),
-            has_decimal_point};
+            has_decimal_point && has_current_rules_};
   }
 
   Number read_number() {
@@ -177,7 +180,7 @@ class IntervalParser {
     const auto unit = word.empty() ? TimeUnit::kDay : find_time_unit(word);
     require_syntax(unit.has_value());
     add_quantity(number, *unit);
-    needs_hours_ = word.empty();
+    needs_hours_ = word.empty() && has_current_rules_;
   }
 
   // Parses the rest of HH:MM, HH:MM:SS or MM:SS.fraction.
@@ -187,7 +190,7 @@ class IntervalParser {
     Number seconds;
     if (ascii::consume_character(input_, ':')) {
       seconds = read_unsigned_number(first.is_negative);
-    } else if (minutes.has_decimal_point ||
+    } else if (minutes.has_decimal_point || minutes.fraction != 0 ||
                (range_.first == &kFields[4] && range_.last == &kFields[5])) {
       seconds = std::exchange(minutes, std::exchange(hours, {}));
     }
@@ -214,6 +217,7 @@ class IntervalParser {
   std::string_view text_;
   std::string_view input_;
   FieldRange range_;
+  bool has_current_rules_;  // The releases ignored a decimal point without a fraction.
   Int128 months_ = 0;
   Int128 days_ = 0;
   Int128 microseconds_ = 0;
@@ -295,8 +299,8 @@ Interval apply_interval_modifier(Interval interval, TypeModifier modifier) {
   return interval;
 }
 
-Interval parse_interval(std::string_view text, TypeModifier modifier) {
-  return IntervalParser(text, modifier).parse_value();
+Interval parse_interval(std::string_view text, TypeModifier modifier, InputRules rules) {
+  return IntervalParser(text, modifier, rules).parse_value();
 }
 
 void append_interval(std::string& output, const Interval& interval) {

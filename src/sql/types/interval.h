@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "sql/types/input_rules.h"
 #include "sql/types/numeric.h"
 #include "sql/types/time_unit.h"
 #include "sql/types/value.h"
@@ -35,7 +36,8 @@ Interval apply_interval_modifier(Interval interval, TypeModifier modifier);
 
 // Accepts PostgreSQL's own formats and ISO 8601 durations with designators. A number without a unit
 // takes the last field of `modifier`, as in INTERVAL '1' DAY.
-Interval parse_interval(std::string_view text, TypeModifier modifier = kNoTypeModifier);
+Interval parse_interval(std::string_view text, TypeModifier modifier = kNoTypeModifier,
+                        InputRules rules = InputRules::kCurrent);
 // Uses IntervalStyle postgres.
 void append_interval(std::string& output, const Interval& interval);
 // Uses IntervalStyle iso_8601.

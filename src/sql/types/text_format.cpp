@@ -203,7 +203,7 @@ Value parse_text_value(TypeId type, std::string_view text, const FormatSettings&
     case kTimestampTz:
       return Value::from_integer(parse_datetime(type, text, settings));
     case kInterval:
-      return Value::from_interval(parse_interval(text));
+      return Value::from_interval(parse_interval(text, kNoTypeModifier, settings.input_rules));
     case kJson:
       validate_json(text);
       return Value::from_string(text);

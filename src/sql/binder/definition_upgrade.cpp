@@ -1,0 +1,167 @@
+#include "sql/catalog/definition_upgrade.h"
+
+#include <absl/strings/match.h>
+
+#include <algorithm>
+
+#include "sql/binder/coercion.h"
+#include "sql/binder/expression_binder.h"
+#include "sql/binder/query_binder.h"
+#include "sql/binder/text_upgrader.h"
+#include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/standard_functions.h"
+#include "sql/parser/parser.h"
+#include "sql/parser/sql_text.h"
+#include "sql/types/ascii.h"
+#include "txn/system_trees.h"
+
+namespace holdfast::sql {
+namespace {
+
+bool may_text_change(std::string_view text) {
+  const auto has_any = [&](std::string_view characters) {
+    return text.find_first_of(characters) != std::string_view::npos;
+  };
+  const std::string lowercase_text = ascii::convert_to_lower(text);
+  const auto has_word = [&](const char* word) { return absl::StrContains(lowercase_text, word); };
+  return has_word("nullif") || (has_any("'$") && (has_any("0123456789~") || has_word("regexp_") ||
+                                                  has_word("substring")));
+}
+
+ObjectId get_newest_id(const TableDefinition& table) {
+  ObjectId id = table.id;
+  for (const ColumnDefinition& column : table.columns) id = std::max(id, column.default_id);
+  for (const IndexDefinition& index : table.indexes) id = std::max(id, index.id);
+  for (const auto& [name, constraint_id] : table.list_constraints())
+    id = std::max(id, constraint_id);
+  return id;
+}
+
+// The two releases encode a definition alike, but only the second gave a constraint a catalog entry
+// of its own, and ids ascend. A database without any constraint counts as one of the second.
+InputRules find_input_rules(const TableDefinition& table, DataAccess& access) {
+  const ObjectId newest_id = get_newest_id(table);
+  InputRules rules = InputRules::kSecondRelease;
+  for (const TablePtr& other_table : CatalogReader(access, ReadMode::kLatest).list_tables()) {
+    for (const auto& [name, id] : other_table->list_constraints()) {
+      if (!access.read_entry(kCatalogTree, make_constraint_key(id), ReadMode::kLatest)) {
+        rules = InputRules::kFirstRelease;
+      } else if (id <= newest_id) {
+        return InputRules::kSecondRelease;
+      }
+    }
+  }
+  return rules;
+}
+
+class DefinitionUpgrader {
+ public:
+  DefinitionUpgrader(TableDefinition& table, CatalogReader& catalog, ExecutionContext& context)
+      : table_(table), context_{get_function_registry(), catalog, context} {}
+
+  void upgrade_table() {
+    TextUpgrade& upgrade = table_.extension->text->upgrade.value;
+    for (ColumnDefinition& column : table_.columns)
+      upgrade_expression(column.default_expression, &column);
+    for (GeneratedColumn& generated : table_.extension->generated_columns)
+      upgrade_expression(generated.expression, &table_.get_column(generated.number));
+    for (CheckDefinition& check : table_.checks) {
+      if (upgrade_expression(check.expression)) upgrade.outdated_ids.push_back(check.id);
+    }
+    for (IndexDefinition& index : table_.indexes) {
+      bool is_changed = upgrade_expression(index.predicate);
+      for (IndexKey& key : index.keys) is_changed |= upgrade_expression(key.expression);
+      if (is_changed) upgrade.outdated_ids.push_back(index.id);
+    }
+    upgrade.is_complete = true;
+  }
+
+  void upgrade_view() {
+    if (may_text_change(table_.view_query)) {
+      TextUpgrader upgrader = make_upgrader();
+      const bool is_bound = try_bind(table_.view_query, upgrader, [&](Scope& scope, auto& query) {
+        scope.state.is_in_view = scope.state.is_describing_view = true;
+        scope.state.open_view_ids = {table_.id};
+        scope.view = &table_;
+        bind_query(scope, query);
+      });
+      if (!is_bound) return;
+      if (upgrader.has_edits()) table_.view_query = upgrader.apply_edits(table_.view_query);
+    }
+    table_.extension->text->upgrade->is_complete = true;
+  }
+
+ private:
+  [[nodiscard]] TextUpgrader make_upgrader() const {
+    return TextUpgrader([this] { return find_input_rules(table_, context_.execution.access); });
+  }
+
+  // Returns false if `text` is invalid, so that its users report the error and it can be replaced.
+  template <typename Bind>
+  bool try_bind(const std::string& text, TextUpgrader& upgrader, const Bind& bind) const {
+    BinderState state{.context = context_, .text_upgrader = &upgrader};
+    Scope scope{.state = state};
+    try {
+      bind(scope, *std::get<ast::QueryPtr>(parse_statements(text).at(0).statement.node));
+      return true;
+    } catch (const SqlException& exception) {
+      const std::string_view error_class = exception.get_error().sqlstate.code.substr(0, 2);
+      constexpr auto kClasses = std::to_array<std::string_view>({"0A", "22", "3F", "42", "54"});
+      if (std::ranges::count(kClasses, error_class) == 0) throw;
+    }
+    return false;
+  }
+
+  // Returns whether `text` has changed. Its value is assigned to `column`, unless that is null.
+  bool upgrade_expression(std::string& text, const ColumnDefinition* column = nullptr) const {
+    if (!may_text_change(text)) return false;
+    const std::string query_text = "SELECT " + text;
+    TextUpgrader upgrader = make_upgrader();
+    try_bind(query_text, upgrader, [&](Scope& scope, const ast::Query& query) {
+      const ast::Expression& expression = *std::get<ast::Select>(query.body).items.at(0).expression;
+      scope.clause = {"stored expressions"};
+      scope.relations = {
+          make_table_scope(table_, {}, allocate_row_slots(scope.state.statement, table_, {}))};
+      const ExpressionPtr value = bind_expression(scope, expression);
+      if (column != nullptr) {
+        try_coerce(scope.state, value, {column->type_id, column->type_modifier},
+                   CastContext::kAssignment);
+      } else {
+        // An index key is as unique without the cast, and queries and ON CONFLICT still match it.
+        upgrader.discard_cast(expression.location);
+      }
+    });
+    if (!upgrader.has_edits()) return false;
+    const ast::QueryPtr query = parse_query(upgrader.apply_edits(query_text));
+    text = format_expression(*std::get<ast::Select>(query->body).items.at(0).expression);
+    return true;
+  }
+
+  TableDefinition& table_;
+  BindingContext context_;
+};
+
+}  // namespace
+
+bool may_change_in_upgrade(const TableDefinition& table) {
+  using std::ranges::any_of;
+  if (table.extension->text->upgrade->is_complete) return false;
+  return may_text_change(table.view_query) ||
+         any_of(table.columns, may_text_change, &ColumnDefinition::default_expression) ||
+         any_of(table.extension->generated_columns, may_text_change,
+                &GeneratedColumn::expression) ||
+         any_of(table.checks, may_text_change, &CheckDefinition::expression) ||
+         any_of(table.indexes, [](const IndexDefinition& index) {
+           return may_text_change(index.predicate) ||
+                  any_of(index.keys, may_text_change, &IndexKey::expression);
+         });
+}
+
+void upgrade_definition(TableDefinition& table, CatalogReader& catalog, ExecutionContext& context) {
+  if (table.extension->text->upgrade->is_complete) return;
+  DefinitionUpgrader upgrader(table, catalog, context);
+  if (table.kind == RelationKind::kView) return upgrader.upgrade_view();
+  upgrader.upgrade_table();
+}
+
+}  // namespace holdfast::sql

@@ -1,0 +1,132 @@
+#include "sql/binder/text_upgrader.h"
+
+#include <fmt/format.h>
+
+#include "sql/binder/expression_builder.h"
+#include "sql/catalog/expression_upgrade.h"
+#include "sql/parser/sql_text.h"
+#include "sql/parser/token_editor.h"
+#include "sql/regex/re2_translation.h"
+#include "sql/types/format_settings.h"
+#include "sql/types/interval.h"
+#include "sql/types/type_info.h"
+#include "sql/types/wire_format.h"
+
+namespace holdfast::sql {
+namespace {
+
+// Returns the canonical text of the value, or nothing if `settings` reject `text`.
+std::optional<std::string> normalize_input(std::string_view text, ResolvedType type,
+                                           const FormatSettings& settings) {
+  try {
+    const Value value =
+        type.type_id == TypeId::kInterval
+            ? Value::from_interval(parse_interval(text, type.type_modifier, settings.input_rules))
+            : parse_text_value(type.type_id, text, settings);
+    return format_text_value(type.type_id, value, {});
+  } catch (const SqlException& exception) {
+    const SqlState sqlstate = exception.get_error().sqlstate;
+    if (!sqlstate.code.starts_with("22") && sqlstate != sqlstate::kFeatureNotSupported) throw;
+  }
+  return std::nullopt;
+}
+
+// Like normalize_input(), but a timestamptz that is in the session's zone stays so.
+std::optional<std::string> normalize_literal(std::string_view text, ResolvedType type,
+                                             InputRules rules) {
+  std::optional<std::string> result = normalize_input(text, type, {.input_rules = rules});
+  const FormatSettings other_zone{.time_zone = make_fixed_time_zone(1), .input_rules = rules};
+  if (result == normalize_input(text, type, other_zone)) return result;
+  return normalize_input(
+      text, {is_array_type(type.type_id) ? TypeId::kTimestampArray : TypeId::kTimestamp},
+      {.input_rules = rules});
+}
+
+bool has_ignore_case_flag(const ast::FunctionCall& call) {
+  const std::size_t flags_index = call.name == "regexp_replace" ? 3 : 2;
+  if (call.arguments.size() <= flags_index) return false;
+  const ast::Expression* flags = call.arguments[flags_index].get();
+  if (const auto* cast = std::get_if<ast::Cast>(&flags->node)) flags = cast->operand.get();
+  const auto* literal = std::get_if<ast::Literal>(&flags->node);
+  return literal != nullptr && literal->text.find('i') != std::string::npos;
+}
+
+}  // namespace
+
+ExpressionPtr TextUpgrader::upgrade_literal(const Expression& expression, ResolvedType target) {
+  const TypeId scalar_type =
+      is_array_type(target.type_id) ? get_element_type(target.type_id) : target.type_id;
+  if (expression.kind != ExpressionKind::kConstant || expression.type_id != TypeId::kUnknown ||
+      expression.constant.is_null() || expression.location == ast::kNoLocation ||
+      (scalar_type != TypeId::kInterval &&
+       get_type_info(scalar_type).category != TypeCategory::kDateTime)) {
+    return nullptr;
+  }
+  const auto normalize = [&](InputRules rules) {
+    return normalize_literal(expression.constant.get_string(), target, rules);
+  };
+  std::optional<std::string> text = normalize(InputRules::kSecondRelease);
+  if (auto first_text = normalize(InputRules::kFirstRelease);
+      first_text && first_text != text && (!text || find_rules_() == InputRules::kFirstRelease)) {
+    text = std::move(first_text);
+  }
+  if (!text || text == normalize(InputRules::kCurrent)) return nullptr;
+  literals_[expression.location] = *text;
+  return make_constant(Value::from_string(*text), TypeId::kUnknown);
+}
+
+bool TextUpgrader::upgrade_null_if(ast::Location location, TypeId value_type,
+                                   TypeId compared_type) {
+  if (location == ast::kNoLocation || value_type == compared_type) return false;
+  null_if_types_[location] = compared_type;
+  return true;
+}
+
+void TextUpgrader::upgrade_patterns(const ast::Expression& expression) {
+  if (const auto* operation = std::get_if<ast::OperatorCall>(&expression.node)) {
+    if (operation->left && is_regex_operator(operation->name))
+      upgrade_pattern(*operation->right, operation->name.ends_with('*'));
+  } else if (const auto* comparison = std::get_if<ast::ArrayComparison>(&expression.node)) {
+    if (is_regex_operator(comparison->operator_name))
+      upgrade_pattern(*comparison->array, comparison->operator_name.ends_with('*'));
+  } else if (const auto* call = std::get_if<ast::FunctionCall>(&expression.node)) {
+    if ((call->name.starts_with("regexp_") && call->arguments.size() >= 2) ||
+        (call->name == "substring" && call->arguments.size() == 2))
+      upgrade_pattern(*call->arguments[1], has_ignore_case_flag(*call));
+  }
+}
+
+void TextUpgrader::upgrade_pattern(const ast::Expression& operand, bool ignores_case) {
+  if (const auto* cast = std::get_if<ast::Cast>(&operand.node)) {
+    upgrade_pattern(*cast->operand, ignores_case);
+  } else if (const auto* array = std::get_if<ast::ArrayConstructor>(&operand.node)) {
+    for (const ast::ExpressionPtr& element : array->elements)
+      upgrade_pattern(*element, ignores_case);
+  } else if (const auto* literal = std::get_if<ast::Literal>(&operand.node);
+             literal != nullptr && operand.location != ast::kNoLocation) {
+    if (regex::is_valid_pattern(literal->text) &&
+        (!regex::has_other_meaning_in_re2(literal->text) ||
+         find_rules_() != InputRules::kFirstRelease))
+      return;
+    if (auto pattern = regex::translate_re2_pattern(literal->text, ignores_case))
+      literals_[operand.location] = std::move(*pattern);
+  }
+}
+
+std::string TextUpgrader::apply_edits(std::string_view text) const {
+  TokenEditor editor(text, 0);
+  editor.visit_entries(literals_, [&](std::size_t index, const std::string& literal) {
+    editor.replace_item(index, format_string_literal(literal));
+  });
+  editor.visit_entries(null_if_types_, [&](std::size_t index, TypeId type) {
+    editor.replace_tokens(index, index + 2, "CAST(NULLIF(");
+    for (int depth = 0; ++index, !editor.get_token(index).empty();) {
+      depth += static_cast<int>(editor.get_token(index) == "(");
+      if (editor.get_token(index) == ")" && --depth == 0) break;
+    }
+    editor.replace_tokens(index, index + 1, fmt::format(") AS {})", format_type_name(type)));
+  });
+  return editor.make_text();
+}
+
+}  // namespace holdfast::sql

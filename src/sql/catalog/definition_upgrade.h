@@ -1,0 +1,19 @@
+#pragma once
+
+// Rewrites the SQL text that a release stored in a definition, so that it keeps its meaning: date,
+// time and interval literals, NULLIF of two such types, and regular expressions in RE2's syntax.
+// A definition is upgraded whenever it is read, until its first change stores the result. The
+// binder implements this, because the type of a literal depends on its context.
+
+#include "sql/catalog/catalog_reader.h"
+
+namespace holdfast::sql {
+
+// A quick test that binds nothing.
+bool may_change_in_upgrade(const TableDefinition& table);
+
+// Does nothing if the upgrade of `table` is complete. It stays incomplete for a view that does not
+// bind, as in the middle of a DROP. May suspend.
+void upgrade_definition(TableDefinition& table, CatalogReader& catalog, ExecutionContext& context);
+
+}  // namespace holdfast::sql
