@@ -296,7 +296,7 @@ TimePoint SessionWorker::compute_idle_deadline(const Session& session) const {
 void SessionWorker::start_idle_timer(Session& session) {
   const BlockState state = session.transaction->block_state;
   if (state < BlockState::kExplicit || session.reply.get_status() != ReplyStatus::kComplete ||
-      *session.copy_in)
+      *session.copy_in || session.progress->is_ready_for_query_due)
     return;
   if (session.get_settings().idle_in_transaction_timeout == Duration::zero()) return;
   if (!session.idle_timer) {

@@ -228,8 +228,10 @@ void RequestRunner::finish_reply(ReplyStatus status) {
   const TimePoint now = loop_.get_time();
   environment_.statistics.request_latency.record_duration(now - session_.request_start_time);
   session_.request_start_time = now;
-  if (session_.progress->is_skipping_to_sync) {
-    session_.progress.edit() = {.is_skipping_to_sync = true};
+  const RequestProgress& progress = *session_.progress;
+  if (progress.is_skipping_to_sync || progress.is_ready_for_query_due) {
+    session_.progress.edit() = {.is_skipping_to_sync = progress.is_skipping_to_sync,
+                                .is_ready_for_query_due = progress.is_ready_for_query_due};
   } else {
     session_.progress.reset();
   }

@@ -30,6 +30,11 @@ void RequestRunner::run_command() {
   const bool is_sync = command.message.type == FrontendType::kSync;
   if (session_.progress->is_skipping_to_sync && !is_sync) return;
   command_type_ = command.message.type;
+  // The rest of a failed COPY gets no answer.
+  if (command_type_ != FrontendType::kCopyData && command_type_ != FrontendType::kCopyDone &&
+      command_type_ != FrontendType::kCopyFail) {
+    session_.progress.edit().is_ready_for_query_due = true;
+  }
   // Also if the command fails, so that no Bind runs the previous statement instead.
   if (command.replaces_unnamed_statement()) session_.statements.erase("");
   if (!is_sync) admit_work();
@@ -461,6 +466,7 @@ void RequestRunner::send_ready_for_query() {
   // One statement would keep the syntax trees of the whole script.
   if (session_.is_in_script()) set_latest_text(session_, session_.get_query_text());
   RequestProgress& progress = session_.progress.edit();
+  progress.is_ready_for_query_due = false;
   if (std::exchange(progress.query, std::nullopt)) {
     session_.close_portal("");
     session_.query_text.reset();

@@ -211,6 +211,7 @@ struct RequestProgress {
   Execution execution;  // In kContinuePortal.
   CommitState commit;
   bool is_skipping_to_sync = false;
+  bool is_ready_for_query_due = false;  // A message has followed the last ReadyForQuery.
   bool is_cancel_requested = false;
   // Write sets from this id on belong to the unfinished step.
   WriteId first_write_id{};

@@ -78,17 +78,21 @@ def test_pipeline_is_not_idle(cluster):
         assert query_value(connection, "SELECT count(*) FROM seats") == 25
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the idle timer starts after every request")
-def test_session_is_not_idle_before_sync(cluster, resources):
+@pytest.mark.parametrize("statement", ["SELECT 1", "SELECT 1 / 0"])
+def test_session_is_not_idle_before_sync(cluster, resources, statement):
+    observer = cluster.open_connection()
+    try_lock = "SELECT pg_try_advisory_lock(1)"
     stream = open_socket(cluster, resources, f"{IDLE_TIMEOUT}; BEGIN; SELECT pg_advisory_lock(1)")
     stream.sendall(
-        encode_message(b"P", "", "SELECT 1", suffix=bytes(2))
+        encode_message(b"P", "", statement, suffix=bytes(2))
         + encode_message(b"B", "", "", suffix=bytes(6))
         + encode_message(b"E", "", suffix=bytes(4))
         + encode_message(b"H")
     )
     time.sleep(5)
-    assert not query_value(cluster.open_connection(), "SELECT pg_try_advisory_lock(1)")
+    assert not query_value(observer, try_lock)
+    stream.sendall(encode_message(b"S"))
+    wait_until(lambda: query_value(observer, try_lock))
 
 
 def test_idle_time_starts_when_the_reply_has_been_read(cluster, resources):
