@@ -56,7 +56,7 @@ primary was dated at its late arrival, after the gateway had given up and the dr
 the number up, and sends the cancel only while the driver still waits. Numbers alone cannot replace the comparison of ages:
 for an idle session, "sent before the cancel, but cut off" and "sent after it" are the same messages in the same order. So
 the age remains as evidence about that one number, on one node's clock, and is no longer mirrored. The price is a lost cancel
-if the primary changes again while the session's gateway is cut off.
+if the primary changes again while the session's gateway is cut off. That was [corrected later](bugs/early-cancel-lost-in-takeover.md).
 
 **`pg_cancel_backend` is recorded, not deferred.** Holding signals until the step ends would make them atomic with it, but
 `SELECT pg_terminate_backend(blocker), pg_advisory_lock(1)` would then wait for ever. The sender mirrors each signal, and a

@@ -7,13 +7,11 @@ namespace {
 
 constexpr std::size_t kMaxCancelCallCount = 64;
 
-// Returns false if the session has had this call before.
-bool record_cancel_call(Session& session, CancelCall call) {
-  if (std::ranges::count(session.attachment->cancel_calls, call) > 0) return false;
+void record_cancel_call(Session& session, CancelCall call) {
+  if (is_cancel_repeated(session, call)) return;
   auto& calls = session.attachment.edit().cancel_calls;
   if (calls.size() == kMaxCancelCallCount) calls.erase(calls.begin());
   calls.push_back(call);
-  return true;
 }
 
 // Also true between the requests of a partial reply or a COPY.
@@ -40,15 +38,19 @@ SequenceNumber look_up_cancel_target(Session& session, CancelCall call, TimePoin
   return cancel.lookup_number;
 }
 
-void handle_cancel_call(Session& session, CancelCall call, std::optional<SequenceNumber> number,
-                        TimePoint now) {
-  if (!record_cancel_call(session, call)) return;
-  if (!number) number = look_up_cancel_target(session, call, now);
-  cancel_request(session, *number);
-  if (session.early_cancel && session.early_cancel->lookup_call == call &&
-      number == session.early_cancel->lookup_number) {
-    session.early_cancel->confirmed_time = session.early_cancel->lookup_time;
-  }
+bool is_cancel_repeated(const Session& session, CancelCall call) {
+  return std::ranges::count(session.attachment->cancel_calls, call) > 0;
+}
+
+void handle_cancel_call(Session& session, CancelCall call, SequenceNumber number) {
+  record_cancel_call(session, call);
+  cancel_request(session, number);
+  if (session.early_cancel) confirm_early_cancel(*session.early_cancel, call, number);
+}
+
+void confirm_early_cancel(EarlyCancel& cancel, CancelCall call, SequenceNumber number) {
+  if (cancel.lookup_call == call && cancel.lookup_number == number)
+    cancel.confirmed_time = cancel.lookup_time;
 }
 
 void cancel_request(Session& session, SequenceNumber number) {

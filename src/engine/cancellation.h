@@ -6,8 +6,11 @@
 //
 // A client that has only the session's key looks the number up first. If the session is idle then,
 // the target may still be in transit, so the lookup yields the next number. That request is
-// cancelled only if its age proves that it had been sent before the lookup. The proof needs the
-// clock of the node that did the lookup, so a new primary drops such a cancel.
+// cancelled only if its age proves that it had been sent before the lookup.
+//
+// A follower dates the lookup on its own clock, by the receipt of the frame. That is early enough
+// only if the lookup's answer has waited for this receipt. So the primary mirrors a lookup only
+// while it has a standby, only that follower dates it, and the next epoch start voids the date.
 
 #include <optional>
 #include <utility>
@@ -21,9 +24,11 @@ using CancelCall = std::pair<ClientId, CallId>;
 // Returns the number of the latest request, or nothing if the session is idle.
 std::optional<SequenceNumber> find_active_number(const Session& session);
 SequenceNumber look_up_cancel_target(Session& session, CancelCall call, TimePoint now);
-// Has no effect if `call` is a repetition.
-void handle_cancel_call(Session& session, CancelCall call, std::optional<SequenceNumber> number,
-                        TimePoint now);
+[[nodiscard]] bool is_cancel_repeated(const Session& session, CancelCall call);
+// Precondition: `call` is no repetition.
+void handle_cancel_call(Session& session, CancelCall call, SequenceNumber number);
+// Has no effect unless `call` and `number` are those of the latest lookup.
+void confirm_early_cancel(EarlyCancel& cancel, CancelCall call, SequenceNumber number);
 // Has no effect unless the request, or one that continues its reply or its COPY, is active.
 void cancel_request(Session& session, SequenceNumber number);
 

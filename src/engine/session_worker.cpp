@@ -157,20 +157,34 @@ void SessionWorker::repeat_reply(Session& session) {
   if (!std::exchange(session.is_regenerating_reply, true)) start_session_task(session);
 }
 
+void SessionWorker::mirror_cancel_step(SessionRecord record) {
+  link_.post_to_write_thread([this, record = std::move(record)] {
+    if (resources_.commits.are_commits_enabled())
+      resources_.host.get_record_writer().append_record(RecordClass::kSession, record);
+  });
+}
+
+SequenceNumber SessionWorker::start_cancel(Session& session, CancelCall call) {
+  const SequenceNumber number = look_up_cancel_target(session, call, loop_.get_time());
+  mirror_cancel_step(CancelLookupRecord{session.id, call, number});
+  return number;
+}
+
 void SessionWorker::handle_call(Session& session, ClientId client_id,
                                 const CancelTargetRequest& request) {
-  send_message(client_id,
-               CancelTargetReply{
-                   request.call_id,
-                   look_up_cancel_target(session, {client_id, request.call_id}, loop_.get_time())});
+  send_message(client_id, CancelTargetReply{request.call_id,
+                                            start_cancel(session, {client_id, request.call_id})});
 }
 
 void SessionWorker::handle_call(Session& session, ClientId client_id,
                                 const CancelRequest& request) {
   adopt_session(session);
-  if (!session.has_ended) {
-    handle_cancel_call(session, {client_id, request.call_id}, request.sequence_number,
-                       loop_.get_time());
+  const CancelCall call{client_id, request.call_id};
+  if (!session.has_ended && !is_cancel_repeated(session, call)) {
+    const SequenceNumber number =
+        request.sequence_number ? *request.sequence_number : start_cancel(session, call);
+    handle_cancel_call(session, call, number);
+    mirror_cancel_step(CancelConfirmationRecord{session.id, call, number});
     encoder_.mark_changed(session);
   }
   send_message(client_id, CallCompletion{request.call_id});

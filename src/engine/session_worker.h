@@ -7,6 +7,7 @@
 #include "engine/idle_statement_mirror.h"
 #include "engine/session_encoder.h"
 #include "engine/session_prefetcher.h"
+#include "engine/session_records.h"
 #include "engine/session_table.h"
 #include "request/commit_coordinator.h"
 
@@ -71,6 +72,9 @@ class SessionWorker {
   [[nodiscard]] SessionEncoder& get_encoder() { return encoder_; }
 
  private:
+  // Returns the number of the target.
+  SequenceNumber start_cancel(Session& session, CancelCall call);
+  void mirror_cancel_step(SessionRecord record);
   void start_session_task(Session& session);
   void run_requests(Session& session);
   void run_request(Session& session);

@@ -126,12 +126,7 @@ def test_request_older_than_the_stored_outcomes_gets_an_unknown_outcome(client):
         assert expected_field in client.read_reply().payload
 
 
-LOST_CANCEL = pytest.mark.xfail(
-    raises=AssertionError, reason="only the primary remembers the cancel of a request in transit"
-)
-
-
-@pytest.mark.parametrize("has_takeover", [False, pytest.param(True, marks=LOST_CANCEL)])
+@pytest.mark.parametrize("has_takeover", [False, True])
 def test_cancel_hits_a_request_that_was_in_transit(cluster, client, has_takeover):
     token = client.open_session()
     client.cancel_request(token)

@@ -100,12 +100,46 @@ TEST_F(CancellationTest, CancelOfAnIdleSessionMissesARequestThatOvertakesIt) {
   EXPECT_EQ(target.wait_for_result(), "(waiting)");
 }
 
-TEST_F(CancellationTest, NewPrimaryDropsTheCancelOfAnIdleSession) {
-  target.send_cancel();
-  pair.loop.run_for(1s);
+TEST_F(CancellationTest, NewPrimaryHitsOnlyARequestSentBeforeTheLookup) {
+  for (const bool is_switchover : {false, true}) {
+    for (const bool is_sent_before : {false, true}) {
+      pair.loop.run_for(5s);  // The standby gets its images.
+      const TimePoint start_time = pair.loop.get_time();
+      const SequenceNumber number = target.look_up_cancel_target();
+      const TimePoint send_time = is_sent_before ? start_time - 10ms : pair.loop.get_time();
+      pair.loop.run_for(2s);
+      target.send_numbered_cancel(number);
+      pair.loop.run_for(1s);
+      is_switchover ? pair.switch_over() : pair.take_over();
+      target.send_query("SELECT 1 AS one", pair.loop.get_time() - send_time);
+      EXPECT_EQ(target.wait_for_result(),
+                is_sent_before ? "E:57014|Z:I" : "T:one|D:1|C:SELECT 1|Z:I");
+    }
+  }
+}
+
+TEST_F(CancellationTest, NewPrimaryIgnoresALookupWithoutItsCancel) {
+  target.look_up_cancel_target();
   pair.take_over();
   target.send_query(kWait, 1h);
   EXPECT_EQ(target.wait_for_result(), "(waiting)");
+}
+
+// The driver may have sent its next statement before such a follower received the lookup.
+TEST_F(CancellationTest, NewPrimaryDropsACancelWhoseAnswerDidNotWaitForIt) {
+  for (const std::string_view cause : {"spare", "no standby", "later epoch"}) {
+    SCOPED_TRACE(cause);
+    pair.loop.run_for(5s);
+    pair.is_standby_awaited = cause != "spare";
+    pair.set_commits_enabled(cause != "no standby");
+    target.send_cancel();
+    pair.loop.run_for(1s);
+    if (cause == "later epoch") pair.start_epoch(EpochKind::kContinuation);
+    pair.loop.run_for(1s);
+    pair.take_over();
+    target.send_query("SELECT 1 AS one", 1h);
+    EXPECT_EQ(target.wait_for_result(), "T:one|D:1|C:SELECT 1|Z:I");
+  }
 }
 
 TEST_F(CancellationTest, CancelFollowsItsRequestThroughPartialReplies) {

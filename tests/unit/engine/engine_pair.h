@@ -35,6 +35,8 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   void take_over(EpochKind kind = EpochKind::kContinuation);
   // Swaps the two nodes, so the primary becomes the standby in place.
   void switch_over();
+  // Keeps both roles, as if the standby had been evicted and admitted again.
+  void start_epoch(EpochKind kind);
   // Runs the loop until `is_done` holds, taking over at random after sealed frames.
   bool run_with_takeovers(const std::function<bool()>& is_done, Duration timeout);
   void set_commits_enabled(bool is_enabled);
@@ -43,7 +45,8 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
 
   std::string user_name = "agent";  // For open_session().
   double takeover_probability = 0;
-  bool uses_switchovers = false;  // For the random takeovers.
+  bool uses_switchovers = false;   // For the random takeovers.
+  bool is_standby_awaited = true;  // False: it receives frames as a spare does.
   bool is_publication_enabled = true;
   bool is_every_request_blamed = false;  // For a crash of an earlier primary.
   std::size_t takeover_count = 0;
@@ -66,6 +69,7 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   struct SealedFrame {
     FrameHeader header;
     std::string records;
+    std::optional<TimePoint> receive_time;
   };
 
   RecordWriter& get_record_writer() override { return writer_; }
@@ -80,7 +84,6 @@ class EnginePair final : public TaskRunner, private PrimaryHost {
   void deliver_message(EngineMessage message);
   void apply_frames();
   void wait_for_standby();
-  void start_epoch(EpochKind kind);
 
   SeededRandom random_;
   EngineOptions options_;
