@@ -20,8 +20,7 @@ a snapshot.
 | Store candidates for every result that fills a reply | A large result under `LIMIT` would compute all of its input |
 
 **Cost.** A stored candidate also has the columns that the recheck reads. Under `LIMIT`, the first fetch reads up to 1 MB of input ahead,
-or all that a sort holds. Nothing was timed. [transactions.md](../../docs/transactions.md#what-is-locked) lists the queries that still lock
-at their first fetch.
+or all that a sort holds. Nothing was timed. [cursor-locked-rows-below-joins.md](cursor-locked-rows-below-joins.md) extends this to other plans.
 
 **Tests.** `partial_fetches.txt`, `large_locking_cursors.txt` and `KeyReuseTest`. `FailsALockingCursorWhoseOtherRowsDependOnAWrittenRow`
 expected 0A000 of a sort under `LIMIT`, which now gives PostgreSQL's rows, so it uses a serializable join instead.

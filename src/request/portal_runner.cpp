@@ -134,7 +134,7 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
                    consumer.is_full() ? Pausing::kNever : Pausing::kWhenFull);
   sink.expect_columns_of(source);
   if (position == nullptr) sink.stage_when_full(portal);
-  if (position != nullptr) sink.set_candidates(position->stored_rows);
+  if (position != nullptr) sink.set_spools(position->spools);
   sql::ExecutionResult execution;
   try {
     execution = environment_.sql.execute_statement(
@@ -150,14 +150,13 @@ PortalRunner::Result PortalRunner::run_statement(const Portal& portal,
 
   pinned_catalog_ = std::move(execution.pinned_catalog);
   repeatable_tree_id_ = execution.repeatable_tree_id;
-  Result result{{.stored_rows = sink.finish_storing(portal.is_held && !execution.resume_position),
+  Result result{{.spools = sink.finish_spools(),
+                 .stored_rows = sink.finish_storing(portal.is_held && !execution.resume_position),
                  .command_tag = std::string(execution.command_tag),
                  .has_row_count = execution.row_count.has_value(),
                  .returns_rows = sink.returns_rows()}};
-  sink.erase_candidates(/*keeps_unread=*/execution.resume_position.has_value());
   description_ = sink.take_description();
   if (execution.resume_position) {
-    if (!result.position.stored_rows) result.position.stored_rows = sink.get_candidates();
     result.position.view = scope->get_view();
     result.position.resume_position = std::move(*execution.resume_position);
   } else if (position == nullptr && !result.position.stored_rows) {

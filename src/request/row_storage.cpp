@@ -35,35 +35,62 @@ bool StoringSink::write_row(std::span<const sql::Value> row) {
   store_chunk_if_full();
 }
 
-void StoringSink::store_candidate(std::string_view candidate) {
-  append_encoded(chunk_, candidate);
+void StoringSink::append_spooled_row(sql::SpoolId spool_id, std::string_view row) {
+  if (output_spool_id_ != spool_id) {
+    finish_output_spool();
+    output_spool_id_ = spool_id;
+    output_spools_[spool_id].first_chunk_id = chunk_count_;
+  }
+  append_encoded(chunk_, row);
   store_chunk_if_full();
 }
 
-std::optional<std::string_view> StoringSink::read_candidate() {
-  if (!candidates_ || candidates_->first_chunk_id == candidates_->end_chunk_id) return std::nullopt;
-  context_.access.check_interrupts();
-  if (candidate_chunk_.empty()) {
-    run_on_owner(
-        [&] { candidate_chunk_ = *session_.row_chunks.find(candidates_->first_chunk_id); });
-  }
-  Decoder decoder(candidate_chunk_.substr(candidates_->offset));
-  const auto candidate = decoder.read_value<std::string_view>();
-  candidates_->offset = candidate_chunk_.size() - decoder.get_remaining_bytes().size();
-  if (decoder.is_at_end()) {
-    ++candidates_->first_chunk_id;
-    candidates_->offset = 0;
-    candidate_chunk_ = {};
-  }
-  return candidate;
+void StoringSink::finish_output_spool() {
+  if (!output_spool_id_) return;
+  if (!chunk_.empty()) store_chunk();
+  output_spools_[*output_spool_id_].end_chunk_id = chunk_count_;
 }
 
-void StoringSink::erase_candidates(bool keeps_unread) {
-  if (!candidates_) return;
-  const std::uint64_t end_id =
-      keeps_unread ? candidates_->first_chunk_id : candidates_->end_chunk_id;
-  for (std::uint64_t id = first_candidate_chunk_id_; id < end_id; ++id)
-    session_.row_chunks.erase(id);
+void StoringSink::keep_spool(sql::SpoolId spool_id) {
+  if (const auto entry = input_spools_.find(spool_id); entry != input_spools_.end())
+    entry->second.is_kept = true;
+}
+
+std::optional<std::string_view> StoringSink::read_spooled_row(sql::SpoolId spool_id) {
+  InputSpool& spool = input_spools_[spool_id];
+  SpooledRows& rows = spool.unread_rows;
+  if (rows.first_chunk_id == rows.end_chunk_id) return std::nullopt;
+  context_.access.check_interrupts();
+  if (spool.chunk.empty())
+    run_on_owner([&] { spool.chunk = *session_.row_chunks.find(rows.first_chunk_id); });
+  Decoder decoder(spool.chunk.substr(rows.offset));
+  const auto row = decoder.read_value<std::string_view>();
+  rows.offset = spool.chunk.size() - decoder.get_remaining_bytes().size();
+  if (decoder.is_at_end()) {
+    ++rows.first_chunk_id;
+    rows.offset = 0;
+    spool.chunk = {};
+  }
+  return row;
+}
+
+Spools StoringSink::finish_spools() {
+  finish_output_spool();
+  if (output_spool_id_) {
+    const std::uint64_t first_chunk_id = session_.counters->row_chunk_count;
+    session_.counters.edit().row_chunk_count += std::exchange(chunk_count_, 0);
+    for (auto& [spool_id, rows] : output_spools_) {
+      rows.first_chunk_id += first_chunk_id;
+      rows.end_chunk_id += first_chunk_id;
+    }
+  }
+  for (const auto& [spool_id, spool] : input_spools_) {
+    const SpooledRows& rows = spool.unread_rows;
+    const std::uint64_t end_id = spool.is_kept ? rows.first_chunk_id : rows.end_chunk_id;
+    for (std::uint64_t id = spool.first_chunk_id; id < end_id; ++id) session_.row_chunks.erase(id);
+    if (spool.is_kept) output_spools_[spool_id] = rows;
+  }
+  return std::move(output_spools_);
 }
 
 void StoringSink::store_chunk_if_full() {

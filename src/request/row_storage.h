@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -26,18 +27,18 @@ class StoringSink final : public sql::DeferringRowSink {
   void expect_columns_of(const StatementSource& source) { source_ = &source; }
   // For a portal that the session will store if the consumer becomes full.
   void stage_when_full(const Portal& portal) { unstaged_portal_ = &portal; }
-  // For a query that resumes from the candidates that an earlier step has stored.
-  void set_candidates(const std::optional<StoredRows>& candidates) {
-    candidates_ = candidates;
-    if (candidates) first_candidate_chunk_id_ = candidates->first_chunk_id;
+  // For a query that resumes from the spools that an earlier step has stored.
+  void set_spools(const Spools& spools) {
+    for (const auto& [id, rows] : spools) input_spools_[id] = {rows, rows.first_chunk_id};
   }
 
   void start_result(const DescriptionPointer& description) override;
   void set_locked_rows(std::string_view locked_rows) override { locked_rows_ = locked_rows; }
   bool write_row(std::span<const sql::Value> row) override;
   [[nodiscard]] bool has_row_limit() const override { return consumer_.has_row_limit(); }
-  void store_candidate(std::string_view candidate) override;
-  std::optional<std::string_view> read_candidate() override;
+  void append_spooled_row(sql::SpoolId spool_id, std::string_view row) override;
+  void keep_spool(sql::SpoolId spool_id) override;
+  std::optional<std::string_view> read_spooled_row(sql::SpoolId spool_id) override;
 
   [[nodiscard]] bool returns_rows() const {
     return description_ && (description_->columns || description_->copy_format);
@@ -45,14 +46,21 @@ class StoringSink final : public sql::DeferringRowSink {
   // Makes the stored rows part of the session. Returns nothing if the consumer took every row,
   // unless `must_keep_columns`, as for a held cursor, which can outlive its table.
   [[nodiscard]] std::optional<StoredRows> finish_storing(bool must_keep_columns);
-  // Erases the chunks of set_candidates() from the session. Does not suspend.
-  void erase_candidates(bool keeps_unread);
-  // Returns those that have not been read.
-  [[nodiscard]] const std::optional<StoredRows>& get_candidates() const { return candidates_; }
+  // Makes the new spools part of the session, and erases what is not kept of the earlier ones.
+  // Returns both kinds. Must precede finish_storing(), and does not suspend.
+  [[nodiscard]] Spools finish_spools();
   // Must be the last call.
   [[nodiscard]] DescriptionPointer take_description() { return std::move(description_); }
 
  private:
+  struct InputSpool {
+    SpooledRows unread_rows;
+    std::uint64_t first_chunk_id = 0;  // At the start of the step.
+    std::string_view chunk;            // That of `unread_rows.first_chunk_id`, or empty.
+    bool is_kept = false;
+  };
+
+  void finish_output_spool();
   void store_row(std::span<const sql::Value> row);
   void store_chunk_if_full();
   void store_chunk();
@@ -71,9 +79,9 @@ class StoringSink final : public sql::DeferringRowSink {
   std::string chunk_;
   std::uint64_t chunk_count_ = 0;
   std::size_t stored_size_ = 0;
-  std::optional<StoredRows> candidates_;
-  std::uint64_t first_candidate_chunk_id_ = 0;  // At the start of the step.
-  std::string_view candidate_chunk_;            // That of `candidates_->first_chunk_id`, or empty.
+  std::map<sql::SpoolId, InputSpool> input_spools_;
+  Spools output_spools_;
+  std::optional<sql::SpoolId> output_spool_id_;  // Of the rows in `chunk_`.
 };
 
 // Passes rows of `rows` to `consumer` until it is full, then erases the chunks that were read.

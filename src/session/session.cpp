@@ -46,12 +46,12 @@ void Session::set_portal_position(const std::string& name, const PortalPosition&
 
 void Session::close_portal(std::string_view name) {
   if (const PortalPosition* position = portal_positions.find(name)) {
-    if (const std::optional<StoredRows>& rows = position->stored_rows) {
-      for (std::uint64_t chunk_id = rows->first_chunk_id; chunk_id < rows->end_chunk_id;
-           ++chunk_id) {
+    const auto erase_chunks = [this](const auto& rows) {
+      for (auto chunk_id = rows.first_chunk_id; chunk_id < rows.end_chunk_id; ++chunk_id)
         row_chunks.erase(chunk_id);
-      }
-    }
+    };
+    if (position->stored_rows) erase_chunks(*position->stored_rows);
+    for (const auto& [spool_id, rows] : position->spools) erase_chunks(rows);
     portal_positions.erase(name);
   }
   portals.erase(name);

@@ -94,12 +94,20 @@ struct StoredRows {
   std::optional<sql::CopyFormat> copy_format;
 };
 
+// The rows of one spool of a paused query (sql/planner/deferred_locks.h), in the same chunks.
+struct SpooledRows {
+  std::uint64_t first_chunk_id = 0;
+  std::uint64_t end_chunk_id = 0;
+  std::uint64_t offset = 0;  // In the first chunk.
+};
+using Spools = std::map<std::uint32_t, SpooledRows>;  // By sql::SpoolId.
+
 // A portal without a position has not started.
 struct PortalPosition {
   // Present while the query has more rows to compute.
   std::optional<ReadView> view;
   std::string resume_position;
-  // With `view`, they are the candidates of sql/planner/deferred_locks.h.
+  Spools spools;
   std::optional<StoredRows> stored_rows;
   // For a FETCH that has paused: the rows that it has moved over.
   std::optional<std::uint64_t> fetched_row_count;

@@ -67,12 +67,6 @@ bool has_nested_write(const StatementPlan& plan) {
          std::ranges::any_of(plan.ctes, &CtePlan::is_data_modifying);
 }
 
-bool locks_only_fetched_rows(const StatementPlan& plan) {
-  return plan.resumable_scan != nullptr ||
-         (plan.deferrable_lock != nullptr &&
-          !std::holds_alternative<LimitNode>(plan.root.plan->operation));
-}
-
 bool has_query(const ast::Statement& syntax) {
   return !std::holds_alternative<ast::CopyFrom>(syntax.node) &&
          !std::holds_alternative<ast::DdlStatement>(syntax.node) &&
@@ -283,9 +277,22 @@ std::vector<Statement> SqlProcessor::parse_script(std::string_view text) {
 
 SqlProcessor::BoundPlan SqlProcessor::bind_plan(const StatementData& statement,
                                                 std::span<const TypeId> parameter_types,
-                                                std::optional<TreeId> resumed_tree_id,
+                                                const ResumePosition* position,
                                                 ExecutionContext& context) {
   BoundPlan bound{plans_->get_plan(statement, parameter_types, context)};
+  const auto resumed_tree_id =
+      position != nullptr ? std::optional(position->tree_id) : std::nullopt;
+  if (resumed_tree_id == kSavedOperatorState &&
+      position->table_statistics != bound.plan->get_plan().table_statistics) {
+    ++statistics_.plan_count;
+    bound.plan = std::make_shared<PreparedPlan>(
+        statement,
+        PreparedPlan::Options{.parameter_types = parameter_types,
+                              .is_shared = true,
+                              .resumed_tree_id = resumed_tree_id,
+                              .table_statistics = position->table_statistics},
+        context);
+  }
   if ((!resumed_tree_id || find_resumed_tree(bound.plan->get_plan()) == resumed_tree_id) &&
       bound.plan->parse_literals(statement, context.get_literal_settings(), bound.literals)) {
     return bound;
@@ -308,7 +315,7 @@ std::shared_ptr<const StatementDescription> SqlProcessor::describe_statement(
     return describe_utility(parameter_types, describe_copy_from(*copy, context));
   }
   if (!has_query(syntax)) return describe_utility(parameter_types);
-  return describe_plan(*bind_plan(*statement.data_, parameter_types, std::nullopt, context).plan,
+  return describe_plan(*bind_plan(*statement.data_, parameter_types, nullptr, context).plan,
                        syntax);
 }
 
@@ -322,7 +329,7 @@ StatementAnalysis SqlProcessor::analyze_statement(const Statement& statement,
     context.access.release_snapshot();
   PreparedPlanPtr plan;
   do {
-    plan = bind_plan(*data, parameter_types, std::nullopt, context).plan;
+    plan = bind_plan(*data, parameter_types, nullptr, context).plan;
   } while (!lock_analyzed_tables(*plan, syntax, context));
   return {describe_plan(*plan, syntax), hash_literal_dependencies(*plan, *data, context)};
 }
@@ -335,7 +342,7 @@ StatementAnalysis SqlProcessor::open_select(const Statement& statement,
   if (!statement.is_inner_ && !std::holds_alternative<ast::QueryPtr>(syntax.node)) return {};
   PreparedPlanPtr plan;
   do {
-    plan = bind_plan(*data, parameter_types, std::nullopt, context).plan;
+    plan = bind_plan(*data, parameter_types, nullptr, context).plan;
     if (plan->get_plan().command != CommandKind::kSelect || has_nested_write(plan->get_plan()))
       return {};
   } while (!lock_tables(*plan, syntax, /*is_resumed=*/false, context));
@@ -366,9 +373,7 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
   if (context.concurrency_mode == ConcurrencyMode::kTwoPhaseLocking)
     context.access.release_snapshot();
   while (true) {
-    BoundPlan bound =
-        bind_plan(*data, parameter_types,
-                  position ? std::optional(position->tree_id) : std::nullopt, context);
+    BoundPlan bound = bind_plan(*data, parameter_types, position ? &*position : nullptr, context);
     bound.set_parameters(parameters);
     // No other plan can have columns either, so the write thread need not use the sink.
     if (!bound.plan->get_plan().columns && std::holds_alternative<ast::QueryPtr>(syntax.node))
@@ -382,10 +387,6 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
         });
         if (syntax.has_write_or_lock) context.access.mirror_snapshot();
       }
-      // A rollback to that savepoint must not unlock a row that the cursor has yet to return.
-      if (context.fetch_savepoint_number &&
-          (position || locks_only_fetched_rows(bound.plan->get_plan())))
-        context.access.set_savepoint_number(*context.fetch_savepoint_number);
       result = run_plan(bound, syntax, position, context, sink);
       return true;
     };
@@ -427,7 +428,8 @@ void SqlProcessor::repeat_query(const Statement& query, std::span<const TypeId> 
                                 std::string_view resume_position, ExecutionContext& context,
                                 RowSink& sink) {
   const std::shared_ptr<const StatementData> data = query.data_;
-  BoundPlan bound = bind_plan(*data, parameter_types, tree_id, context);
+  const ResumePosition scanned_tree{.tree_id = tree_id};
+  BoundPlan bound = bind_plan(*data, parameter_types, &scanned_tree, context);
   bound.set_parameters(parameters);
   sink.start_result(bound.plan->get_description());
   bound.plan->use_executor(bound.parameters, bound.literals, context, [&](PlanExecutor& executor) {

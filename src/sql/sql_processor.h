@@ -144,7 +144,7 @@ class SqlProcessor {
   struct BoundPlan;
 
   BoundPlan bind_plan(const StatementData& statement, std::span<const TypeId> parameter_types,
-                      std::optional<TreeId> resumed_tree_id, ExecutionContext& context);
+                      const ResumePosition* position, ExecutionContext& context);
   static ExecutionResult run_plan(const BoundPlan& bound, const ast::Statement& syntax,
                                   std::optional<ResumePosition>& position,
                                   ExecutionContext& context, RowSink& sink);

@@ -22,6 +22,12 @@ def test_queries_writes_and_ddl_match_postgres(servers, seed):
     assert not servers.differences, ";\n".join(scenario.ddl_statements + servers.differences[:1])
 
 
+@pytest.mark.parametrize("seed", SEEDS[: len(SEEDS) // 4])
+def test_paused_queries_match_postgres(servers, seed):
+    Scenario(servers, seed).run_paused_steps(step_count=100)
+    assert not servers.differences, "\n".join(servers.differences[:1])
+
+
 @pytest.mark.parametrize("seed", SEEDS[:3])
 def test_expressions_are_evaluated_as_often_as_in_postgres(servers, seed):
     run_evaluation_steps(servers, seed, step_count=200)

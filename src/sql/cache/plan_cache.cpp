@@ -142,6 +142,7 @@ void PreparedPlan::plan_query(const StatementData& statement, const ast::Stateme
        .parameter_types = parameter_types,
        .literal_locations = locations,
        .resumed_tree_id = options.resumed_tree_id,
+       .table_statistics = options.table_statistics,
        .is_for_cursor = session_statement != nullptr &&
                         std::holds_alternative<DeclareCursorCommand>(session_statement->command),
        .is_for_explain = std::holds_alternative<ast::Explain>(syntax.node)},

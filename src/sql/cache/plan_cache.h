@@ -30,6 +30,7 @@ class PreparedPlan {
     // Binds the statement's literals as parameters where the planner can.
     bool is_shared = false;
     std::optional<TreeId> resumed_tree_id;
+    std::span<const TableStatistics> table_statistics;
   };
 
   // Plans the query of `statement`, which is a query, EXPLAIN, COPY TO, DECLARE or PREPARE. It

@@ -5,9 +5,24 @@ namespace holdfast::sql {
 namespace {
 
 // The loop over outer rows that both join methods share. `Derived` finds the matches of the current
-// outer row with start_matches() and read_next_match().
+// outer row with start_matches() and read_next_match(), and across a pause with save_matches() and
+// resume_matches().
 template <typename Node, typename Derived>
 class JoinOperator : public NodeOperator<Node> {
+ public:
+  bool save_state(PausedState& state) override {
+    append_encoded(state.bytes, std::pair(has_outer_row_, match_count_));
+    return (!has_outer_row_ || static_cast<Derived&>(*this).save_matches(state)) &&
+           outer_.save_state(state);
+  }
+
+  void resume_rows(Decoder& state) override {
+    std::tie(has_outer_row_, match_count_) = state.read_value<std::pair<bool, std::uint64_t>>();
+    if (has_outer_row_) static_cast<Derived&>(*this).resume_matches(state);
+    outer_.resume_rows(state);
+  }
+
+ private:
   friend Derived;
 
   JoinOperator(const Node& node, PlanExecutor& executor)
@@ -83,6 +98,8 @@ class NestedLoopOperator final : public JoinOperator<NestedLoopNode, NestedLoopO
   }
 
   void start_matches() { inner_.start_rows(); }
+  bool save_matches(PausedState& state) { return inner_.save_state(state); }
+  void resume_matches(Decoder& state) { inner_.resume_rows(state); }
 
   bool read_next_match() {
     while (inner_.read_next()) {
@@ -97,6 +114,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   HashJoinOperator(const HashJoinNode& node, PlanExecutor& executor)
       : JoinOperator(node, executor),
         keeps_unmatched_inner_(node.kind == JoinKind::kRight || node.kind == JoinKind::kFull),
+        spool_id_(executor.allocate_spool_id()),
         keys_(runtime_),
         arena_(runtime_),
         first_rows_(runtime_),
@@ -124,7 +142,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   void finish_execution() override {
-    is_built_ = false;
+    is_built_ = is_reading_spool_ = false;
     probe_count_ = 0;
     trim_scratch_string(inner_key_);
     keys_.clear();
@@ -134,7 +152,21 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     trim_scratch_string(scratch_);
   }
 
+  bool save_matches(PausedState& state) {
+    state.spool_writes.emplace_back([this] {
+      if (is_reading_spool_) return executor_.get_spools().keep_spool(spool_id_);
+      for (; next_row_ != nullptr; next_row_ = next_row_->next) {
+        runtime_.check_interrupts();
+        executor_.get_spools().append_spooled_row(spool_id_, next_row_->values);
+      }
+    });
+    return true;
+  }
+
+  void resume_matches(Decoder& /*state*/) { is_reading_spool_ = true; }
+
   void start_matches() {
+    is_reading_spool_ = false;
     if (!is_built_ && ++probe_count_ > node_.unbuffered_probe_count) build_table();
     next_row_ = nullptr;
     scratch_.clear();
@@ -148,6 +180,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   bool read_next_match() {
+    if (is_reading_spool_) return read_spooled_match();
     if (is_reading_inner_) return read_unbuffered_match();
     while (next_row_ != nullptr) {
       runtime_.check_interrupts();
@@ -173,6 +206,14 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     InnerRow* last = nullptr;                // Set only in the first row of a list.
     std::uint64_t matched_start_number = 0;  // The last start in which the row had a match.
   };
+
+  bool read_spooled_match() {
+    while (const auto row = executor_.get_spools().read_spooled_row(spool_id_)) {
+      restore_slots(*row, slots_, node_.inner_slots);
+      if (evaluator_.test_condition(node_.condition)) return true;
+    }
+    return false;
+  }
 
   bool read_unbuffered_match() {
     while (inner_.read_next()) {
@@ -223,6 +264,8 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   const bool keeps_unmatched_inner_;
+  const SpoolId spool_id_;
+  bool is_reading_spool_ = false;  // It has the inner rows with the current outer row's key.
   bool is_built_ = false;
   std::uint32_t probe_count_ = 0;
   bool is_reading_inner_ = false;  // The current outer row's key is in `scratch_`.

@@ -45,7 +45,8 @@ void KeyRangeIterator::start_ranges(std::string* kept_values, bool is_resumed) {
 const Value& KeyRangeIterator::evaluate_key_value(const ExpressionPtr& expression,
                                                   Value& temporary) {
   // A bound that a filter implies (planner/implied_bounds.h) must change with that filter.
-  if ((new_kept_values_ == nullptr && unread_kept_values_.empty()) || is_immutable(expression) ||
+  if ((new_kept_values_ == nullptr && unread_kept_values_.empty()) ||
+      (is_immutable(expression) && !expression->has_subquery) ||
       (expression->function != nullptr && expression->function->name.ends_with("_bound"))) {
     return evaluator_.evaluate_expression(*expression, temporary);
   }

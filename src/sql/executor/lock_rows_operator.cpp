@@ -5,6 +5,7 @@
 #include "sql/executor/locked_rows.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_locking.h"
+#include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
 namespace {
@@ -12,9 +13,7 @@ namespace {
 class LockRowsOperator final : public NodeOperator<LockRowsNode> {
  public:
   LockRowsOperator(const LockRowsNode& node, PlanExecutor& executor)
-      : NodeOperator(node, executor),
-        input_(executor.build_operator(*node.input)),
-        candidates_(runtime_) {
+      : NodeOperator(node, executor), input_(executor.build_operator(*node.input)) {
     for (const LockRowsNode::Target& target : node.targets) {
       decoders_.push_back(make_slot_decoder(*target.slots.table, target.slots.columns));
       skips_locked_rows_ |= target.lock.wait_action == WaitAction::kSkipLocked;
@@ -23,13 +22,12 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
 
   void start_rows() override {
     input_values_.clear();
-    candidate_source_ =
-        &node_ == executor_.get_plan().deferrable_lock ? executor_.get_candidate_source() : nullptr;
-    if (candidate_source_ == nullptr) input_.start_rows();
+    is_resumed_ = has_loaded_newer_row_ = false;
+    input_.start_rows();
   }
 
   bool read_next() override {
-    for (restore_input_row(); read_input_row(); restore_input_row()) {
+    for (restore_input_row(); input_.read_next(); restore_input_row()) {
       // A row that no longer qualifies is not returned, so SKIP LOCKED must not lock it.
       if (skips_locked_rows_ &&
           runtime_.get_concurrency_mode() != ConcurrencyMode::kTransactionSnapshot) {
@@ -41,33 +39,28 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
     return false;
   }
 
-  void finish_execution() override {
-    input_values_.clear();
-    candidates_.clear();
-    candidate_index_ = 0;
+  void finish_execution() override { input_values_.clear(); }
+
+  bool save_state(PausedState& state) override {
+    std::string values;
+    for (const Value& value : input_values_) append_stored_value(values, value);
+    append_encoded(state.bytes, values);
+    // A scan that resumed on a later snapshot could meet that row again, under its new index key.
+    state.must_spool_input = has_loaded_newer_row_ && reads_without_locks();
+    swap_input_row();
+    const bool is_saved = input_.save_state(state);
+    swap_input_row();
+    return is_saved;
   }
 
-  bool store_candidates(DeferringRowSink& sink, std::optional<std::size_t> max_size) override {
-    restore_input_row();
-    // A sort has computed and buffered its rows already.
-    const bool is_bounded = max_size && !std::holds_alternative<SortNode>(node_.input->operation);
-    // Two-phase locking would lock all that the input scans.
-    if (is_bounded && !skips_locked_rows_ &&
-        runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
-      return false;
-    }
-    std::string candidate;
-    for (std::size_t size = 0; input_.read_next();) {
-      candidate.clear();
-      append_slots(candidate, slots_, node_.kept_slots);
-      is_bounded ? candidates_.append_row(candidate) : sink.store_candidate(candidate);
-      size += candidate.size();
-      if (is_bounded && size > *max_size) return false;
-    }
-    for (std::size_t index = 0; index < candidates_.get_row_count(); ++index) {
-      sink.store_candidate(candidates_.get_row(index));
-    }
-    return true;
+  void resume_rows(Decoder& state) override {
+    is_resumed_ = true;
+    has_loaded_newer_row_ = false;
+    for (auto values = state.read_value<std::string_view>(); !values.empty();)
+      read_stored_value(values, input_values_.emplace_back());
+    swap_input_row();
+    input_.resume_rows(state);
+    swap_input_row();
   }
 
   void append_locked_rows(std::string& locked_rows) const override {
@@ -80,19 +73,6 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
   }
 
  private:
-  bool read_input_row() {
-    std::optional<std::string_view> candidate;
-    if (candidate_source_ != nullptr) {
-      candidate = candidate_source_->read_candidate();
-    } else if (candidate_index_ < candidates_.get_row_count()) {
-      candidate = candidates_.get_row(candidate_index_++);
-    } else {
-      return input_.read_next();
-    }
-    if (candidate) restore_slots(*candidate, slots_, node_.kept_slots);
-    return candidate.has_value();
-  }
-
   // Returns whether the row of each target still exists, and they pass the recheck.
   bool load_latest_rows(bool takes_locks) {
     for (std::size_t index = 0; index < node_.targets.size(); ++index) {
@@ -107,6 +87,7 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
                                            : read_latest_row(table, key_, runtime_);
       if (!row) return false;
       if (!row->is_newer_than_snapshot && !has_lost_snapshot(target)) continue;
+      has_loaded_newer_row_ |= row->is_newer_than_snapshot;
       save_input_row();
       decoders_[index].decode_row(key_, row->value, slots_);
       key.assign_string(key_);
@@ -117,7 +98,12 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
   // Two-phase locking keeps no snapshot between fetches, so a row that it read without a lock may
   // have changed in any way.
   [[nodiscard]] bool has_lost_snapshot(const LockRowsNode::Target& target) const {
-    return candidate_source_ != nullptr && target.lock.wait_action == WaitAction::kSkipLocked &&
+    return is_resumed_ && target.lock.wait_action == WaitAction::kSkipLocked &&
+           reads_without_locks();
+  }
+
+  [[nodiscard]] bool reads_without_locks() const {
+    return skips_locked_rows_ &&
            runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking;
   }
 
@@ -128,19 +114,21 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
 
   // A join below continues from the values that it has produced.
   void restore_input_row() {
-    for (std::size_t index = 0; index < input_values_.size(); ++index) {
-      slots_[node_.modified_slots[index]] = std::move(input_values_[index]);
-    }
+    swap_input_row();
     input_values_.clear();
+  }
+
+  void swap_input_row() {
+    for (std::size_t index = 0; index < input_values_.size(); ++index)
+      std::swap(slots_[node_.modified_slots[index]], input_values_[index]);
   }
 
   Operator& input_;
   std::vector<RowDecoder> decoders_;
   bool skips_locked_rows_ = false;
   std::string key_;
-  DeferringRowSink* candidate_source_ = nullptr;  // Replaces the input in a resumed execution.
-  RowBuffer candidates_;  // Input rows that store_candidates() has read and not stored.
-  std::size_t candidate_index_ = 0;
+  bool is_resumed_ = false;
+  bool has_loaded_newer_row_ = false;  // In this execution.
   // Parallel to LockRowsNode::modified_slots once a newer version is loaded, and otherwise empty.
   std::vector<Value> input_values_;
 };

@@ -12,6 +12,9 @@
 
 namespace holdfast::sql {
 
+// Names a sequence of rows that a paused query has stored.
+using SpoolId = std::uint32_t;
+
 // A sink that may deliver rows after later statements have run.
 class DeferringRowSink : public RowSink {
  public:
@@ -22,10 +25,13 @@ class DeferringRowSink : public RowSink {
 
   // Returns whether the client has asked for a number of rows, and so may never fetch the others.
   [[nodiscard]] virtual bool has_row_limit() const = 0;
-  // Keeps `candidate` for later executions. May suspend, and throws 53200.
-  virtual void store_candidate(std::string_view candidate) = 0;
-  // Returns the next candidate of an earlier execution. It is valid until this execution ends.
-  virtual std::optional<std::string_view> read_candidate() = 0;
+  // Keeps `row` for the next execution. The rows of one spool must be appended consecutively. May
+  // suspend, and throws 53200.
+  virtual void append_spooled_row(SpoolId spool_id, std::string_view row) = 0;
+  // Keeps the unread rows of a spool for the next execution. Otherwise they are discarded.
+  virtual void keep_spool(SpoolId spool_id) = 0;
+  // Returns the next row that the previous execution has kept. It is valid until this one ends.
+  virtual std::optional<std::string_view> read_spooled_row(SpoolId spool_id) = 0;
 };
 
 // Adds the row `key`, as `access` sees it, to `locked_rows`.

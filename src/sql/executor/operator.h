@@ -2,14 +2,23 @@
 
 // The run-time counterparts of plan nodes. planner/plan.h states what each one does.
 
+#include <functional>
 #include <memory>
 
+#include "common/encoding.h"
 #include "sql/planner/plan.h"
 
 namespace holdfast::sql {
 
-class DeferringRowSink;
 class PlanExecutor;
+
+// What the operators save when a query pauses. See planner/deferred_locks.h.
+struct PausedState {
+  std::string bytes;
+  // They run in this order once the pause is certain, and may overwrite any slot.
+  std::vector<std::function<void()>> spool_writes;
+  bool must_spool_input = false;  // From a LockRowsNode to the SpoolNode below it.
+};
 
 // An iterator that leaves each row in the executor's slots. It is built once and then serves many
 // executions. Every function may suspend. After an exception, only finish_execution() may follow.
@@ -29,13 +38,13 @@ class Operator {
   // the row since. See locked_rows.h.
   virtual void append_locked_rows(std::string& /*locked_rows*/) const {}
 
-  // For StatementPlan::deferrable_lock. Passes the remaining input rows to `sink`, and returns
-  // true. If they exceed `max_size` bytes, it returns false instead, and the iteration can
-  // continue.
-  virtual bool store_candidates(DeferringRowSink& /*sink*/,
-                                std::optional<std::size_t> /*max_size*/) {
-    return false;
-  }
+  // Appends what resume_rows() needs besides the slots, which it leaves unchanged. Returns false if
+  // the query cannot pause, and then the iteration continues. Precondition: there is a current row.
+  virtual bool save_state(PausedState& /*state*/) { return false; }
+  // Returns whether the current row is known to be the last one.
+  [[nodiscard]] virtual bool is_finished() const { return false; }
+  // Replaces start_rows() in a later execution, after the slots are restored.
+  virtual void resume_rows(Decoder& /*state*/) {}
 
   // Hints for prefetching, which an operator may pass to the input that drives it.
 
@@ -74,6 +83,8 @@ OperatorPtr make_operator(const CteScanNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const ResetCtesNode& node, PlanExecutor& executor);
 // lock_rows_operator.cpp
 OperatorPtr make_operator(const LockRowsNode& node, PlanExecutor& executor);
+// spool_operator.cpp
+OperatorPtr make_operator(const SpoolNode& node, PlanExecutor& executor);
 // write_operators.cpp
 OperatorPtr make_operator(const InsertNode& node, PlanExecutor& executor);
 OperatorPtr make_operator(const UpdateNode& node, PlanExecutor& executor);

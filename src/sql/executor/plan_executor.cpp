@@ -3,8 +3,14 @@
 #include "common/fiber.h"
 #include "sql/executor/locked_rows.h"
 #include "sql/executor/run_plan.h"
+#include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
+namespace {
+
+constexpr SpoolId kStateSpoolId = 0;
+
+}  // namespace
 
 CteBuffer::CteBuffer(const RowSource& source, PlanExecutor& executor)
     : source_(source), executor_(executor), rows_(executor.get_runtime()) {}
@@ -78,10 +84,6 @@ Operator& PlanExecutor::build_operator(const PlanNode& node) {
   check_stack_depth();
   OperatorPtr result = std::visit(
       [this](const auto& operation) { return make_operator(operation, *this); }, node.operation);
-  if (const auto* lock = std::get_if<LockRowsNode>(&node.operation);
-      lock != nullptr && lock == plan_->deferrable_lock) {
-    deferrable_lock_ = result.get();
-  }
   return *operators_.emplace_back(std::move(result));
 }
 
@@ -117,13 +119,16 @@ bool PlanExecutor::prepare_pause(RowSink& sink, std::optional<ResumePosition>* p
   is_resuming_ = position != nullptr && position->has_value();
   if (is_resuming_) position_ = *std::exchange(*position, std::nullopt);
   deferring_sink_ = nullptr;
-  if (position == nullptr) return false;
-  if (plan_->deferrable_lock == nullptr) return plan_->resumable_scan != nullptr;
+  if (position == nullptr || !find_resumed_tree(*plan_)) return false;
+  DataAccess& access = runtime_.get_access();
+  cursor_savepoint_number_ = access.get_savepoint_number();
+  access.set_savepoint_number(
+      runtime_.get_context().fetch_savepoint_number.value_or(cursor_savepoint_number_));
+  if (plan_->resumable_scan != nullptr) return true;
 
-  const LockRowsNode& lock = *plan_->deferrable_lock;
   deferring_sink_ = dynamic_cast<DeferringRowSink*>(&sink);
   if (is_resuming_ &&
-      (deferring_sink_ == nullptr || position_.candidate_slots != lock.kept_slots)) {
+      (deferring_sink_ == nullptr || position_.plan_hash != plan_->pausable_plan_hash)) {
     throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
                     "the query can no longer be resumed from its position");
   }
@@ -136,23 +141,53 @@ PlanExecutor::Pause PlanExecutor::pause_execution() {
     position_.last_key = current_key_;
     return Pause::kPaused;
   }
-  if (position_.remaining_row_count == 0) return Pause::kFinished;
-  if (is_resuming_) return Pause::kPaused;
-  // Under a LIMIT, the input may be far larger than what the query would ever read. If so, the
-  // query locks its remaining rows now.
-  constexpr std::size_t kMaxLimitedCandidateSize = std::size_t{1} << 20;
-  position_.candidate_slots = plan_->deferrable_lock->kept_slots;
-  return deferrable_lock_->store_candidates(
-             *deferring_sink_,
-             position_.remaining_row_count ? std::optional(kMaxLimitedCandidateSize) : std::nullopt)
-             ? Pause::kPaused
-             : Pause::kImpossible;
+  if (root_->is_finished()) return Pause::kFinished;
+  // A rollback to the savepoint of this fetch must not unlock a row that a later one returns.
+  runtime_.get_access().set_savepoint_number(cursor_savepoint_number_);
+  position_.table_statistics = plan_->table_statistics;
+  position_.plan_hash = *plan_->pausable_plan_hash;
+  return save_operator_state() ? Pause::kPaused : Pause::kImpossible;
+}
+
+bool PlanExecutor::save_operator_state() {
+  PausedState state;
+  const auto can_save_result = [](const std::unique_ptr<SubqueryRunner>& subquery) {
+    return !subquery || subquery->can_save_result();
+  };
+  if (!std::ranges::all_of(subqueries_, can_save_result) || !root_->save_state(state)) return false;
+  std::string slots;
+  for (const Value& value : std::span(evaluator_.get_slots(), plan_->slot_count))
+    append_stored_value(slots, value);
+  for (const std::function<void()>& write_spool : state.spool_writes) write_spool();
+
+  // The spools may have run further subqueries.
+  std::map<std::size_t, std::string> results;
+  for (std::size_t index = 0; index < subqueries_.size(); ++index) {
+    if (subqueries_[index] && subqueries_[index]->has_unrepeatable_result())
+      results[index] = subqueries_[index]->encode_result();
+  }
+  for (const std::string& part : {encode_value(results), slots, state.bytes})
+    deferring_sink_->append_spooled_row(kStateSpoolId, part);
+  return true;
+}
+
+void PlanExecutor::resume_operators() {
+  const auto read_part = [this] { return *deferring_sink_->read_spooled_row(kStateSpoolId); };
+  for (const auto& [index, result] :
+       decode_value<std::map<std::size_t, std::string_view>>(read_part())) {
+    get_subquery_runner(index).restore_result(result);
+  }
+  std::string_view slots = read_part();
+  for (Value& value : std::span(evaluator_.get_slots(), plan_->slot_count))
+    read_stored_value(slots, value);
+  Decoder state(read_part());
+  root_->resume_rows(state);
 }
 
 std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosition>* position) {
   bool can_pause = prepare_pause(sink, position);
   std::uint64_t row_count = 0;
-  root_->start_rows();
+  is_resuming_&& deferring_sink_ != nullptr ? resume_operators() : root_->start_rows();
   while (root_->read_next()) {
     ++row_count;
     if (!plan_->columns) continue;
@@ -225,14 +260,18 @@ void PlanExecutor::release_buffers() {
   evaluator_.clear_values();
 }
 
-Value PlanExecutor::evaluate_subquery(const Expression& expression) {
-  std::unique_ptr<SubqueryRunner>& runner = subqueries_[expression.index];
+SubqueryRunner& PlanExecutor::get_subquery_runner(std::size_t index) {
+  std::unique_ptr<SubqueryRunner>& runner = subqueries_[index];
   if (!runner) {
-    const SubqueryPlan& subquery = plan_->subqueries[expression.index];
+    const SubqueryPlan& subquery = plan_->subqueries[index];
     runner = std::make_unique<SubqueryRunner>(subquery, build_operator(*subquery.source.plan),
                                               evaluator_);
   }
-  return runner->compute_result(expression.arguments);
+  return *runner;
+}
+
+Value PlanExecutor::evaluate_subquery(const Expression& expression) {
+  return get_subquery_runner(expression.index).compute_result(expression.arguments);
 }
 
 std::uint64_t run_plan(const StatementPlanPtr& plan, ExecutionContext& context, RowSink& sink) {

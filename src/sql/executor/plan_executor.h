@@ -8,6 +8,7 @@
 
 #include "sql/executor/evaluator.h"
 #include "sql/executor/foreign_key_enforcer.h"
+#include "sql/executor/locked_rows.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/subquery_runner.h"
 
@@ -19,7 +20,9 @@ struct ResumePosition {
   std::string last_key;                              // Of the last entry that produced a row.
   std::optional<std::uint64_t> remaining_row_count;  // Under LIMIT.
   std::string key_values;                            // See KeyRangeIterator::start_ranges().
-  std::vector<Slot> candidate_slots;                 // With kStoredCandidates.
+  // With kSavedOperatorState, those of the plan. The state itself is in a spool.
+  std::vector<TableStatistics> table_statistics;
+  std::uint64_t plan_hash = 0;
 };
 
 // The rows of a CTE, computed on demand.
@@ -85,10 +88,10 @@ class PlanExecutor final : private SubqueryEvaluator {
   // The key of the resumable scan's row. It must stay valid until that scan is advanced.
   void set_current_key(std::string_view key) { current_key_ = key; }
   [[nodiscard]] bool is_resuming() const { return is_resuming_; }
-  // Returns the sink that has the stored input of StatementPlan::deferrable_lock, if is_resuming().
-  [[nodiscard]] DeferringRowSink* get_candidate_source() const {
-    return is_resuming_ ? deferring_sink_ : nullptr;
-  }
+  // For the constructor of an operator that may store rows at a pause.
+  SpoolId allocate_spool_id() { return ++last_spool_id_; }
+  // Precondition: the execution pauses, or has resumed, by the state of its operators.
+  [[nodiscard]] DeferringRowSink& get_spools() const { return *deferring_sink_; }
   // A LIMIT calls this from append_locked_rows(), if it counts locked rows.
   void report_limit(bool is_reached) {
     is_limit_reached_ = is_reached || is_limit_reached_ == true;
@@ -96,6 +99,7 @@ class PlanExecutor final : private SubqueryEvaluator {
 
  private:
   Value evaluate_subquery(const Expression& expression) override;
+  SubqueryRunner& get_subquery_runner(std::size_t index);
   std::uint64_t run_execution(RowSink& sink, std::optional<ResumePosition>* position);
   std::uint64_t produce_rows(RowSink& sink, std::optional<ResumePosition>* position);
   enum class Pause : std::uint8_t { kPaused, kFinished, kImpossible };
@@ -103,6 +107,8 @@ class PlanExecutor final : private SubqueryEvaluator {
   // Returns whether the execution stops when `sink` is full.
   bool prepare_pause(RowSink& sink, std::optional<ResumePosition>* position);
   Pause pause_execution();
+  bool save_operator_state();
+  void resume_operators();
   void evaluate_output_row();
   void write_or_buffer_row(RowSink& sink);
   void write_row_with_locks(RowSink& sink, std::span<const Value> row);
@@ -129,8 +135,9 @@ class PlanExecutor final : private SubqueryEvaluator {
   std::optional<bool> is_limit_reached_;
   std::vector<OperatorPtr> operators_;
   Operator* root_ = nullptr;
-  Operator* deferrable_lock_ = nullptr;
-  DeferringRowSink* deferring_sink_ = nullptr;  // Set if the execution may pause at that operator.
+  SpoolId last_spool_id_ = 0;
+  DeferringRowSink* deferring_sink_ = nullptr;  // Set if the operators may save their state.
+  SavepointNumber cursor_savepoint_number_{};   // Of the locks that precede their row's fetch.
 };
 
 // The base of operators: their node, and shortcuts to the parts of the executor.

@@ -57,7 +57,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         table_(*node.target.table),
         tree_id_(get_scanned_tree(node)),
         is_secondary_(is_secondary_scan(node)),
-        position_(executor.get_plan().resumable_scan == &node ? &executor.get_position() : nullptr),
+        position_(executor.get_plan().resumable_scan == &node ? &executor.get_position()
+                  : node.is_pausable                          ? &own_position_
+                                                              : nullptr),
         ranges_(node, evaluator_),
         index_key_slots_(find_index_key_slots(node)),
         filter_(table_, remove_columns(node.target.columns, index_key_slots_), node.filter,
@@ -71,20 +73,17 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   void expect_row_count(std::uint64_t count) override { prefetcher_.expect_row_count(count); }
 
   void start_rows() override {
-    scanner_.reset();
-    unlocked_range_.reset();
-    segment_entry_count_ = 0;
-    choose_locking();
-    resume_key_.reset();
-    if (position_ != nullptr && executor_.is_resuming()) resume_key_ = position_->last_key;
-    ranges_.start_ranges(position_ != nullptr ? &position_->key_values : nullptr,
-                         resume_key_.has_value());
-    filter_.bind_parameters();
-    key_suffix_.clear();
-    // Without a hint the filter alone rejects the rows, so a large value is not worth encoding.
-    if (last_key_value_ != nullptr && last_key_value_->get_heap_size() == 0) {
-      append_key_value(key_suffix_, node_.index->keys.back().type_id, *last_key_value_);
-    }
+    start_scan(position_ == &executor_.get_position() && executor_.is_resuming());
+  }
+
+  bool save_state(PausedState& state) override {
+    append_encoded(state.bytes, own_position_);
+    return true;
+  }
+
+  void resume_rows(Decoder& state) override {
+    own_position_ = state.read_value<ResumePosition>();
+    start_scan(/*is_resumed=*/true);
   }
 
   bool read_next() override {
@@ -119,6 +118,27 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
  private:
+  void start_scan(bool is_resumed) {
+    scanner_.reset();
+    unlocked_range_.reset();
+    segment_entry_count_ = 0;
+    choose_locking();
+    resume_key_.reset();
+    if (is_resumed) resume_key_ = position_->last_key;
+    ranges_.start_ranges(position_ != nullptr ? &position_->key_values : nullptr, is_resumed);
+    filter_.bind_parameters();
+    key_suffix_.clear();
+    // Without a hint the filter alone rejects the rows, so a large value is not worth encoding.
+    if (last_key_value_ != nullptr && last_key_value_->get_heap_size() == 0) {
+      append_key_value(key_suffix_, node_.index->keys.back().type_id, *last_key_value_);
+    }
+  }
+
+  void record_position(std::string_view key) {
+    position_ == &own_position_ ? copy_key(key, own_position_.last_key)
+                                : executor_.set_current_key(key);
+  }
+
   [[gnu::always_inline]] bool find_next_row() {
     while (true) {
       while (scanner_) {
@@ -248,7 +268,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
 
   // Precondition: the entry's row is loaded.
   [[gnu::always_inline]] bool accept_table_entry(const Entry& entry) {
-    if (position_ != nullptr) executor_.set_current_key(entry.key);
+    if (position_ != nullptr) record_position(entry.key);
     if (node_.target.key_slot || node_.lock) copy_key(entry.key, row_key_);
     return accept_loaded_row();
   }
@@ -258,7 +278,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   }
 
   bool load_indexed_row(const Entry& entry) {
-    if (position_ != nullptr) executor_.set_current_key(entry.key);
+    if (position_ != nullptr) record_position(entry.key);
     if (read_mode_ == ReadMode::kLatest) index_entry_key_ = entry.key;
     row_key_ = get_indexed_row_key(*node_.index, entry.key, entry.value);
     if (!node_.is_index_only) {
@@ -315,7 +335,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   const TableDefinition& table_;
   const TreeId tree_id_;
   const bool is_secondary_;
-  ResumePosition* const position_;  // Null unless this is the resumable scan.
+  ResumePosition own_position_;     // With ScanNode::is_pausable.
+  ResumePosition* const position_;  // That one, the one of the resumable scan, or null.
   KeyRangeIterator ranges_;
   const std::vector<std::optional<Slot>> index_key_slots_;
   RowFilter filter_;

@@ -12,6 +12,12 @@ class ValuesOperator final : public NodeOperator<ValuesNode> {
   ValuesOperator(const ValuesNode& node, PlanExecutor& executor) : NodeOperator(node, executor) {}
 
   void start_rows() override { row_index_ = 0; }
+  void resume_rows(Decoder& state) override { row_index_ = state.read_varint(); }
+
+  bool save_state(PausedState& state) override {
+    append_varint(state.bytes, row_index_);
+    return true;
+  }
 
   bool read_next() override {
     if (row_index_ == node_.rows.size()) return false;
@@ -114,6 +120,14 @@ class FilterOperator final : public NodeOperator<FilterNode> {
     if (is_enabled_) input_.start_rows();
   }
 
+  [[nodiscard]] bool is_finished() const override { return input_.is_finished(); }
+  bool save_state(PausedState& state) override { return input_.save_state(state); }
+
+  void resume_rows(Decoder& state) override {
+    is_enabled_ = true;
+    input_.resume_rows(state);
+  }
+
   bool read_next() override {
     while (is_enabled_ && input_.read_next()) {
       if (node_.is_one_time || evaluator_.test_condition(node_.condition)) return true;
@@ -137,6 +151,9 @@ class ProjectOperator final : public NodeOperator<ProjectNode> {
 
   void expect_row_count(std::uint64_t row_count) override { input_.expect_row_count(row_count); }
   void start_rows() override { input_.start_rows(); }
+  [[nodiscard]] bool is_finished() const override { return input_.is_finished(); }
+  bool save_state(PausedState& state) override { return input_.save_state(state); }
+  void resume_rows(Decoder& state) override { input_.resume_rows(state); }
 
   bool read_next() override {
     if (!input_.read_next()) return false;
@@ -190,6 +207,19 @@ class LimitOperator final : public NodeOperator<LimitNode> {
     return input_.read_next();
   }
 
+  [[nodiscard]] bool is_finished() const override { return remaining_row_count_ == 0; }
+
+  bool save_state(PausedState& state) override {
+    append_encoded(state.bytes, remaining_row_count_);
+    return is_finished() || input_.save_state(state);
+  }
+
+  void resume_rows(Decoder& state) override {
+    skipped_row_count_ = 0;
+    remaining_row_count_ = state.read_value<std::optional<std::uint64_t>>();
+    if (!is_finished()) input_.resume_rows(state);
+  }
+
  private:
   std::optional<std::uint64_t> evaluate_count(const ExpressionPtr& expression,
                                               std::string_view clause, SqlState sqlstate) {
@@ -235,6 +265,17 @@ class AppendOperator final : public NodeOperator<AppendNode> {
       }
     }
     return false;
+  }
+
+  bool save_state(PausedState& state) override {
+    append_varint(state.bytes, input_index_);
+    return inputs_[input_index_]->save_state(state);
+  }
+
+  void resume_rows(Decoder& state) override {
+    input_index_ = state.read_varint();
+    is_input_started_ = true;
+    inputs_[input_index_]->resume_rows(state);
   }
 
  private:

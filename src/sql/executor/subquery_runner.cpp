@@ -1,6 +1,7 @@
 #include "sql/executor/subquery_runner.h"
 
 #include "sql/types/key_encoding.h"
+#include "sql/types/storage_encoding.h"
 
 namespace holdfast::sql {
 
@@ -74,26 +75,51 @@ Value SubqueryRunner::test_streamed_rows() {
 }
 
 void SubqueryRunner::buffer_rows() {
-  const Value* slots = evaluator_.get_slots();
   input_.start_rows();
   while (input_.read_next()) {
     evaluator_.assign_slots(plan_.row_slots, plan_.source.outputs);
-    bool has_null = false;
-    if (plan_.is_hashable) {
-      scratch_.clear();
-      for (std::size_t index = 0; index < plan_.row_slots.size(); ++index) {
-        const Value& value = slots[plan_.row_slots[index]];
-        has_null |= value.is_null();
-        evaluator_.append_key(scratch_, plan_.source.outputs[index]->type_id, value);
-      }
-      if (!keys_.insert_key(scratch_).is_new) continue;
-    }
-    scratch_.clear();
-    append_slots(scratch_, slots, plan_.row_slots);
-    rows_.append_row(scratch_);
-    if (has_null) rows_with_null_.append_row(scratch_);
+    buffer_current_row();
   }
   is_buffered_ = true;
+}
+
+void SubqueryRunner::buffer_current_row() {
+  const Value* slots = evaluator_.get_slots();
+  bool has_null = false;
+  if (plan_.is_hashable) {
+    scratch_.clear();
+    for (std::size_t index = 0; index < plan_.row_slots.size(); ++index) {
+      const Value& value = slots[plan_.row_slots[index]];
+      has_null |= value.is_null();
+      evaluator_.append_key(scratch_, plan_.source.outputs[index]->type_id, value);
+    }
+    if (!keys_.insert_key(scratch_).is_new) return;
+  }
+  scratch_.clear();
+  append_slots(scratch_, slots, plan_.row_slots);
+  rows_.append_row(scratch_);
+  if (has_null) rows_with_null_.append_row(scratch_);
+}
+
+std::string SubqueryRunner::encode_result() const {
+  std::string result;
+  if (cached_result_) append_stored_value(result, *cached_result_);
+  for (std::size_t index = 0; index < rows_.get_row_count(); ++index) {
+    runtime_.check_interrupts();
+    result += rows_.get_row(index);
+  }
+  return result;
+}
+
+void SubqueryRunner::restore_result(std::string_view encoded_result) {
+  is_buffered_ = plan_.kind == SubqueryKind::kAny;
+  if (!is_buffered_) return read_stored_value(encoded_result, cached_result_.emplace());
+  while (!encoded_result.empty()) {
+    runtime_.check_interrupts();
+    for (const Slot slot : plan_.row_slots)
+      read_stored_value(encoded_result, evaluator_.get_slots()[slot]);
+    buffer_current_row();
+  }
 }
 
 Value SubqueryRunner::test_hashed_rows() {

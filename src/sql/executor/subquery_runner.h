@@ -17,11 +17,24 @@ class SubqueryRunner {
   // Called at the end of an execution. May suspend.
   void clear_results();
 
+  // A paused query keeps a result that another run of the subquery might not produce.
+  [[nodiscard]] bool has_unrepeatable_result() const {
+    return !plan_.is_repeatable && (cached_result_ || is_buffered_);
+  }
+  // Each pause stores the result again, so it must be small.
+  [[nodiscard]] bool can_save_result() const {
+    constexpr std::size_t kMaxSavedRowCount = 10'000;
+    return plan_.is_repeatable || rows_.get_row_count() <= kMaxSavedRowCount;
+  }
+  [[nodiscard]] std::string encode_result() const;
+  void restore_result(std::string_view encoded_result);
+
  private:
   Value run_without_operands();
   Value collect_array();
   Value test_streamed_rows();
   void buffer_rows();
+  void buffer_current_row();
   Value test_hashed_rows();
   Value test_buffered_rows(const RowBuffer& rows);
 

@@ -1,60 +1,96 @@
 #include "sql/planner/deferred_locks.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/fiber.h"
+#include "common/overloaded.h"
+#include "sql/planner/query_planner.h"
 
 namespace holdfast::sql {
 namespace {
 
-// Returns the input of a node that passes on rows one at a time, and otherwise nullptr.
-template <typename Node>
-auto find_streamed_input(Node& node) -> decltype(&std::get<LimitNode>(node.operation).input) {
-  if (auto* projection = std::get_if<ProjectNode>(&node.operation)) return &projection->input;
-  if (auto* filter = std::get_if<FilterNode>(&node.operation)) return &filter->input;
-  if (auto* limit = std::get_if<LimitNode>(&node.operation)) return &limit->input;
-  return nullptr;
+template <typename... Nodes>
+bool is_any_node(const PlanNode& node) {
+  return (std::holds_alternative<Nodes>(node.operation) || ...);
+}
+
+bool is_locking_query(const BoundStatement& statement, const BoundQuery& query) {
+  return query.has_locking_clause || has_locking_query(statement, *query.from);
 }
 
 }  // namespace
 
-PlanPtr separate_scan_lock(const PlanPtr& root) {
-  check_stack_depth();
-  if (const PlanPtr* input = find_streamed_input(*root)) {
-    PlanPtr new_input = separate_scan_lock(*input);
-    if (new_input == *input) return root;
-    const auto node = std::make_shared<PlanNode>(*root);
-    *find_streamed_input(*node) = std::move(new_input);
-    return node;
-  }
-  const auto* locking_scan = std::get_if<ScanNode>(&root->operation);
-  if (locking_scan == nullptr || !locking_scan->lock) return root;
-
-  const TableSlots& target = locking_scan->target;
-  LockRowsNode lock{.targets = {{target, *locking_scan->lock}},
-                    .recheck = locking_scan->recheck,
-                    .modified_slots = {*target.key_slot}};
-  for (const ColumnSlot& column : target.columns) lock.modified_slots.push_back(column.slot);
-  ScanNode scan = *locking_scan;
-  scan.later_lock = std::exchange(scan.lock, std::nullopt);
-  scan.recheck = nullptr;
-  const auto make_plan = [&](auto operation) {
-    return std::make_shared<const PlanNode>(
-        PlanNode{std::move(operation), root->estimated_rows, root->estimated_cost});
+bool is_locking_select(const BoundStatement& statement) {
+  const auto has_mode = [&](LockMode mode) {
+    return std::ranges::count(statement.table_locks, mode, &TableLock::mode) > 0;
   };
-  lock.input = make_plan(std::move(scan));
-  return make_plan(std::move(lock));
+  return has_mode(LockMode::kRowShare) && !has_mode(LockMode::kRowExclusive);
 }
 
-void find_deferrable_lock(StatementPlan& plan) {
-  const PlanNode* node = plan.root.plan.get();
-  const LimitNode* limit = nullptr;
-  for (; const PlanPtr* input = find_streamed_input(*node); node = input->get()) {
-    const auto* next_limit = std::get_if<LimitNode>(&node->operation);
-    if (next_limit != nullptr && std::exchange(limit, next_limit) != nullptr) return;
+bool has_locking_query(const BoundStatement& statement, const Relation& relation) {
+  check_stack_depth();
+  const auto locks_rows = [&](const RelationPtr& input) {
+    return has_locking_query(statement, *input);
+  };
+  return std::visit(
+      Overloaded{
+          [&](const QueryRelation& node) { return is_locking_query(statement, *node.query); },
+          [&](const CteRelation& node) {
+            const BoundCte& cte = *statement.ctes[node.scan.cte_index];
+            return !node.scan.is_work_table && cte.reference_count == 1 &&
+                   is_locking_query(statement, *cte.query);
+          },
+          [&](const SetRelation& node) {
+            return is_locking_query(statement, *node.left) ||
+                   is_locking_query(statement, *node.right);
+          },
+          [&](const InnerJoin& node) { return std::ranges::any_of(node.inputs, locks_rows); },
+          [&](const OuterJoin& node) { return locks_rows(node.left) || locks_rows(node.right); },
+          [](const auto&) { return false; },
+      },
+      relation.node);
+}
+
+bool can_save_state(const PlanNode& node) {
+  if (const auto* join = std::get_if<HashJoinNode>(&node.operation)) {
+    return join->unbuffered_probe_count == 0 && join->kind != JoinKind::kRight &&
+           join->kind != JoinKind::kFull && join->kind != JoinKind::kRightSemi;
   }
-  plan.deferrable_lock = std::get_if<LockRowsNode>(&node->operation);
-  if (plan.deferrable_lock != nullptr) plan.resumable_limit = limit;
+  return is_any_node<ScanNode, ValuesNode, FilterNode, ProjectNode, NestedLoopNode, LimitNode,
+                     AppendNode, LockRowsNode>(node);
+}
+
+bool is_blocking_node(const PlanNode& node) {
+  const auto* aggregate = std::get_if<AggregateNode>(&node.operation);
+  return aggregate != nullptr ? !aggregate->is_input_grouped || aggregate->group_keys.empty()
+                              : is_any_node<SortNode, VirtualScanNode>(node);
+}
+
+PlanPtr separate_generator_input(const PlanPtr& plan) {
+  const auto* node = std::get_if<GenerateNode>(&plan->operation);
+  if (node == nullptr || node->input == nullptr) return plan;
+  const Path path{.rows = plan->estimated_rows, .total_cost = plan->estimated_cost};
+  GenerateNode inner = *node;
+  NestedLoopNode join{.outer = std::exchange(inner.input, nullptr)};
+  join.inner = attach_plan(path, std::move(inner)).plan;
+  return attach_plan(path, std::move(join)).plan;
+}
+
+PlanPtr inline_unrepeatable_cte(PlannerState& state, const PlanPtr& plan) {
+  const auto* node = std::get_if<CteScanNode>(&plan->operation);
+  if (node == nullptr || node->is_work_table) return plan;
+  const BoundCte& cte = *state.statement.ctes[node->cte_index];
+  if (cte.reference_count != 1 || cte.is_correlated ||
+      !(cte.query->is_volatile || is_locking_query(state.statement, *cte.query))) {
+    return plan;
+  }
+  const Path path = plan_query(state, *cte.query);
+  ProjectNode projection{.input = path.plan};
+  for (std::size_t index = 0; index < node->slots.size(); ++index) {
+    projection.assignments.push_back({node->slots[index], cte.query->outputs[index]});
+  }
+  return attach_plan(path, std::move(projection)).plan;
 }
 
 }  // namespace holdfast::sql

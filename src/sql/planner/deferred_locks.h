@@ -1,18 +1,31 @@
 #pragma once
 
-// A query that a client fetches in parts must lock each row only when it is fetched. If it cannot
-// resume by key, it stores the remaining input rows of its topmost LockRowsNode, the *candidates*.
-// A later execution runs only that node and those above it: projections, filters and one LIMIT.
+// A query that a client fetches in parts must lock each row only when it is fetched, on whichever
+// node is the primary then. So a SELECT that locks rows pauses by saving the state of its
+// operators, and a later execution of the same plan resumes from that state. A node that cannot
+// save its state is under a SpoolNode, which stores the node's remaining rows instead.
 
-#include "sql/planner/plan.h"
+#include "sql/planner/planner_state.h"
 
 namespace holdfast::sql {
 
-// Replaces a locking scan in the position of that LockRowsNode by the node and a plain scan.
-// `root` is not finalized yet.
-PlanPtr separate_scan_lock(const PlanPtr& root);
+// Returns whether `statement` locks rows and writes none.
+bool is_locking_select(const BoundStatement& statement);
 
-// Sets StatementPlan::deferrable_lock and resumable_limit, if the plan has such a node.
-void find_deferrable_lock(StatementPlan& plan);
+// Returns whether reading `relation` runs a query with a locking clause.
+bool has_locking_query(const BoundStatement& statement, const Relation& relation);
+
+// Returns whether the operator of `node` implements Operator::save_state().
+bool can_save_state(const PlanNode& node);
+
+// Returns whether `node` has read all of its input before it returns a row.
+bool is_blocking_node(const PlanNode& node);
+
+// Returns a nested loop in place of a GenerateNode with an input, and otherwise `plan`.
+PlanPtr separate_generator_input(const PlanPtr& plan);
+
+// Returns the query of a locking or volatile CTE in place of its only reader, and otherwise `plan`.
+// Precondition: `plan` is started only once.
+PlanPtr inline_unrepeatable_cte(PlannerState& state, const PlanPtr& plan);
 
 }  // namespace holdfast::sql

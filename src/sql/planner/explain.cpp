@@ -68,6 +68,8 @@ class PlanDescriber {
       define_slots(projection->assignments);
       return describe_plan(*projection->input);
     }
+    if (const auto* spool = std::get_if<SpoolNode>(&node.operation))
+      return describe_plan(*spool->input);
     if (const auto* filter = std::get_if<FilterNode>(&node.operation)) {
       NodeText text = describe_plan(*filter->input);
       add_condition(text, filter->is_one_time ? "One-Time Filter" : "Filter", filter->condition);
@@ -173,6 +175,7 @@ class PlanDescriber {
     text.title = node.slots.empty() ? "Result" : "Values Scan";
   }
   static void describe_node(const FilterNode& /*node*/, NodeText& /*text*/) {}
+  static void describe_node(const SpoolNode& /*node*/, NodeText& /*text*/) {}
   static void describe_node(const ProjectNode& /*node*/, NodeText& /*text*/) {}
 
   void describe_node(const GenerateNode& node, NodeText& text) {

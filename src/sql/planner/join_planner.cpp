@@ -9,6 +9,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/locking_binder.h"
 #include "sql/planner/cost_model.h"
+#include "sql/planner/deferred_locks.h"
 #include "sql/planner/join_graph.h"
 #include "sql/planner/path_builder.h"
 #include "sql/planner/relation_planner.h"
@@ -21,6 +22,9 @@ namespace {
 // exhaustive up to 7 items.
 constexpr std::size_t kSearchEffort = 4096;
 constexpr double kMaxRowEstimate = 1e15;
+// Hashing a locking query locks all of its rows at the first fetch. A plan rather hashes this many
+// rows of the other input.
+constexpr double kEarlyLockRowCount = 10'000;
 constexpr double kMinAntiJoinSelectivity = 0.1;
 
 [[noreturn]] void throw_nullable_lock(const RowLock& lock) {
@@ -60,6 +64,11 @@ class JoinSearch {
  public:
   JoinSearch(PlannerState& state, const JoinGraph& graph, const OrderRequest& order)
       : state_(state), graph_(graph), order_(remove_fixed_keys(state, graph, order)) {
+    for (const JoinItem& item : graph.items) {
+      locking_items_.push_back(state.is_locking_select && graph.items.size() > 1 &&
+                               item.kind == JoinKind::kInner &&
+                               has_locking_query(state.statement, *item.relation));
+    }
     // Counting on an early match could scan a whole input for each row of the enclosing query.
     if (graph.items.size() > 1 && order_.keys.empty() && is_correlated(graph))
       order_.row_goal = kAllRows;
@@ -231,10 +240,16 @@ class JoinSearch {
     }
     HashJoinNode join{.kind = item.kind};
     split_hash_conditions(conditions, item.slots, get_slots_of(outer.items), join);
-    add_join(make_hash_join(join, outer.path, plans.full_path, rows));
+    const auto add_hash_join = [&](Path path, bool hashes_locking_query) {
+      const double cost = hashes_locking_query ? get_hash_build_cost(kEarlyLockRowCount) : 0;
+      path.startup_cost += cost;
+      path.total_cost += cost;
+      add_join(std::move(path));
+    };
+    add_hash_join(make_hash_join(join, outer.path, plans.full_path, rows), locking_items_[index]);
     if (std::optional<Path> path =
             make_swapped_hash_join(std::move(join), outer.path, plans.full_path, rows)) {
-      add_join(std::move(*path));
+      add_hash_join(std::move(*path), outer.items.intersects(locking_items_));
     }
   }
 
@@ -280,14 +295,17 @@ class JoinSearch {
     const double inner_cost = reads_one_match && conditions.empty()
                                   ? get_request_cost(inner, {.row_goal = 1})
                                   : inner.total_cost;
-    return attach_plan(
-        {.rows = rows,
-         .startup_cost = outer.startup_cost + inner.startup_cost,
-         .total_cost = outer.total_cost + outer.rows * inner_cost,
-         .is_ordered = outer.is_ordered,
-         .has_at_most_one_row =
-             outer.has_at_most_one_row && (reads_one_match || inner.has_at_most_one_row)},
-        NestedLoopNode{item.kind, outer.plan, inner.plan, make_filter_condition(conditions)});
+    return attach_plan({.rows = rows,
+                        .startup_cost = outer.startup_cost + inner.startup_cost,
+                        .total_cost = outer.total_cost + outer.rows * inner_cost,
+                        .is_ordered = outer.is_ordered,
+                        .has_at_most_one_row = outer.has_at_most_one_row &&
+                                               (reads_one_match || inner.has_at_most_one_row)},
+                       NestedLoopNode{.kind = item.kind,
+                                      .outer = outer.plan,
+                                      .inner = inner.plan,
+                                      .condition = make_filter_condition(conditions),
+                                      .has_single_outer_row = outer.has_at_most_one_row});
   }
 
   static Path make_hash_join(HashJoinNode join, const Path& outer, const Path& inner, double rows) {
@@ -306,6 +324,7 @@ class JoinSearch {
   PlannerState& state_;
   const JoinGraph& graph_;
   OrderRequest order_;
+  ItemSet locking_items_;
   std::vector<ItemPlans> item_plans_;
   std::map<std::pair<ItemSet, bool>, Path> candidates_;  // By items and Path::is_ordered.
 };

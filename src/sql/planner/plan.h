@@ -107,6 +107,7 @@ struct ScanNode {
   std::optional<RowLock> later_lock;
   // A LimitNode may end the scan early, so two-phase locking locks a range as the scan advances.
   bool is_limited = false;
+  bool is_pausable = false;  // See deferred_locks.h.
 };
 
 inline bool is_secondary_scan(const ScanNode& node) {
@@ -175,6 +176,7 @@ struct NestedLoopNode {
   PlanPtr inner;
   ExpressionPtr condition;  // May be null.
   std::vector<Slot> inner_slots;
+  bool has_single_outer_row = false;  // At most.
 };
 
 // Buffers all of `inner`, then probes it with each outer row. Keeps outer order, apart from the
@@ -311,8 +313,18 @@ struct LockRowsNode {
   // Those of the targets, and those that `recheck` assigns. They get the input's values back before
   // it is advanced.
   std::vector<Slot> modified_slots;
-  std::vector<Slot> kept_slots;   // Of the input, as far as this node and those above it read them.
   bool skips_own_writes = false;  // As in ScanNode.
+};
+
+// Passes on its input. When the query pauses, it stores the remaining rows (deferred_locks.h).
+struct SpoolNode {
+  PlanPtr input;
+  std::vector<Slot> kept_slots;
+  // The input saves its own state, unless the LockRowsNode above asks for the rows.
+  bool is_optional = false;
+  // A LimitNode above may end the query long before the input has computed its last row.
+  bool is_limited = false;
+  bool locks_rows = false;  // The input does.
 };
 
 // The value has the column's type and modifier.
@@ -367,7 +379,7 @@ struct PlanNode {
   std::variant<ScanNode, VirtualScanNode, ValuesNode, GenerateNode, FilterNode, ProjectNode,
                NestedLoopNode, HashJoinNode, AggregateNode, SortNode, DistinctNode, LimitNode,
                WindowNode, AppendNode, SetOperationNode, RecursiveUnionNode, CteScanNode,
-               ResetCtesNode, LockRowsNode, InsertNode, UpdateNode, DeleteNode>
+               ResetCtesNode, LockRowsNode, SpoolNode, InsertNode, UpdateNode, DeleteNode>
       operation;
   double estimated_rows = 0;
   double estimated_cost = 0;
@@ -378,6 +390,7 @@ struct SubqueryPlan {
   RowSource source;  // Restarted for each evaluation. kExists has no outputs.
   // Otherwise the rows are the same throughout an execution, so `source` should run only once.
   bool is_correlated = false;
+  bool is_repeatable = true;  // It is not volatile, and locks no rows.
   // kAny: the arguments of the kSubquery expression are stored in `operand_slots`, and the outputs
   // of each row in `row_slots`. `test` reads only those.
   std::vector<Slot> operand_slots;
@@ -400,9 +413,13 @@ struct TableLock {
   LockMode mode = LockMode::kAccessShare;
 };
 
-struct TableSize {
+// What the choice of a plan depends on, and other sessions can change while a query is paused.
+struct TableStatistics {
   TreeId tree_id{};
   std::uint64_t entry_count = 0;
+  std::vector<TreeId> index_ids;  // Of the indexes that a scan can use.
+
+  bool operator==(const TableStatistics&) const = default;
 };
 
 enum class CommandKind : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
@@ -413,13 +430,11 @@ struct PlanEffects {
   bool locks_rows = false;
   // False if two-phase locking makes at most one request for a key or a range.
   bool may_read_many_ranges = false;
-  // A second run of a subquery or a CTE could have other rows or effects.
-  bool has_unrepeatable_subquery = false;
   bool scans_range = false;  // False if every scan is a lookup of unique keys.
 };
 
-// Stands for the scanned tree of a query that resumes at StatementPlan::deferrable_lock.
-inline constexpr TreeId kStoredCandidates{};
+// Stands for the scanned tree of a query that resumes from the saved state of its operators.
+inline constexpr TreeId kSavedOperatorState{};
 
 struct StatementPlan {
   CommandKind command = CommandKind::kSelect;
@@ -440,14 +455,14 @@ struct StatementPlan {
 
   std::vector<TableLock> table_locks;  // One for each table and view, in order of first use.
   PrivilegesByRelation required_privileges;
-  std::vector<TableSize> table_sizes;  // For is_plan_outdated().
+  std::vector<TableStatistics> table_statistics;
   // Set if `root` is a ScanNode under at most one LimitNode, and the statement has no CTE and no
   // subquery. Execution can then stop after any row and continue from that row's key.
   const ScanNode* resumable_scan = nullptr;
-  // Otherwise, set if execution can stop after any row and continue from the stored input rows of
-  // this node. See deferred_locks.h.
-  const LockRowsNode* deferrable_lock = nullptr;
-  const LimitNode* resumable_limit = nullptr;  // The one above either node, if any.
+  const LimitNode* resumable_limit = nullptr;  // The one above that node, if any.
+  // Otherwise, set if execution can stop after any row and continue in a plan with the same hash of
+  // its nodes. See deferred_locks.h.
+  std::optional<std::uint64_t> pausable_plan_hash;
   // The plan is resumable, and its output depends only on its parameters and the rows that it sees.
   // It locks the same keys in each run, however many rows the run takes.
   bool is_repeatable = false;
@@ -459,7 +474,7 @@ struct StatementPlan {
 // Returns the tree that a position in the result of `plan` refers to, if it can pause.
 inline std::optional<TreeId> find_resumed_tree(const StatementPlan& plan) {
   if (plan.resumable_scan != nullptr) return get_scanned_tree(*plan.resumable_scan);
-  return plan.deferrable_lock != nullptr ? std::optional(kStoredCandidates) : std::nullopt;
+  return plan.pausable_plan_hash ? std::optional(kSavedOperatorState) : std::nullopt;
 }
 
 using StatementPlanPtr = std::shared_ptr<const StatementPlan>;

@@ -1,13 +1,18 @@
 #include "sql/planner/plan_finalizer.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <map>
 #include <ranges>
 #include <span>
 #include <utility>
 
+#include "common/check.h"
+#include "common/digest.h"
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/planner/deferred_locks.h"
 #include "sql/planner/planner.h"
 #include "sql/planner/query_planner.h"
 #include "sql/types/key_encoding.h"
@@ -46,13 +51,56 @@ class Finalizer {
     const Position start = get_position();
     RowSource source = plan_source(*cte.query, kAllRows);
     const bool was_in_write = std::exchange(is_in_write_, is_in_write_ || cte.query->has_write());
-    finalize_nested_source(source, *cte.query);
+    const Effects effects = finalize_nested_source(source, *cte.query);
+    has_unrepeatable_buffer_ |= !effects.is_repeatable();
     is_in_write_ = was_in_write;
     plan_.ctes[cte.index] = {cte.name, std::move(source), cte.query->has_write()};
     if (!cte.is_correlated) discard_accesses(start);
   }
 
+  [[nodiscard]] std::optional<std::uint64_t> get_pausable_plan_hash() const {
+    const bool is_pausable =
+        state_.is_locking_select && effects_.has_deferred_locks && !has_unrepeatable_buffer_;
+    return is_pausable ? std::optional(digest_.get_hash()) : std::nullopt;
+  }
+
  private:
+  // What the ancestors of a node do with it.
+  struct Context {
+    bool is_pausable = false;  // A pause saves its state.
+    bool is_limited = false;
+    bool is_restarted = false;
+  };
+
+  // What a subtree does, with its subqueries.
+  struct Effects {
+    bool locks_rows = false;
+    bool has_deferred_locks = false;  // A pause precedes some of them.
+    bool is_volatile = false;
+
+    [[nodiscard]] bool is_repeatable() const { return !locks_rows && !is_volatile; }
+    void add_effects(const Effects& other) {
+      locks_rows |= other.locks_rows;
+      has_deferred_locks |= other.has_deferred_locks;
+      is_volatile |= other.is_volatile;
+    }
+  };
+
+  // Calls `finalize` in `context`, and returns the effects of what it has visited.
+  Effects finalize_in_context(Context context, absl::FunctionRef<void()> finalize) {
+    const Context outer_context = std::exchange(context_, context);
+    const Effects outer_effects = std::exchange(effects_, {});
+    finalize();
+    context_ = outer_context;
+    const Effects effects = effects_;
+    effects_.add_effects(outer_effects);
+    return effects;
+  }
+
+  void record_row_locks() {
+    plan_.effects.locks_rows = effects_.locks_rows = effects_.has_deferred_locks = true;
+  }
+
   // A point in the traversal. The accesses after it belong to the subtrees visited since.
   struct Position {
     std::size_t needed_count = 0;
@@ -105,13 +153,11 @@ class Finalizer {
     return {std::move(plan), query.outputs};
   }
 
-  void finalize_nested_source(RowSource& source, const BoundQuery& query) {
-    PlanEffects& effects = plan_.effects;
-    const bool had_locks = std::exchange(effects.locks_rows, false);
-    finalize_source(source);
-    effects.has_unrepeatable_subquery |=
-        effects.locks_rows || query.is_volatile || query.has_write();
-    effects.locks_rows |= had_locks;
+  Effects finalize_nested_source(RowSource& source, const BoundQuery& query) {
+    return finalize_in_context({.is_restarted = true}, [&] {
+      effects_.is_volatile = query.is_volatile;
+      finalize_source(source);
+    });
   }
 
   ExpressionPtr lower_subquery(const Expression& call) {
@@ -123,11 +169,14 @@ class Finalizer {
       plan.source = plan_source(*subquery.query, is_exists ? 1 : kAllRows);
       if (is_exists) plan.source.outputs.clear();
       const bool was_caching = std::exchange(is_caching_, true);
-      finalize_nested_source(plan.source, *subquery.query);
+      const Effects effects = finalize_nested_source(plan.source, *subquery.query);
+      subquery_effects_[call.index] = effects;
+      plan.is_repeatable = effects.is_repeatable();
       is_caching_ = was_caching;
       discard_accesses(start);
       plan_.subqueries[call.index] = std::move(plan);
     }
+    effects_.add_effects(subquery_effects_[call.index]);
     ExpressionList arguments = call.arguments;
     for (ExpressionPtr& argument : arguments) argument = lower_expression(argument, is_caching_);
     const ExpressionList values(arguments.end() - std::ssize(subquery.parameters), arguments.end());
@@ -163,6 +212,7 @@ class Finalizer {
     if (expression == nullptr) return;
     state_.access.check_interrupts();
     plan_.effects.uses_shared_state |= expression->is_volatile();
+    effects_.is_volatile |= expression->is_volatile();
     for (const Slot slot : get_slots(*expression)) record_read(slot);
     expression = lower_expression(expression, is_caching_);
   }
@@ -177,8 +227,45 @@ class Finalizer {
   }
 
   void finalize_input(PlanPtr& plan) {
+    const auto* cte_scan = std::get_if<CteScanNode>(&plan->operation);
+    if (cte_scan != nullptr && state_.is_locking_select && !context_.is_restarted) {
+      // An output of a CTE is evaluated even if nothing reads it.
+      for (const Slot slot : cte_scan->slots) record_read(slot);
+      plan = inline_unrepeatable_cte(state_, plan);
+    }
+    if (!context_.is_pausable) return finalize_operation(plan);
+    plan = separate_generator_input(plan);
+    if (can_save_state(*plan) && !std::holds_alternative<HashJoinNode>(plan->operation))
+      return finalize_operation(plan);
+
+    const Position start = get_position();
+    const bool had_deferred_locks = effects_.has_deferred_locks;
+    Context context = context_;
+    context.is_pausable = can_save_state(*plan);
+    const Effects effects = finalize_in_context(context, [&] { finalize_operation(plan); });
+    // A resumed hash join builds its table again, which only a deferred lock or a LIMIT justifies.
+    if (context.is_pausable && is_hashed_input_repeatable_ &&
+        (context.is_limited || effects.has_deferred_locks)) {
+      return;
+    }
+    effects_.has_deferred_locks = had_deferred_locks;
+    add_spool(plan, start, {.locks_rows = effects.locks_rows});
+  }
+
+  // `plan` was finalized since `start`.
+  void add_spool(PlanPtr& plan, Position start, SpoolNode node) {
+    node.input = plan;
+    node.kept_slots = get_kept_slots(start, start);
+    node.is_limited = context_.is_limited && !is_blocking_node(*plan);
+    digest_.add_values(node.kept_slots);
+    plan = std::make_shared<const PlanNode>(
+        PlanNode{std::move(node), plan->estimated_rows, plan->estimated_cost});
+  }
+
+  void finalize_operation(PlanPtr& plan) {
     check_stack_depth();
     PlanNode node = *plan;
+    if (state_.is_locking_select) digest_.add_values(node.operation.index());
     std::visit([this](auto& operation) { finalize_node(operation); }, node.operation);
     const auto* projection = std::get_if<ProjectNode>(&node.operation);
     plan = projection != nullptr && projection->assignments.empty()
@@ -211,6 +298,8 @@ class Finalizer {
     finalize_target(node.target);
     node.is_index_only = is_index_only(node);
     node.skips_own_writes = !is_in_write_;
+    node.is_pausable = context_.is_pausable;
+    if (node.is_pausable) digest_.add_values(get_scanned_tree(node));
     record_scan_effects(node);
   }
 
@@ -219,7 +308,7 @@ class Finalizer {
         std::ranges::count(node.equalities, KeyEquality::Kind::kAnyOf, &KeyEquality::kind) > 0;
     const bool skips_locked =
         node.lock && node.lock->wait_action == ast::LockingClause::WaitAction::kSkipLocked;
-    plan_.effects.locks_rows |= node.lock.has_value();
+    if (node.lock) record_row_locks();
     plan_.effects.scans_range |= !node.is_unique_lookup;
     plan_.effects.may_read_many_ranges |= std::exchange(has_scan_or_loop_, true) ||
                                           !plan_.subqueries.empty() || !plan_.ctes.empty() ||
@@ -283,7 +372,9 @@ class Finalizer {
     const Position consumer = get_position();
     finalize_expression(node.condition);
     const Position start = get_position();
-    finalize_input(node.inner);
+    Context context = context_;
+    context.is_restarted |= !node.has_single_outer_row;
+    finalize_in_context(context, [&] { finalize_input(node.inner); });
     node.inner_slots = get_kept_slots(start, consumer);
     finalize_input(node.outer);
   }
@@ -291,14 +382,20 @@ class Finalizer {
   void finalize_node(HashJoinNode& node) {
     finalize_expression(node.condition);
     const Position consumer = get_position();
-    for (ExpressionPtr& key : node.inner_keys) finalize_expression(key);
-    finalize_input(node.inner);
+    const bool is_restarted = context_.is_restarted || node.unbuffered_probe_count > 0;
+    const Effects inner_effects = finalize_in_context({.is_restarted = is_restarted}, [&] {
+      for (ExpressionPtr& key : node.inner_keys) finalize_expression(key);
+      finalize_input(node.inner);
+    });
     node.inner_slots = get_kept_slots(consumer, consumer);
     node.is_inner_reusable = !has_outer_reads(consumer);
     const Position outer_start = get_position();
     for (ExpressionPtr& key : node.outer_keys) finalize_expression(key);
     finalize_input(node.outer);
     node.outer_slots = get_kept_slots(outer_start, consumer);
+    is_hashed_input_repeatable_ = inner_effects.is_repeatable();
+    has_unrepeatable_buffer_ |=
+        is_restarted && node.is_inner_reusable && !is_hashed_input_repeatable_;
   }
 
   void finalize_node(AggregateNode& node) {
@@ -340,7 +437,9 @@ class Finalizer {
   void finalize_node(LimitNode& node) {
     finalize_uncached(node.limit);
     finalize_uncached(node.offset);
-    finalize_input(node.input);
+    Context context = context_;
+    context.is_limited |= node.limit != nullptr;
+    finalize_in_context(context, [&] { finalize_input(node.input); });
   }
 
   void finalize_node(WindowNode& node) {
@@ -375,7 +474,7 @@ class Finalizer {
 
   void finalize_node(RecursiveUnionNode& node) {
     finalize_source(node.initial);
-    finalize_source(node.recursive);
+    finalize_in_context({.is_restarted = true}, [&] { finalize_source(node.recursive); });
     record_writes(node.slots);
     writes_.push_back(state_.statement.ctes[node.cte_index]->dependency_slot);
   }
@@ -400,15 +499,21 @@ class Finalizer {
   }
 
   void finalize_node(LockRowsNode& node) {
-    plan_.effects.locks_rows = plan_.effects.may_read_many_ranges = true;
+    plan_.effects.may_read_many_ranges = true;
     node.skips_own_writes = !is_in_write_;
     finalize_uncached(node.recheck);
     for (LockRowsNode::Target& target : node.targets) {
       record_read(*target.slots.key_slot);
       remove_unneeded_columns(target.slots);
     }
-    node.kept_slots = finalize_buffered_input(node.input, {});
+    const Position start = get_position();
+    const Effects effects = finalize_in_context(context_, [&] { finalize_input(node.input); });
+    if (context_.is_pausable && !std::holds_alternative<SpoolNode>(node.input->operation))
+      add_spool(node.input, start, {.is_optional = true, .locks_rows = effects.locks_rows});
+    record_row_locks();
   }
+
+  void finalize_node(SpoolNode& /*node*/) { HOLDFAST_UNREACHABLE(); }
 
   void finalize_node(InsertNode& node) {
     const bool is_single_row = std::holds_alternative<ValuesNode>(node.input->operation);
@@ -440,6 +545,13 @@ class Finalizer {
   std::map<Slot, std::size_t> need_order_;  // Numbers the slots in the order of their first read.
   std::vector<Slot> reads_;
   std::vector<Slot> writes_;
+  Context context_{.is_pausable = state_.is_locking_select};
+  Effects effects_;  // Since the innermost finalize_in_context() began.
+  std::map<std::uint32_t, Effects> subquery_effects_;
+  bool is_hashed_input_repeatable_ = true;  // Of the hash join that was finalized last.
+  // A resumed execution would compute other rows for a CTE or a hash table that is read again.
+  bool has_unrepeatable_buffer_ = false;
+  Digest digest_;
   bool is_caching_ = true;
   bool is_in_write_ = state_.statement.query->has_write();
 };
@@ -450,6 +562,7 @@ void finalize_plan(PlannerState& state, RowSource root, StatementPlan& plan) {
   Finalizer finalizer(state, plan);
   finalizer.finalize_source(root);
   plan.root = std::move(root);
+  plan.pausable_plan_hash = finalizer.get_pausable_plan_hash();
   for (const BoundCtePtr& cte : state.statement.ctes) {
     if (cte->query->has_write()) finalizer.finalize_cte(*cte);
   }

@@ -103,16 +103,17 @@ bool is_plan_repeatable(const StatementPlan& plan) {
 StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& options) {
   BoundStatement& statement = binder.statement;
   BoundQuery& query = *statement.query;
-  const bool has_candidates = options.resumed_tree_id == kStoredCandidates;
-  PlannerState state{.statement = statement,
-                     .access = binder.context.execution.access,
-                     .resumed_tree_id = has_candidates ? std::nullopt : options.resumed_tree_id};
+  const bool has_saved_state = options.resumed_tree_id == kSavedOperatorState;
+  PlannerState state{
+      .statement = statement,
+      .access = binder.context.execution.access,
+      .resumed_tree_id = has_saved_state ? std::nullopt : options.resumed_tree_id,
+      .table_statistics = {options.table_statistics.begin(), options.table_statistics.end()},
+      .is_locking_select = is_locking_select(statement)};
   auto plan = std::make_shared<StatementPlan>();
   const Path path = plan_query(state, query, options.is_for_cursor ? kCursorRowGoal : kAllRows);
-  const bool can_resume_by_key =
-      !has_candidates && find_resumable_scan(statement, *path.plan) != nullptr;
-  finalize_plan(
-      state, {can_resume_by_key ? path.plan : separate_scan_lock(path.plan), query.outputs}, *plan);
+  state.is_locking_select &= find_resumable_scan(statement, *path.plan) == nullptr;
+  finalize_plan(state, {path.plan, query.outputs}, *plan);
 
   plan->command = get_command_kind(query);
   if (!query.has_write() || !query.columns.empty()) plan->columns = query.columns;
@@ -123,12 +124,11 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
   }
   plan->table_locks = statement.table_locks;
   plan->required_privileges = statement.required_privileges;
-  plan->table_sizes = std::move(state.table_sizes);
+  plan->table_statistics = std::move(state.table_statistics);
   plan->resumable_scan = find_resumable_scan(statement, *plan->root.plan);
   if (plan->resumable_scan != nullptr) {
     plan->resumable_limit = std::get_if<LimitNode>(&plan->root.plan->operation);
-  } else if (!plan->effects.has_unrepeatable_subquery) {
-    find_deferrable_lock(*plan);
+    plan->pausable_plan_hash.reset();
   }
   plan->is_repeatable = !binder.has_regclass_constant && is_plan_repeatable(*plan);
   if (options.is_for_explain) {
@@ -181,9 +181,9 @@ QueryDescription describe_query(const ast::Query& query, const BindingContext& c
 }
 
 bool is_plan_outdated(const StatementPlan& plan, const DataAccess& access) {
-  return std::ranges::any_of(plan.table_sizes, [&](const TableSize& size) {
-    const double ratio = get_assumed_row_count(access.estimate_entry_count(size.tree_id)) /
-                         get_assumed_row_count(size.entry_count);
+  return std::ranges::any_of(plan.table_statistics, [&](const TableStatistics& table) {
+    const double ratio = get_assumed_row_count(access.estimate_entry_count(table.tree_id)) /
+                         get_assumed_row_count(table.entry_count);
     return ratio > kOutdatedSizeRatio || ratio < 1 / kOutdatedSizeRatio;
   });
 }

@@ -23,6 +23,8 @@ struct PlanOptions {
   // To resume a query: the plan is resumable and scans the tree that ScanNode::index (or the table,
   // if that is null) had in the plan that paused. Throws 55000 if there is no such plan.
   std::optional<TreeId> resumed_tree_id;
+  // With kSavedOperatorState: those of the plan that paused, which this one then equals.
+  std::span<const TableStatistics> table_statistics;
   // Prefers a plan that returns its first rows early.
   bool is_for_cursor = false;
   bool is_for_explain = false;

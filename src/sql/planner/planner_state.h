@@ -17,7 +17,8 @@ struct PlannerState {
   BoundStatement& statement;
   DataAccess& access;
   std::optional<TreeId> resumed_tree_id;
-  std::vector<TableSize> table_sizes;
+  std::vector<TableStatistics> table_statistics;
+  bool is_locking_select = false;          // See deferred_locks.h.
   std::map<Slot, double> distinct_counts;  // Estimates. See cost_model.h.
   // Planning a nested relation again with join conditions multiplies the work at each nesting
   // level, so the number of such attempts is limited.

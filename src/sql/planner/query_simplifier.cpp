@@ -129,25 +129,12 @@ class Simplifier {
         make_relation(OuterJoin{kind, query_.from, std::move(right), std::move(conditions)});
   }
 
-  // Returns whether the statement only passes on the rows of the locking query `cte`, which it
-  // reads. Then a derived table locks the same rows, and can defer the locks (deferred_locks.h).
-  [[nodiscard]] bool returns_locked_rows_of(const BoundCte& cte) const {
-    const Relation* from = query_.from.get();
-    if (const auto* join = std::get_if<InnerJoin>(&from->node);
-        join != nullptr && join->inputs.size() == 1 && join->conditions.empty()) {
-      from = join->inputs.front().get();
-    }
-    return &query_ == state_.statement.query.get() && is_plain_selection(query_) &&
-           query_.conditions.empty() && std::holds_alternative<CteRelation>(from->node) &&
-           cte.query->has_locking_clause;
-  }
-
   // `is_nullable`: an outer join may replace the relation's columns with NULL.
   void simplify_relation(Relation& relation, bool is_nullable) {
     check_stack_depth();
     if (const auto* reference = std::get_if<CteRelation>(&relation.node)) {
       BoundCte& cte = *state_.statement.ctes[reference->scan.cte_index];
-      if (cte.reference_count != 1 || !(cte.is_inlinable || returns_locked_rows_of(cte))) return;
+      if (cte.reference_count != 1 || !cte.is_inlinable) return;
       relation.node = QueryRelation{cte.query, reference->scan.slots};
     }
     if (const auto* inner_join = std::get_if<InnerJoin>(&relation.node)) {

@@ -312,7 +312,7 @@ std::vector<ScanPath> plan_tree_scans(PlannerState& state, const TableRelation& 
   };
   if (table.table->find_primary_key() == nullptr) add_scan(nullptr, table.table->tree_id);
   for (const BoundIndex& index : table.indexes) {
-    if (index.is_outdated) continue;
+    if (!is_index_usable(state, table, index)) continue;
     if (index.predicate == nullptr || is_predicate_implied(index.predicate, conditions)) {
       add_scan(&index, index.definition->tree_id);
     }

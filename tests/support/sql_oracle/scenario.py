@@ -88,6 +88,19 @@ class Scenario:
         self.servers.compare_cursor(text, self.random.choice([1, 3, 50]), tolerance)
         self.servers.compare_statement("CLOSE c")
 
+    def run_paused_steps(self, step_count):
+        """Pause any plan after each row. A locking subquery makes it save its operators."""
+        self.create_tables()
+        compare = self.servers.compare_statement
+        for _ in range(step_count):
+            shape, tolerance = self.generator.make_statement_query()
+            text = self.generator.fix_literals(shape)
+            text = f"SELECT *, (SELECT 1 FROM t0 LIMIT 1 FOR SHARE) FROM ({text}) paused"
+            compare(f"BEGIN ISOLATION LEVEL {self.random.choice(ISOLATION_LEVELS)}")
+            if not compare(f"DECLARE c NO SCROLL CURSOR FOR {text}").sqlstate:
+                self.servers.compare_cursor(text, self.random.choice([1, 1, 3]), tolerance)
+            compare("ROLLBACK")
+
     def run_ddl(self, statement):
         if not self.servers.compare_statement(statement).sqlstate:
             self.ddl_statements.append(statement)
