@@ -113,8 +113,8 @@ In one run of `bench/peak --short --rate-fraction 0.4 --fault kill pause cut` on
 The window remains where no spare can join: in a pair without one, and while the spare is rebuilding its state.
 
 A later run of the case with packet loss, on a busy machine, refused nothing, but a lossy primary stayed a member for 6.4 s and one statement took
-6.1 s. In another, on an idle machine, it stayed for all 30 s of one trial, and commits were refused. So that case is **not fixed**, and the cause is not known. `test_lossy_primary_stalls_no_statement_beyond_the_bound` may fail likewise. Two of 1,000 new seeds of
-`degraded` fail too, and are not yet fixed: in 270108106 a lossy primary evicts its standby and continues alone, and in 270108175 a commit is refused.
+6.1 s. In another, on an idle machine, it stayed for all 30 s of one trial, and commits were refused. That had
+[causes of its own](lossy-member-wins.md).
 
 ## Tests
 

@@ -16,11 +16,16 @@ constexpr std::size_t kMaxCrashLabelCount = 16;
 constexpr int kTicksPerBusyNotice = 4;
 // A status is sent every second tick, so the echo of a working peer can be this old.
 constexpr int kMaxEchoAgeTickCount = 4;
+constexpr int kOverdueEchoTickCount = kMaxEchoAgeTickCount + 2;
 
 // More than a jumbo frame.
 constexpr std::size_t kEchoPaddingSize = std::size_t{16} << 10;
 
 using WatchMessage = NoticeOrMessage<StatusMessage>;
+
+Duration get_echo_timeout(const ReplicaOptions& options) {
+  return options.failure_timeout + kMaxEchoAgeTickCount * get_tick_interval(options);
+}
 
 }  // namespace
 
@@ -136,6 +141,7 @@ void PeerMonitor::broadcast_message(const StatusMessage& status_message) {
 void PeerMonitor::handle_tick() {
   for (auto& [node_name, peer] : peers_) {
     peer.subscription->handle_tick();
+    if (is_echo_overdue(node_name)) peer.delay_time = context_.loop.get_time();
     peer.round_trips.advance_time(context_.loop.get_time(), get_latency_interval(context_.options));
   }
   if (context_.loop.get_time() - broadcast_time_ > get_tick_interval(context_.options) * 3 / 2) {
@@ -153,11 +159,17 @@ void PeerMonitor::handle_status_message(const std::string& node_name, Peer& peer
   }
   const auto echo = std::ranges::find(message.echoes, context_.self, &StatusEcho::peer);
   if (echo != message.echoes.end()) {
-    peer.echo_time = echo->send_time;
+    if (std::exchange(peer.echo_time, echo->send_time) != echo->send_time) {
+      peer.echo_change_time = context_.loop.get_time();
+    }
     tracker_.learn_echo(message.status.member, echo->send_time);
     if (echo->first_send_time) {
-      peer.round_trips.add_sample(context_.clock.get_time_since(*echo->first_send_time) -
-                                  echo->hold_time);
+      const Duration round_trip =
+          context_.clock.get_time_since(*echo->first_send_time) - echo->hold_time;
+      peer.round_trips.add_sample(round_trip);
+      if (round_trip >= get_tick_interval(context_.options)) {
+        peer.delay_time = context_.loop.get_time();
+      }
     }
   }
   if (message.requests_echo) broadcast_padded_status(false);
@@ -209,11 +221,18 @@ std::vector<PeerStatus> PeerMonitor::get_live_statuses() const {
   return statuses;
 }
 
+const PeerStatus* PeerMonitor::find_last_status(const std::string& node_name) const {
+  const auto entry = peers_.find(node_name);
+  return entry != peers_.end() && entry->second.status ? &*entry->second.status : nullptr;
+}
+
 std::vector<PeerLatency> PeerMonitor::list_latencies() const {
   std::vector<PeerLatency> latencies;
   latencies.reserve(peers_.size());
   for (const auto& [node_name, peer] : peers_) {
-    latencies.push_back({node_name, peer.round_trips.get_range()});
+    latencies.push_back(
+        {node_name, peer.round_trips.get_range(),
+         is_echo_overdue(node_name) ? Duration{} : context_.loop.get_time() - peer.delay_time});
   }
   return latencies;
 }
@@ -245,10 +264,22 @@ std::optional<TimePoint> PeerMonitor::get_echo_time(const std::string& node_name
 }
 
 bool PeerMonitor::is_unreachable(const std::string& node_name, Duration grace_period) const {
-  const Duration timeout =
-      context_.options.failure_timeout + kMaxEchoAgeTickCount * get_tick_interval(context_.options);
   const std::optional<TimePoint> echo_time = get_echo_time(node_name);
-  return echo_time && context_.clock.get_time_since(*echo_time) >= timeout + grace_period;
+  return echo_time && context_.clock.get_time_since(*echo_time) >=
+                          get_echo_timeout(context_.options) + grace_period;
+}
+
+bool PeerMonitor::is_echo_overdue(const std::string& node_name) const {
+  const std::optional<TimePoint> echo_time = get_echo_time(node_name);
+  return !echo_time || context_.clock.get_time_since(*echo_time) >=
+                           kOverdueEchoTickCount * get_tick_interval(context_.options);
+}
+
+bool PeerMonitor::have_echoes_stopped(const std::string& node_name) const {
+  const auto entry = peers_.find(node_name);
+  return entry != peers_.end() && entry->second.echo_time &&
+         context_.clock.get_time_since(entry->second.echo_change_time) >=
+             get_echo_timeout(context_.options);
 }
 
 Lsn PeerMonitor::get_needed_lsn() const {

@@ -30,6 +30,8 @@ class PeerMonitor {
 
   // Returns the statuses of the peers that were heard within failure_timeout.
   [[nodiscard]] std::vector<PeerStatus> get_live_statuses() const;
+  // Returns the last status of the peer, however old, or null.
+  [[nodiscard]] const PeerStatus* find_last_status(const std::string& node_name) const;
   [[nodiscard]] std::vector<PeerLatency> list_latencies() const;
   [[nodiscard]] PeerActivity get_activity() const;
   // Returns whether the node refused a connection or reported a later incarnation.
@@ -41,6 +43,10 @@ class PeerMonitor {
   // Returns whether the node has stopped receiving from this one: its echo is overdue by at least
   // `grace_period`.
   [[nodiscard]] bool is_unreachable(const std::string& node_name, Duration grace_period = {}) const;
+  // Returns whether the last echo is older than a working link allows, or absent.
+  [[nodiscard]] bool is_echo_overdue(const std::string& node_name) const;
+  // Returns whether no newer echo has arrived for as long as is_unreachable() allows.
+  [[nodiscard]] bool have_echoes_stopped(const std::string& node_name) const;
   // Returns the oldest checkpoint of any peer, after which it may need this node's WAL.
   [[nodiscard]] Lsn get_needed_lsn() const;
 
@@ -49,9 +55,11 @@ class PeerMonitor {
     std::optional<PeerStatus> status;
     TimePoint send_time;  // Of `status`.
     std::optional<TimePoint> echo_time;
+    TimePoint echo_change_time;
     std::optional<TimePoint> first_send_time;  // See StatusEcho.
     TimePoint first_receive_time;
     LatencyWindow round_trips;
+    TimePoint delay_time;      // See PeerLatency::time_since_delay.
     bool has_refused = false;  // Since its last status.
     std::deque<Incarnation> ended_incarnations;
     std::unique_ptr<PeerSubscription> subscription;

@@ -24,6 +24,8 @@ struct HandoverOffer {
 struct PeerLatency {
   std::string node_name;
   LatencyRange round_trip;
+  // Since the last slow round trip, and 0 while an echo is overdue.
+  Duration time_since_delay{};
 };
 
 // A node that was replaced for being slow or silent replaces no working member for a while.

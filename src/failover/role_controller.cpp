@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+
+#include "failover/link_comparison.h"
 #include "failover/recovery.h"
 
 namespace holdfast {
@@ -122,9 +124,17 @@ PartnerHealth RoleController::observe_partner() const {
     const Duration grace_period =
         is_connected && reported_silence < timeout / 2 ? 3 * timeout : Duration{};
     const bool is_known_dead = !is_connected && peers_.is_known_dead(member);
+    // The stream may be stuck in one direction only, while the statuses pass. A silence that this
+    // node's own pause has caused does not count.
+    const bool is_unheard = context_.clock.get_time_since(context_.loop.get_time() -
+                                                          reported_silence) >= timeout * 7 / 5;
+    // Congestion makes the echoes old, but a retransmission timeout stops them.
+    const bool is_lossy = peers_.have_echoes_stopped(member.node_name) &&
+                          has_better_link(context_, peers_, member.node_name);
     return PartnerHealth{.is_known_dead = is_known_dead,
                          .has_restarted = is_known_dead && peers_.has_restarted(member),
-                         .is_unreachable = peers_.is_unreachable(member.node_name, grace_period),
+                         .is_unreachable = is_unheard || is_lossy ||
+                                           peers_.is_unreachable(member.node_name, grace_period),
                          .silence = silence};
   };
   if (const StreamReceiver* receiver = resources_.get_receiver()) {
@@ -137,9 +147,6 @@ PartnerHealth RoleController::observe_partner() const {
   PartnerHealth health =
       observe_member(mirror.member, source->is_mirror_connected(), source->get_mirror_silence(),
                      mirror.progress.source_silence);
-  // Its own messages may be small enough for a link that drops the frames.
-  health.is_unreachable |=
-      mirror.progress.source_silence >= context_.options.failure_timeout * 7 / 5;
   health.disk_wait_time = mirror.progress.disk_wait_time;
   return health;
 }
@@ -157,7 +164,8 @@ PartnerLoss RoleController::observe_loss() const {
           .has_synced_disk = probe_->has_synced_disk(),
           .hears_client = count_clients(context_.options.failure_timeout / 2) > count_clients({}),
           .has_pool = !context_.options.pool_addresses.empty(),
-          .is_repeated = context_.loop.get_time() < suspicion_end_time_};
+          .is_repeated = context_.loop.get_time() < suspicion_end_time_,
+          .has_worse_link = has_worse_link(context_, peers_, probe_->get_partner().node_name)};
 }
 
 void RoleController::update_probe() {

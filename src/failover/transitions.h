@@ -44,7 +44,8 @@ struct PartnerLoss {
   bool has_synced_disk = false;
   bool hears_client = false;
   bool has_pool = false;
-  bool is_repeated = false;  // This node has recently replaced another silent partner.
+  bool is_repeated = false;     // This node has recently replaced another silent partner.
+  bool has_worse_link = false;  // The partner reaches the spare more reliably than this node.
 };
 
 // The state of a member's search for a candidate (failover/candidate_search.h).

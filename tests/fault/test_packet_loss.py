@@ -10,11 +10,19 @@ from networked_cluster import GATEWAYS
 from postgres_tools import start_call
 
 
+def list_loss_conditions(cluster, links, percent):
+    get_address = cluster.network.get_address
+    return [
+        f"ip saddr {get_address(source)} ip daddr {get_address(destination)}"
+        f" numgen random mod 100 < {percent}"
+        for source, destination in links
+    ]
+
+
 @contextmanager
 def drop_packets(cluster, name, percent):
-    address = cluster.network.get_address(name)
-    conditions = [f"ip {d} {address} numgen random mod 100 < {percent}" for d in ("saddr", "daddr")]
-    cluster.network.set_dropped_links([], conditions)
+    links = cluster.list_isolating_links(name)
+    cluster.network.set_dropped_links([], list_loss_conditions(cluster, links, percent))
     try:
         yield
     finally:
@@ -32,12 +40,32 @@ def measure_inserts(connection, duration_s):
     return durations
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a lossy primary can keep its role")
+def count_evictions(cluster, node):
+    return cluster.get_log_path(node).read_text().count("evicted the standby")
+
+
 def test_lossy_primary_stalls_no_statement_beyond_the_bound(networked_cluster):
-    connection = networked_cluster.open_connection()
+    cluster = networked_cluster
+    connection = cluster.open_connection()
     connection.execute("CREATE TABLE notes (body text)")
-    with drop_packets(networked_cluster, networked_cluster.find_node("primary").name, percent=30):
+    with drop_packets(cluster, cluster.find_node("primary").name, percent=30):
         assert max(measure_inserts(connection, duration_s=10)) <= STALL_BOUND_S
+
+    # With inbound loss, a primary misses its standby first, and can still reach the spare and etcd.
+    # It may win a trial in which the load of the machine also delays the healthy link.
+    trial_count, win_count = 12, 0
+    for _ in range(trial_count):
+        cluster.wait_until_all_nodes_follow()
+        primary, standby, spare = (cluster.find_node(r) for r in ("primary", "standby", "spare"))
+        lossy_conditions = list_loss_conditions(cluster, [(spare.name, primary.name)], percent=15)
+        cluster.network.set_dropped_links([], lossy_conditions)
+        time.sleep(1.5)
+        eviction_count = count_evictions(cluster, primary)
+        cluster.network.set_dropped_links([(standby.name, primary.name)], lossy_conditions)
+        assert max(measure_inserts(connection, duration_s=0.1)) <= STALL_BOUND_S
+        win_count += count_evictions(cluster, primary) > eviction_count
+        cluster.network.set_dropped_links([])
+    assert win_count <= trial_count // 2
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="a retransmission looks like a cut")

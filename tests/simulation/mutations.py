@@ -134,8 +134,21 @@ MUTATIONS = {
         )
     ],
     "a node that loses a second partner waits longer": [
-        (TRANSITIONS, "= loss.is_repeated &&", "= false &&")
+        (TRANSITIONS, "(loss.is_repeated &&", "(false &&")
     ],
+    "the member with the worse link waits longer": [(TRANSITIONS, "loss.has_worse_link ||", "")],
+    "the member with the worse link is the last to continue alone": [
+        (TRANSITIONS, "if (observation.loss.has_worse_link &&", "if (false &&")
+    ],
+    "a partner that the spare has lost too is replaced at once": [
+        (
+            "failover/link_comparison.cpp",
+            "other_time_since_delay > time_since_delay + options.failure_timeout",
+            "true",
+        )
+    ],
+    "a member acts on the silence that its partner reports": [(CONTROLLER, "is_unheard ||", "")],
+    "stopped echoes of a lossy partner get no grace period": [(CONTROLLER, "is_lossy ||", "")],
     "recovery needs the start position": [
         (RECOVERY, "!longer_log.contains_position(configuration.start_position)", "false"),
         (RECOVERY, "(log.contains_position(configuration.start_position)", "(true"),

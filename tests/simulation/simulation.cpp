@@ -116,6 +116,7 @@ class Simulation {
         run_lasting_fault();
         break;
       case Scenario::kDegradedLinks:
+      case Scenario::kPacketLoss:
         for (int count = 0; count < 3; ++count) run_degraded_link();
         break;
       case Scenario::kNoStandby:
@@ -221,20 +222,34 @@ class Simulation {
     world_.scheduler.sleep_for(milliseconds(1500));
   }
 
-  void run_degraded_link() {
-    world_.scheduler.sleep_for(world_.generate_duration(milliseconds(200), seconds(1)));
-    const std::string host = pair_.find_node(choose_role())->get_name();
+  LinkFaults choose_link_faults() {
+    if (scenario_ == Scenario::kPacketLoss) {
+      const auto max_percent = world_.random.generate_bool(0.6) ? 25 : 90;
+      const auto direction = world_.random.generate_below(3);
+      return {.loss_probability =
+                  0.01 * static_cast<double>(world_.random.generate_between(1, max_percent)),
+              .loses_inbound_packets = direction != 0,
+              .loses_outbound_packets = direction != 1};
+    }
     const std::array kinds = {
         LinkFaults{.loss_probability =
                        0.01 * static_cast<double>(world_.random.generate_between(5, 50))},
         LinkFaults{.max_message_size = 1500},
         LinkFaults{.bytes_per_second = world_.generate_magnitude(20'000, 2'000'000)}};
-    const LinkFaults faults = kinds.at(world_.random.generate_below(kinds.size()));
-    world_.write_log("faults",
-                     fmt::format("the link of {} loses {} of its packets, passes {} bytes "
-                                 "at once and {} a second (0: no limit)",
-                                 host, faults.loss_probability, faults.max_message_size,
-                                 faults.bytes_per_second));
+    return kinds.at(world_.random.generate_below(kinds.size()));
+  }
+
+  void run_degraded_link() {
+    world_.scheduler.sleep_for(world_.generate_duration(milliseconds(200), seconds(1)));
+    const std::string host = pair_.find_node(choose_role())->get_name();
+    const LinkFaults faults = choose_link_faults();
+    world_.write_log(
+        "faults",
+        fmt::format(
+            "the link of {} loses {} of its packets (inbound: {}, outbound: {}), passes {} bytes "
+            "at once and {} a second (0: no limit)",
+            host, faults.loss_probability, faults.loses_inbound_packets,
+            faults.loses_outbound_packets, faults.max_message_size, faults.bytes_per_second));
     world_.network.set_link_faults(host, faults);
     const bool has_switchovers = world_.random.generate_bool(0.5);
     for (int count = 0; count < 7; ++count) {

@@ -27,6 +27,8 @@ enum class Scenario : std::uint8_t {
   // The link of one member loses packets, passes only small messages, or has little bandwidth. No
   // session ends, and no commit is refused or stalls for 3 s.
   kDegradedLinks,
+  // The same for a loss of 1% to 90% of the packets, in one direction or both.
+  kPacketLoss,
   // A pair without a spare loses a member for 8 s. Commits are refused after 5 s, and never appear.
   kNoStandby,
   // Faults of every kind overlap, and some are aimed at role changes, copies and checkpoints.

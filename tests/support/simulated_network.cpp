@@ -22,6 +22,7 @@ constexpr std::size_t kSegmentSize = 1460;
 // The initial retransmission timeouts of Linux.
 constexpr Duration kRetransmissionTimeout = std::chrono::milliseconds(200);
 constexpr Duration kSynTimeout = std::chrono::seconds(1);
+constexpr Duration kMaxRetransmissionDelay = std::chrono::minutes(15);
 
 enum class PacketType { kSyn, kSynAck, kAck, kData, kRefusal, kClose };
 
@@ -130,6 +131,15 @@ class SimulatedNetwork::Fabric : public std::enable_shared_from_this<Fabric> {
     }
   }
 
+  void stall_connections(const std::string& initiator_host, const std::string& acceptor_host,
+                         const std::string& source_host) {
+    for (const auto& [id, channel] : channels_) {
+      auto& [initiator, acceptor] = channel->sockets;
+      if (initiator.host != initiator_host || acceptor.host != acceptor_host) continue;
+      (source_host == initiator_host ? initiator : acceptor).has_lost_packet = true;
+    }
+  }
+
   void drop_host_state(const std::string& host) {
     std::erase_if(listeners, [&](const auto& entry) { return get_host(entry.first) == host; });
     for (const auto& [id, channel] : channels_) {
@@ -180,7 +190,10 @@ class SimulatedNetwork::Fabric : public std::enable_shared_from_this<Fabric> {
         continue;
       Duration timeout = packet.type == PacketType::kSyn ? kSynTimeout : kRetransmissionTimeout;
       Duration total_delay{};
-      for (; random_.generate_bool(loss_probability); timeout *= 2) total_delay += timeout;
+      for (; random_.generate_bool(loss_probability) && total_delay < kMaxRetransmissionDelay;
+           timeout *= 2) {
+        total_delay += timeout;
+      }
       max_delay = std::max(max_delay, total_delay);
     }
     return max_delay;
@@ -196,7 +209,9 @@ class SimulatedNetwork::Fabric : public std::enable_shared_from_this<Fabric> {
           Duration(std::chrono::seconds(packet.data.size())) / faults.bytes_per_second;
       packet.arrival_time += socket.transmission_end_time - clock_.get_time();
     }
-    if (faults.loss_probability > 0) {
+    if (faults.loss_probability > 0 &&
+        (link_faults.contains(socket.host) ? faults.loses_outbound_packets
+                                           : faults.loses_inbound_packets)) {
       packet.arrival_time += draw_retransmission_delay(packet, faults.loss_probability);
     }
     schedule_delivery(channel.id, socket.outbound.back().arrival_time);
@@ -470,6 +485,12 @@ void SimulatedNetwork::heal_all() {
 void SimulatedNetwork::reset_connections(const std::string& first_host,
                                          const std::string& second_host) {
   fabric_->reset_connections(first_host, second_host);
+}
+
+void SimulatedNetwork::stall_connections(const std::string& initiator_host,
+                                         const std::string& acceptor_host,
+                                         const std::string& source_host) {
+  fabric_->stall_connections(initiator_host, acceptor_host, source_host);
 }
 
 void SimulatedNetwork::crash_host(const std::string& host) { fabric_->drop_host_state(host); }

@@ -27,6 +27,8 @@ struct LinkFaults {
   std::size_t max_message_size = 0;    // A larger message stops its connection until the repair.
   std::uint64_t bytes_per_second = 0;  // For each connection and direction.
   bool drops_inbound_syns = false;     // Only the connections that exist or that it opens work.
+  bool loses_inbound_packets = true;   // These two limit loss_probability to one direction.
+  bool loses_outbound_packets = true;
 
   friend bool operator==(const LinkFaults&, const LinkFaults&) = default;
 };
@@ -68,6 +70,11 @@ class SimulatedNetwork {
 
   // Both ends of each connection between the hosts get kClosed; packets in flight are lost.
   void reset_connections(const std::string& first_host, const std::string& second_host);
+
+  // Nothing more arrives from `source_host` on the existing connections that `initiator_host` has
+  // opened to `acceptor_host`, as during a long retransmission timeout.
+  void stall_connections(const std::string& initiator_host, const std::string& acceptor_host,
+                         const std::string& source_host);
 
   // Call these two just before destroying the processes of `host`. Its listeners stop, and a random
   // suffix of the messages that it has in flight is lost. After a crash, peers see kClosed.

@@ -35,6 +35,20 @@ TEST(SimulationTest, DegradedLinkCostsOnlyABoundedStall) {
   expect_no_violations(Scenario::kDegradedLinks, 15);
 }
 
+// In the first, a lossy primary can evict its standby while it hears no spare. In the second, a
+// lossy standby can take over, and then evict the only other node that has the sessions.
+TEST(SimulationTest, LossyMemberDoesNotBecomeTheOnlyMember) {
+  for (const std::uint64_t seed : {270108106, 270108175}) {
+    EXPECT_THAT(run_simulation({.seed = seed, .scenario = Scenario::kDegradedLinks}).violations,
+                ::testing::IsEmpty())
+        << "seed " << seed;
+  }
+}
+
+TEST(SimulationTest, PacketLossAtAnyRateCostsOnlyABoundedStall) {
+  expect_no_violations(Scenario::kPacketLoss, 15);
+}
+
 TEST(SimulationTest, CommitsWithoutAStandbyAreRefusedAndNeverAppear) {
   expect_no_violations(Scenario::kNoStandby, 10);
 }

@@ -1,0 +1,113 @@
+// A member whose network has had delays must not replace a healthy partner.
+
+#include "simulation/suite/sales_fixture.h"
+
+namespace holdfast::testing {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// Each test starts with a transaction that holds the uncommitted sale 2.
+class LossyLinkTest : public SalesFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(SalesFixture::SetUp());
+    client.emplace(cluster, "agent");
+    client->run_query("BEGIN; INSERT INTO sales VALUES (2)");
+    run_monitored(milliseconds(1000 + 7 * GetParam()));
+  }
+
+  // Like one retransmission timeout. The link works again afterwards.
+  void delay_link_to_spare(const SimulatedNode& member) {
+    network.cut_two_way(member.get_name(), spare->get_name());
+    run_monitored(milliseconds(200));
+    network.heal_all();
+    run_monitored(milliseconds(500));
+  }
+
+  void expect_commit_within(Duration limit) {
+    const TimePoint start_time = cluster.world.clock.get_time();
+    EXPECT_EQ(client->run_query("COMMIT").command_tag, "COMMIT");
+    EXPECT_LE(cluster.world.clock.get_time() - start_time, limit);
+  }
+
+  SimulatedNetwork& network = cluster.world.network;
+  std::optional<BlockingClient> client;
+};
+
+TEST_P(LossyLinkTest, PrimaryWithDelaysLosesAlthoughItNoticesTheCutFirst) {
+  delay_link_to_spare(*primary);
+  network.cut_one_way(standby->get_name(), primary->get_name());
+  expect_commit_within(milliseconds(500));
+  EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
+}
+
+TEST_P(LossyLinkTest, StandbyWithDelaysLosesAlthoughItNoticesTheCutFirst) {
+  delay_link_to_spare(*standby);
+  network.cut_one_way(primary->get_name(), standby->get_name());
+  expect_commit_within(milliseconds(500));
+  EXPECT_EQ(get_configuration().primary.node_name, primary->get_name());
+}
+
+TEST_P(LossyLinkTest, StandbyWithDelaysReplacesAPausedPrimaryAtOnce) {
+  delay_link_to_spare(*standby);
+  primary->set_paused(true);
+  expect_commit_within(milliseconds(350));
+}
+
+TEST_P(LossyLinkTest, PauseOfTheSpareCountsAgainstNeitherMember) {
+  spare->set_paused(true);
+  run_monitored(milliseconds(600));
+  spare->set_paused(false);
+  run_monitored(milliseconds(500));
+  network.cut_two_way(primary->get_name(), standby->get_name());
+  expect_commit_within(milliseconds(350));
+}
+
+TEST_P(LossyLinkTest, MemberWithDelaysContinuesIfItsPartnerCannot) {
+  delay_link_to_spare(*standby);
+  network.cut_two_way(primary->get_name(), standby->get_name());
+  cluster.world.etcd.faults.unreachable_hosts.insert(primary->get_name());
+  expect_commit_within(seconds(1));
+}
+
+TEST_P(LossyLinkTest, MemberWithDelaysWinsIfTheSpareCannotFollowItsPartner) {
+  delay_link_to_spare(*primary);
+  network.set_link_faults(standby->get_name(), {.drops_inbound_syns = true});
+  network.cut_one_way(primary->get_name(), standby->get_name());
+  expect_commit_within(seconds(1));
+  EXPECT_EQ(get_configuration().primary.node_name, primary->get_name());
+}
+
+TEST_P(LossyLinkTest, MemberThatLosesBothNodesLeavesTimeToASlowPartner) {
+  network.cut_two_way(primary->get_name(), standby->get_name());
+  network.cut_two_way(primary->get_name(), spare->get_name());
+  standby->set_paused(true);
+  run_monitored(milliseconds(900));
+  standby->set_paused(false);
+  expect_commit_within(milliseconds(500));
+  EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
+}
+
+TEST_P(LossyLinkTest, StandbyTakesOverWhenOnlyItsAcknowledgementsAreStuck) {
+  delay_link_to_spare(*primary);
+  network.stall_connections(standby->get_name(), primary->get_name(), standby->get_name());
+  expect_commit_within(milliseconds(500));
+  EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
+}
+
+TEST_P(LossyLinkTest, StuckStatusesReplaceOnlyAPrimaryWithDelays) {
+  network.stall_connections(primary->get_name(), standby->get_name(), standby->get_name());
+  run_monitored(seconds(2));
+  EXPECT_EQ(get_configuration().primary.node_name, primary->get_name());
+  delay_link_to_spare(*primary);
+  network.stall_connections(primary->get_name(), standby->get_name(), standby->get_name());
+  run_monitored(seconds(1));
+  EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LossyLinkTest, ::testing::Range<std::uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace holdfast::testing
