@@ -40,6 +40,17 @@ def test_copy_keeps_a_leading_byte_order_mark(holdfast_uri, options):
         assert query_column(connection, "SELECT code FROM stations") == ["\ufeffBER"] * 2
 
 
+@pytest.mark.parametrize("options", ["", "(FORMAT binary)"])
+def test_copy_keeps_the_lower_bound_of_an_array(holdfast_uri, options):
+    with psycopg.connect(holdfast_uri) as connection:
+        connection.execute("CREATE TABLE keys AS SELECT '7 8'::int2vector::int2[] AS columns")
+        with connection.cursor().copy(f"COPY keys TO STDOUT {options}") as copy:
+            data = b"".join(map(bytes, copy))
+        with connection.cursor().copy(f"COPY keys FROM STDIN {options}") as copy:
+            copy.write(data)
+        assert query_column(connection, "SELECT columns[0] FROM keys") == [7, 7]
+
+
 def test_byte_order_mark_of_an_editor_is_skipped_or_reported(holdfast_uri):
     with psycopg.connect(holdfast_uri) as connection:
         notices = []

@@ -118,13 +118,6 @@ def test_array_of_names_as_a_parameter(servers):
     "statement",
     [
         pytest.param(
-            "SELECT ('7 8'::int2vector::int2[] || 9::int2)[0]",
-            marks=pytest.mark.xfail(
-                raises=AssertionError, reason="an array value has no lower bound"
-            ),
-            id="int2vector",
-        ),
-        pytest.param(
             "CREATE INDEX ON speeds ((speed::text))",
             marks=pytest.mark.xfail(
                 raises=AssertionError, reason="a float's text is not immutable"

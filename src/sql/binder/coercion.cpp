@@ -69,14 +69,6 @@ ExpressionPtr fold_call(BinderState& state, Expression call) {
   return make_expression(std::move(call));
 }
 
-// These functions use the type of their first argument only for its first subscript.
-bool reads_lower_bound(const Function& function) {
-  constexpr auto kNames =
-      std::to_array<std::string_view>({"array_lower", "array_position", "array_slice",
-                                       "array_subscript", "array_upper", "generate_subscripts"});
-  return std::ranges::count(kNames, function.name) > 0;
-}
-
 Expression make_cast_call(const Function& function, const ExpressionPtr& operand, TypeId target) {
   return {.kind = ExpressionKind::kCall,
           .type_id = target,
@@ -326,8 +318,7 @@ ExpressionPtr try_coerce(BinderState& state, const ExpressionPtr& expression, Re
 ExpressionPtr coerce_explicitly(BinderState& state, const ExpressionPtr& expression,
                                 ResolvedType target, ast::Location location) {
   if (const ExpressionPtr result = try_coerce(state, expression, target, CastContext::kExplicit)) {
-    return copy_lower_bound(relabel_expression(result, target.type_id, target.type_modifier),
-                            *expression);
+    return relabel_expression(result, target.type_id, target.type_modifier);
   }
   throw_error_at(location, sqlstate::kCannotCoerce,
                  fmt::format("cannot cast type {} to {}", format_type_name(expression->type_id),
@@ -411,15 +402,11 @@ ExpressionPtr make_call(BinderState& state, const ResolvedCall& call, Expression
     arguments[index] = coerce_implicitly(state, arguments[index], call.argument_types[index]);
   }
   const Function* function = select_locale_variant(*call.function, arguments);
-  std::vector<TypeId> argument_types = call.argument_types;
-  if (!arguments.empty() && arguments[0]->is_zero_based && reads_lower_bound(*function)) {
-    argument_types[0] = TypeId::kInt2Vector;
-  }
   return fold_call(state, {.kind = ExpressionKind::kCall,
                            .type_id = call.result_type,
                            .arguments = std::move(arguments),
                            .function = function,
-                           .argument_types = std::move(argument_types)});
+                           .argument_types = call.argument_types});
 }
 
 ExpressionPtr make_function_call(BinderState& state, std::string_view name,

@@ -13,6 +13,7 @@
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
 #include "sql/types/ascii.h"
+#include "sql/types/type_info.h"
 #include "txn/system_trees.h"
 
 namespace holdfast::sql {
@@ -26,6 +27,13 @@ bool may_text_change(std::string_view text) {
   const auto has_word = [&](const char* word) { return absl::StrContains(lowercase_text, word); };
   return has_word("nullif") || (has_any("'$") && (has_any("0123456789~") || has_word("regexp_") ||
                                                   has_word("substring")));
+}
+
+// The releases gave the lower bound 1 to an array that an expression makes from a vector.
+bool may_convert_vector(const TableDefinition& table, const IndexDefinition& index) {
+  return std::ranges::any_of(index.referenced_columns, [&](ColumnNumber number) {
+    return is_vector_type(table.get_column(number).type_id);
+  });
 }
 
 ObjectId get_newest_id(const TableDefinition& table) {
@@ -71,7 +79,7 @@ class DefinitionUpgrader {
     for (IndexDefinition& index : table_.indexes) {
       bool is_changed = upgrade_expression(index.predicate);
       for (IndexKey& key : index.keys) is_changed |= upgrade_expression(key.expression);
-      if (is_changed) upgrade.outdated_ids.push_back(index.id);
+      if (is_changed || may_convert_vector(table_, index)) upgrade.outdated_ids.push_back(index.id);
     }
     upgrade.is_complete = true;
   }
@@ -151,8 +159,8 @@ bool may_change_in_upgrade(const TableDefinition& table) {
          any_of(table.extension->generated_columns, may_text_change,
                 &GeneratedColumn::expression) ||
          any_of(table.checks, may_text_change, &CheckDefinition::expression) ||
-         any_of(table.indexes, [](const IndexDefinition& index) {
-           return may_text_change(index.predicate) ||
+         any_of(table.indexes, [&](const IndexDefinition& index) {
+           return may_convert_vector(table, index) || may_text_change(index.predicate) ||
                   any_of(index.keys, may_text_change, &IndexKey::expression);
          });
 }

@@ -79,8 +79,6 @@ struct Expression {
   std::shared_ptr<LiteralUsage> literal_usage;
   // Binder state of a record. Null unless its fields are known (record_fields.h).
   std::shared_ptr<const std::vector<RecordField>> record_fields;
-  // Binder state of an array that was cast from an int2vector or an oidvector.
-  bool is_zero_based = false;
   // For kSubquery: the index of the first subquery that is known to compute the same function.
   std::uint32_t subquery_class = 0;
 

@@ -288,6 +288,9 @@ class NodeBinder {
                                  "subscripting",
                                  format_type_name(operand->type_id)));
     }
+    if (node.is_slice && is_vector_type(operand->type_id))
+      operand =
+          coerce_implicitly(state_, operand, get_array_type(get_element_type(operand->type_id)));
     using Limits = std::numeric_limits<std::int32_t>;
     ExpressionList arguments = {std::move(operand)};
     if (node.is_slice) arguments.push_back(bind_array_index(node.lower, Limits::min()));

@@ -153,14 +153,6 @@ ExpressionPtr apply_collation(const ExpressionPtr& expression, Collation collati
   return std::make_shared<const Expression>(std::move(result));
 }
 
-ExpressionPtr copy_lower_bound(const ExpressionPtr& value, const Expression& source) {
-  const bool is_zero_based = source.is_zero_based || get_array_lower_bound(source.type_id) == 0;
-  if (!is_zero_based || !is_array_type(value->type_id)) return value;
-  Expression result = *value;
-  result.is_zero_based = true;
-  return std::make_shared<const Expression>(std::move(result));
-}
-
 bool is_collatable_type(TypeId type_id) {
   if (is_array_type(type_id)) type_id = get_element_type(type_id);
   return type_id == TypeId::kUnknown || get_type_info(type_id).category == TypeCategory::kString;

@@ -40,7 +40,4 @@ Collation derive_collation(const ExpressionList& operands);
 ExpressionPtr apply_collation(const ExpressionPtr& expression, Collation collation);
 bool is_collatable_type(TypeId type_id);
 
-// Returns `value`, which holds the result of `source`, with the first subscript of `source`.
-ExpressionPtr copy_lower_bound(const ExpressionPtr& value, const Expression& source);
-
 }  // namespace holdfast::sql

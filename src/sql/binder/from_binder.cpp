@@ -57,7 +57,6 @@ void inherit_output_properties(std::vector<ScopeColumn>& columns, const BoundQue
     const Expression& output = *query.outputs[index];
     columns[index].value =
         copy_record_fields(apply_collation(columns[index].value, output.collation), output);
-    columns[index].value = copy_lower_bound(columns[index].value, output);
   }
 }
 

@@ -259,7 +259,7 @@ Value parse_enum_input(TypeId type, std::string_view bytes, InputFormat format,
     context.access.check_interrupts();
     values.push_back(resolve_label(definition, label));
   }
-  return Value::from_array(std::move(values));
+  return Value::from_array(std::move(values), labels.is_zero_based());
 }
 
 FunctionTable make_enum_functions() {

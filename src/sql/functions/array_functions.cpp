@@ -19,20 +19,22 @@ Arguments get_elements_or_empty(const Value& array) {
   return array.is_null() ? Arguments() : array.get_elements();
 }
 
-Value concatenate_elements(Arguments left, Arguments right) {
+// The result has the lower bound of `model`, which may be NULL.
+Value concatenate_elements(Arguments left, Arguments right, const Value& model = {}) {
   std::vector<Value> elements(left.begin(), left.end());
   elements.insert(elements.end(), right.begin(), right.end());
-  return Value::from_array(std::move(elements));
+  return Value::from_array(std::move(elements), !model.is_null() && model.is_zero_based());
 }
 
-int64_t get_first_subscript(const CallContext& context) {
-  return get_array_lower_bound(context.argument_types[0]);
+int64_t get_first_subscript(const Value& array, const CallContext& context) {
+  return get_lower_bound(context.argument_types[0], array);
 }
 
 Value slice_array(const Value& array, int64_t first, int64_t last, const CallContext& context) {
   const int64_t size = std::ssize(array.get_elements());
-  const int64_t begin = std::clamp<int64_t>(first - get_first_subscript(context), 0, size);
-  const int64_t end = std::clamp<int64_t>(last - get_first_subscript(context) + 1, begin, size);
+  const int64_t begin = std::clamp<int64_t>(first - get_first_subscript(array, context), 0, size);
+  const int64_t end =
+      std::clamp<int64_t>(last - get_first_subscript(array, context) + 1, begin, size);
   return concatenate_elements(array.get_elements().subspan(begin, end - begin), {});
 }
 
@@ -64,7 +66,7 @@ Value find_element(const Value& array, const Value& element, const CallContext& 
   for (int64_t index = 0; index < std::ssize(elements); ++index) {
     context.check_interrupts();
     if (compare_values(context.argument_types[1], elements[index], element) == 0)
-      return Value::from_integer(index + get_first_subscript(context));
+      return Value::from_integer(index + get_first_subscript(array, context));
   }
   return {};
 }
@@ -77,7 +79,7 @@ Value remove_elements(const Value& array, const Value& element, const CallContex
                          context.check_interrupts();
                          return compare_values(context.argument_types[1], candidate, element) != 0;
                        });
-  return Value::from_array(std::move(elements));
+  return Value::from_array(std::move(elements), array.is_zero_based());
 }
 
 // The optional third argument is the text for NULL elements.
@@ -137,7 +139,8 @@ void add_subscript_functions(FunctionBuilder& builder) {
   builder.add_function(
       "array_subscript", {kAnyArray, kInt4}, kAnyElement,
       [](const Value& array, int64_t subscript, const CallContext& context) {
-        const auto index = static_cast<std::size_t>(subscript - get_first_subscript(context));
+        const auto index =
+            static_cast<std::size_t>(subscript - get_first_subscript(array, context));
         return index < array.get_elements().size() ? array.get_elements()[index] : Value();
       });
   builder.add_function("array_slice", {kAnyArray, kInt4, kInt4}, kAnyArray,
@@ -152,13 +155,14 @@ void add_subscript_functions(FunctionBuilder& builder) {
       });
   builder.add_function("array_lower", {kAnyArray, kInt4}, kInt4,
                        [](const Value& array, int64_t dimension, const CallContext& context) {
-                         return if_has_dimension(array, dimension, get_first_subscript(context));
+                         return if_has_dimension(array, dimension,
+                                                 get_first_subscript(array, context));
                        });
   builder.add_function("array_upper", {kAnyArray, kInt4}, kInt4,
                        [](const Value& array, int64_t dimension, const CallContext& context) {
-                         return if_has_dimension(
-                             array, dimension,
-                             get_first_subscript(context) + std::ssize(array.get_elements()) - 1);
+                         return if_has_dimension(array, dimension,
+                                                 get_first_subscript(array, context) +
+                                                     std::ssize(array.get_elements()) - 1);
                        });
 }
 
@@ -193,17 +197,19 @@ void add_array_functions(FunctionBuilder& builder) {
   add_subscript_functions(builder);
   add_concatenation(builder, "array_append", kAnyCompatibleArray, kAnyCompatible,
                     [](const Value& array, const Value& element) {
-                      return concatenate_elements(get_elements_or_empty(array), {&element, 1});
+                      return concatenate_elements(get_elements_or_empty(array), {&element, 1},
+                                                  array);
                     });
   add_concatenation(builder, "array_prepend", kAnyCompatible, kAnyCompatibleArray,
                     [](const Value& element, const Value& array) {
-                      return concatenate_elements({&element, 1}, get_elements_or_empty(array));
+                      return concatenate_elements({&element, 1}, get_elements_or_empty(array),
+                                                  array);
                     });
   add_concatenation(builder, "array_cat", kAnyCompatibleArray, kAnyCompatibleArray,
                     [](const Value& left, const Value& right) {
-                      return left.is_null() ? right
-                                            : concatenate_elements(left.get_elements(),
-                                                                   get_elements_or_empty(right));
+                      if (right.is_null()) return left;
+                      if (get_elements_or_empty(left).empty()) return right;
+                      return concatenate_elements(left.get_elements(), right.get_elements(), left);
                     });
   builder.add_operator("@>", {kAnyArray, kAnyArray}, kBool, call_adapted<contains_all>);
   builder.add_operator("<@", {kAnyArray, kAnyArray}, kBool,

@@ -231,16 +231,19 @@ Value cast_array_elements(Arguments arguments, const CallContext& context) {
   const TypeId source_type = get_element_type(context.argument_types[0]);
   const CallContext element_context{
       {&source_type, 1}, get_element_type(context.result_type), context.execution};
-  const Function& cast = *get_function_registry()
-                              .find_cast(source_type, element_context.result_type, kExplicit)
-                              ->function;
+  const Function* cast = get_function_registry()
+                             .find_cast(source_type, element_context.result_type, kExplicit)
+                             ->function;
   std::vector<Value> elements;
   std::size_t heap_size = 0;
   for (const Value& element : arguments[0].get_elements()) {
-    elements.push_back(element.is_null() ? element : cast.evaluate({&element, 1}, element_context));
+    elements.push_back(element.is_null() || cast == nullptr
+                           ? element
+                           : cast->evaluate({&element, 1}, element_context));
     check_value_size(heap_size += elements.back().get_heap_size());
   }
-  return Value::from_array(std::move(elements));
+  return Value::from_array(std::move(elements),
+                           get_lower_bound(context.argument_types[0], arguments[0]) == 0);
 }
 
 void add_casts(FunctionBuilder& builder) {

@@ -204,10 +204,10 @@ std::optional<Cast> FunctionRegistry::find_cast(TypeId source_type, TypeId targe
     const TypeId source_element = get_element_type(source_type);
     const TypeId target_element = get_element_type(target_type);
     const auto cast = find_cast(source_element, target_element, context);
-    if (!cast || get_array_lower_bound(target_type) == 0) return std::nullopt;
-    if (cast->function == nullptr) return Cast{};
-    return make_generic_cast<cast_array_elements>(cast->function->volatility !=
-                                                  Volatility::kImmutable);
+    if (!cast || is_vector_type(target_type)) return std::nullopt;
+    if (cast->function == nullptr && !is_vector_type(source_type)) return Cast{};
+    return make_generic_cast<cast_array_elements>(
+        cast->function != nullptr && cast->function->volatility != Volatility::kImmutable);
   }
   if (context >= CastContext::kAssignment && is_string_type(target_type)) {
     return make_generic_cast<cast_via_text>(is_text_format_session_dependent(source_type) ||
@@ -291,7 +291,7 @@ std::pair<TypeId, Value> FunctionRegistry::name_object_ids(TypeId type, const Va
     return {type,
             Value::from_record(std::move(elements), std::move(types), value.get_field_names())};
   return {std::ranges::count(types, kText) > 0 ? kTextArray : type,
-          Value::from_array(std::move(elements))};
+          Value::from_array(std::move(elements), value.is_zero_based())};
 }
 
 }  // namespace holdfast::sql

@@ -67,7 +67,7 @@ std::unique_ptr<RowGenerator> generate_timestamps(Arguments arguments, const Cal
 }
 
 std::unique_ptr<RowGenerator> generate_subscripts(Arguments arguments, const CallContext& context) {
-  const std::int64_t first = get_array_lower_bound(context.argument_types[0]);
+  const std::int64_t first = get_lower_bound(context.argument_types[0], arguments[0]);
   const bool has_dimension = arguments[1].get_integer() == 1;
   const std::int64_t last =
       first + (has_dimension ? std::ssize(arguments[0].get_elements()) : 0) - 1;

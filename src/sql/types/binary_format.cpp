@@ -104,7 +104,8 @@ class BinaryReader {
     if (dimension_count == 0) return Value::from_array({});
     if (dimension_count > 1) throw_unsupported("a multidimensional array");
     const auto element_count = read_number<std::uint32_t>();
-    if (read_number<std::int32_t>() != get_array_lower_bound(type_) && element_count > 0) {
+    const auto lower_bound = read_number<std::int32_t>();
+    if (lower_bound != 0 && (lower_bound != 1 || is_vector_type(type_)) && element_count > 0) {
       throw_unsupported("an array with a nonstandard lower bound");
     }
     require_format(element_count <= input_.size() / 4, "invalid number of elements");
@@ -118,7 +119,7 @@ class BinaryReader {
       element = parse_binary_value(element_type, read_bytes(size));
       check_value_size(array_size += element.get_heap_size());
     }
-    return Value::from_array(std::move(elements));
+    return Value::from_array(std::move(elements), lower_bound == 0 && !is_vector_type(type_));
   }
 
   Value read_value() {
@@ -215,14 +216,15 @@ void append_sized_value(std::string& output, TypeId type, const Value& value) {
   output.append(bytes);
 }
 
-void append_binary_array(std::string& output, TypeId type, std::span<const Value> elements) {
+void append_binary_array(std::string& output, TypeId type, const Value& array) {
+  const std::span<const Value> elements = array.get_elements();
   const TypeId element_type = get_element_type(type);
   append_big_endian(output, elements.empty() ? 0 : 1, 4);
   append_big_endian(output, std::ranges::any_of(elements, &Value::is_null) ? 1 : 0, 4);
   append_big_endian(output, static_cast<std::int64_t>(element_type), 4);
   if (elements.empty()) return;
   append_big_endian(output, std::ssize(elements), 4);
-  append_big_endian(output, get_array_lower_bound(type), 4);
+  append_big_endian(output, get_lower_bound(type, array), 4);
   for (const Value& element : elements) append_sized_value(output, element_type, element);
 }
 
@@ -260,7 +262,7 @@ void append_binary_value(std::string& output, TypeId type, const Value& value) {
       append_big_endian(output, value.get_interval().days, 4);
       return append_big_endian(output, value.get_interval().months, 4);
     case TypeFamily::kArray:
-      return append_binary_array(output, type, value.get_elements());
+      return append_binary_array(output, type, value);
     case TypeFamily::kRecord:
       return append_binary_record(output, value);
     case TypeFamily::kJsonb:

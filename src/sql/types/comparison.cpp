@@ -24,12 +24,16 @@ int compare_numbers(T left, T right) {
                         format_type_name(type));
 }
 
-int compare_arrays(TypeId element_type, std::span<const Value> left, std::span<const Value> right) {
+int compare_arrays(TypeId element_type, const Value& left_array, const Value& right_array) {
+  const std::span<const Value> left = left_array.get_elements();
+  const std::span<const Value> right = right_array.get_elements();
   for (std::size_t index = 0; index < std::min(left.size(), right.size()); ++index) {
     const int order = compare_values(element_type, left[index], right[index]);
     if (order != 0) return order;
   }
-  return compare_numbers(left.size(), right.size());
+  if (left.size() != right.size()) return compare_numbers(left.size(), right.size());
+  // PostgreSQL has the opposite order, but no key can sort just before that of a one-based array.
+  return compare_numbers(left_array.is_zero_based(), right_array.is_zero_based());
 }
 
 // As in PostgreSQL, a mismatch is an error only if all earlier fields are equal.
@@ -85,7 +89,7 @@ int compare_values_by_family(TypeId type, const Value& left, const Value& right)
       return compare_numbers(get_interval_span(left.get_interval()),
                              get_interval_span(right.get_interval()));
     case TypeFamily::kArray:
-      return compare_arrays(info.element_type, left.get_elements(), right.get_elements());
+      return compare_arrays(info.element_type, left, right);
     case TypeFamily::kRecord:
       return compare_records(left, right);
     case TypeFamily::kJsonb:

@@ -28,6 +28,8 @@ constexpr std::uint8_t kInvertedMask = 0xFF;
 // Ends a string or a list. Within a string, the bytes 0 and 1 become kEscape and the byte plus 1.
 constexpr std::uint8_t kTerminator = 0x00;
 constexpr std::uint8_t kEscape = 0x01;
+// Ends a zero-based array instead. No element starts with it, because NULL elements sort last.
+constexpr std::uint8_t kZeroBasedTerminator = 0x01;
 // The first byte of every type other than integers and numerics.
 constexpr std::uint8_t kValueTag = 0x02;
 constexpr std::uint64_t kSignBit = std::uint64_t{1} << 63;
@@ -156,7 +158,7 @@ void append_ascending_value(std::string& output, TypeId type, const Value& value
       for (const Value& element : value.get_elements()) {
         append_key_value(output, info.element_type, element);
       }
-      return append_byte(output, kTerminator);
+      return append_byte(output, value.is_zero_based() ? kZeroBasedTerminator : kTerminator);
     case TypeFamily::kRecord:
       for (std::size_t index = 0; index < value.get_elements().size(); ++index) {
         const TypeId field_type = value.get_field_types()[index];
@@ -298,6 +300,8 @@ class KeyReader {
     std::vector<Value> elements;
     std::vector<TypeId> field_types;
     while (!consume_byte(kTerminator)) {
+      if (consume_byte(kZeroBasedTerminator))
+        return Value::from_array(std::move(elements), /*is_zero_based=*/true);
       TypeId type = info.element_type;
       if (info.family == TypeFamily::kRecord) {
         type = field_types.emplace_back(static_cast<TypeId>(read_integer()));

@@ -25,7 +25,8 @@ constexpr std::uint8_t kFloatTag = kNullTag + 1;       // Bits.
 constexpr std::uint8_t kLongStringTag = kNullTag + 2;  // Size.
 constexpr std::uint8_t kIntervalTag = kNullTag + 3;    // Microseconds, days, months.
 constexpr std::uint8_t kListTag = kNullTag + 4;  // Type count, types, a record's names, count.
-constexpr std::uint8_t kSmallNumericTag = kNullTag + 8;  // Plus the scale. Coefficient.
+constexpr std::uint8_t kZeroBasedArrayTag = kNullTag + 5;  // As for kListTag.
+constexpr std::uint8_t kSmallNumericTag = kNullTag + 8;    // Plus the scale. Coefficient.
 
 void append_tag(std::string& output, std::size_t tag) { output.push_back(static_cast<char>(tag)); }
 
@@ -55,12 +56,13 @@ std::string_view read_long_string(std::string_view& input) {
   return bytes;
 }
 
-Value read_list(std::string_view& input) {
+Value read_list(std::string_view& input, bool is_zero_based) {
   std::vector<TypeId> types(read_integer(input));
   for (TypeId& type : types) type = static_cast<TypeId>(read_integer(input));
   Value names = types.empty() ? Value() : read_stored_value(input);
   std::vector<Value> elements(read_integer(input));
   for (Value& element : elements) read_stored_value(input, element);
+  if (is_zero_based) return Value::from_array(std::move(elements), is_zero_based);
   return Value::from_record(std::move(elements), std::move(types), std::move(names));
 }
 
@@ -75,7 +77,8 @@ Value read_other_value(std::string_view& input) {
                                    .days = static_cast<std::int32_t>(read_integer(input)),
                                    .months = static_cast<std::int32_t>(read_integer(input))});
     case kListTag:
-      return read_list(input);
+    case kZeroBasedArrayTag:
+      return read_list(input, tag == kZeroBasedArrayTag);
     default:
       HOLDFAST_CHECK(tag >= kSmallNumericTag && tag <= kSmallNumericTag + SmallNumeric::kMaxScale);
       return Value::from_small_numeric({read_integer(input), tag - kSmallNumericTag});
@@ -116,7 +119,7 @@ void append_general_value(std::string& output, const Value& value) {
       return;
     }
     case Value::Kind::kList:
-      append_tag(output, kListTag);
+      append_tag(output, value.is_zero_based() ? kZeroBasedArrayTag : kListTag);
       append_integer(output, std::ssize(value.get_field_types()));
       for (const TypeId type : value.get_field_types()) {
         append_integer(output, static_cast<std::int64_t>(type));

@@ -68,7 +68,7 @@ class ArrayParser {
       : element_type_(element_type), text_(text), input_(text), settings_(settings) {}
 
   Value parse_array() {
-    if (consume_token('[')) throw_unsupported("an array literal with explicit bounds");
+    const std::optional<Bounds> bounds = parse_bounds();
     if (!consume_token('{')) throw_malformed();
     std::vector<Value> elements;
     if (!consume_token('}')) {
@@ -80,10 +80,39 @@ class ArrayParser {
       if (!consume_token('}')) throw_malformed();
     }
     if (!ascii::trim_spaces(input_).empty()) throw_malformed();
-    return Value::from_array(std::move(elements));
+    if (bounds && bounds->upper - bounds->lower + 1 != std::ssize(elements)) throw_malformed();
+    return Value::from_array(std::move(elements), bounds && bounds->lower == 0);
   }
 
  private:
+  struct Bounds {
+    std::int64_t lower = 1;
+    std::int64_t upper = 0;
+  };
+
+  std::int64_t read_bound() {
+    const bool is_negative = ascii::consume_sign(input_);
+    const auto bound = ascii::parse_number<std::int32_t>(ascii::consume_digits(input_));
+    if (!bound) throw_malformed();
+    return is_negative ? -*bound : *bound;
+  }
+
+  // Parses the optional "[lower:upper]=" or "[upper]=".
+  std::optional<Bounds> parse_bounds() {
+    if (!consume_token('[')) return std::nullopt;
+    Bounds bounds{.upper = read_bound()};
+    if (ascii::consume_character(input_, ':')) bounds = {bounds.upper, read_bound()};
+    if (!ascii::consume_character(input_, ']')) throw_malformed();
+    if (bounds.upper < bounds.lower)
+      throw_sql_error(sqlstate::kArraySubscriptError,
+                      "upper bound cannot be less than lower bound");
+    if (consume_token('[')) throw_unsupported("a multidimensional array");
+    if (!consume_token('=')) throw_malformed();
+    if (bounds.lower != 0 && bounds.lower != 1)
+      throw_unsupported("an array with a lower bound other than 0 or 1");
+    return bounds;
+  }
+
   [[noreturn]] void throw_malformed() const {
     throw_formatted_error(sqlstate::kInvalidTextRepresentation, "malformed array literal: {}",
                           quote_input(text_));
@@ -153,9 +182,10 @@ void append_list_item(std::string& output, std::string_view item, bool is_record
 void append_list(std::string& output, TypeId type, const Value& list,
                  const FormatSettings& settings) {
   const bool is_record = type == kRecord;
-  const bool is_vector = get_array_lower_bound(type) == 0;
+  const bool is_vector = is_vector_type(type);
   const std::span<const Value> elements = list.get_elements();
   const std::size_t offset = output.size();
+  if (list.is_zero_based()) output += fmt::format("[0:{}]=", elements.size() - 1);
   if (!is_vector) output.push_back(is_record ? '(' : '{');
   for (std::size_t index = 0; index < elements.size(); ++index) {
     if (index > 0) output.push_back(is_vector ? ' ' : ',');

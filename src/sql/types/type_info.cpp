@@ -202,7 +202,11 @@ TypeId get_element_type(TypeId type) {
 
 bool is_array_type(TypeId type) { return get_element_type(type) != kUnspecified; }
 
-int get_array_lower_bound(TypeId type) { return type == kInt2Vector || type == kOidVector ? 0 : 1; }
+bool is_vector_type(TypeId type) { return type == kInt2Vector || type == kOidVector; }
+
+int get_lower_bound(TypeId type, const Value& array) {
+  return is_vector_type(type) || array.is_zero_based() ? 0 : 1;
+}
 
 bool is_integer_type(TypeId type) { return type == kInt2 || type == kInt4 || type == kInt8; }
 

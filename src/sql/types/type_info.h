@@ -8,6 +8,7 @@
 
 #include "sql/types/enum_type.h"
 #include "sql/types/type_id.h"
+#include "sql/types/value.h"
 
 namespace holdfast::sql {
 
@@ -72,8 +73,10 @@ TypeId get_array_type(TypeId element_type);
 // Returns kUnspecified if `type` is not an array.
 TypeId get_element_type(TypeId type);
 bool is_array_type(TypeId type);
-// Returns the subscript of the first element: 0 for int2vector and oidvector, else 1.
-int get_array_lower_bound(TypeId type);
+// Returns whether `type` is int2vector or oidvector.
+bool is_vector_type(TypeId type);
+// Returns the subscript of the first element of `array`, whose type is `type`.
+int get_lower_bound(TypeId type, const Value& array);
 // Returns whether `type` is int2, int4 or int8.
 bool is_integer_type(TypeId type);
 // Returns whether `type` is regclass, regnamespace, regproc or regtype.

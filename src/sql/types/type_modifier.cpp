@@ -75,7 +75,7 @@ Value apply_type_modifier(TypeId type, TypeModifier modifier, const Value& value
         apply_type_modifier(get_element_type(type), modifier, element, is_explicit_cast));
     check_value_size(heap_size += elements.back().get_heap_size());
   }
-  return Value::from_array(std::move(elements));
+  return Value::from_array(std::move(elements), value.is_zero_based());
 }
 
 bool is_widening_modifier(TypeId type, TypeModifier old_modifier, TypeModifier new_modifier) {

@@ -23,6 +23,7 @@ struct Value::HeapList : HeapHeader {
   std::vector<TypeId> field_types;
   Value field_names;
   int depth;
+  bool is_zero_based = false;
 };
 
 void check_value_size(std::size_t size) {
@@ -72,6 +73,17 @@ Value Value::from_record(std::vector<Value> fields, std::vector<TypeId> field_ty
                             std::move(field_names),
                             depth};
   return {Kind::kList, HeapPointer{list}};
+}
+
+Value Value::from_array(std::vector<Value> elements, bool is_zero_based) {
+  Value array = from_record(std::move(elements), {});
+  auto* list = static_cast<HeapList*>(array.get_header());
+  list->is_zero_based = is_zero_based && !list->elements.empty();
+  return array;
+}
+
+bool Value::is_zero_based() const {
+  return static_cast<const HeapList*>(get_header())->is_zero_based;
 }
 
 std::span<const Value> Value::get_elements() const {

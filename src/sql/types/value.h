@@ -104,9 +104,8 @@ class Value {
     value.set_inline_string(bytes);
     return value;
   }
-  static Value from_array(std::vector<Value> elements) {
-    return from_record(std::move(elements), {});
-  }
+  // An empty array is never zero-based.
+  static Value from_array(std::vector<Value> elements, bool is_zero_based = false);
   static Value from_record(std::vector<Value> fields, std::vector<TypeId> field_types) {
     return from_record(std::move(fields), std::move(field_types), Value());
   }
@@ -132,6 +131,9 @@ class Value {
   }
   // The elements of an array or the fields of a record.
   [[nodiscard]] std::span<const Value> get_elements() const;
+  // Whether an array's first subscript is 0 instead of 1. False for an int2vector or an oidvector,
+  // whose type implies it; see get_lower_bound().
+  [[nodiscard]] bool is_zero_based() const;
   [[nodiscard]] std::span<const TypeId> get_field_types() const;
   // An array of strings, or NULL if the record's fields have no names. Comparisons ignore it.
   [[nodiscard]] const Value& get_field_names() const;
