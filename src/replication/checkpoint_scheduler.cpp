@@ -112,12 +112,22 @@ void CheckpointScheduler::postpone_checkpoint() {
   context_.logger.warn("postponing the checkpoint, because the disk has no space for it");
 }
 
+void CheckpointScheduler::exclude_continued_writes(const VersionStore& versions) {
+  if (continued_ids_) return;
+  std::set<WriteId>& ids = continued_ids_.emplace();
+  versions.get_table().visit_write_sets(replayed_end_id_, [&](const auto& write_set) {
+    if (write_set->state != WriteState::kRolledBack) ids.insert(write_set->id);
+  });
+}
+
 void CheckpointScheduler::find_skippable_writes(const VersionStore& versions, Position position) {
   if (reload_lsn_ || !versions.has_pending_rollbacks()) return;
   SkippedWrites& skipped = context_.skipped_writes;
   const std::size_t previous_count = skipped.write_ids.size();
   versions.get_table().visit_write_sets(replayed_end_id_, [&](const auto& write_set) {
-    if (write_set->state == WriteState::kRolledBack) skipped.write_ids.insert(write_set->id);
+    const bool is_continued = continued_ids_ && continued_ids_->contains(write_set->id);
+    if (write_set->state == WriteState::kRolledBack && !is_continued)
+      skipped.write_ids.insert(write_set->id);
   });
   if (skipped.write_ids.size() == previous_count) return;
   skipped.data_id = data_id_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -46,6 +47,9 @@ class CheckpointScheduler {
   void set_stable_lsn(Lsn lsn);
   // Notes that the write sets below `end_id` stem from the checkpoint and the WAL on disk.
   void finish_replay(WriteId end_id) { replayed_end_id_ = end_id; }
+  // Called whenever the state has its sessions. A write set that one of them continues never causes
+  // a reload, because all nodes would end their sessions at the same ROLLBACK.
+  void exclude_continued_writes(const VersionStore& versions);
 
   // Returns whether the state must be loaded again, without NodeContext::skipped_writes. A replay
   // builds undo without a check of the disk space. If that undo is rolled back, no checkpoint may
@@ -72,6 +76,7 @@ class CheckpointScheduler {
   TimePoint capture_time_;
   bool is_postponed_ = false;
   WriteId replayed_end_id_{};
+  std::optional<std::set<WriteId>> continued_ids_;  // Once the state has had its sessions.
   std::optional<Lsn> reload_lsn_;
   TimePoint next_warning_time_ = TimePoint::min();
   Signal became_stable_;

@@ -187,6 +187,7 @@ void LocalData::preload_queued_frames() {
 
 void LocalData::finish_frame(Position position, std::optional<std::size_t> entry_size) {
   applied_position_ = position;
+  if (has_volatile_state()) checkpoints_->exclude_continued_writes(state_->get_versions());
   if (!entry_size) return;
   checkpoints_->count_entry(*entry_size);
   checkpoints_->start_checkpoint_if_due(*state_, position, log_->get_description().history);

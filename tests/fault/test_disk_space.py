@@ -1,6 +1,7 @@
 """A full disk refuses writes, stops no node, and is freed by ROLLBACK, TRUNCATE and DROP."""
 
 import os
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -48,10 +49,14 @@ def wait_for_available_size(cluster, is_expected):
         wait_until(lambda: is_expected(node.fetch_status()["disk"]["available_size"]))
 
 
+def measure_used_size(node):
+    return sum(file.stat().st_blocks * 512 for file in Path(node.data_directory).iterdir())
+
+
 def occupy_disk(node, remaining_size):
     """Fill the disk as another program would, and return the path of the file."""
     path = Path(node.data_directory) / "unrelated"
-    used_size = sum(file.stat().st_blocks * 512 for file in path.parent.iterdir())
+    used_size = measure_used_size(node)
     with path.open("wb") as file:
         os.posix_fallocate(file.fileno(), 0, CAPACITY - used_size - remaining_size)
     return path
@@ -172,6 +177,33 @@ def test_undo_of_a_large_delete_does_not_fill_the_disk(cluster, row_size):
     wait_until_settled(cluster)
     query = f"SELECT count(*) FROM imports WHERE length(body) = {row_size}"
     assert connection.execute(query).fetchone() == (row_count,)
+
+
+def test_rollback_on_low_disks_keeps_sessions_after_a_rolling_restart(cluster):
+    """Every node has replayed the undo, and none has space for a checkpoint of its rollback."""
+    nodes = cluster.fetch_pair().nodes
+    for node in nodes:
+        limit_disk_capacity(node, 10 * CAPACITY)
+    cluster.restart_with_node_options(disk_reserve="16MB")
+    batch, booking = cluster.open_connection(), cluster.open_connection()
+    row_count = load_rows(batch, 1000, CAPACITY // 3)
+    booking.execute("BEGIN; INSERT INTO sales VALUES (1)")
+    batch.execute("BEGIN; UPDATE imports SET body = upper(body)")
+    for node in cluster.fetch_pair().nodes:
+        kill_nodes(cluster, [node])
+        cluster.start_processes()
+        wait_until_settled(cluster)
+    # A node that is short of space releases some, which another program takes too.
+    for node in nodes * 6:
+        limit_disk_capacity(node, measure_used_size(node) + (40 << 20))
+        time.sleep(0.2)
+    batch.execute("ROLLBACK")
+    for node in nodes:
+        wait_until(lambda: "postponing the checkpoint" in cluster.get_log_path(node).read_text())
+    time.sleep(3)
+    booking.execute("COMMIT")
+    query = "SELECT count(*) FROM imports WHERE body LIKE 'x%'"
+    assert (booking.execute(query).fetchone(), count_rows(cluster, "sales")) == ((row_count,), 1)
 
 
 def test_spare_postpones_a_checkpoint_for_which_it_has_no_space(cluster):
