@@ -9,6 +9,7 @@
 #include "failover/progress_recorder.h"
 #include "failover/record_file.h"
 #include "failover/recovery.h"
+#include "failover/restart_tracker.h"
 #include "failover/role_controller.h"
 #include "storage/storage_error.h"
 
@@ -87,6 +88,7 @@ class Replica::Implementation {
   PromotionFence fence_{context_, resources_, tracker_};
   RecordFile record_file_{context_, resources_, tracker_};
   WitnessedCommits witnessed_commits_;
+  RestartTracker restarts_;
   // These are absent after a fatal error.
   std::optional<PeerMonitor> peers_;
   std::optional<PeerListener> listener_;
@@ -114,7 +116,10 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
       tracker_(context_, environment.configuration_store) {
   peers_.emplace(
       context_, tracker_, [this] { return make_peer_status(); },
-      [this](const PeerStatus& peer) { learn_commits(peer); });
+      [this](const PeerStatus& peer) {
+        learn_commits(peer);
+        restarts_.record_status(peer, context_.loop.get_time());
+      });
   listener_.emplace(context_,
                     [this](const PeerRequest& request, std::unique_ptr<PeerChannel> channel) {
                       handle_peer_request(request, std::move(channel));
@@ -185,6 +190,8 @@ PeerActivity Replica::Implementation::get_peer_activity() const {
     Duration& silence = activity.silences_by_peer[peer.member.node_name];
     silence = std::max(silence, peer.disk_wait_time);
   }
+  for (auto& [node_name, silence] : activity.silences_by_peer)
+    silence = std::max(silence, restarts_.get_loop_duration(node_name, context_.loop.get_time()));
   return activity;
 }
 

@@ -37,7 +37,8 @@ struct FollowerStatus {
 };
 
 struct PeerActivity {
-  std::map<std::string, Duration> silences_by_peer;  // A stalled disk counts as silence.
+  // A stalled disk and a loop of restarts count as silence.
+  std::map<std::string, Duration> silences_by_peer;
   bool has_unknown_peer = false;  // A node that is not among the peers has just connected.
 };
 

@@ -1,4 +1,10 @@
-"""What the commands and the fleet do about a node that answers although its disk has stalled."""
+"""What the commands and the fleet do about a node that answers although its disk does not work."""
+
+import errno
+import subprocess
+import threading
+from contextlib import suppress
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -37,17 +43,40 @@ def test_status_fails_while_commits_wait_for_both_disks(cluster):
     commit.exception()
 
 
+def try_commit_sale(cluster, sale_id):
+    try:
+        commit_sale(cluster, sale_id)
+    except psycopg.errors.TransactionRollback:
+        return False
+    return True
+
+
 def test_pool_replaces_the_standby(create_cluster):
     cluster = create_cluster(spares=0, pool_nodes=1)
     commit_sale(cluster, 1)
-
-    def is_sale_committed():
-        try:
-            commit_sale(cluster, 2)
-        except psycopg.errors.TransactionRollback:
-            return False
-        return True
-
     with stall_disk(cluster.find_node("standby")):
-        wait_until(is_sale_committed, timeout_s=60)
+        wait_until(lambda: try_commit_sale(cluster, 2), timeout_s=60)
+    assert list_sales(cluster) == [1, 2]
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EIO])
+def test_pool_replaces_a_node_that_keeps_restarting(create_cluster, error_number):
+    cluster = create_cluster(spares=0, pool_nodes=1)
+    commit_sale(cluster, 1)
+    standby = cluster.find_node("standby")
+    command = Path(f"/proc/{standby.pid}/cmdline").read_text().split("\0")[:-1]
+    stop_event = threading.Event()
+
+    def run_service_manager():
+        while not stop_event.wait(1):
+            with suppress(subprocess.TimeoutExpired):
+                subprocess.run(command, capture_output=True, timeout=10)
+
+    with inject_disk_fault(standby, Operation.WRITE, error_number):
+        manager = start_call(run_service_manager)
+        try:
+            wait_until(lambda: try_commit_sale(cluster, 2), timeout_s=40)
+        finally:
+            stop_event.set()
+            manager.result()
     assert list_sales(cluster) == [1, 2]
