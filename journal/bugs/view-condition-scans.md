@@ -18,6 +18,6 @@ all indexes. At `SERIALIZABLE`, a read of one row then blocked every writer of t
 is not merged also gets the requested order and the row goal.
 
 **Cost.** Such a condition is evaluated twice for each returned row, and throws an exception for each hidden row on which it fails.
-Neither was timed. A condition across two tables of the view uses no index, and one with a subquery filters nothing before the join.
+Neither was timed. [prefilters-without-indexes.md](prefilters-without-indexes.md) covers the conditions that this left without an index.
 
 **Test.** `tests/sql/test_view_prefilters.py`.

@@ -20,11 +20,10 @@ SCHEMA = """
         FROM generate_series(1, 5000) n;
     CREATE VIEW trip_booking AS SELECT b.*, name FROM booking b JOIN trip t ON t.id = trip_id;
     CREATE VIEW numbered_booking AS SELECT b.id, t.id AS trip_id, name FROM booking b, trip t
-        WHERE seat_count >= t.id"""
-
-
-def expect_full_scan(source, reason):
-    return pytest.param(source, [1], marks=pytest.mark.xfail(raises=AssertionError, reason=reason))
+        WHERE seat_count >= t.id;
+    CREATE VIEW first_booking AS SELECT * FROM booking WHERE id + 0 = 1;
+    CREATE VIEW first_trip_booking AS SELECT b.* FROM booking b JOIN trip t ON t.id = trip_id
+        WHERE b.id + t.id = 2"""
 
 
 @pytest.fixture(scope="module")
@@ -49,18 +48,17 @@ def connections(server_uris):
         ("trip_booking WHERE substr(name, 2) = '1' AND id % 10 = 0", [10]),
         ("(SELECT id FROM booking EXCEPT SELECT id FROM trip) q WHERE id IN (5, 600)", [600]),
         ("(SELECT id, fare FROM booking EXCEPT SELECT 5, 5.0) q WHERE fare IN (5, 6)", [6]),
-        expect_full_scan(
-            "numbered_booking WHERE trip_id = 1 AND id = substr(name, 2)::int",
-            "An index key would cast a value of a row that the view may hide",
+        ("numbered_booking WHERE trip_id = 1 AND id = substr(name, 2)::int", [1]),
+        ("trip_booking WHERE substr(name, 2) = (SELECT '1') AND seat_count % 20 = 1", [1]),
+        ("trip_booking WHERE (SELECT name) = 'T1' AND seat_count % 20 = 1", [1]),
+        ("trip_booking WHERE id = (SELECT min(id) FROM trip) OR code = (SELECT 'R2')", [1, 2]),
+        ("trip_booking WHERE id IN (SELECT id FROM trip ORDER BY id LIMIT 2)", [1, 2]),
+        ("unnest(ARRAY[2, 3]) n JOIN trip_booking ON id = n * 2", [4, 6]),
+        (
+            "generate_series(2, 3) n, LATERAL (SELECT id FROM trip_booking WHERE id = n * 2) b",
+            [4, 6],
         ),
-        expect_full_scan(
-            "trip_booking WHERE substr(name, 2) = (SELECT '1') AND seat_count % 20 = 1",
-            "A prefilter with a subquery is not evaluated",
-        ),
-        expect_full_scan(
-            "(SELECT id, fare FROM booking EXCEPT SELECT 5, 5.0) q WHERE round(fare) = 1",
-            "A function of a numeric column could tell equal rows of EXCEPT apart",
-        ),
+        ("(SELECT id, fare FROM booking EXCEPT SELECT 5, 5.0) q WHERE round(fare) IN (1, 5)", [1]),
     ],
 )
 def test_a_serializable_lookup_does_not_lock_an_unrelated_row(connections, source, expected_ids):
@@ -82,18 +80,26 @@ def test_a_view_provides_the_order_of_an_index(connections, order):
     assert "Sort" not in str(reader.execute(f"EXPLAIN {query}").fetchall())
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="An operand that reads no column counts as unable to fail"
+@pytest.mark.parametrize("view", ["first_booking", "first_trip_booking"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM {} WHERE code = %s AND seat_count <> 1 / %s",
+        "SELECT id FROM {} WHERE code = %s AND trip_id > 1 / %s",
+        "SELECT id FROM {} WHERE code = %s AND trip_id > (SELECT 1 / %s)",
+        "SELECT id FROM {} WHERE code = %s AND code ~ ('(' || %s)",
+        "SELECT id FROM {} WHERE code = %s AND coalesce(nullif(code, code),"
+        " current_setting('a.b' || %s)) > ''",
+        "SELECT b.id FROM {} b JOIN trip t ON t.id = trip_id WHERE code = %s AND t.id / %s > 0",
+    ],
 )
-def test_an_operand_that_always_fails_does_not_reveal_a_hidden_row(connections):
+def test_an_operand_that_always_fails_does_not_reveal_a_hidden_row(connections, view, query):
     reader, _ = connections
-    reader.execute("CREATE VIEW first_booking AS SELECT * FROM booking WHERE id + 0 = 1")
-    query = "SELECT id FROM first_booking WHERE code = %s AND seat_count <> 1 / %s"
 
     def has_error(code):
         try:
-            reader.execute(query, (code, 0))
-        except psycopg.errors.DivisionByZero:
+            reader.execute(query.format(view), (code, 0))
+        except (psycopg.errors.DataError, psycopg.errors.UndefinedObject):
             return True
         return False
 

@@ -190,7 +190,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
 
  private:
   void clear_batch() {
-    if (group_rows_.get_row_count() == 0) return;
+    if (!std::exchange(has_batch_, false)) return;
     group_index_ = 0;
     group_keys_.clear();
     group_rows_.clear();
@@ -199,6 +199,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
 
   void compute_batch() {
     clear_batch();
+    has_batch_ = true;
     if (node_.group_keys.empty()) {
       aggregate_all_rows();
     } else if (node_.is_input_grouped) {
@@ -282,6 +283,7 @@ class AggregateOperator final : public NodeOperator<AggregateNode> {
   std::string key_;
   std::string batch_key_;
   std::string row_;
+  bool has_batch_ = false;        // Also if an error has left it incomplete.
   bool has_pending_row_ = false;  // The input's current row starts the next batch.
   bool is_input_finished_ = false;
   KeyTable group_keys_;

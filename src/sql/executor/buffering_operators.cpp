@@ -14,7 +14,8 @@ class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
 
   void start_rows() override {
     row_index_ = 0;
-    if (std::exchange(is_generated_, true)) return;
+    if (is_generated_) return;
+    rows_.clear();
     std::string encoded_row;
     std::vector<ColumnNumber> used_columns;
     used_columns.reserve(node_.target.columns.size());
@@ -28,6 +29,7 @@ class VirtualScanOperator final : public NodeOperator<VirtualScanNode> {
       }
       rows_.append_row(encoded_row);
     });
+    is_generated_ = true;
   }
 
   bool read_next() override {

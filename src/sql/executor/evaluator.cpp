@@ -24,19 +24,22 @@ bool is_execution_constant(const Expression& expression) {
 
 // See kErrorGuardFunction.
 Value evaluate_guarded_condition(Evaluator& evaluator, const Expression& condition) {
-  // Invalid values, names and sizes. Any other error, such as a cancel, ends the statement.
-  constexpr auto kDataErrorClasses =
-      std::to_array<std::string_view>({"0A", "22", "3D", "3F", "42", "54"});
   try {
-    if (!condition.has_subquery) return evaluator.evaluate_expression(condition);
+    return evaluator.evaluate_expression(condition);
   } catch (const SqlException& exception) {
-    const std::string_view code = exception.get_error().sqlstate.code;
-    if (std::ranges::count(kDataErrorClasses, code.substr(0, 2)) == 0) throw;
+    if (!is_data_error(exception)) throw;
   }
   return Value::from_bool(true);
 }
 
 }  // namespace
+
+bool is_data_error(const SqlException& exception) {
+  constexpr auto kDataErrorClasses =
+      std::to_array<std::string_view>({"0A", "21", "22", "3D", "3F", "42", "54"});
+  const std::string_view code = exception.get_error().sqlstate.code;
+  return std::ranges::count(kDataErrorClasses, code.substr(0, 2)) > 0;
+}
 
 void Evaluator::load_table_row(std::span<const Value> row) {
   std::ranges::copy(row, slots_.begin());

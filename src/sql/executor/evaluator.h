@@ -131,6 +131,9 @@ class Evaluator {
   SubqueryEvaluator* subqueries_;
 };
 
+// Returns whether `exception` is about a value, a name or a size, unlike a cancel or a deadlock.
+bool is_data_error(const SqlException& exception);
+
 // Evaluates an expression that reads no column.
 Value evaluate_standalone_expression(const StandaloneExpression& expression,
                                      ExecutionContext& context);

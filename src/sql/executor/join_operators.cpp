@@ -145,10 +145,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     is_built_ = is_reading_spool_ = false;
     probe_count_ = 0;
     trim_scratch_string(inner_key_);
-    keys_.clear();
-    first_rows_.clear();
-    other_rows_.clear();
-    arena_.clear();
+    clear_table();
     trim_scratch_string(scratch_);
   }
 
@@ -227,6 +224,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   void build_table() {
+    clear_table();  // An error may have ended an earlier attempt.
     inner_.start_rows();
     while (inner_.read_next()) {
       inner_key_.clear();
@@ -240,6 +238,13 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
       }
     }
     is_built_ = true;
+  }
+
+  void clear_table() {
+    keys_.clear();
+    first_rows_.clear();
+    other_rows_.clear();
+    arena_.clear();
   }
 
   InnerRow& store_row(ChunkedVector<InnerRow>& rows) {

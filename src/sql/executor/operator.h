@@ -21,7 +21,8 @@ struct PausedState {
 };
 
 // An iterator that leaves each row in the executor's slots. It is built once and then serves many
-// executions. Every function may suspend. After an exception, only finish_execution() may follow.
+// executions. Every function may suspend. After an exception, only start_rows() or
+// finish_execution() may follow.
 class Operator {
  public:
   virtual ~Operator() = default;

@@ -19,8 +19,10 @@ bool CteBuffer::advance_source() {
   if (is_finished_) return false;
   check_stack_depth();
   if (input_ == nullptr) input_ = &executor_.build_operator(*source_.plan);
-  if (!std::exchange(is_started_, true)) input_->start_rows();
-  is_finished_ = !input_->read_next();
+  call_unless_failed(failure_, [&] {
+    if (!std::exchange(is_started_, true)) input_->start_rows();
+    is_finished_ = !input_->read_next();
+  });
   return !is_finished_;
 }
 
@@ -28,7 +30,8 @@ std::optional<std::string_view> CteBuffer::read_row(std::size_t index) {
   if (index == rows_.get_row_count()) {
     if (!advance_source()) return std::nullopt;
     row_.clear();
-    executor_.get_evaluator().append_stored_values(row_, source_.outputs);
+    call_unless_failed(
+        failure_, [&] { executor_.get_evaluator().append_stored_values(row_, source_.outputs); });
     rows_.append_row(row_);
   }
   return rows_.get_row(index);
@@ -45,6 +48,7 @@ void CteBuffer::drain_source() {
 }
 
 void CteBuffer::clear() {
+  failure_ = nullptr;
   is_started_ = false;
   is_finished_ = false;
   rows_.clear();
@@ -187,6 +191,7 @@ void PlanExecutor::resume_operators() {
 std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosition>* position) {
   bool can_pause = prepare_pause(sink, position);
   std::uint64_t row_count = 0;
+  if (!is_resuming_ && !runtime_.is_repetition()) evaluator_.test_condition(plan_->operand_check);
   is_resuming_&& deferring_sink_ != nullptr ? resume_operators() : root_->start_rows();
   while (root_->read_next()) {
     ++row_count;

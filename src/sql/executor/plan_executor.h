@@ -44,6 +44,7 @@ class CteBuffer {
   Operator* input_ = nullptr;
   bool is_started_ = false;
   bool is_finished_ = false;
+  std::exception_ptr failure_;
   RowBuffer rows_;
   std::string row_;
 };

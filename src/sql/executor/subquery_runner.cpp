@@ -17,7 +17,8 @@ SubqueryRunner::SubqueryRunner(const SubqueryPlan& plan, Operator& input, Evalua
 Value SubqueryRunner::compute_result(const ExpressionList& operands) {
   if (plan_.kind != SubqueryKind::kAny) {
     if (plan_.is_correlated) return run_without_operands();
-    if (!cached_result_) cached_result_ = run_without_operands();
+    if (!cached_result_)
+      call_unless_failed(failure_, [this] { cached_result_ = run_without_operands(); });
     return *cached_result_;
   }
   for (std::size_t index = 0; index < operands.size(); ++index) {
@@ -25,11 +26,12 @@ Value SubqueryRunner::compute_result(const ExpressionList& operands) {
         evaluator_.evaluate_expression(*operands[index]);
   }
   if (plan_.is_correlated) return test_streamed_rows();
-  if (!is_buffered_) buffer_rows();
+  if (!is_buffered_) call_unless_failed(failure_, [this] { buffer_rows(); });
   return plan_.is_hashable ? test_hashed_rows() : test_buffered_rows(rows_);
 }
 
 void SubqueryRunner::clear_results() {
+  failure_ = nullptr;
   cached_result_.reset();
   is_buffered_ = false;
   rows_.clear();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <exception>
 #include <optional>
 #include <string>
 
@@ -7,6 +8,19 @@
 #include "sql/executor/operator.h"
 
 namespace holdfast::sql {
+
+// Calls `function` and records its error in `failure`, or throws the recorded error again. An error
+// guard (planner/prefilters.h) continues after an error, and must not then read a partial result.
+template <typename Function>
+void call_unless_failed(std::exception_ptr& failure, const Function& function) {
+  if (failure) std::rethrow_exception(failure);
+  try {
+    function();
+  } catch (const SqlException&) {
+    failure = std::current_exception();
+    throw;
+  }
+}
 
 // Computes the result of one subquery. An uncorrelated one runs once in each execution.
 class SubqueryRunner {
@@ -42,6 +56,7 @@ class SubqueryRunner {
   Operator& input_;
   Evaluator& evaluator_;
   StatementRuntime& runtime_;
+  std::exception_ptr failure_;  // Of an uncorrelated subquery.
   std::optional<Value> cached_result_;
   // For an uncorrelated kAny.
   bool is_buffered_ = false;

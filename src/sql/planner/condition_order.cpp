@@ -6,7 +6,10 @@
 
 #include "common/fiber.h"
 #include "common/overloaded.h"
+#include "sql/planner/constant_operands.h"
+#include "sql/planner/planner.h"
 #include "sql/planner/prefilters.h"
+#include "sql/planner/query_simplifier.h"
 
 namespace holdfast::sql {
 namespace {
@@ -14,14 +17,8 @@ namespace {
 // These lists keep the usual index conditions usable through any view. An omission is safe.
 constexpr auto kTotalFunctionNames = std::to_array<std::string_view>(
     {"lower", "upper", "length", "btrim", "->", "->>", "@>", "<@", "&&", "?"});
-// Only the second argument can be invalid.
-constexpr auto kRegexOperatorNames = std::to_array<std::string_view>({"~", "!~", "~*", "!~*"});
 // A pattern that ends with the escape character fails only on a text that matches the rest.
 constexpr auto kLikeOperatorNames = std::to_array<std::string_view>({"~~", "!~~", "~~*", "!~~*"});
-
-bool reads_row(const Expression& expression, const SlotSet* slots) {
-  return slots != nullptr ? reads_any_slot(expression, *slots) : expression.has_slot;
-}
 
 bool is_total_conversion(TypeId source, TypeId target) {
   using enum TypeId;
@@ -30,36 +27,92 @@ bool is_total_conversion(TypeId source, TypeId target) {
   return source == kBpchar && target == kText;
 }
 
-bool is_total_call(const Expression& call, const SlotSet* slots) {
+bool is_total_call(const Expression& call) {
   const Function& function = *call.function;
   if (std::ranges::count(kLikeOperatorNames, function.name) > 0) {
     const Expression& pattern = *call.arguments[1];
     return call.kind == ExpressionKind::kCall && pattern.kind == ExpressionKind::kConstant &&
            (pattern.constant.is_null() || !pattern.constant.get_string().ends_with('\\'));
   }
-  if (std::ranges::count(kRegexOperatorNames, function.name) > 0) {
-    return !reads_row(*call.arguments[1], slots);
-  }
   return function.comparison_kind != ComparisonKind::kNone ||
          std::ranges::count(kTotalFunctionNames, function.name) > 0 ||
          (call.arguments.size() == 1 && is_total_conversion(call.argument_types[0], call.type_id));
 }
 
+bool can_node_fail(const Expression& node) {
+  return node.kind == ExpressionKind::kSubquery ||
+         (node.function != nullptr && !is_total_call(node));
+}
+
+// This follows the operands that make_operand_check() evaluates.
+bool can_fail_after_check(const Expression& expression, bool is_in_branch) {
+  check_stack_depth();
+  if (is_error_guard(expression) || (is_constant_operand(expression) && !is_in_branch))
+    return false;
+  if (can_node_fail(expression) && (is_in_branch || !has_constant_regex(expression))) return true;
+  const ExpressionKind kind = expression.kind;
+  for (const ExpressionPtr& argument : expression.arguments) {
+    if (!is_constant_operand(*argument) || !is_immutable(argument)) {
+      if (can_fail_after_check(*argument, is_in_branch)) return true;
+    }
+    if (kind == ExpressionKind::kLet && is_constant_operand(*argument))
+      return can_fail(*expression.arguments[1]);
+    is_in_branch |= kind == ExpressionKind::kCase || kind == ExpressionKind::kCoalesce;
+  }
+  return false;
+}
+
+using FailureTest = bool (*)(const Expression&);
+
+bool can_any_fail(const ExpressionList& expressions, FailureTest test) {
+  return std::ranges::any_of(expressions, [&](const ExpressionPtr& value) { return test(*value); });
+}
+
+bool can_relation_fail(const Relation& relation, const Relation* view, FailureTest test_condition) {
+  check_stack_depth();
+  const auto test_input = [&](const RelationPtr& input) {
+    return can_relation_fail(*input, view, test_condition);
+  };
+  const auto test_node = Overloaded{
+      [](const TableRelation&) { return false; },
+      [](const ValuesNode& node) {
+        return std::ranges::any_of(
+            node.rows, [](const ExpressionList& row) { return can_any_fail(row, can_fail); });
+      },
+      [&](const QueryRelation& node) {
+        const BoundQuery& query = *node.query;
+        return !can_flatten_query(query) || can_any_fail(query.outputs, can_fail) ||
+               can_any_fail(query.conditions, can_fail) ||
+               can_relation_fail(*query.from, view, can_fail);
+      },
+      [&](const InnerJoin& node) {
+        return can_any_fail(node.conditions, test_condition) ||
+               std::ranges::any_of(node.inputs, test_input);
+      },
+      [&](const OuterJoin& node) {
+        return can_any_fail(node.conditions, test_condition) || test_input(node.left) ||
+               test_input(node.right);
+      },
+      [](const auto&) { return true; },
+  };
+  return &relation != view && std::visit(test_node, relation.node);
+}
+
 }  // namespace
 
-bool can_fail_on_row(const Expression& expression, const SlotSet* slots) {
+bool can_fail(const Expression& expression) {
   check_stack_depth();
-  if (!expression.has_slot || is_error_guard(expression)) return false;
-  if (expression.kind == ExpressionKind::kSubquery ||
-      (expression.function != nullptr && !is_total_call(expression, slots))) {
-    return reads_row(expression, slots);
-  }
-  // The body reads the stored value through a slot of its own.
-  if (expression.kind == ExpressionKind::kLet && reads_row(*expression.arguments[0], slots))
-    slots = nullptr;
-  return std::ranges::any_of(expression.arguments, [&](const ExpressionPtr& argument) {
-    return can_fail_on_row(*argument, slots);
-  });
+  return !is_error_guard(expression) &&
+         (can_node_fail(expression) || can_any_fail(expression.arguments, can_fail));
+}
+
+bool can_fail_on_row(const Expression& expression) {
+  return can_fail_after_check(expression, /*is_in_branch=*/false);
+}
+
+bool can_join_fail(const BoundQuery& query, const Relation* view) {
+  return can_any_fail(query.conditions, can_fail_on_row) ||
+         can_relation_fail(*query.from, view, can_fail_on_row);
 }
 
 bool is_condition_barrier(const BoundQuery& query) {

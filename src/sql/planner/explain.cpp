@@ -70,8 +70,12 @@ class PlanDescriber {
     }
     if (const auto* spool = std::get_if<SpoolNode>(&node.operation))
       return describe_plan(*spool->input);
+    if (const auto* append = std::get_if<AppendNode>(&node.operation);
+        append != nullptr && append->has_fallback)
+      return describe_plan(*append->inputs.front().plan);
     if (const auto* filter = std::get_if<FilterNode>(&node.operation)) {
       NodeText text = describe_plan(*filter->input);
+      if (filter->is_operand_check) return text;
       add_condition(text, filter->is_one_time ? "One-Time Filter" : "Filter", filter->condition);
       return text;
     }

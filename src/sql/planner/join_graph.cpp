@@ -168,11 +168,6 @@ class GraphBuilder {
     JoinItem& first_item = graph_.items[items.find_first()];
     if (items.count() == 1 && first_item.kind == JoinKind::kInner) {
       first_item.local_conditions.push_back(condition);
-    } else if (remove_error_guards(condition) != condition) {
-      // As an index key, its operand would be evaluated on another item's rows without the guard.
-      graph_.conditions.push_back({make_expression(ExpressionKind::kCoalesce, TypeId::kBool,
-                                                   {condition, make_boolean(false)}),
-                                   std::move(items)});
     } else {
       graph_.conditions.push_back({condition, std::move(items)});
     }

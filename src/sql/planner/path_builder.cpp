@@ -6,11 +6,25 @@
 #include <tuple>
 #include <utility>
 
+#include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/planner/condition_order.h"
 #include "sql/planner/cost_model.h"
 
 namespace holdfast::sql {
+namespace {
+
+// Returns whether `expression` has a subquery that runs, or is searched, for each row.
+bool has_row_subquery(const Expression& expression) {
+  check_stack_depth();
+  if (!expression.has_subquery || !expression.has_slot) return false;
+  return expression.kind == ExpressionKind::kSubquery ||
+         std::ranges::any_of(expression.arguments, [](const ExpressionPtr& argument) {
+           return has_row_subquery(*argument);
+         });
+}
+
+}  // namespace
 
 Path add_filter(const PlannerState& state, Path input, const ExpressionList& conditions) {
   if (conditions.empty()) return input;
@@ -25,10 +39,11 @@ Path add_projection(Path input, std::vector<SlotAssignment> assignments) {
 }
 
 ExpressionPtr make_filter_condition(ExpressionList conditions) {
-  std::multimap<std::tuple<bool, bool, bool>, ExpressionPtr> conditions_by_rank;
+  std::multimap<std::tuple<bool, bool, bool, bool>, ExpressionPtr> conditions_by_rank;
   for (const ExpressionPtr& condition : conditions) {
     conditions_by_rank.emplace(
-        std::tuple(condition->is_volatile(), condition->has_subquery, can_fail_on_row(*condition)),
+        std::tuple(condition->is_volatile(), condition->has_subquery, has_row_subquery(*condition),
+                   can_fail_on_row(*condition)),
         condition);
   }
   std::ranges::copy(std::views::values(conditions_by_rank), conditions.begin());

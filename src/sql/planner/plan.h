@@ -151,6 +151,7 @@ struct FilterNode {
   // `condition` reads no slot of the input. It is evaluated once at each start, and the input is
   // not started unless it passes.
   bool is_one_time = false;
+  bool is_operand_check = false;  // It only tests whether operands fail, so EXPLAIN omits it.
 };
 
 // Performs the assignments in order for each input row.
@@ -263,6 +264,7 @@ struct RowSource {
 struct AppendNode {
   std::vector<RowSource> inputs;
   std::vector<Slot> slots;
+  bool has_fallback = false;  // The second input runs only if a key of the first one fails.
 };
 
 // INTERSECT or EXCEPT. NULLs are equal.
@@ -438,7 +440,8 @@ inline constexpr TreeId kSavedOperatorState{};
 
 struct StatementPlan {
   CommandKind command = CommandKind::kSelect;
-  RowSource root;  // The row count of the command tag is the number of its rows.
+  RowSource root;               // The row count of the command tag is the number of its rows.
+  ExpressionPtr operand_check;  // Precedes `root`. May be null. See constant_operands.h.
   // Parallel to root.outputs. Absent for DML without RETURNING.
   std::optional<std::vector<ResultColumn>> columns;
   std::vector<SubqueryPlan> subqueries;  // An element that no expression uses has a null plan.

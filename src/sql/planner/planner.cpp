@@ -115,6 +115,7 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
   state.is_locking_select &= find_resumable_scan(statement, *path.plan) == nullptr;
   finalize_plan(state, {path.plan, query.outputs}, *plan);
 
+  plan->operand_check = std::move(state.operand_check);
   plan->command = get_command_kind(query);
   if (!query.has_write() || !query.columns.empty()) plan->columns = query.columns;
   plan->slot_count = static_cast<Slot>(statement.slots.size());

@@ -14,35 +14,37 @@ bool is_connective(const Expression& expression) {
 }
 
 // Returns null if every row passes.
-ExpressionPtr make_prefilter(const ExpressionPtr& condition, const SlotSet& slots,
+ExpressionPtr make_prefilter(const ExpressionPtr& condition,
                              absl::FunctionRef<bool(const Expression&)> is_usable) {
   check_stack_depth();
   if (is_connective(*condition)) {
     ExpressionList operands;
     for (const ExpressionPtr& argument : condition->arguments) {
-      operands.push_back(make_prefilter(argument, slots, is_usable));
+      operands.push_back(make_prefilter(argument, is_usable));
     }
     const bool has_omission = std::erase(operands, nullptr) > 0;
     if (condition->kind == ExpressionKind::kAnd) return make_condition(operands);
     return has_omission ? nullptr : make_or(operands);
   }
   if (!is_usable(*condition)) return nullptr;
-  if (!can_fail_on_row(*condition, &slots)) return condition;
-  return make_expression({.kind = ExpressionKind::kCall,
-                          .type_id = TypeId::kBool,
-                          .arguments = {condition},
-                          .function = &kErrorGuardFunction,
-                          .argument_types = {TypeId::kBool}});
+  return can_fail_on_row(*condition) ? make_error_guard(condition) : condition;
 }
 
 }  // namespace
 
 const Function kErrorGuardFunction{"true_on_error", {TypeId::kBool}, TypeId::kBool};
 
-void append_prefilter(const ExpressionPtr& condition, const SlotSet& slots,
-                      ExpressionList& conjuncts,
+ExpressionPtr make_error_guard(ExpressionPtr condition) {
+  return make_expression({.kind = ExpressionKind::kCall,
+                          .type_id = TypeId::kBool,
+                          .arguments = {std::move(condition)},
+                          .function = &kErrorGuardFunction,
+                          .argument_types = {TypeId::kBool}});
+}
+
+void append_prefilter(const ExpressionPtr& condition, ExpressionList& conjuncts,
                       absl::FunctionRef<bool(const Expression&)> is_usable) {
-  if (const ExpressionPtr prefilter = make_prefilter(condition, slots, is_usable)) {
+  if (const ExpressionPtr prefilter = make_prefilter(condition, is_usable)) {
     append_conjuncts(prefilter, conjuncts);
   }
 }

@@ -11,19 +11,21 @@
 namespace holdfast::sql {
 
 // A call of this function returns its boolean argument, or true if that raises a data error. The
-// evaluator implements it. An argument with a subquery counts as true and only selects index
-// ranges, because a subquery cannot continue after an error.
+// evaluator implements it.
 extern const Function kErrorGuardFunction;
 
 inline bool is_error_guard(const Expression& expression) {
   return expression.function == &kErrorGuardFunction;
 }
 
-// Appends the prefilter of `condition`, which reads the rows in `slots`, to `conjuncts`. It omits
+// Appends the prefilter of `condition` to `conjuncts`. It omits
 // the operands of AND and OR that `is_usable` rejects. Precondition: `condition` is not volatile.
 void append_prefilter(
-    const ExpressionPtr& condition, const SlotSet& slots, ExpressionList& conjuncts,
+    const ExpressionPtr& condition, ExpressionList& conjuncts,
     absl::FunctionRef<bool(const Expression&)> is_usable = [](const Expression&) { return true; });
+
+// Returns `condition` inside an error guard.
+ExpressionPtr make_error_guard(ExpressionPtr condition);
 
 // Returns `condition` without error guards, for choosing an index. It must not be evaluated.
 ExpressionPtr remove_error_guards(const ExpressionPtr& condition);

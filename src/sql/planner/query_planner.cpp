@@ -6,6 +6,7 @@
 
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/planner/constant_operands.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/path_builder.h"
@@ -288,7 +289,17 @@ Path plan_query(PlannerState& state, BoundQuery& query, double row_goal) {
   check_stack_depth();
   state.access.check_interrupts();
   simplify_query(state, query);
-  return QueryPlanner(state, query, row_goal).plan_clauses();
+  Path path = QueryPlanner(state, query, row_goal).plan_clauses();
+  ExpressionPtr check = state.has_view_rows ? make_operand_check(query) : nullptr;
+  if (check == nullptr) return path;
+  if (&query != state.statement.query.get()) {
+    return attach_plan(path, FilterNode{.input = path.plan,
+                                        .condition = std::move(check),
+                                        .is_one_time = true,
+                                        .is_operand_check = true});
+  }
+  state.operand_check = std::move(check);
+  return path;
 }
 
 }  // namespace holdfast::sql

@@ -50,6 +50,26 @@ bool has_positive_limit(const BoundQuery& query) {
          (limit.constant.is_null() || limit.constant.get_integer() > 0);
 }
 
+// Returns whether merging a derived table of `relation` may replace a column by a fallible value.
+bool has_fallible_column(const Relation& relation) {
+  check_stack_depth();
+  const auto test_input = [](const RelationPtr& input) { return has_fallible_column(*input); };
+  return std::visit(
+      Overloaded{
+          [&](const QueryRelation& node) {
+            return test_input(node.query->from) ||
+                   std::ranges::any_of(node.query->outputs, [](const ExpressionPtr& output) {
+                     return can_fail_on_row(*output);
+                   });
+          },
+          [](const CteRelation&) { return true; },
+          [&](const InnerJoin& node) { return std::ranges::any_of(node.inputs, test_input); },
+          [&](const OuterJoin& node) { return test_input(node.left) || test_input(node.right); },
+          [](const auto&) { return false; },
+      },
+      relation.node);
+}
+
 // `reads_locked_rows`: an enclosing query may lock rows whose columns `query` reads.
 void simplify_nested_query(PlannerState& state, BoundQuery& query, bool reads_locked_rows);
 
@@ -64,6 +84,7 @@ class Simplifier {
     // Subqueries are converted first, because merging a derived table can duplicate expressions.
     if (std::ranges::any_of(query_.conditions, &Expression::has_subquery)) {
       local_slots_ = get_assigned_slots(*query_.from);
+      has_fallible_derived_column_ = has_fallible_column(*query_.from);
       std::erase_if(query_.conditions,
                     [&](const ExpressionPtr& condition) { return convert_to_join(*condition); });
     }
@@ -94,6 +115,8 @@ class Simplifier {
                             !get_outer_slots(*inner.from).empty())) {
         return false;
       }
+      // The join would evaluate the subquery's parameters, and what they stand for, on hidden rows.
+      if (is_condition_barrier(inner) && has_fallible_derived_column_) return false;
       inline_parameters(subquery, call);
       add_join(is_negated ? JoinKind::kAnti : JoinKind::kSemi, inner.from, inner.conditions);
       return true;
@@ -166,31 +189,33 @@ class Simplifier {
     }
     const SlotSubstitution substitution = make_substitution(node.slots, inner.outputs);
     if (is_condition_barrier(inner)) {
-      if (has_fallible_condition(inner, substitution)) return;
+      if (can_join_fail(query_, &relation) || has_fallible_output(substitution)) return;
       query_.has_view_rows = true;
     }
     relation.node = InnerJoin{{inner.from}, inner.conditions};
     substitute_in_query(query_, substitution);
   }
 
-  // Returns whether FROM or WHERE could fail on a row of `inner` after `substitution`.
-  bool has_fallible_condition(const BoundQuery& inner, const SlotSubstitution& substitution) {
-    const SlotSet inner_slots = get_assigned_slots(*inner.from);
-    bool can_fail = false;
+  // Returns whether FROM or WHERE reads an output of `inner` that could fail.
+  bool has_fallible_output(const SlotSubstitution& substitution) {
+    SlotSet fallible_slots;
+    for (const auto& [slot, output] : substitution) {
+      if (can_fail_on_row(*output)) fallible_slots.insert(slot);
+    }
+    bool is_read = false;
     const auto test_expression = [&](ExpressionPtr& expression) {
-      const ExpressionPtr merged_expression = substitute_slots(expression, substitution);
-      can_fail |=
-          merged_expression != expression && can_fail_on_row(*merged_expression, &inner_slots);
+      is_read |= reads_any_slot(*expression, fallible_slots);
     };
     visit_expressions(*query_.from, test_expression);
     std::ranges::for_each(query_.conditions, test_expression);
-    return can_fail;
+    return is_read;
   }
 
   PlannerState& state_;
   BoundQuery& query_;
   const bool is_rechecked_;
   SlotSet local_slots_;
+  bool has_fallible_derived_column_ = false;
   int converted_subquery_count_ = 0;
 };
 
@@ -213,7 +238,7 @@ void move_having_to_where(BoundQuery& query) {
     }
     ExpressionPtr row_condition = substitute_slots(condition, substitution);
     if (is_barrier && can_fail_on_row(*row_condition)) {
-      append_prefilter(row_condition, get_slots(*row_condition), query.conditions);
+      append_prefilter(row_condition, query.conditions);
       return false;
     }
     query.conditions.push_back(std::move(row_condition));
@@ -223,6 +248,7 @@ void move_having_to_where(BoundQuery& query) {
 
 void simplify_nested_query(PlannerState& state, BoundQuery& query, bool reads_locked_rows) {
   if (std::exchange(query.is_simplified, true)) return;
+  state.has_view_rows |= query.has_view_rows;
   move_having_to_where(query);
   Simplifier(state, query, reads_locked_rows).run();
 }
@@ -268,23 +294,18 @@ BoundQuery push_down_conditions(const BoundQuery& query, const std::vector<Slot>
   }
   const SlotSubstitution substitution = make_substitution(slots, query.outputs);
   const bool is_barrier = is_condition_barrier(query);
-  const bool is_lateral = !get_outer_slots(result).empty();
-  SlotSet output_slots;
-  for (const ExpressionPtr& output : query.outputs) collect_slots(*output, output_slots);
   for (const ExpressionPtr& condition : conditions) {
     ExpressionPtr inner_condition;
-    // An index scan would evaluate a guarded operand on the outer row, which may be hidden.
-    const bool can_lose_guard = is_lateral && remove_error_guards(condition) != condition;
-    if (accepts_conditions && !condition->is_volatile() && !can_lose_guard &&
+    if (accepts_conditions && !condition->is_volatile() &&
         !reads_any_slot(*condition, unavailable_slots)) {
       inner_condition = substitute_slots(condition, substitution);
     }
     ExpressionList& inner_conditions = query.is_aggregated ? result.having : result.conditions;
     if (inner_condition == nullptr) {
       remaining_conditions.push_back(condition);
-    } else if (is_barrier && can_fail_on_row(*inner_condition, &output_slots)) {
+    } else if (is_barrier && can_fail_on_row(*inner_condition)) {
       remaining_conditions.push_back(condition);
-      append_prefilter(inner_condition, output_slots, inner_conditions);
+      append_prefilter(inner_condition, inner_conditions);
     } else {
       append_conjuncts(inner_condition, inner_conditions);
     }

@@ -7,6 +7,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/planner/condition_order.h"
 #include "sql/planner/cost_model.h"
+#include "sql/planner/equal_rows.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/path_builder.h"
 #include "sql/planner/prefilters.h"
@@ -68,31 +69,6 @@ std::vector<BoundQuery*> collect_union_inputs(const SetRelation& node) {
     }
   }
   return inputs;
-}
-
-// Returns whether equal values of `type` are identical, unlike 2.5 and 2.50. An omission is safe.
-bool has_unique_representation(TypeId type) {
-  using enum TypeId;
-  return type == kBool || type == kInt2 || type == kInt4 || type == kInt8 || type == kText ||
-         type == kVarchar || type == kDate || type == kTimestamp || type == kTimestampTz ||
-         type == kUuid || type == kBytea;
-}
-
-// Returns whether `condition` has one result for all rows that `node` takes for equal.
-bool treats_equal_rows_alike(const Expression& condition, const SetRelation& node) {
-  SlotSet ambiguous_slots;
-  for (const TypedSlot& column : node.slots) {
-    if (!has_unique_representation(column.type_id)) ambiguous_slots.insert(column.slot);
-  }
-  if (!reads_any_slot(condition, ambiguous_slots)) return true;
-  if (condition.kind == ExpressionKind::kIsNull)
-    return condition.arguments[0]->kind == ExpressionKind::kSlot;
-  return std::ranges::any_of(get_key_comparisons(condition), [&](const KeyComparison& comparison) {
-    const auto column = std::ranges::find(node.slots, comparison.operand->index, &TypedSlot::slot);
-    return comparison.operand->kind == ExpressionKind::kSlot && column != node.slots.end() &&
-           have_same_family(column->type_id, comparison.operand_type) &&
-           !reads_any_slot(*comparison.value, ambiguous_slots);
-  });
 }
 
 // Returns the cheapest plan of a relation that is not a stored table.
@@ -240,7 +216,6 @@ class RelationPlanner {
   Path plan_node(const SetRelation& node) {
     ExpressionList input_conditions;
     ExpressionList output_conditions;
-    const SlotSet slots = get_assigned_slots(*relation_);
     for (const ExpressionPtr& condition : conditions_) {
       const bool can_push_down = node.recursive_cte == nullptr && !condition->is_volatile();
       const bool is_except = node.kind == ast::SetOperation::Kind::kExcept;
@@ -248,8 +223,8 @@ class RelationPlanner {
       // In the left input of EXCEPT, the condition itself could fail on a row that is removed. In
       // the right one, telling equal rows apart would keep a row of the left one.
       if (can_push_down && is_except) {
-        append_prefilter(condition, slots, input_conditions, [&](const Expression& operand) {
-          return treats_equal_rows_alike(operand, node);
+        append_prefilter(condition, input_conditions, [&](const Expression& operand) {
+          return treats_equal_rows_alike(operand, node.slots);
         });
       }
     }

@@ -7,6 +7,8 @@
 
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/implication.h"
+#include "sql/planner/condition_order.h"
+#include "sql/planner/constant_operands.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/key_conditions.h"
 #include "sql/planner/path_builder.h"
@@ -93,6 +95,11 @@ class ScanBuilder {
     return {attach_plan(path, std::move(node_)), std::move(key_input_slots_)};
   }
 
+  // The values of the built scan that come from a prefilter and can fail.
+  [[nodiscard]] const ExpressionList& get_guarded_values() const { return guarded_values_; }
+  // Returns whether the condition of such a value fails on every row if the value does.
+  [[nodiscard]] bool are_guarded_values_strict() const { return are_guarded_values_strict_; }
+
  private:
   [[nodiscard]] bool is_secondary() const {
     return index_ != nullptr && !index_->definition->is_primary;
@@ -128,9 +135,16 @@ class ScanBuilder {
       selectivity_ *= estimate_selectivity(request_.state, *request_.conditions[index]);
     }
     if (condition.is_exact) is_consumed_[index] = true;
-    if (condition.comparison.value != nullptr) {
-      collect_slots(*condition.comparison.value, key_input_slots_);
-    }
+    if (condition.comparison.value != nullptr) use_value(condition.comparison.value, index);
+  }
+
+  void use_value(const ExpressionPtr& value, std::size_t condition_index) {
+    collect_slots(*value, key_input_slots_);
+    const ExpressionPtr& condition = request_.conditions[condition_index];
+    if (condition == request_.guarded_conditions[condition_index] || !can_fail_on_row(*value))
+      return;
+    guarded_values_.push_back(value);
+    are_guarded_values_strict_ &= condition->function != nullptr;
   }
 
   // A lower rank yields fewer key combinations.
@@ -194,7 +208,7 @@ class ScanBuilder {
           break;
         }
         bound.later_values.push_back(field.value);
-        collect_slots(*field.value, key_input_slots_);
+        use_value(field.value, condition.condition_index);
       }
       // The binder has added a separate bound on the first field of a row comparison.
       if (bound.later_values.empty() && !condition.later_comparisons.empty()) continue;
@@ -287,16 +301,40 @@ class ScanBuilder {
   std::set<std::size_t> used_conditions_;
   std::map<std::size_t, TupleList> tuple_lists_;  // By condition index.
   SlotSet key_input_slots_;
+  ExpressionList guarded_values_;
+  bool are_guarded_values_strict_ = true;
   double selectivity_ = 1;
   double seek_count_ = 1;
   bool has_list_ = false;
 };
 
+double get_scan_cost(const ScanPath& scan) { return scan.path.total_cost; }
+
+// A prefilter passes every row if its operand fails. So `path`, whose keys are `values`, gives way
+// to `fallback` at each start at which one of them does.
+Path add_fallback_scan(const Path& path, const ExpressionList& values, const Path& fallback) {
+  ExpressionList evaluations(values.size());
+  std::ranges::transform(values, evaluations.begin(), discard_value);
+  const ExpressionPtr has_error = make_error_guard(make_or(evaluations));
+  const auto make_input = [](const Path& input, ExpressionPtr condition) {
+    return RowSource{attach_plan(input, FilterNode{input.plan, std::move(condition),
+                                                   /*is_one_time=*/true, /*is_operand_check=*/true})
+                         .plan};
+  };
+  return attach_plan(path, AppendNode{.inputs = {make_input(path, make_not(has_error)),
+                                                 make_input(fallback, has_error)},
+                                      .has_fallback = true});
+}
+
+enum class GuardedKeys : std::uint8_t { kUsed, kUnused };
+
 std::vector<ScanPath> plan_tree_scans(PlannerState& state, const TableRelation& table,
                                       const ExpressionList& guarded_conditions,
-                                      const OrderRequest& order) {
-  ExpressionList conditions(guarded_conditions.size());
-  std::ranges::transform(guarded_conditions, conditions.begin(), remove_error_guards);
+                                      const OrderRequest& order,
+                                      GuardedKeys guarded_keys = GuardedKeys::kUsed) {
+  ExpressionList conditions = guarded_conditions;
+  if (guarded_keys == GuardedKeys::kUsed)
+    std::ranges::transform(conditions, conditions.begin(), remove_error_guards);
   ScanRequest request{state, table, conditions, guarded_conditions, order};
   for (Slot slot = table.first_slot; slot < table.get_key_slot(); ++slot) {
     request.table_slots.insert(slot);
@@ -306,9 +344,25 @@ std::vector<ScanPath> plan_tree_scans(PlannerState& state, const TableRelation& 
   request.output_rows = request.table_rows * estimate_selectivity(state, conditions);
 
   std::vector<ScanPath> scans;
+  std::optional<Path> fallback;
   const auto add_scan = [&](const BoundIndex* index, TreeId tree_id) {
     if (state.resumed_tree_id.value_or(tree_id) != tree_id) return;
-    scans.push_back(ScanBuilder(request, index).build_path());
+    ScanBuilder builder(request, index);
+    Path& path = scans.emplace_back(builder.build_path()).path;
+    if (builder.get_guarded_values().empty()) return;
+    if (!fallback) {
+      fallback = std::ranges::min(
+                     plan_tree_scans(state, table, guarded_conditions, {}, GuardedKeys::kUnused),
+                     {}, get_scan_cost)
+                     .path;
+    }
+    path = add_fallback_scan(path, builder.get_guarded_values(), *fallback);
+    // Otherwise the condition above fails on each row of the fallback, so their order is
+    // immaterial.
+    if (!builder.are_guarded_values_strict()) {
+      path.is_ordered = order.keys.empty();
+      path.has_at_most_one_row = false;
+    }
   };
   if (table.table->find_primary_key() == nullptr) add_scan(nullptr, table.table->tree_id);
   for (const BoundIndex& index : table.indexes) {
@@ -323,8 +377,6 @@ std::vector<ScanPath> plan_tree_scans(PlannerState& state, const TableRelation& 
   }
   return scans;
 }
-
-double get_scan_cost(const ScanPath& scan) { return scan.path.total_cost; }
 
 // Concatenates one scan for each branch of the OR at `condition_index`. Each scan filters out the
 // rows of the earlier branches, so no row is repeated. Returns nothing unless it beats
@@ -374,9 +426,6 @@ std::vector<ScanPath> plan_scans(PlannerState& state, const TableRelation& table
         condition.arguments.size() > remaining_branch_count) {
       continue;
     }
-    // Such a guard passes rows outside its index range, which the later branches would then skip.
-    if (condition.has_subquery && remove_error_guards(conditions[index]) != conditions[index])
-      continue;
     remaining_branch_count -= condition.arguments.size();
     const Path cheapest = std::ranges::min(scans, {}, get_scan_cost).path;
     if (auto scan = plan_branch_scans(state, table, conditions, index, cheapest)) {

@@ -56,6 +56,12 @@ TEST_F(ViewConditionsTest, NoConditionFailsOnARowThatAViewHides) {
              "SELECT id FROM own WHERE id = 9 OR lower(code) LIKE '1%' AND code::int > 0",
              "SELECT id FROM own WHERE code::int = (SELECT 1) OR id = 9",
              "SELECT id FROM own WHERE code::int > 0 ORDER BY id DESC LIMIT 1",
+             "SELECT id FROM own WHERE (SELECT code::int) > 0",
+             "SELECT id FROM own WHERE (SELECT 1 FROM booking WHERE own.code <> '1' OR id = 1) = 1",
+             "SELECT id FROM own WHERE (WITH c AS MATERIALIZED (SELECT code::int) TABLE c) = 1",
+             "SELECT id FROM own WHERE CASE WHEN 0 = 0 THEN id ELSE 1 / 0 END = 1",
+             "SELECT id FROM own WHERE CASE 0 WHEN 0 THEN id ELSE 1 / 0 END = 1",
+             "SELECT id FROM own WHERE '' = '' OR id = ''::text::int",
          }) {
       EXPECT_EQ(run_sql(query), "1") << definition << "\n" << query;
     }
@@ -68,6 +74,19 @@ TEST_F(ViewConditionsTest, ConditionsThatCannotFailReachTheIndexesOfAJoinView) {
               HasSubstr("booking_code"));
   EXPECT_THAT(run_sql("EXPLAIN SELECT * FROM own WHERE id = 1 + 1 AND code::int > 0"),
               Not(HasSubstr("Seq Scan")));
+}
+
+TEST_F(ViewConditionsTest, AnIndexKeyFromAnotherTableFailsOnlyForAVisibleRow) {
+  set_up_database(R"(
+      CREATE TABLE trip (id int PRIMARY KEY, owner_id int);
+      INSERT INTO trip SELECT id, 1 FROM generate_series(1, 5000) id;
+      CREATE VIEW own AS SELECT b.id, code, t.id AS trip_id FROM booking b, trip t
+          WHERE owner_id >= b.id)");
+  const std::string query = "SELECT trip_id FROM own WHERE id IN (1, 2) AND trip_id = code::int";
+  EXPECT_THAT(run_sql("EXPLAIN " + query), HasSubstr("trip_pkey"));
+  EXPECT_EQ(run_sql(query), "1");
+  set_up_database("UPDATE trip SET owner_id = 2 WHERE id = 7");
+  EXPECT_THAT(run_sql(query), HasSubstr("22P02"));
 }
 
 TEST_F(ViewConditionsTest, AConditionStillFailsOnAVisibleRow) {
