@@ -16,6 +16,6 @@ A statement must see what their former holder has committed, so the write thread
 `pg_locks` at first took the new record for a waiter; the case of the deadlock showed that.
 
 **Cost.** At `READ COMMITTED`, each statement that writes or locks adds two small records to the stream. This was not measured. The first
-attempt still occupies `total_memory_limit`, so a restart near that limit can fail with 53200.
+attempt still occupied `total_memory_limit`, which [a later fix](restart-doubles-undo.md) ended.
 
 **Tests.** `tests/unit/engine/restarted_statement_test.cpp`.

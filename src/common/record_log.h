@@ -13,7 +13,7 @@
 namespace holdfast {
 
 // An append-only sequence of encoded records in memory. Appending never moves earlier records, so
-// views into them, and cursors, stay valid for the life of the log.
+// views into them, and cursors, stay valid until free_chunks_before() passes them.
 template <typename Record>
 class RecordLog {
  public:
@@ -50,6 +50,15 @@ class RecordLog {
     return record;
   }
 
+  // The records of those chunks still count in get_record_count() and get_memory_size().
+  void free_chunks_before(const Cursor& cursor) {
+    for (std::size_t index = cursor.chunk_index; index > 0 && !chunks_[index - 1].empty(); --index)
+      std::string().swap(chunks_[index - 1]);
+  }
+
+  [[nodiscard]] std::size_t get_chunk_capacity(const Cursor& cursor) const {
+    return chunks_[cursor.chunk_index].capacity();
+  }
   [[nodiscard]] std::size_t get_record_count() const { return record_count_; }
   [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
 

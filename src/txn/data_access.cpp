@@ -54,11 +54,10 @@ LockRequest make_writer_lock(const WriteSet& write_set, TreeId tree_id, std::str
 }
 
 // Returns whether a read that has skipped a version of `write_set` may continue below it after a
-// suspension. The predecessors of a rolled-back version may be forgotten, and so seem visible.
+// suspension.
 bool can_resume_after(const WriteSet& write_set, ReadMode mode) {
-  return write_set.state != WriteState::kRolledBack &&
-         (mode == ReadMode::kSnapshot ||
-          (mode == ReadMode::kLatest && write_set.state != WriteState::kPublished));
+  return mode == ReadMode::kSnapshot ||
+         (mode == ReadMode::kLatest && write_set.state != WriteState::kPublished);
 }
 
 // DROP, TRUNCATE and COMMIT need the system trees, so only new definitions are refused there.
@@ -92,6 +91,7 @@ DataAccess::Resolution DataAccess::resolve_version(TreeId tree_id, std::string_v
   const TransactionTable& table = manager_.versions.get_table();
   entry.is_newer_than_snapshot = false;
   entry.is_from_current_command = false;
+  const std::string_view tree_entry = stored_entry;
   if (position) {
     stored_entry = resume_chain(tree_id, stored_entry, mode, entry.key, *position);
     position.reset();
@@ -106,7 +106,8 @@ DataAccess::Resolution DataAccess::resolve_version(TreeId tree_id, std::string_v
       return {version.is_tombstone ? Resolution::Kind::kAbsent : Resolution::Kind::kVisible, {}};
     }
     if (version_count >= kVersionCountPerStep && can_resume_after(*write_set, mode)) {
-      position = std::make_unique<ChainPosition>(write_set->id, std::string(entry.key));
+      position = std::make_unique<ChainPosition>(write_set->id, decode_version(tree_entry).write_id,
+                                                 std::string(entry.key));
       return {Resolution::Kind::kPaused, {}};
     }
     stored_entry = write_set->find_previous_entry(tree_id, entry.key);
@@ -118,9 +119,12 @@ std::string_view DataAccess::resume_chain(TreeId tree_id, std::string_view store
                                           ReadMode mode, std::string_view key,
                                           const ChainPosition& position) const {
   const WriteSet* write_set = manager_.versions.get_table().find_write_set(position.write_id);
-  return write_set != nullptr && position.key == key && can_resume_after(*write_set, mode)
-             ? write_set->find_previous_entry(tree_id, key)
-             : stored_entry;
+  if (write_set == nullptr || position.key != key || !can_resume_after(*write_set, mode))
+    return stored_entry;
+  // Undone versions are forgotten or discarded once the tree entry no longer leads to them.
+  if (write_set->is_undone() && decode_version(stored_entry).write_id != position.stored_write_id)
+    return stored_entry;
+  return write_set->find_previous_entry(tree_id, key);
 }
 
 std::optional<Entry> DataAccess::read_entry(TreeId tree_id, std::string_view key, ReadMode mode) {

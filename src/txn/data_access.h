@@ -273,6 +273,7 @@ class DataAccess {
   // The last version that a paused read has skipped.
   struct ChainPosition {
     WriteId write_id{};
+    WriteId stored_write_id{};  // Of the tree entry at that time.
     std::string key;
   };
 

@@ -110,7 +110,8 @@ void TransactionTable::reserve_write_sets(SessionId session_id, WriteId first_wr
 
 void TransactionTable::add_to_reservation(std::shared_ptr<WriteSet> write_set) {
   Reservation& reservation = reservations_[write_set->session_id];
-  reservation.memory_size += write_set->get_memory_size();
+  write_set->reserved_size_ = write_set->get_memory_size();
+  reservation.memory_size += write_set->reserved_size_;
   reservation.write_sets.push_back(std::move(write_set));
 }
 
@@ -262,6 +263,35 @@ void TransactionTable::remember_write(WriteSet& write_set, const UndoRecord& rec
       added_size;
 }
 
+void TransactionTable::discard_overwritten_undo(WriteId write_id, TreeId tree_id,
+                                                std::string_view key) {
+  for (WriteSet* next = find_write_set(write_id); next != nullptr && next->is_undone();) {
+    WriteSet& write_set = *next;
+    const std::string_view entry = write_set.find_previous_entry(tree_id, key);
+    next = entry.empty() ? nullptr : find_write_set(decode_version(entry).write_id);
+    if (write_set.state != WriteState::kReserved || entry.empty()) continue;
+    capture_write_set(write_set);
+    const std::lock_guard lock(index_.get_latch(write_set.id));
+    memory_size_ -= write_set.get_memory_size();
+    checkpoint_size_ -= write_set.get_checkpoint_size();
+    write_set.discard_record(tree_id, key);
+    memory_size_ += write_set.get_memory_size();
+    checkpoint_size_ += write_set.get_checkpoint_size();
+    if (write_set.dropped_chunk_size_ > 0) compacted_ids_.insert(write_set.id);
+  }
+  free_discarded_undo();
+}
+
+// Readers find records through the index, which has none in those chunks.
+void TransactionTable::free_discarded_undo() {
+  if (compacted_ids_.empty() || !capture_.expired()) return;
+  for (const WriteId write_id : std::exchange(compacted_ids_, {})) {
+    WriteSet* write_set = find_write_set(write_id);
+    if (write_set != nullptr && write_set->state == WriteState::kReserved)
+      write_set->undo_log_.free_chunks_before(write_set->uncleaned_cursor_);
+  }
+}
+
 void TransactionTable::skip_cleaned_record(WriteSet& write_set) {
   capture_write_set(write_set);
   checkpoint_size_ -= write_set.get_checkpoint_size();
@@ -282,7 +312,7 @@ std::size_t TransactionTable::sum_reserved_size(SessionId session_id,
   if (reservation == reservations_.end()) return 0;
   std::size_t size = 0;
   for (const auto& write_set : reservation->second.write_sets) {
-    if (write_set->id >= first_write_id) size += write_set->get_memory_size();
+    if (write_set->id >= first_write_id) size += write_set->reserved_size_;
   }
   return size;
 }

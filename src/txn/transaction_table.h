@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
@@ -102,6 +103,11 @@ class TransactionTable {
 
   // Calls WriteSet::remember_write() and accounts for the memory.
   void remember_write(WriteSet& write_set, const UndoRecord& record, bool is_tombstone = false);
+  // Called after a write has replaced a version of the undone write set `write_id`, which made the
+  // undone versions of `key` unreachable. Frees their undo records in reserved write sets.
+  void discard_overwritten_undo(WriteId write_id, TreeId tree_id, std::string_view key);
+  // Frees the memory that the function above had to leave to a capture, if that has ended.
+  void free_discarded_undo();
   // Notes that the key of WriteSet::find_uncleaned_record() is clean, so checkpoints omit it.
   void skip_cleaned_record(WriteSet& write_set);
   // The sum of WriteSet::get_checkpoint_size().
@@ -113,7 +119,7 @@ class TransactionTable {
   // Returns the LSN up to which a purge frees `size` bytes, or an earlier commit's if that takes
   // too many write sets for one step. Precondition: 0 < `size` <= get_retained_size().
   [[nodiscard]] Lsn find_purge_lsn(std::size_t size) const;
-  // Of the session's unpublished write sets, including reserved ones.
+  // Of the session's unpublished write sets, including reserved ones at their size of that time.
   [[nodiscard]] std::size_t get_session_memory_size(SessionId session_id) const;
   // Of its reserved write sets from `first_write_id` on.
   [[nodiscard]] std::size_t sum_reserved_size(SessionId session_id, WriteId first_write_id) const;
@@ -163,6 +169,7 @@ class TransactionTable {
   std::deque<std::shared_ptr<WriteSet>> published_write_sets_;  // In commit order.
   // The published write sets from a checkpoint or an image, which precede those above.
   absl::btree_multimap<Lsn, std::shared_ptr<WriteSet>> restored_write_sets_;
+  absl::btree_set<WriteId> compacted_ids_;  // Reserved write sets that may have chunks to free.
   std::weak_ptr<WriteSetCapture> capture_;
   std::uint32_t capture_number_ = 0;
   std::size_t memory_size_ = 0;

@@ -79,10 +79,22 @@ void VersionStore::apply_record(const DataRecord& record, Lsn lsn) {
       record);
 }
 
-void VersionStore::remember_write(const TreeSlot& slot, const WriteRecord& record) {
+void VersionStore::replace_entry(TreeSlot& slot, const WriteRecord& record,
+                                 std::string_view entry) {
+  const std::string_view stored_entry = slot.get_value().value_or(std::string_view());
+  const std::string_view previous_entry =
+      table_.skip_rolled_back_versions(record.tree_id, record.key, stored_entry);
+  const bool has_undone_version =
+      !stored_entry.empty() && previous_entry.data() != stored_entry.data();
+  const WriteId undone_id = has_undone_version ? decode_version(stored_entry).write_id : WriteId{};
+  remember_write(record, previous_entry);
+  slot.put_value(entry);
+  // Until the leaf has changed, a worker may follow its entry into the undo.
+  if (has_undone_version) table_.discard_overwritten_undo(undone_id, record.tree_id, record.key);
+}
+
+void VersionStore::remember_write(const WriteRecord& record, std::string_view previous_entry) {
   WriteSet& write_set = edit_write_set(record.write_id);
-  const std::string_view previous_entry = table_.skip_rolled_back_versions(
-      record.tree_id, record.key, slot.get_value().value_or(std::string_view()));
   if (previous_entry.empty() || decode_version(previous_entry).write_id != record.write_id) {
     table_.remember_write(write_set, {record.tree_id, record.key, previous_entry}, !record.payload);
   } else if (!record.payload && !write_set.inserted_ranges.empty() &&
@@ -97,16 +109,15 @@ void VersionStore::remember_write(const TreeSlot& slot, const WriteRecord& recor
 }
 
 void VersionStore::apply_write(TreeSlot& slot, const AssembledWriteRecord& record) {
-  remember_write(slot, {record.write_id, record.tree_id, record.key, ""});
-  slot.put_value(*assembler_.take_entry(edit_write_set(record.write_id).session_id));
+  replace_entry(slot, {record.write_id, record.tree_id, record.key, ""},
+                *assembler_.take_entry(edit_write_set(record.write_id).session_id));
 }
 
 void VersionStore::apply_write(TreeSlot& slot, const WriteRecord& record) {
-  remember_write(slot, record);
   entry_buffer_.clear();
   append_version(entry_buffer_,
                  {record.write_id, !record.payload, record.payload.value_or(std::string_view())});
-  slot.put_value(entry_buffer_);
+  replace_entry(slot, record, entry_buffer_);
 }
 
 // This node's leaves may be filled differently from the primary's.
@@ -170,6 +181,7 @@ void VersionStore::apply_purge(Lsn lsn) {
   state_.purged_lsn = lsn;
   store_relaxed(shared_state_.purged_lsn, lsn);
   cleaner_.start_purge(lsn);
+  table_.free_discarded_undo();
 }
 
 void VersionStore::apply_epoch_start(const EpochStartRecord& record, Lsn lsn) {

@@ -119,8 +119,9 @@ class VersionStore {
   [[nodiscard]] Lsn choose_purge_horizon(SnapshotHorizon workers);
   void apply_write(TreeSlot& slot, const WriteRecord& record);
   void apply_write(TreeSlot& slot, const AssembledWriteRecord& record);
-  // Precedes the change of `slot`. Does not read the payload's bytes.
-  void remember_write(const TreeSlot& slot, const WriteRecord& record);
+  // Stores `entry`, the version that `record` writes. Neither reads the bytes of its payload.
+  void replace_entry(TreeSlot& slot, const WriteRecord& record, std::string_view entry);
+  void remember_write(const WriteRecord& record, std::string_view previous_entry);
   void apply_append(const AppendRecord& record);
   std::size_t append_to_leaf(TreeSlot& slot, WriteId write_id, TreeId tree_id,
                              std::span<const KeyValue> entries);

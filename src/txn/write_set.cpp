@@ -14,6 +14,10 @@ constexpr std::size_t kTypicalRecordOverhead = 6;
 constexpr std::size_t kTypicalHeaderSize = 48;
 constexpr std::size_t kIndexEntrySize = 56;
 constexpr std::ptrdiff_t kIndexSliceSize = 64;
+constexpr std::size_t kMaxDiscardedSize = std::size_t{64} << 10;
+// Each discarded record lets this many leave the start of the log. In any order of discards, at
+// most about the inverse share of the log then consists of discarded records.
+constexpr std::size_t kCompactionFactor = 16;
 
 }  // namespace
 
@@ -44,12 +48,50 @@ void WriteSet::add_undo_record(const UndoRecord& record) {
       record, record.key.size() + record.previous_entry.size() + kMaxRecordOverhead);
   uncleaned_key_size_ += record.key.size() + kTypicalRecordOverhead;
   uncleaned_entry_size_ += record.previous_entry.size();
-  if (undo_log_.get_record_count() == kMaxUnindexedRecordCount + 1) {
-    RecordLog<UndoRecord>::Cursor cursor;
-    while (const auto stored_record = undo_log_.read_record(cursor)) index_record(*stored_record);
-  } else if (undo_log_.get_record_count() > kMaxUnindexedRecordCount) {
+  if (is_indexed_) {
     index_record(decode_value<UndoRecord>(encoding));
+  } else if (undo_log_.get_record_count() > kMaxUnindexedRecordCount) {
+    build_index();
   }
+}
+
+void WriteSet::build_index() {
+  is_indexed_ = true;
+  RecordLog<UndoRecord>::Cursor cursor;
+  while (const auto stored_record = undo_log_.read_record(cursor)) index_record(*stored_record);
+}
+
+void WriteSet::discard_record(TreeId tree_id, std::string_view key) {
+  if (!is_indexed_) build_index();
+  const auto entry = previous_entries_.find({tree_id, key});
+  if (entry == previous_entries_.end()) return;
+  const std::size_t size = key.size() + entry->second.size();
+  previous_entries_.erase(entry);
+  discarded_size_ += size;
+  // Keys are usually overwritten in the order of the log, so that nothing has to move.
+  for (std::size_t count = 0, moved_size = 0;
+       discarded_size_ > kMaxDiscardedSize && count < kCompactionFactor &&
+       moved_size < size * kCompactionFactor;
+       ++count) {
+    moved_size += drop_first_record();
+  }
+}
+
+std::size_t WriteSet::drop_first_record() {
+  const UndoRecord record = *find_uncleaned_record();
+  const RecordLog<UndoRecord>::Cursor previous_cursor = uncleaned_cursor_;
+  skip_cleaned_record();
+  if (uncleaned_cursor_.chunk_index != previous_cursor.chunk_index)
+    dropped_chunk_size_ += undo_log_.get_chunk_capacity(previous_cursor);
+  const std::size_t size = record.key.size() + record.previous_entry.size();
+  // The record of an insert is not in the index, and so is never discarded.
+  if (!record.previous_entry.empty() &&
+      previous_entries_.erase({record.tree_id, record.key}) == 0) {
+    discarded_size_ -= size;
+    return 0;
+  }
+  add_undo_record(record);
+  return size;
 }
 
 void WriteSet::index_record(const UndoRecord& stored_record) {
@@ -59,7 +101,7 @@ void WriteSet::index_record(const UndoRecord& stored_record) {
 }
 
 std::string_view WriteSet::find_previous_entry(TreeId tree_id, std::string_view key) const {
-  if (undo_log_.get_record_count() > kMaxUnindexedRecordCount) {
+  if (is_indexed_) {
     const auto entry = previous_entries_.find({tree_id, key});
     return entry == previous_entries_.end() ? std::string_view() : entry->second;
   }
@@ -74,7 +116,7 @@ std::string_view WriteSet::find_previous_entry(TreeId tree_id, std::string_view 
 }
 
 std::size_t WriteSet::get_memory_size() const {
-  return sizeof(WriteSet) + undo_log_.get_memory_size() +
+  return sizeof(WriteSet) + undo_log_.get_memory_size() - dropped_chunk_size_ +
          previous_entries_.size() * kIndexEntrySize;
 }
 

@@ -126,17 +126,28 @@ class WriteSet : public WriteSetHeader {
  private:
   friend class TransactionTable;
 
+  // For a reserved write set whose version of `key` nobody can reach any more. Discards that undo
+  // record, and drops discarded ones from the start of the log.
+  void discard_record(TreeId tree_id, std::string_view key);
+  // Moves the first uncleaned record to the end of the log, unless it is discarded. Returns the
+  // number of bytes that it has moved.
+  std::size_t drop_first_record();
+  void build_index();
   void index_record(const UndoRecord& stored_record);
   void skip_cleaned_record();
 
   RecordLog<UndoRecord> undo_log_;
-  // Built only when the log is too long to search linearly.
+  // Built only when the log is too long to search linearly, or has discarded records.
   absl::btree_map<std::pair<TreeId, std::string_view>, std::string_view> previous_entries_;
   // No tree entry needs the records before this cursor. The two sizes are of the others.
   RecordLog<UndoRecord>::Cursor uncleaned_cursor_;
   std::size_t cleaned_record_count_ = 0;
   std::size_t uncleaned_key_size_ = 0;
   std::size_t uncleaned_entry_size_ = 0;
+  std::size_t discarded_size_ = 0;      // Of the discarded records that are still uncleaned.
+  std::size_t dropped_chunk_size_ = 0;  // Of the chunks that drop_first_record() has passed.
+  std::size_t reserved_size_ = 0;       // The memory size when it was reserved.
+  bool is_indexed_ = false;
   bool continues_bulk_insert_ = false;
   std::uint32_t capture_number_ = 0;  // Of the last capture that has it or precedes it.
 };

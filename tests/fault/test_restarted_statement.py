@@ -5,12 +5,8 @@ from concurrent.futures import wait
 import pytest
 from postgres_tools import start_call
 
-CHARGED_TWICE = pytest.mark.xfail(
-    raises=AssertionError, reason="the first attempt's undo still occupies total_memory_limit"
-)
 
-
-@pytest.mark.parametrize("has_takeover", [False, pytest.param(True, marks=CHARGED_TWICE)])
+@pytest.mark.parametrize("has_takeover", [False, True])
 def test_update_that_needs_over_half_of_the_total_memory(cluster, has_takeover):
     cluster.restart_with_node_options(total_memory_limit="64MB")
     holder, writer = cluster.open_connection(), cluster.open_connection()

@@ -327,6 +327,76 @@ TEST_F(DataAccessTest, CountsReservedWritesTowardTheTransactionMemoryLimit) {
   });
 }
 
+TEST_F(DataAccessTest, FreesTheUndoOfReservedWritesThatAreRepeated) {
+  for (const auto& [row_count, row_size] : {std::pair(3000, 1000), std::pair(16, 200'000)}) {
+    for (const bool is_shuffled : {false, true}) {
+      run_task([&] {
+        Rows rows;
+        std::vector<std::string> keys;
+        for (int row = 0; row < row_count; ++row) {
+          const std::string& key = keys.emplace_back(fmt::format("{:05}", row));
+          rows[key] = key + std::string(row_size, 'x');
+          start_statement(kFirst).put_entry(kTree, key, rows[key]);
+        }
+        commit_transaction(kFirst);
+        rows = scan_rows(start_statement(kSecond));
+        const auto write_rows = [&](std::string_view new_key) {
+          DataAccess access = start_statement(kFirst);
+          access.put_entry(kTree, new_key, "new");
+          for (const std::string& key : keys) access.put_entry(kTree, key, "new");
+          get_versions().reserve_writes(kFirst, WriteId{});
+          seal_frame();
+        };
+        primary->compute_digest();  // Waits for the purge.
+        write_rows("first");
+        const std::size_t attempt_size = get_versions().get_table().get_memory_size();
+        const std::string expected_checkpoint =
+            testing::collect_metadata(get_versions().capture_checkpoint());
+        auto serialize_checkpoint = get_versions().capture_checkpoint();
+        // This row keeps its first record.
+        keys.erase(keys.begin() + 1);
+        if (is_shuffled) std::ranges::shuffle(keys, std::mt19937(1));
+        write_rows("second");
+        EXPECT_TRUE(testing::collect_metadata(std::exchange(serialize_checkpoint, nullptr)) ==
+                    expected_checkpoint);
+        write_rows("third");
+        for (const Node* node : {&*primary, &*follower})
+          EXPECT_LT(node->manager->versions.get_table().get_memory_size(), attempt_size * 3 / 2);
+        EXPECT_TRUE(scan_rows(start_statement(kSecond)) == rows);
+
+        restart_follower_from_checkpoint();
+        primary->manager->roll_back_transaction(kFirst);
+        seal_frame();
+        EXPECT_EQ(primary->compute_digest(), follower->compute_digest());
+        EXPECT_TRUE(scan_rows(start_statement(kSecond)) == rows);
+        EXPECT_EQ(primary->pages->get_entry_count(kTree), rows.size());
+        EXPECT_EQ(get_versions().get_table().get_memory_size(), 0U);
+      });
+    }
+  }
+}
+
+TEST_F(DataAccessTest, PausedReadSurvivesTheEndOfUndoneVersions) {
+  for (const bool is_overwritten : {false, true}) {
+    run_task([&] {
+      start_statement(kFirst).put_entry(kTree, "a", "old");
+      commit_transaction(kFirst);
+      for (int count = 0; count < 100'000; ++count)
+        start_statement(kFirst).put_entry(kTree, "a", "");
+      get_versions().reserve_writes(kFirst, WriteId{});
+      bool has_ended = false;
+      const Task writer_task = scheduler.start_task([&] {
+        is_overwritten ? start_statement(kFirst).put_entry(kTree, "a", "new")
+                       : primary->manager->roll_back_transaction(kFirst);
+        has_ended = true;
+      });
+      EXPECT_EQ(scan_rows(start_statement(kSecond)), (Rows{{"a", "old"}}));
+      EXPECT_TRUE(has_ended);
+      primary->manager->roll_back_transaction(kFirst);
+    });
+  }
+}
+
 TEST_F(DataAccessTest, SuspendsAReadOfALongVersionChain) {
   run_task([&] {
     start_statement(kFirst).put_entry(kTree, "a", "old");
