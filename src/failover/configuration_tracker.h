@@ -56,6 +56,7 @@ class ConfigurationTracker {
   }
   // Returns the shorter duration of the last two periodic probes that succeeded.
   [[nodiscard]] Duration get_latency() const { return std::ranges::min(probe_durations_); }
+  [[nodiscard]] Duration get_last_latency() const { return probe_durations_.back(); }
   // Returns whether the store has ever answered. Only then does an absent record mean anything.
   [[nodiscard]] bool has_answer() const { return answer_time_.has_value(); }
   [[nodiscard]] const std::optional<VersionedConfiguration>& get_latest() const { return latest_; }

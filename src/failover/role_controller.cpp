@@ -14,6 +14,9 @@ namespace {
 constexpr int kSuspicionFactor = 40;
 constexpr int kReplacementRetryFactor = 40;
 
+// More than the interval of the periodic probes.
+constexpr Duration kMaxProbeAge = std::chrono::seconds(3);
+
 std::optional<std::string> get_cause(const std::optional<MemberReplacement>& replacement) {
   return replacement ? std::optional(replacement->cause) : std::nullopt;
 }
@@ -368,13 +371,22 @@ void RoleController::execute_transition(const transition::Stop& stop) {
   throw std::runtime_error(stop.cause);
 }
 
+// A check of a slow store costs as much as the write, and a pair with a dead member cannot continue
+// without that write anyway.
+bool RoleController::may_skip_store_check() const {
+  const Duration latency = tracker_.get_last_latency();
+  return is_offered_role() || (probe_ && observe_partner().is_known_dead &&
+                               latency >= context_.options.store_timeout / 2 &&
+                               tracker_.was_writable_within(kMaxProbeAge + latency));
+}
+
 // Returns whether the store is writable and the same step is still due afterwards. A member that
 // began a change without the store would stop a pair that might have continued.
 bool RoleController::confirm_transition(const Transition& step) {
   // A search starts with this check.
   const Duration max_age =
       search_.is_active() ? context_.options.failure_timeout : get_tick_interval(context_.options);
-  if (!is_offered_role() && !tracker_.check_availability(max_age)) {
+  if (!may_skip_store_check() && !tracker_.check_availability(max_age)) {
     set_activity("waiting for the configuration store", spdlog::level::warn);
     cancel_search();
     sleep_for_tick();

@@ -69,6 +69,7 @@ class RoleController {
   [[noreturn]] static void execute_transition(const transition::Stop& stop);
 
   [[nodiscard]] bool is_offered_role() const;
+  [[nodiscard]] bool may_skip_store_check() const;
   bool confirm_transition(const Transition& step);
   void start_search();
   void cancel_search();

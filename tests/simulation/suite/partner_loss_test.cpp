@@ -139,6 +139,16 @@ TEST_P(PartnerLossTest, PairContinuesAfterAPauseWhileEtcdIsEmpty) {
   expect_commit_after_pauses();
 }
 
+TEST_P(PartnerLossTest, ReplacementOfADeadMemberWaitsForOnlyTwoRequestsToASlowEtcd) {
+  constexpr Duration kDelay = milliseconds(200);
+  cluster.world.etcd.faults.answer_delay = kDelay;
+  run_monitored(seconds(3));
+  (GetParam() % 2 == 0 ? primary : standby)->kill_process();
+  const TimePoint start_time = cluster.world.clock.get_time();
+  ASSERT_EQ(client->run_query("COMMIT").command_tag, "COMMIT");
+  EXPECT_LT(cluster.world.clock.get_time() - start_time, 3 * kDelay);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, PartnerLossTest, ::testing::Range<std::uint64_t>(1, 9));
 
 }  // namespace
