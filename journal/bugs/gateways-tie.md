@@ -9,8 +9,8 @@ transaction was lost.
 **Cause.** Only the members' numbers of clients were compared, and they were equal. The spare heard both gateways.
 
 **Fix.** If a spare hears more clients than the primary for 1.5 s, and the standby does not, it replaces the standby. The ordinary handover
-follows at once. Each such pair of changes raises the primary's number, so fixed cuts still end in a fixed primary. The wait is 6 s beside
-[packet loss](lossy-gateway-handovers.md).
+follows at once. Each such pair of changes raises the primary's number, so fixed cuts still end in a fixed primary. The wait is 6 s for
+[gateways with packet loss](lossy-gateway-handovers.md).
 
 **Still open.** If no node hears more gateways than the primary, as in a pair without a spare, no choice of roles serves both. That needs
 one node to relay requests to another, which is a second route for statements and for the fencing argument. It was not attempted.

@@ -8,14 +8,28 @@ statements of the healthy gateway.
 **Cause.** A handover was due when the standby had heard more clients for 250 ms. The argument that this cannot repeat assumed lasting
 cuts. A retransmission timeout looks like a cut, at either member in turn.
 
-**Fix.** A plain backoff would leave the clients of a second real cut waiting. But a lossy connection resumes, and a cut one does not. A
-node that has handed over toward the clients, and has heard a silent client again twice within 30 s, reports that. The role then returns
-to it only after a difference of 6 s.
+**First fix.** A node that had handed over toward the clients, and had heard a silent client again twice within 30 s, got the role back
+only after a difference of 6 s. That left two faults. The evidence came too late, so 1 of 2 runs still had a second handover. And the
+wait held for all clients, so a real cut of another gateway stalled that one for 6 s.
 
-**Cost.** The first handover still happens. While one gateway loses packets, a real cut between another and the primary can stall that
-one for 6 s, which is below the 10 s after which its sessions end.
+**Fix.** Loss is a property of one client, and the kernel sees it long before a silence of 500 ms occurs. A node that is not the primary
+reads each connection's counts of retransmitted and reordered segments every 300 ms, and reports the clients whose counts rise. The
+primary leaves them out of both numbers. A difference that only they make must last 6 s, so a lossy gateway that is also cut off from
+the primary keeps its sessions.
 
-**Open.** A later run of the first case, on a busy machine, had 2 handovers in 60 s. `test_lossy_gateway_causes_at_most_one_handover` may fail likewise.
+| other option | why not |
+|---|---|
+| A backoff after each handover | The clients of a second real cut would wait. |
+| Gaps between heartbeats | A busy gateway or node has them too, and they miss loss toward the gateway. |
+| The primary's own counts | Heavy traffic loses packets on any network. And if only the primary's link is lossy, the handover is wanted. |
 
-**Tests.** `SwitchoverTest.ClientWithPacketLossCausesAtMostOneHandover`, and `EachOfSeveralCutsFromThePrimaryCausesAPromptHandover` for the
-opposite.
+**Safety.** Only the time of a handover changes, not its steps.
+
+**Measured.** A gateway with 4 threads had no handover in 60 s each with 5%, 10%, 20% and 35% loss in both directions, 10% and 20% inbound,
+and 10% outbound. It had one with 50%.
+
+**Cost.** A follower makes one system call for each of its first 512 clients every 300 ms. A gateway that loses packets and is then cut
+off from the primary stalls for up to 6 s. One lost packet toward the standby can delay the handover for that gateway by 2.5 s.
+
+**Tests.** `SwitchoverTest.ClientWithPacketLoss...` (three tests), `EachOfSeveralCutsFromThePrimaryCausesAPromptHandover` for the opposite,
+`test_lossy_gateway_causes_at_most_one_handover` and `test_lossy_gateway_delays_no_handover_for_another_gateway`.

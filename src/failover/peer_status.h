@@ -42,8 +42,9 @@ struct PeerStatus {
   Epoch forced_epoch{};        // Of the last forced promotion that it has heard of.
   Duration remaining_lease{};  // See PromotionFence.
   bool is_primary = false;
-  std::uint32_t heard_client_count = 0;  // Within failure_timeout.
-  bool has_unreliable_clients = false;   // See SwitchoverPolicy.
+  std::uint32_t heard_client_count = 0;     // Within failure_timeout.
+  std::vector<ClientId> lossy_client_ids;   // See ClientServer::list_lossy_clients().
+  std::uint32_t reliable_client_count = 0;  // The heard clients that are not among those.
   LatencyRange sync_latency;
   std::vector<PeerLatency> peer_latencies;
   std::vector<AdmissionBackoff> backoffs;

@@ -60,6 +60,7 @@ class Replica::Implementation {
   [[nodiscard]] bool does_standby_lack_clients() const;
   void wait_for_standby_clients();
   [[nodiscard]] bool must_wait_for_successor() const;
+  [[nodiscard]] std::uint32_t count_heard_clients(const std::vector<ClientId>& excluded_ids) const;
   void handle_tick();
   void extend_timeout_for_stalled_step();
   void sample_sync_latency();
@@ -74,10 +75,14 @@ class Replica::Implementation {
   ReplicaOptions options_;
   std::function<void(const std::string&)> on_fatal_error_;
   NodeContext context_;
+  // These three are from the last tick. See PeerStatus.
   std::uint32_t heard_client_count_ = 0;
+  std::vector<ClientId> lossy_client_ids_;
+  std::uint32_t reliable_client_count_ = 0;
   bool is_source_silent_ = false;
   RoleLog role_log_{context_};
-  SwitchoverPolicy switchover_{context_};
+  SwitchoverPolicy switchover_{
+      context_, [this](const auto& excluded_ids) { return count_heard_clients(excluded_ids); }};
   AdmissionPolicy admission_{context_};
   LatencyWindow sync_latencies_;
   Timer tick_timer_;
@@ -155,7 +160,8 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .remaining_lease = fence_.get_remaining_lease(),
       .is_primary = resources_.get_primary() != nullptr,
       .heard_client_count = heard_client_count_,
-      .has_unreliable_clients = switchover_.has_unreliable_clients(),
+      .lossy_client_ids = lossy_client_ids_,
+      .reliable_client_count = reliable_client_count_,
       .sync_latency = sync_latencies_.get_range(),
       .peer_latencies = peers_ ? peers_->list_latencies() : std::vector<PeerLatency>{},
       .backoffs = admission_.list_backoffs(),
@@ -359,18 +365,24 @@ bool Replica::Implementation::must_wait_for_successor() const {
          !std::ranges::all_of(peers_->get_live_statuses(), &PeerStatus::is_stopping);
 }
 
+std::uint32_t Replica::Implementation::count_heard_clients(
+    const std::vector<ClientId>& excluded_ids) const {
+  const auto is_recent = [&](TimePoint receive_time) {
+    return context_.clock.get_time_since(receive_time) < options_.failure_timeout;
+  };
+  return clients_.count_heard_clients(is_recent, excluded_ids);
+}
+
 void Replica::Implementation::handle_tick() {
   tick_timer_.start_after(get_tick_interval(options_));
   context_.clock.record_tick();
   sample_sync_latency();
   release_frames_of_dead_peers();
   extend_timeout_for_stalled_step();
-  heard_client_count_ = clients_.count_heard_clients([&](TimePoint receive_time) {
-    return context_.clock.get_time_since(receive_time) < options_.failure_timeout;
-  });
-  switchover_.observe_clients(heard_client_count_, clients_.count_heard_clients([](TimePoint) {
-    return true;
-  }) - heard_client_count_);
+  heard_client_count_ = count_heard_clients({});
+  lossy_client_ids_ = clients_.list_lossy_clients();
+  reliable_client_count_ =
+      lossy_client_ids_.empty() ? heard_client_count_ : count_heard_clients(lossy_client_ids_);
   fence_.handle_tick(*peers_);
   resources_.handle_tick(peers_->get_needed_lsn());
   peers_->handle_tick();

@@ -20,13 +20,11 @@ constexpr Duration kMaxReconnectionSpread = std::chrono::milliseconds(1500);
 
 // Less than the time after which the sessions of a client that the primary does not hear end.
 constexpr Duration kUnreliableDeficitTime = std::chrono::seconds(6);
-constexpr Duration kHandoverMemoryTime = std::chrono::minutes(10);
-constexpr Duration kResumptionMemoryTime = std::chrono::seconds(30);
 
 // Among many clients, some are always starting or stopping.
-bool hears_more_clients(const PeerStatus& standby, const PeerStatus& primary) {
-  const unsigned factor = standby.heard_client_count > kMaxFastClientCount ? 2 : 1;
-  return standby.heard_client_count > factor * primary.heard_client_count;
+bool is_count_higher(std::uint32_t client_count, std::uint32_t primary_client_count) {
+  const unsigned factor = client_count > kMaxFastClientCount ? 2 : 1;
+  return client_count > factor * primary_client_count;
 }
 
 }  // namespace
@@ -100,6 +98,19 @@ void SwitchoverPolicy::resign_if_short_of_space(const Configuration& configurati
   start_resigning();
 }
 
+bool SwitchoverPolicy::hears_more_reliable_clients(const PeerStatus& peer,
+                                                   const PeerStatus& self) const {
+  return is_count_higher(peer.reliable_client_count,
+                         peer.lossy_client_ids.empty()
+                             ? self.heard_client_count
+                             : count_heard_clients_(peer.lossy_client_ids));
+}
+
+bool SwitchoverPolicy::hears_more_clients(const PeerStatus& peer, const PeerStatus& self) const {
+  return is_count_higher(peer.heard_client_count, self.heard_client_count) ||
+         hears_more_reliable_clients(peer, self);
+}
+
 // The lead of a spare continues to count once it is the standby.
 void SwitchoverPolicy::track_spare_clients(const Configuration& configuration,
                                            const PeerStatus& self,
@@ -107,7 +118,12 @@ void SwitchoverPolicy::track_spare_clients(const Configuration& configuration,
   const auto is_ahead = [&](const PeerStatus* peer) {
     return self.is_primary && peer != nullptr && hears_more_clients(*peer, self);
   };
-  if (spare_lead_ && is_ahead(find_live_member(live_peers, spare_lead_->member))) return;
+  if (const PeerStatus* leader =
+          spare_lead_ ? find_live_member(live_peers, spare_lead_->member) : nullptr;
+      is_ahead(leader)) {
+    spare_lead_->is_reliable = hears_more_reliable_clients(*leader, self);
+    return;
+  }
   spare_lead_.reset();
   for (const PeerStatus& peer : live_peers) {
     if (!configuration.has_member(peer.member.node_name) && peer.has_volatile_state &&
@@ -121,9 +137,8 @@ bool SwitchoverPolicy::is_closer_to_clients(const Member& spare) const {
   return spare_lead_ && spare_lead_->member == spare && !client_deficit_time_ &&
          context_.loop.get_time() >= backoff_end_time_ &&
          context_.clock.get_time_since(spare_lead_->start_time) >
-             (has_resuming_clients()
-                  ? kUnreliableDeficitTime
-                  : std::max(kMaxReconnectionSpread, context_.options.failure_timeout));
+             std::max(spare_lead_->is_reliable ? kMaxReconnectionSpread : kUnreliableDeficitTime,
+                      context_.options.failure_timeout);
 }
 
 // The counts differ briefly whenever a client starts or stops, so the difference must last.
@@ -145,7 +160,7 @@ std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerSta
   const Duration min_duration =
       std::max({context_.options.failure_timeout,
                 is_deficit_from_new_client_ ? kMaxReconnectionSpread : Duration{},
-                standby->has_unreliable_clients ? kUnreliableDeficitTime : Duration{}});
+                hears_more_reliable_clients(*standby, self) ? Duration{} : kUnreliableDeficitTime});
   if (now < backoff_end_time_ ||
       context_.clock.get_time_since(*client_deficit_time_) <= min_duration) {
     return std::nullopt;
@@ -155,32 +170,7 @@ std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerSta
                      self.heard_client_count);
 }
 
-void SwitchoverPolicy::record_success() {
-  if (is_due_for_clients_)
-    handover_memory_end_time_ = context_.loop.get_time() + kHandoverMemoryTime;
-  end_attempt();
-}
-
-// A connection that is cut does not resume, but one that loses some packets does so again and
-// again.
-void SwitchoverPolicy::observe_clients(std::uint32_t heard_count, std::uint32_t silent_count) {
-  const TimePoint now = context_.loop.get_time();
-  if (heard_count > tick_heard_count_ && silent_count < tick_silent_count_ &&
-      now - resumption_times_[1] > 2 * context_.options.failure_timeout) {
-    resumption_times_ = {resumption_times_[1], now};
-  }
-  tick_heard_count_ = heard_count;
-  tick_silent_count_ = silent_count;
-  if (has_unreliable_clients()) handover_memory_end_time_ = now + kHandoverMemoryTime;
-}
-
-bool SwitchoverPolicy::has_resuming_clients() const {
-  return context_.loop.get_time() - resumption_times_[0] < kResumptionMemoryTime;
-}
-
-bool SwitchoverPolicy::has_unreliable_clients() const {
-  return context_.loop.get_time() < handover_memory_end_time_ && has_resuming_clients();
-}
+void SwitchoverPolicy::record_success() { end_attempt(); }
 
 void SwitchoverPolicy::record_failure(std::string cause) {
   // If the store was the obstacle, the difference has lasted long enough already.

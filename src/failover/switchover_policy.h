@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,10 +15,15 @@ namespace holdfast {
 //
 // Each handover by the last rule strictly raises the number of clients that the primary hears, so
 // under lasting cuts it does not repeat; one that fails backs off. Packet loss changes the numbers
-// all the time, so the role returns to a node that has such loss too only after a long difference.
+// all the time, so clients that lose packets on their way to the standby too are left out of both.
+// A difference that only they make must last much longer.
 class SwitchoverPolicy {
  public:
-  explicit SwitchoverPolicy(NodeContext& context) : context_(context) {}
+  // Counts the clients that this node hears, except those in the argument.
+  using ClientCounter = std::function<std::uint32_t(const std::vector<ClientId>&)>;
+
+  SwitchoverPolicy(NodeContext& context, ClientCounter count_heard_clients)
+      : context_(context), count_heard_clients_(std::move(count_heard_clients)) {}
 
   // The request lapses with `epoch`.
   void request_switchover(Epoch epoch);
@@ -30,10 +35,6 @@ class SwitchoverPolicy {
   void observe_pair(const Configuration& configuration, const PeerStatus& self,
                     const std::vector<PeerStatus>& live_peers,
                     const std::optional<std::string>& replacement_cause);
-
-  // Called at every tick, with the numbers of connected clients that were and were not heard within
-  // failure_timeout.
-  void observe_clients(std::uint32_t heard_count, std::uint32_t silent_count);
 
   // Each of these ends an attempt, and withdraws the offer.
   void record_success();
@@ -48,8 +49,6 @@ class SwitchoverPolicy {
     return successor_names_;
   }
   [[nodiscard]] bool is_due_for_clients() const { return is_due_for_clients_; }
-  // Returns whether this node has handed over toward the clients, and keeps losing some briefly.
-  [[nodiscard]] bool has_unreliable_clients() const;
   // Returns whether `spare` should become the standby, and then the primary, because unlike the
   // standby it hears more clients than this node.
   [[nodiscard]] bool is_closer_to_clients(const Member& spare) const;
@@ -59,14 +58,15 @@ class SwitchoverPolicy {
   }
 
  private:
-  static constexpr TimePoint kLongAgo = TimePoint{} - std::chrono::hours(1);
-
   struct SpareLead {
     Member member;
-    TimePoint start_time;  // Since when it hears more clients than this node.
+    TimePoint start_time;      // Since when it hears more clients than this node.
+    bool is_reliable = false;  // The lead holds without its lossy clients.
   };
 
-  [[nodiscard]] bool has_resuming_clients() const;
+  [[nodiscard]] bool hears_more_reliable_clients(const PeerStatus& peer,
+                                                 const PeerStatus& self) const;
+  [[nodiscard]] bool hears_more_clients(const PeerStatus& peer, const PeerStatus& self) const;
   void track_spare_clients(const Configuration& configuration, const PeerStatus& self,
                            const std::vector<PeerStatus>& live_peers);
   std::optional<std::string> compare_client_counts(const PeerStatus& self,
@@ -76,6 +76,7 @@ class SwitchoverPolicy {
   void end_attempt();
 
   NodeContext& context_;
+  ClientCounter count_heard_clients_;
   std::optional<std::string> cause_;
   std::optional<HandoverOffer> offer_;
   std::string last_failure_;
@@ -86,11 +87,6 @@ class SwitchoverPolicy {
   std::uint32_t previous_client_count_ = 0;
   std::optional<SpareLead> spare_lead_;
   bool is_due_for_clients_ = false;
-  std::uint32_t tick_heard_count_ = 0;
-  std::uint32_t tick_silent_count_ = 0;
-  // The last two times at which a silent client was heard again.
-  std::array<TimePoint, 2> resumption_times_{kLongAgo, kLongAgo};
-  TimePoint handover_memory_end_time_;
   TimePoint backoff_end_time_;
   TimePoint resignation_end_time_;
   std::vector<std::string> successor_names_;

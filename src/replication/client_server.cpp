@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kMinWarningInterval = std::chrono::seconds(10);
 // No request goes to a follower, and a new primary announces itself at once.
 constexpr std::uint64_t kFollowerHeartbeatFactor = 3;
+// Each check that finds a loss counts against the client for this much longer, up to the maximum.
+// So lasting loss is remembered without gaps, and a single one for less than the bound on stalls.
+constexpr Duration kLossMemoryTime = std::chrono::milliseconds(2500);
+constexpr Duration kMaxLossMemoryTime = std::chrono::seconds(15);
 
 }  // namespace
 
@@ -89,10 +93,20 @@ std::vector<ClientId> ClientServer::get_connected_clients() const {
   return client_ids;
 }
 
-std::size_t ClientServer::count_heard_clients(absl::FunctionRef<bool(TimePoint)> is_recent) const {
+std::size_t ClientServer::count_heard_clients(absl::FunctionRef<bool(TimePoint)> is_recent,
+                                              const std::vector<ClientId>& excluded_ids) const {
   return peers_by_client_id_.size() - std::ranges::count_if(fast_peers_, [&](const Peer& peer) {
-           return !is_recent(peer.connection->get_last_receive_time());
+           return !is_recent(peer.connection->get_last_receive_time()) ||
+                  std::ranges::binary_search(excluded_ids, peer.hello->client_id);
          });
+}
+
+std::vector<ClientId> ClientServer::list_lossy_clients() const {
+  std::vector<ClientId> client_ids;
+  client_ids.reserve(lossy_end_times_by_client_id_.size());
+  for (const auto& [client_id, end_time] : lossy_end_times_by_client_id_)
+    client_ids.push_back(client_id);
+  return client_ids;
 }
 
 void ClientServer::accept_connection(std::unique_ptr<Connection> transport) {
@@ -204,6 +218,7 @@ void ClientServer::handle_heartbeat_timer() {
       status_.state != ServingState::kNotPrimary || interval_count_ % kFollowerHeartbeatFactor == 0;
   exchange_heartbeats(fast_peers_, options_.heartbeat_interval, options_.silence_timeout,
                       is_status_due);
+  if (interval_count_ % kFollowerHeartbeatFactor == 0) detect_packet_loss();
   PeerList& slow_peers = slow_peer_groups_.at(interval_count_ % kSlowGroupCount);
   const Duration slow_interval = int{kSlowGroupCount} * options_.heartbeat_interval;
   exchange_heartbeats(slow_peers, slow_interval, kMaxSilentIntervalCount * slow_interval, true);
@@ -221,6 +236,24 @@ void ClientServer::exchange_heartbeats(PeerList& peers, Duration interval, Durat
     } else if (is_status_due) {
       peer.connection->send_message(envelope);
     }
+  }
+}
+
+void ClientServer::detect_packet_loss() {
+  const TimePoint now = loop_.get_time();
+  absl::erase_if(lossy_end_times_by_client_id_,
+                 [&](const auto& entry) { return entry.second <= now; });
+  for (Peer& peer : fast_peers_) {
+    if (status_.state != ServingState::kNotPrimary) {
+      peer.lost_packet_count.reset();
+      continue;
+    }
+    // A connection that is cut retransmits too.
+    if (now - peer.connection->get_last_receive_time() > 2 * options_.heartbeat_interval) continue;
+    const std::uint32_t count = peer.connection->count_lost_packets();
+    if (std::exchange(peer.lost_packet_count, count).value_or(count) == count) continue;
+    TimePoint& end_time = lossy_end_times_by_client_id_[peer.hello->client_id];
+    end_time = std::min(std::max(end_time, now) + kLossMemoryTime, now + kMaxLossMemoryTime);
   }
 }
 

@@ -72,9 +72,15 @@ class ClientServer {
 
   // Returns the connected clients in ascending order.
   [[nodiscard]] std::vector<ClientId> get_connected_clients() const;
-  // Counts the connected clients whose last receive time `is_recent`. A client with slow heartbeats
-  // always counts.
-  [[nodiscard]] std::size_t count_heard_clients(absl::FunctionRef<bool(TimePoint)> is_recent) const;
+  // Counts the connected clients whose last receive time `is_recent`, except `excluded_ids`, which
+  // is in ascending order. A client with slow heartbeats always counts.
+  [[nodiscard]] std::size_t count_heard_clients(
+      absl::FunctionRef<bool(TimePoint)> is_recent,
+      const std::vector<ClientId>& excluded_ids = {}) const;
+  // Returns the clients whose connections have lost packets lately, also those that have closed
+  // since, in ascending order. A primary looks for no losses, because heavy traffic has some on any
+  // network.
+  [[nodiscard]] std::vector<ClientId> list_lossy_clients() const;
 
  private:
   // The ratio of the slow heartbeat interval to the default one.
@@ -90,6 +96,7 @@ class ClientServer {
     bool accepts_promotion_notices = false;
     bool accepts_fragments = false;
     SilenceDetector silence_detector;
+    std::optional<std::uint32_t> lost_packet_count = 0;  // At the last check. Absent on a primary.
   };
   using PeerList = boost::intrusive::list<Peer, boost::intrusive::constant_time_size<false>>;
 
@@ -104,6 +111,7 @@ class ClientServer {
   void handle_heartbeat_timer();
   void exchange_heartbeats(PeerList& peers, Duration interval, Duration silence_timeout,
                            bool is_status_due);
+  void detect_packet_loss();
   void speed_up_heartbeats(PeerList& slow_peers);
   void log_rejection(std::string_view cause);
 
@@ -119,6 +127,7 @@ class ClientServer {
   std::uint64_t interval_count_ = 0;
   absl::btree_map<std::uint64_t, std::unique_ptr<Peer>> peers_by_accept_number_;
   absl::btree_map<ClientId, Peer*> peers_by_client_id_;
+  absl::btree_map<ClientId, TimePoint> lossy_end_times_by_client_id_;
   // Each peer is in one of these lists. A heartbeat costs two system calls, so 40,000 clients at
   // the default interval would need several cores. The slow groups take turns.
   PeerList unidentified_peers_;

@@ -4,8 +4,8 @@ import itertools
 import time
 from contextlib import contextmanager
 
-import pytest
 from history_checker import STALL_BOUND_S
+from network_namespaces import list_two_way_links
 from networked_cluster import GATEWAYS
 from postgres_tools import start_call
 
@@ -68,7 +68,6 @@ def test_lossy_primary_stalls_no_statement_beyond_the_bound(networked_cluster):
     assert win_count <= trial_count // 2
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a retransmission looks like a cut")
 def test_lossy_gateway_causes_at_most_one_handover(networked_cluster):
     cluster = networked_cluster
     connection = cluster.open_connection(GATEWAYS[0])
@@ -79,3 +78,18 @@ def test_lossy_gateway_causes_at_most_one_handover(networked_cluster):
             primaries.append(cluster.find_node("primary").name)
             measure_inserts(connection, duration_s=1)
     assert len(list(itertools.groupby(primaries))) <= 2
+
+
+def test_lossy_gateway_delays_no_handover_for_another_gateway(networked_cluster):
+    cluster = networked_cluster
+    connection = cluster.open_connection(GATEWAYS[0])
+    connection.execute("CREATE TABLE notes (body text)")
+    conditions = list_loss_conditions(
+        cluster, cluster.list_isolating_links(GATEWAYS[1]), percent=15
+    )
+    for _ in range(3):
+        cluster.network.set_dropped_links([], conditions)
+        time.sleep(5)
+        links = list_two_way_links([GATEWAYS[0]], [cluster.find_node("primary").name])
+        cluster.network.set_dropped_links(links, conditions)
+        assert max(measure_inserts(connection, duration_s=0.1)) <= STALL_BOUND_S

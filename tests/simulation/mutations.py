@@ -149,6 +149,12 @@ MUTATIONS = {
     ],
     "a member acts on the silence that its partner reports": [(CONTROLLER, "is_unheard ||", "")],
     "stopped echoes of a lossy partner get no grace period": [(CONTROLLER, "is_lossy ||", "")],
+    "a slow etcd is not checked before a dead member is replaced": [
+        (CONTROLLER, "(probe_ && observe_partner().is_known_dead &&", "(false &&")
+    ],
+    "a lossy client does not count for a handover": [
+        ("replication/client_server.cpp", "== 0) detect_packet_loss();", "== 0) {}")
+    ],
     "recovery needs the start position": [
         (RECOVERY, "!longer_log.contains_position(configuration.start_position)", "false"),
         (RECOVERY, "(log.contains_position(configuration.start_position)", "(true"),

@@ -54,6 +54,7 @@ struct Channel {
 
   std::uint64_t id = 0;
   std::string address;
+  std::uint32_t lost_packet_count = 0;
   std::array<Socket, 2> sockets;  // The initiator, then the acceptor.
 };
 
@@ -212,7 +213,9 @@ class SimulatedNetwork::Fabric : public std::enable_shared_from_this<Fabric> {
     if (faults.loss_probability > 0 &&
         (link_faults.contains(socket.host) ? faults.loses_outbound_packets
                                            : faults.loses_inbound_packets)) {
-      packet.arrival_time += draw_retransmission_delay(packet, faults.loss_probability);
+      const Duration loss_delay = draw_retransmission_delay(packet, faults.loss_probability);
+      packet.arrival_time += loss_delay;
+      if (loss_delay > Duration{}) ++channel.lost_packet_count;
     }
     schedule_delivery(channel.id, socket.outbound.back().arrival_time);
   }
@@ -327,6 +330,10 @@ class SimulatedConnection final : public Connection {
   }
 
   [[nodiscard]] TimePoint get_last_receive_time() const override { return last_receive_time_; }
+
+  [[nodiscard]] std::uint32_t count_lost_packets() const override {
+    return channel_->lost_packet_count;
+  }
 
  private:
   void read_packets() {

@@ -174,6 +174,32 @@ TEST_F(SwitchoverTest, ClientWithPacketLossCausesAtMostOneHandover) {
   expect_commit_within(milliseconds(100));
 }
 
+TEST_F(SwitchoverTest, ClientWithPacketLossNeitherCausesNorDelaysAHandover) {
+  std::list<BlockingClient> lossy_clients;
+  for (int count = 0; count < 4; ++count) lossy_clients.emplace_back(cluster, "lossy");
+  cluster.world.clock.run_for(seconds(1));
+  cluster.world.network.set_link_faults("lossy", {.loss_probability = 0.1});
+  cluster.world.clock.run_for(seconds(10));
+  for (int count = 0; count < 4; ++count) {
+    role_lines.clear();
+    cluster.world.clock.run_for(seconds(10));
+    EXPECT_THAT(role_lines, IsEmpty());
+    cut_link("app", cluster.pair.find_node(Role::kPrimary)->get_name());
+    const TimePoint start_time = cluster.world.clock.get_time();
+    ASSERT_EQ(client.run_query("SELECT 1").command_tag, "SELECT 1");
+    EXPECT_LT(cluster.world.clock.get_time() - start_time, seconds(2));
+    cluster.world.network.heal_all();
+    cluster.world.clock.run_for(seconds(1));
+  }
+}
+
+TEST_F(SwitchoverTest, ClientWithPacketLossThatLosesThePrimaryKeepsItsSession) {
+  cluster.world.network.set_link_faults("app", {.loss_probability = 0.05});
+  cluster.world.clock.run_for(seconds(20));
+  cut_link("app", cluster.pair.find_node(Role::kPrimary)->get_name());
+  expect_commit_within(seconds(9));
+}
+
 TEST_F(SwitchoverTest, EachOfSeveralCutsFromThePrimaryCausesAPromptHandover) {
   for (int count = 0; count < 4; ++count) {
     cluster.world.clock.run_for(seconds(2));
