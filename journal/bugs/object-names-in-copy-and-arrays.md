@@ -11,6 +11,4 @@ array's elements used a registry without the catalog's casts.
 **Fix.** COPY, parameters and literals all use the cast from text, which exists for the arrays too. A stored `regclass[]` literal gets
 qualified names, and a view depends on the objects in it.
 
-**Still open.** Unlike a scalar literal, one of an array in a default or a CHECK does not follow a later rename, and then fails with 42P01.
-
 **Tests.** `tests/sql/scripts/object_names.sql`, `test_array_of_names_as_a_parameter` and `test_names_and_byte_order_marks`.

@@ -12,8 +12,7 @@ they are written was rejected: it would not help the rows that are already store
 
 **Cost.** One reply can hold 258 MiB on the primary, the standby and the gateway. Their memory limits still apply.
 
-**Still open.** An application's message has at most 64 MiB, and `pg_restore` sends each row of an uncompressed custom archive as one. A row
-whose text is over four times its stored size, such as many large arrays of NULL, can still exceed the limit.
+**Still open.** A row whose text is over four times its stored size, such as many large arrays of NULL, can still exceed the limit.
 
 **Tests.** `test_value_whose_text_exceeds_the_value_limit`. `test_input_past_a_fixed_limit_is_refused` expected 54000 for a result row of
 80 MB, which is now within the limit; it expects that for 280 MB.

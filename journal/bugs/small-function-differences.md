@@ -11,9 +11,4 @@
 
 Indexes on the JSON path functions and the logarithms have a new revision.
 
-**Still open**, each with an expected failure in `test_known_difference`:
-
-- A float's cast to text is refused in an index. It depends on `extra_float_digits`, so PostgreSQL's acceptance can corrupt the index.
-- A table's name is not a type, so PostgreSQL's dump of a view with a whole-row reference, `s.*::speeds`, is refused.
-
 **Test.** `tests/sql/scripts/function_boundaries.sql`.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "protocol/postgres_messages.h"
@@ -80,7 +81,24 @@ bool may_be_continued(FrontendType type) {
          continues_statement(type, FrontendType::kSync);
 }
 
+// Returns the size of the body if `input` starts with a CopyData that no request can hold, else 0.
+// pg_restore sends one for each row of an uncompressed archive.
+std::size_t peek_large_copy_data_size(std::string_view input) {
+  if (static_cast<FrontendType>(input[0]) != FrontendType::kCopyData) return 0;
+  const std::size_t size = postgres::peek_message_size(input, kMaxBackendMessageSize).value_or(0);
+  return size > kMaxPostgresMessageSize ? size - postgres::kHeaderSize : 0;
+}
+
 }  // namespace
+
+std::optional<RequestBatch> RequestSplitter::take_copy_data(std::string_view& input) {
+  const std::size_t size = std::min(copy_data_size_, kChunkSize);
+  if (input.size() < size) return std::nullopt;
+  const RequestBatch batch{.payload = input.substr(0, size), .is_copy_data = true};
+  input.remove_prefix(size);
+  copy_data_size_ -= size;
+  return batch;
+}
 
 std::optional<RequestBatch> RequestSplitter::take_batch(std::string_view& input) {
   const auto cut_input = [&](std::size_t size, bool is_last) {
@@ -90,12 +108,19 @@ std::optional<RequestBatch> RequestSplitter::take_batch(std::string_view& input)
     return batch;
   };
   awaited_size_ = 0;
+  if (copy_data_size_ > 0) return take_copy_data(input);
   while (checked_size_ < input.size()) {
     std::string_view unchecked = input.substr(checked_size_);
     const bool is_full = checked_size_ >= kChunkSize;
     if (is_full && !continues_statement(last_type_, static_cast<FrontendType>(unchecked[0])))
       return cut_input(checked_size_, false);
     check_type(unchecked[0]);
+    if (const std::size_t body_size = peek_large_copy_data_size(unchecked)) {
+      if (checked_size_ > 0) return cut_input(checked_size_, false);
+      input.remove_prefix(postgres::kHeaderSize);
+      copy_data_size_ = body_size;
+      return take_copy_data(input);
+    }
     const std::optional<std::size_t> size = postgres::peek_message_size(unchecked);
     if (is_full && size && checked_size_ + *size > kMaxRequestSize)
       return cut_input(checked_size_, false);

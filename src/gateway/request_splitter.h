@@ -9,13 +9,15 @@
 namespace holdfast {
 
 struct RequestBatch {
-  std::string_view payload;  // Whole frontend messages. Empty only if `is_last`.
-  bool is_last = false;      // Terminate followed the payload.
+  std::string_view payload;   // Whole frontend messages. Empty only if `is_last`.
+  bool is_last = false;       // Terminate followed the payload.
+  bool is_copy_data = false;  // The payload is instead a part of the body of one CopyData.
 };
 
 // Splits an application's input into requests. A request ends after the first Sync, Flush, Query,
 // CopyDone or CopyFail, before Terminate, or once it reaches kChunkSize, but not within the Bind,
 // Describe, Execute and Sync of one statement. Messages before such a boundary are held back.
+// A CopyData over kMaxPostgresMessageSize becomes requests of kChunkSize.
 class RequestSplitter {
  public:
   // Removes the next request from `input` and returns it, or nothing if it is incomplete; the next
@@ -25,8 +27,13 @@ class RequestSplitter {
   [[nodiscard]] bool has_held_messages() const { return checked_size_ > 0; }
   // Returns the size of the input up to the end of its incomplete message, or 0 if that is unknown.
   [[nodiscard]] std::size_t get_awaited_size() const { return awaited_size_; }
+  // Returns the number of bytes that are left of the body of such a CopyData.
+  [[nodiscard]] std::size_t get_copy_data_size() const { return copy_data_size_; }
 
  private:
+  std::optional<RequestBatch> take_copy_data(std::string_view& input);
+
+  std::size_t copy_data_size_ = 0;
   std::size_t checked_size_ = 0;
   std::size_t awaited_size_ = 0;
   postgres::FrontendType last_type_{};  // Of the last checked message.

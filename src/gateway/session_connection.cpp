@@ -1,5 +1,6 @@
 #include "gateway/session_connection.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/check.h"
@@ -85,6 +86,10 @@ void SessionConnection::send_next_request(std::string_view& input) {
     has_reached_terminate_ = batch->is_last;
     if (batch->payload.empty()) {
       finish_phase();
+    } else if (batch->is_copy_data) {
+      std::string message;
+      postgres::append_message(message, postgres::FrontendType::kCopyData, batch->payload);
+      session_.send_request(message);
     } else if (needs_fragments(batch->payload.size())) {
       session_.send_large_request(take_input(batch->payload));
     } else {
@@ -94,6 +99,7 @@ void SessionConnection::send_next_request(std::string_view& input) {
 }
 
 bool SessionConnection::outlives_socket(std::string_view input) {
+  input.remove_prefix(std::min(input.size(), splitter_.get_copy_data_size()));
   if (!has_reached_terminate_ && !reaches_terminate(input)) return false;
   start_timeout(kOrphanedRequestTimeout);
   return true;

@@ -36,6 +36,10 @@ std::optional<std::size_t> peek_message_size(std::string_view input) {
   return read_message_size(input, kMaxPostgresMessageSize);
 }
 
+std::optional<std::size_t> peek_message_size(std::string_view input, std::size_t max_length) {
+  return read_message_size(input, max_length);
+}
+
 FrontendMessage take_frontend_message(std::string_view& input) {
   return take_message<FrontendType>(input, kMaxPostgresMessageSize);
 }

@@ -80,8 +80,9 @@ using FrontendMessage = Message<FrontendType>;
 using BackendMessage = Message<BackendType>;
 
 // Returns the size, header included, of the message that starts `input`, or nothing if the header
-// is incomplete. Throws if the length is below 4 or above kMaxPostgresMessageSize.
+// is incomplete. Throws if the length is below 4 or above kMaxPostgresMessageSize, or `max_length`.
 std::optional<std::size_t> peek_message_size(std::string_view input);
+std::optional<std::size_t> peek_message_size(std::string_view input, std::size_t max_length);
 
 // Remove the first message from `input` and return it. Throw if it is incomplete.
 FrontendMessage take_frontend_message(std::string_view& input);

@@ -99,18 +99,50 @@ def test_value_whose_text_exceeds_the_value_limit(holdfast_uri, tmp_path, expres
         assert query_value(connection, f"SELECT content = {expression} FROM scans")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a CopyData message has at most 64 MiB")
 def test_large_row_of_an_uncompressed_archive(holdfast_uri, tmp_path):
     archive_path = tmp_path / "dump"
-    run_psql(holdfast_uri, "-cCREATE TABLE scans AS SELECT repeat(E'\\n', 33 << 20)")
+    rows = "VALUES ('first'), (repeat(E'\\n', 33 << 20)), ('last')"
+    run_psql(holdfast_uri, f"-cCREATE TABLE scans (content) AS {rows}")
     run_tool("pg_dump", holdfast_uri, "--format=custom", "--compress=0", f"--file={archive_path}")
     run_tool("pg_restore", f"--dbname={holdfast_uri}", "--clean", "--exit-on-error", archive_path)
+    with psycopg.connect(holdfast_uri) as connection:
+        restored, expected = (
+            query_column(connection, f"SELECT md5(content) FROM {source} t(content) ORDER BY 1")
+            for source in ("scans", f"({rows})")
+        )
+    assert restored == expected
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="an array literal is stored with names")
 def test_default_with_an_array_of_names_follows_a_rename(holdfast_uri):
     run_psql(
         holdfast_uri,
         "-cCREATE TABLE seats (); CREATE TABLE audit (relations regclass[] DEFAULT '{seats}')",
         "-cALTER TABLE seats RENAME TO places; INSERT INTO audit DEFAULT VALUES",
     )
+
+
+def test_definitions_with_rows_floats_and_arrays_of_names(tools, holdfast_uri, tmp_path):
+    source_uri = tools.create_database()
+    tools.run_psql(
+        source_uri,
+        """-cCREATE SCHEMA fleet; CREATE TABLE fleet.speeds (id int, speed float8);
+        INSERT INTO fleet.speeds VALUES (1, 0.1), (2, NULL);
+        CREATE UNIQUE INDEX ON fleet.speeds ((speed::text));
+        CREATE TABLE visits (relations regclass[] DEFAULT '{fleet.speeds,NULL}');
+        CREATE VIEW documents AS SELECT to_json(s)::text AS row, to_json(nested)::text AS nested,
+            to_json(CASE WHEN id = 1 THEN s END)::text AS first, ROW(s, 1)::text AS pair
+            FROM (SELECT id, s, (SELECT t FROM fleet.speeds t WHERE t.id = s.id) AS nested
+                  FROM fleet.speeds s) r""",
+    )
+    tools.copy_database(source_uri, holdfast_uri, tmp_path / "dump.sql")
+    copy_uri = tools.copy_database(holdfast_uri, tools.create_database(), tmp_path / "dump.sql")
+    results = []
+    for uri in (source_uri, holdfast_uri, copy_uri):
+        with psycopg.connect(uri) as connection:
+            results.append(
+                connection.execute("SELECT * FROM documents ORDER BY 1").fetchall()
+                + query_column(
+                    connection, "INSERT INTO visits DEFAULT VALUES RETURNING relations::text"
+                )
+            )
+    assert results == [results[0]] * 3

@@ -112,26 +112,3 @@ def test_array_of_names_as_a_parameter(servers):
         statement.decode(), lambda connection: connection.exec_params(statement, [b"{pg_class}"])
     )
     assert (outcome.rows, servers.differences) == (((b"{1259}",),), [])
-
-
-@pytest.mark.parametrize(
-    "statement",
-    [
-        pytest.param(
-            "CREATE INDEX ON speeds ((speed::text))",
-            marks=pytest.mark.xfail(
-                raises=AssertionError, reason="a float's text is not immutable"
-            ),
-            id="float_text",
-        ),
-        pytest.param(
-            "SELECT COALESCE(s.*::speeds, s.*::speeds)::text FROM speeds s",
-            marks=pytest.mark.xfail(raises=AssertionError, reason="a table's name is not a type"),
-            id="row_type",
-        ),
-    ],
-)
-def test_known_difference(servers, statement):
-    servers.compare_statement("CREATE TABLE IF NOT EXISTS speeds (speed float8)", EXACT_ORDER)
-    servers.compare_statement(statement, EXACT_ORDER)
-    assert not servers.differences

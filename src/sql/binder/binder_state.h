@@ -39,6 +39,8 @@ struct BinderState {
   bool is_in_view = false;  // Names are resolved without the search path, and need no privilege.
   std::vector<ObjectId> open_view_ids;  // The views whose queries are being bound.
   bool is_describing_view = false;      // The query will not run, so a cycle of views is no error.
+  // For an index or a generated column: a float's cast to text ignores extra_float_digits.
+  bool has_exact_float_text = false;
   TextUpgrader* text_upgrader = nullptr;  // Set while the text that a release stored is upgraded.
 };
 

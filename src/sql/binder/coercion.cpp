@@ -103,8 +103,10 @@ void record_regclass_array(BinderState& state, const Expression& literal, const 
     }
   }
   if (literal.location == ast::kNoLocation) return;
-  state.context.record->resolved_literals[literal.location] =
-      format_text_value(TypeId::kTextArray, Value::from_array(std::move(names)), {});
+  state.context.record->regclass_arrays[literal.location] =
+      format_text_value(TypeId::kOidArray, array, {});
+  state.context.record->resolved_literals[literal.location] = format_text_value(
+      TypeId::kTextArray, Value::from_array(std::move(names), array.is_zero_based()), {});
 }
 
 // Records the objects that `value`, of an OID alias type or an array of one, names.
@@ -203,6 +205,11 @@ ExpressionPtr coerce_unknown(BinderState& state, const ExpressionPtr& expression
   return relabel_expression(expression, target);
 }
 
+Value cast_float_to_exact_text(Arguments arguments, const CallContext& context) {
+  return parse_text_value(context.result_type,
+                          format_text_value(context.argument_types[0], arguments[0], {}), {});
+}
+
 ExpressionPtr coerce_type(BinderState& state, const ExpressionPtr& expression, TypeId target,
                           CastContext context) {
   if (expression->type_id == target) return expression;
@@ -220,7 +227,14 @@ ExpressionPtr coerce_type(BinderState& state, const ExpressionPtr& expression, T
       state.context.functions.find_cast(expression->type_id, target, context);
   if (!cast) return nullptr;
   if (cast->function == nullptr) return relabel_expression(expression, target);
-  return fold_call(state, make_cast_call(*cast->function, expression, target));
+  static const Function kExactFloatCast{
+      "cast", {TypeId::kAny}, TypeId::kAny, cast_float_to_exact_text, Volatility::kImmutable};
+  const bool is_exact_float_cast =
+      state.has_exact_float_text &&
+      get_type_info(expression->type_id).family == TypeFamily::kFloat &&
+      get_type_info(target).category == TypeCategory::kString;
+  return fold_call(state, make_cast_call(is_exact_float_cast ? kExactFloatCast : *cast->function,
+                                         expression, target));
 }
 
 // The modifier gives a bare number its unit, as in INTERVAL '1' DAY.

@@ -128,6 +128,10 @@ class NodeBinder {
   }
 
   ExpressionPtr operator()(const ast::Cast& node) {
+    if (const TablePtr table = find_row_type(node.type, state_.context.catalog)) {
+      return cast_to_row_type(state_, bind_expression(scope_, *node.operand), *table,
+                              node.type.location);
+    }
     const ResolvedType target = resolve_type_name(node.type, state_.context.catalog);
     check_value_type(target.type_id);
     if (state_.context.record != nullptr && is_user_type(target.type_id)) {

@@ -2,10 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <functional>
+#include <ranges>
+
 #include <algorithm>
 
 #include "sql/binder/coercion.h"
 #include "sql/binder/expression_builder.h"
+#include "sql/catalog/enums.h"
+#include "sql/parser/sql_text.h"
 #include "sql/types/type_info.h"
 
 namespace holdfast::sql {
@@ -84,6 +89,32 @@ void check_record_key(const BinderState& state, const Expression& key) {
   if (key.type_id == TypeId::kRecord || get_element_type(key.type_id) == TypeId::kRecord) {
     throw SqlException(*state.record_key_error);
   }
+}
+
+TablePtr find_row_type(const ast::TypeName& name, CatalogReader& catalog) {
+  if (name.is_array || !name.modifiers.empty() || find_type(name.schema, name.name, catalog))
+    return nullptr;
+  const std::optional<RelationEntry> relation = catalog.find_relation(name.schema, name.name);
+  return relation ? catalog.find_table(relation->id) : nullptr;
+}
+
+ExpressionPtr cast_to_row_type(BinderState& state, const ExpressionPtr& value,
+                               const TableDefinition& table, ast::Location location) {
+  const auto is_column = [](const RecordField& field, const ColumnDefinition& column) {
+    return field.name == column.name && field.type_id == column.type_id;
+  };
+  auto columns = table.columns | std::views::filter(std::not_fn(&ColumnDefinition::is_dropped));
+  const bool is_null = value->kind == ExpressionKind::kConstant && value->constant.is_null() &&
+                       value->type_id == TypeId::kUnknown;
+  if (!is_null && (value->type_id != TypeId::kRecord || !value->record_fields ||
+                   !std::ranges::equal(*value->record_fields, columns, is_column))) {
+    throw_error_at(location, sqlstate::kFeatureNotSupported,
+                   fmt::format("a cast of another value than its row to type {} is not supported",
+                               format_identifier(table.name)));
+  }
+  if (state.context.record != nullptr)
+    state.context.record->row_types[location] = is_null ? "unknown" : "record";
+  return is_null ? make_constant({}, TypeId::kRecord) : value;
 }
 
 ExpressionPtr select_record_field(const ExpressionPtr& record, std::string_view name,

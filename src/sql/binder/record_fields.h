@@ -26,6 +26,13 @@ bool match_record_fields(BinderState& state, const ExpressionList& alternatives)
 // types.
 void check_record_key(const BinderState& state, const Expression& key);
 
+// Returns the table or view that `name` stands for if no type has that name, or null.
+TablePtr find_row_type(const ast::TypeName& name, CatalogReader& catalog);
+// PostgreSQL prints such casts in a view. Throws 0A000 unless `value` is NULL, or is a record with
+// the columns of `table`. `location` is that of the type's name.
+ExpressionPtr cast_to_row_type(BinderState& state, const ExpressionPtr& value,
+                               const TableDefinition& table, ast::Location location);
+
 // Returns `(record).name`. Throws 42809, 42703, or 0A000 if the fields are not known.
 ExpressionPtr select_record_field(const ExpressionPtr& record, std::string_view name,
                                   ast::Location location);

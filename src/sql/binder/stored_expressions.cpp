@@ -30,6 +30,7 @@ ExpressionPtr bind_column_default(BinderState& state, const ColumnDefinition& co
 
 std::vector<BoundIndex> bind_indexes(BinderState& state, const TableDefinition& table,
                                      Slot first_slot) {
+  const ScopedAssignment guard(state.has_exact_float_text, true);
   Scope scope = make_row_scope(state, table, first_slot, "index expressions");
   std::vector<BoundIndex> indexes;
   for (const IndexDefinition& definition : table.indexes) {
@@ -65,6 +66,7 @@ ExpressionList bind_checks(BinderState& state, const TableDefinition& table, Slo
 }
 
 ExpressionList bind_generations(BinderState& state, const TableDefinition& table, Slot first_slot) {
+  const ScopedAssignment guard(state.has_exact_float_text, true);
   Scope scope = make_row_scope(state, table, first_slot, "column generation expressions");
   ExpressionList values;
   for (const GeneratedColumn& generated : table.extension->generated_columns) {

@@ -48,7 +48,9 @@ StandaloneExpression bind_standalone_expression(const ast::Expression& expressio
   BindingRecord record;
   BindingContext recording_context = context;
   recording_context.record = &record;
-  BinderState state{.context = recording_context};
+  BinderState state{.context = recording_context,
+                    .has_exact_float_text = options.construct.starts_with("index") ||
+                                            options.construct == "column generation expressions"};
   Scope scope{.state = state, .clause = {options.construct}};
   if (options.table != nullptr) {
     const Slot first_slot = allocate_row_slots(state.statement, *options.table, {});

@@ -34,6 +34,9 @@ struct BindingRecord {
   // These hold what system_catalog/view_text.h edits.
   std::map<ast::Location, FromItem> from_items;
   std::map<ast::Location, ObjectId> regclass_literals;
+  std::map<ast::Location, std::string> regclass_arrays;  // Each such literal with OIDs for names.
+  std::map<ast::Location, std::string>
+      row_types;                               // The type that replaces a table's name in a cast.
   std::map<ast::Location, TypeId> user_types;  // What a name stands for, without any [] after it.
   std::map<ast::Location, std::string> type_named_columns;  // Outputs named after a cast's type.
   std::map<ast::Location, std::string> star_expansions;     // Only in a view.

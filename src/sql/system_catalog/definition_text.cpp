@@ -8,7 +8,9 @@
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
 #include "sql/system_catalog/constant_text.h"
+#include "sql/types/ascii.h"
 #include "sql/types/type_info.h"
+#include "sql/types/wire_format.h"
 
 namespace holdfast::sql {
 namespace {
@@ -36,6 +38,34 @@ std::optional<ObjectId> find_relation_reference(const ast::Expression& expressio
 
 std::string format_relation_reference(ObjectId id) {
   return fmt::format("{}::regclass", to_integer(id));
+}
+
+// Returns the operand of `operand::regclass[]`, or null.
+const ast::Expression* find_regclass_array_operand(const ast::Expression& expression) {
+  const auto* cast = std::get_if<ast::Cast>(&expression.node);
+  return cast != nullptr && cast->type.name == "regclass" && cast->type.is_array
+             ? cast->operand.get()
+             : nullptr;
+}
+
+// Replaces the OIDs of a stored regclass[] literal with names. That of a dropped relation stays.
+OptionalText format_regclass_array(const ast::Expression& expression, CatalogReader& catalog) {
+  const ast::Expression* operand = find_regclass_array_operand(expression);
+  const ast::Literal* literal =
+      operand ? find_literal(*operand, ast::Literal::Kind::kString) : nullptr;
+  if (literal == nullptr) return std::nullopt;
+  const Value array = parse_text_value(TypeId::kTextArray, literal->text, {});
+  std::vector<Value> names(array.get_elements().begin(), array.get_elements().end());
+  for (Value& name : names) {
+    const auto oid =
+        name.is_null() ? std::nullopt : ascii::parse_number<std::uint32_t>(name.get_string());
+    if (const auto relation =
+            oid ? catalog.find_relation(static_cast<ObjectId>(*oid)) : std::nullopt)
+      name = Value::from_string(format_relation_name(*relation, catalog));
+  }
+  return format_string_literal(format_text_value(
+             TypeId::kTextArray, Value::from_array(std::move(names), array.is_zero_based()), {})) +
+         "::regclass[]";
 }
 
 std::string reformat_expression(const std::string& stored_text,
@@ -105,6 +135,12 @@ std::string make_stored_expression(const ast::Expression& expression, const Bind
                                    CatalogReader& catalog) {
   return format_expression(expression, [&](const ast::Expression& node) -> OptionalText {
     constexpr auto kString = ast::Literal::Kind::kString;
+    const ast::Expression* cast_operand = find_regclass_array_operand(node);
+    if (const ast::Expression& array = cast_operand ? *cast_operand : node;
+        find_literal(array, kString) != nullptr &&
+        record.regclass_arrays.contains(array.location)) {
+      return format_string_literal(record.regclass_arrays.at(array.location)) + "::regclass[]";
+    }
     if (find_literal(node, kString) != nullptr &&
         record.resolved_literals.contains(node.location)) {
       return format_string_literal(record.resolved_literals.at(node.location));
@@ -167,6 +203,7 @@ std::string format_stored_expression(const std::string& stored_text, CatalogRead
                                      const FormatSettings& settings) {
   std::string text =
       reformat_expression(stored_text, [&](const ast::Expression& node) -> OptionalText {
+        if (OptionalText array = format_regclass_array(node, catalog)) return array;
         const std::optional<ObjectId> id = find_relation_reference(node);
         const std::optional<RelationEntry> relation =
             id ? catalog.find_relation(*id) : std::nullopt;

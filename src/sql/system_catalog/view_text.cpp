@@ -196,6 +196,9 @@ std::string make_stored_view_query(const ast::CreateView& statement, const Bindi
   editor.visit_entries(record.resolved_literals, [&](std::size_t index, const std::string& text) {
     editor.replace_item(index, format_string_literal(text));
   });
+  editor.visit_entries(record.row_types, [&](std::size_t index, const std::string& type_name) {
+    editor.replace_item(index, type_name);
+  });
   editor.visit_entries(record.user_types, [&](std::size_t index, TypeId type) {
     const ast::TypeName name = make_enum_reference(type, catalog);
     editor.replace_item(

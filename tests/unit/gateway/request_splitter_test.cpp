@@ -61,6 +61,24 @@ TEST(RequestSplitterTest, CutsAtTheSameBoundariesHoweverTheInputIsFragmented) {
   }
 }
 
+TEST(RequestSplitterTest, CutsTheBodyOfACopyDataThatNoRequestCanHold) {
+  std::string stream = make_messages("d");
+  postgres::append_message(stream, FrontendType::kCopyData,
+                           std::string(kMaxPostgresMessageSize + 1, 'x'));
+  stream += make_messages("c");
+  std::string_view input = stream;
+  RequestSplitter splitter;
+  EXPECT_EQ(splitter.take_batch(input)->payload, make_messages("d"));
+  std::size_t body_size = 0;
+  std::optional<RequestBatch> batch;
+  while ((batch = splitter.take_batch(input))->is_copy_data) {
+    ASSERT_LE(batch->payload.size(), kChunkSize);
+    body_size += batch->payload.size();
+  }
+  EXPECT_EQ(body_size, kMaxPostgresMessageSize + 1);
+  EXPECT_EQ(batch->payload, make_messages("c"));
+}
+
 TEST(RequestSplitterTest, RejectsInvalidMessagesWithoutWaitingForTheirBodies) {
   const auto split_input = [](std::string_view input) {
     return [input]() mutable { RequestSplitter().take_batch(input); };
