@@ -15,8 +15,10 @@ among themselves, with promises on disk, which is a second consensus protocol be
 
 The manual now says that the member must not have restarted. No commit is lost, and the pair resumes with etcd.
 
-Since [the lease](cut-off-pair-after-promotion.md), a restart of the spare has the same effect, because a node learns its pair only from etcd.
-Its refused connections cannot count for the lease: a firewall that rejects packets looks the same. That case could be fixed by starting
-a node from a stored assignment, which was not attempted.
+A narrower shortcut was also examined: a standby notes on disk that it is about to send a takeover, and a successor without that note continues as the same
+member. It would not help when the primary restarts, a disk that returns to a snapshot loses the note, and the successor lacks the sessions that its
+predecessor had acknowledged, although the record lets it take over.
 
-**Tests.** `test_replies_resume_when_a_member_restarts_while_etcd_is_down` and its counterpart for the spare are expected to fail.
+[A restart of the spare](spare-restart-without-etcd.md) had the same effect, and is fixed.
+
+**Test.** `test_replies_resume_when_a_member_restarts_while_etcd_is_down` is expected to fail.

@@ -5,11 +5,17 @@
 
 #include <algorithm>
 #include <array>
+#include <nlohmann/json.hpp>
 
 namespace holdfast {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PeerAddress, node_name, address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredAssignment, pair_name, self, peers)
+
 namespace {
 
-// The file is one block: a line with the record, a line with its checksum, and zeros.
+// The file is one block: a line with the record and one with the assignment, each followed by a line
+// with its checksum, and zeros.
 struct alignas(kDiskBlockSize) Block {
   std::array<char, kDiskBlockSize> text{};
 };
@@ -18,18 +24,46 @@ std::string add_checksum(std::string_view line) {
   return fmt::format("{}\n{:016x}\n", line, XXH3_64bits(line.data(), line.size()));
 }
 
-void write_record_file(Disk& disk, const Configuration& record) {
+// Removes a line and its checksum from `text`. Returns nothing if they do not match.
+std::optional<std::string_view> take_checked_line(std::string_view& text) {
+  const std::string_view line = text.substr(0, text.find('\n'));
+  const std::string checked_line = add_checksum(line);
+  if (!text.starts_with(checked_line)) return std::nullopt;
+  text.remove_prefix(checked_line.size());
+  return line;
+}
+
+// Returns "" if the file is absent.
+std::string read_file_text(Disk& disk) {
+  if (std::ranges::count(disk.list_files(), kRecordFileName) == 0) return {};
   const auto block = std::make_unique<Block>();
-  add_checksum(format_configuration(record)).copy(block->text.data(), block->text.size());
+  disk.open_file(kRecordFileName)->read_at(0, std::as_writable_bytes(std::span(block->text)));
+  return {block->text.data(), block->text.size()};
+}
+
+// An assignment that does not fit is cut off, and then reads as absent.
+void write_record_file(Disk& disk, const Configuration& record, const StoredAssignment& assignment) {
+  const auto block = std::make_unique<Block>();
+  (add_checksum(format_configuration(record)) + add_checksum(nlohmann::json(assignment).dump()))
+      .copy(block->text.data(), block->text.size());
   disk.open_file(kRecordFileName)->write_and_sync_at(0, std::as_bytes(std::span(block->text)));
   disk.sync_directory();
 }
 
+std::optional<StoredAssignment> parse_assignment(std::string_view text) {
+  const auto line = take_checked_line(text) ? take_checked_line(text) : std::nullopt;
+  if (!line) return std::nullopt;
+  return nlohmann::json::parse(*line).get<StoredAssignment>();
+}
+
+StoredAssignment make_assignment(const ReplicaOptions& options) {
+  return {options.pair_name, {options.node_name, options.peer_address}, options.peers};
+}
+
 // A restored store may have the same epoch with fewer node_names.
 bool is_copy_outdated(const std::optional<Configuration>& copy,
-                      const std::optional<VersionedConfiguration>& latest) {
-  if (!latest || !copy) return latest.has_value();
-  const Configuration& record = latest->configuration;
+                      const Configuration& record) {
+  if (!copy) return true;
   if (record.epoch != copy->epoch) return record.epoch > copy->epoch;
   return !record.node_names.empty() &&
          std::ranges::count(copy->node_names, record.node_names.back()) == 0;
@@ -38,24 +72,32 @@ bool is_copy_outdated(const std::optional<Configuration>& copy,
 }  // namespace
 
 std::optional<Configuration> parse_record_file(std::string_view text) {
-  const std::string_view line = text.substr(0, text.find('\n'));
-  if (!text.starts_with(add_checksum(line))) return std::nullopt;
-  return parse_configuration(line);
+  const std::optional<std::string_view> line = take_checked_line(text);
+  return line ? std::optional(parse_configuration(*line)) : std::nullopt;
 }
 
 std::optional<Configuration> read_record_file(Disk& disk) {
-  if (std::ranges::count(disk.list_files(), kRecordFileName) == 0) return std::nullopt;
-  const auto block = std::make_unique<Block>();
-  disk.open_file(kRecordFileName)->read_at(0, std::as_writable_bytes(std::span(block->text)));
-  return parse_record_file({block->text.data(), block->text.size()});
+  return parse_record_file(read_file_text(disk));
+}
+
+std::optional<StoredAssignment> read_stored_assignment(Disk& disk) {
+  return parse_assignment(read_file_text(disk));
 }
 
 RecordFile::RecordFile(NodeContext& context, const ReplicaResources& resources,
                        const ConfigurationTracker& tracker)
     : task_(context.scheduler.start_task([this, &context, &resources, &tracker] {
-        record_ = read_record_file(context.disk);
+        const std::string text = read_file_text(context.disk);
+        record_ = parse_record_file(text);
+        std::optional<StoredAssignment> assignment = parse_assignment(text);
         const auto is_write_due = [&] {
-          if (!is_copy_outdated(record_, tracker.get_latest())) return false;
+          if (!tracker.get_latest()) return false;
+          if (!is_copy_outdated(record_, tracker.get_latest()->configuration) && assignment &&
+              assignment->pair_name == context.options.pair_name &&
+              assignment->self.address == context.options.peer_address &&
+              assignment->peers == context.options.peers) {
+            return false;
+          }
           const LogDescription log = resources.describe_log();
           // A directory without data stays empty, so that its node can return to the pool.
           return log.condition == DataCondition::kIntact && log.data_id == tracker.get_data_id();
@@ -68,8 +110,10 @@ RecordFile::RecordFile(NodeContext& context, const ReplicaResources& resources,
           while (!has_standby() && context.role_event.wait_until_deadline(deadline)) {
           }
           if (!is_write_due()) continue;
-          record_ = tracker.get_latest()->configuration;
-          write_record_file(context.disk, *record_);
+          const Configuration& latest = tracker.get_latest()->configuration;
+          if (is_copy_outdated(record_, latest)) record_ = latest;
+          assignment = make_assignment(context.options);
+          write_record_file(context.disk, *record_, *assignment);
         }
       })) {}
 

@@ -1,7 +1,6 @@
 """Combinations of two faults that still cost service or a commit."""
 
 import select
-import time
 
 import pytest
 from network_namespaces import list_two_way_links
@@ -47,17 +46,4 @@ def test_replies_resume_when_a_member_restarts_while_etcd_is_down(networked_clus
     connection = cluster.open_connection()
     cluster.kill_processes(*ETCD_MEMBERS, standby)
     cluster.start_process(standby)
-    expect_reply(connection)
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, reason="a node that starts learns its pair only from etcd"
-)
-def test_replies_resume_when_the_spare_restarts_while_etcd_is_down(networked_cluster):
-    cluster = networked_cluster
-    spare = cluster.find_node("spare").name
-    connection = cluster.open_connection()
-    cluster.kill_processes(*ETCD_MEMBERS, spare)
-    cluster.start_process(spare)
-    time.sleep(REPLY_TIMEOUT_S)
     expect_reply(connection)

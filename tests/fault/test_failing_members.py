@@ -1,11 +1,10 @@
 """Members that are cut off from some machines, but still reach etcd, give up their roles."""
 
 import select
-import subprocess
 import time
 
 import pytest
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
+from holdfast_tools.cluster import wait_until
 from network_namespaces import list_one_way_links, list_two_way_links
 from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S, PEER_PORT
 from recorded_workload import run_recorded_workload
@@ -29,13 +28,6 @@ def wait_for_lost_primary(cluster, spare):
     wait_until(lambda: cluster.fetch_node_status(spare).get("activity") == "waiting for a primary")
 
 
-def force_promotion(cluster):
-    command = [HOLDFAST_PROGRAM, "promote", "--force"]
-    command += cluster.list_common_options("administrator-local")
-    with cluster.network.enter_host(GATEWAYS[0]):
-        subprocess.run(command, cwd=cluster.directory, check=True, timeout=30)
-
-
 def test_primary_stops_before_a_forced_promotion_finishes(networked_cluster):
     cluster = networked_cluster
     primary, standby, spare = (
@@ -45,7 +37,7 @@ def test_primary_stops_before_a_forced_promotion_finishes(networked_cluster):
     wait_for_lost_primary(cluster, spare)
     assert cluster.fetch_node_status(primary)["in_sync"]
 
-    force_promotion(cluster)
+    cluster.force_promotion()
     assert cluster.fetch_node_status(primary)["role"] == "spare"
     assert cluster.fetch_node_status(spare)["role"] == "primary"
 
@@ -65,7 +57,7 @@ def test_pair_that_is_cut_off_acknowledges_nothing_after_a_forced_promotion(
         other_hosts = set(cluster.hosts) - set(cut_off_hosts)
         cluster.network.set_dropped_links(list_two_way_links(cut_off_hosts, other_hosts))
         wait_for_lost_primary(cluster, spare)
-        force_promotion(cluster)
+        cluster.force_promotion()
         connection.pgconn.send_query(b"INSERT INTO sales VALUES (1)")
         assert not select.select([connection], [], [], OBSERVATION_S)[0]
         connection.close()

@@ -197,6 +197,12 @@ class NetworkedCluster(Cluster):
             subprocess.run(command, cwd=self.directory, check=True, stdout=subprocess.DEVNULL)
         self.has_pair = True
 
+    def force_promotion(self):
+        command = [HOLDFAST_PROGRAM, "promote", "--force"]
+        command += self.list_common_options("administrator-local")
+        with self.network.enter_host(GATEWAYS[0]):
+            subprocess.run(command, cwd=self.directory, check=True, timeout=30)
+
     def stop_processes(self):
         self.kill_processes(*self.processes)
 
