@@ -1,4 +1,4 @@
-# A gateway's credentials can stop a pair with one false notice (open)
+# A gateway's credentials could stop a pair with one false notice
 
 **Found by** a model that read the journal for known faults, and reproduced by an independent tester of access control (a model).
 
@@ -7,7 +7,7 @@ issued. The pair stops serving, and its open transactions end. No commit is lost
 
 **Cause.** A [witness](../commit-witnesses.md) is believed without proof.
 
-**Not fixed.** These options were considered, and none was built.
+**First attempt.** These options were considered, and none was built.
 
 | option | obstacle |
 |---|---|
@@ -19,4 +19,16 @@ issued. The pair stops serving, and its open transactions end. No commit is lost
 
 A witness that is wrongly ignored lets a pair sell a seat twice, which is worse than this fault.
 
-**Test**, expected to fail: `test_gateway_credentials_cannot_stop_the_pair_with_a_false_notice` in `tests/fault/test_tls.py`.
+**Fix.** The obstacle to a key in the record was a wrong guess: every data directory has a copy of the record, and a forced promotion takes the key from
+there. So the record has a random `notice_key`, which the status endpoint leaves out. A node signs each notice with HMAC-SHA-256, and ignores one
+without a valid signature. A notice that arrives before the record waits for it, because a recovery needs exactly those.
+
+The signature replaces the field `data_id`: 16 bits of the id, and 48 of the HMAC. A client returns that field unchanged, so the protocol version stays, and
+gateways of earlier releases remain witnesses. They keep the last notice that they received instead of the highest.
+
+**Limits.** A notice from before the upgrade has no signature. So members' disks and etcd that all return to before the upgrade are not noticed by a gateway.
+A holder of these credentials can still withhold a true notice, or crowd it out while a starting node waits for its record.
+
+**Cost.** One HMAC on the write thread for each publication. Its effect on throughput was not measured. The record has an optional field.
+
+**Test.** `test_gateway_credentials_cannot_stop_the_pair_with_a_false_notice` in `tests/fault/test_tls.py`. The tests of gateways as witnesses are unchanged.

@@ -275,11 +275,12 @@ void PrimaryRouter::handle_envelope(NodeLink& link, const NodeEnvelope& envelope
       handlers_.on_message(stamped->message);
     }
   } else if (const auto* commit = std::get_if<CommitNotice>(&envelope)) {
-    if (commit->data_id != last_commit_.data_id || commit->position > last_commit_.position) {
+    if (!is_same_pair(commit->signature, last_commit_.signature) ||
+        commit->position > last_commit_.position) {
       last_commit_ = *commit;
     }
   } else if (const auto* promotion = std::get_if<PromotionNotice>(&envelope)) {
-    if (promotion->data_id != last_promotion_.data_id ||
+    if (!is_same_pair(promotion->signature, last_promotion_.signature) ||
         promotion->forced_epoch > last_promotion_.forced_epoch) {
       last_promotion_ = *promotion;
       for (const auto& other_link : links_) other_link->report_last_promotion();

@@ -54,6 +54,7 @@ std::string format_configuration(const Configuration& configuration) {
   if (configuration.voided_epoch != Epoch{}) json["voided_epoch"] = configuration.voided_epoch;
   if (configuration.candidate) json["candidate"] = format_member(*configuration.candidate);
   if (!configuration.node_names.empty()) json["node_names"] = configuration.node_names;
+  if (!configuration.notice_key.empty()) json["notice_key"] = configuration.notice_key;
   return json.dump();
 }
 
@@ -78,7 +79,8 @@ Configuration parse_configuration(std::string_view text) {
             .forced_epoch = json.at("forced_epoch"),
             .voided_epoch = json.value("voided_epoch", Epoch{}),
             .write_time = WallTime(std::chrono::seconds(json.at("write_time").get<std::int64_t>())),
-            .node_names = json.value("node_names", std::vector<std::string>{})};
+            .node_names = json.value("node_names", std::vector<std::string>{}),
+            .notice_key = json.value("notice_key", "")};
   } catch (const Json::exception& error) {
     throw std::runtime_error(
         fmt::format("the pair's configuration record is invalid: {}", error.what()));

@@ -51,6 +51,8 @@ struct Configuration {
   // The nodes that have been in the pair, and so may have been promoted by force. Empty in the
   // records of earlier releases.
   std::vector<std::string> node_names;
+  // A secret of the nodes; see replication/notice_signature.h. The first write by a node sets it.
+  std::string notice_key;
 
   friend bool operator==(const Configuration&, const Configuration&) = default;
 };

@@ -1,5 +1,7 @@
 #include "failover/configuration_tracker.h"
 
+#include <fmt/core.h>
+
 #include <limits>
 
 namespace holdfast {
@@ -162,6 +164,10 @@ void ConfigurationTracker::add_node_names(Configuration& configuration) const {
 
 void ConfigurationTracker::complete_record(Configuration& configuration) const {
   add_node_names(configuration);
+  if (configuration.notice_key.empty()) {
+    const auto words = context_.random.generate_value<std::array<std::uint64_t, 2>>();
+    configuration.notice_key = fmt::format("{:016x}{:016x}", words[0], words[1]);
+  }
   configuration.write_time =
       std::chrono::floor<std::chrono::seconds>(context_.loop.get_wall_time());
 }
@@ -197,6 +203,7 @@ void ConfigurationTracker::learn_configuration(VersionedConfiguration versioned)
     forced_epoch_ = versioned.configuration.forced_epoch;
   }
   stored_ = {format_configuration(versioned.configuration), versioned.revision};
+  context_.notice_key = versioned.configuration.notice_key;
   latest_ = std::move(versioned);
   context_.role_event.notify_all();
 }

@@ -248,6 +248,7 @@ PromotionPlan plan_forced_promotion(const std::optional<Configuration>& record,
       .data_id = data_id};
   for (const Configuration& other : evidence.records | std::views::reverse) {
     for (const std::string& name : other.node_names) previous.add_node_name(name);
+    if (!other.notice_key.empty()) previous.notice_key = other.notice_key;
   }
   // A node serves only under a record that includes every promotion that it has heard of.
   for (const NodeInspection& inspection : inspections) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "failover/recovery.h"
+#include "replication/notice_signature.h"
 
 namespace holdfast {
 namespace {
@@ -16,7 +17,8 @@ constexpr int kRequestsPerCheck = 4;
 
 static_assert(2 * kCheckInterval < kReplyPeriod && kReplyPeriod < kPromotionDelay);
 
-// A spare that has restarted while the store does not answer knows of a promotion only from its disk.
+// A spare that has restarted while the store does not answer knows of a promotion only from its
+// disk.
 bool would_tell_of_promotion(const PeerStatus& spare, const Configuration& record) {
   if (spare.configuration || spare.log.condition == DataCondition::kEmpty) return true;
   return spare.log.condition == DataCondition::kIntact && spare.log.data_id == record.data_id &&
@@ -40,9 +42,12 @@ PromotionFence::PromotionFence(NodeContext& context, const ReplicaResources& res
 void PromotionFence::handle_tick(const PeerMonitor& peers) {
   renew_lease(peers);
   const Epoch forced_epoch = tracker_.get_forced_epoch();
-  if (std::exchange(announced_epoch_, forced_epoch) == forced_epoch) return;
-  pending_end_time_ = context_.loop.get_time() + kPromotionDelay;
-  resources_.get_clients().set_last_promotion({to_integer(tracker_.get_data_id()), forced_epoch});
+  if (std::exchange(announced_epoch_, forced_epoch) != forced_epoch) {
+    pending_end_time_ = context_.loop.get_time() + kPromotionDelay;
+  }
+  if (forced_epoch == Epoch{} || context_.notice_key.empty()) return;
+  resources_.get_clients().set_last_promotion(
+      sign_promotion_notice(context_.notice_key, tracker_.get_data_id(), forced_epoch));
 }
 
 bool PromotionFence::is_pending() const {
@@ -65,7 +70,10 @@ void PromotionFence::renew_lease(const PeerMonitor& peers) {
     if (record.has_member(peer.node_name)) continue;
     const std::optional<TimePoint> echo_time = peers.get_echo_time(peer.node_name);
     const PeerStatus* spare = find_node(live_peers, peer.node_name);
-    const TimePoint end_time = echo_time && spare != nullptr && would_tell_of_promotion(*spare, record) ? *echo_time + kReplyPeriod : TimePoint{};
+    const TimePoint end_time =
+        echo_time && spare != nullptr && would_tell_of_promotion(*spare, record)
+            ? *echo_time + kReplyPeriod
+            : TimePoint{};
     spare_end_time = std::min(spare_end_time.value_or(end_time), end_time);
   }
   own_lease_end_time_ = std::max(own_lease_end_time_, spare_end_time.value_or(TimePoint{}));

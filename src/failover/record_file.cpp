@@ -14,8 +14,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredAssignment, pair_name, self, peers)
 
 namespace {
 
-// The file is one block: a line with the record and one with the assignment, each followed by a line
-// with its checksum, and zeros.
+// The file is one block: a line with the record and one with the assignment, each followed by a
+// line with its checksum, and zeros.
 struct alignas(kDiskBlockSize) Block {
   std::array<char, kDiskBlockSize> text{};
 };
@@ -42,7 +42,8 @@ std::string read_file_text(Disk& disk) {
 }
 
 // An assignment that does not fit is cut off, and then reads as absent.
-void write_record_file(Disk& disk, const Configuration& record, const StoredAssignment& assignment) {
+void write_record_file(Disk& disk, const Configuration& record,
+                       const StoredAssignment& assignment) {
   const auto block = std::make_unique<Block>();
   (add_checksum(format_configuration(record)) + add_checksum(nlohmann::json(assignment).dump()))
       .copy(block->text.data(), block->text.size());
@@ -61,8 +62,7 @@ StoredAssignment make_assignment(const ReplicaOptions& options) {
 }
 
 // A restored store may have the same epoch with fewer node_names.
-bool is_copy_outdated(const std::optional<Configuration>& copy,
-                      const Configuration& record) {
+bool is_copy_outdated(const std::optional<Configuration>& copy, const Configuration& record) {
   if (!copy) return true;
   if (record.epoch != copy->epoch) return record.epoch > copy->epoch;
   return !record.node_names.empty() &&

@@ -29,7 +29,8 @@ std::optional<Configuration> read_record_file(Disk& disk);
 // Likewise. The files of earlier releases have no assignment.
 std::optional<StoredAssignment> read_stored_assignment(Disk& disk);
 
-// Updates the file shortly after each change of epoch, node_names or assignment. Nothing waits for it.
+// Updates the file shortly after each change of epoch, node_names or assignment. Nothing waits for
+// it.
 class RecordFile {
  public:
   RecordFile(NodeContext& context, const ReplicaResources& resources,

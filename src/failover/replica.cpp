@@ -6,6 +6,7 @@
 
 #include "common/overloaded.h"
 #include "failover/admin_server.h"
+#include "failover/client_notices.h"
 #include "failover/progress_recorder.h"
 #include "failover/record_file.h"
 #include "failover/recovery.h"
@@ -94,6 +95,7 @@ class Replica::Implementation {
   RecordFile record_file_{context_, resources_, tracker_};
   WitnessedCommits witnessed_commits_;
   RestartTracker restarts_;
+  ClientNotices client_notices_{context_, tracker_, witnessed_commits_};
   // Since when each peer has known no record. It cannot follow, and so counts as silent.
   std::map<std::string, TimePoint> recordless_times_by_peer_;
   // These are absent after a fatal error.
@@ -154,9 +156,7 @@ ClientServerHandlers Replica::Implementation::make_client_handlers() {
           .on_connection_change = handle_connection_change,
           .on_commit_notice = [this](const auto& notice) { return handle_commit_notice(notice); },
           .on_promotion_notice =
-              [this](const PromotionNotice& notice) {
-                tracker_.learn_promotion(DataId{notice.data_id}, notice.forced_epoch);
-              }};
+              [this](const PromotionNotice& notice) { client_notices_.add_notice(notice); }};
 }
 
 PeerStatus Replica::Implementation::make_peer_status() const {
@@ -202,7 +202,8 @@ PeerActivity Replica::Implementation::get_peer_activity() const {
   PeerActivity activity = peers_->get_activity();
   for (const PeerStatus& peer : peers_->get_live_statuses()) {
     Duration& silence = activity.silences_by_peer[peer.member.node_name];
-    if (peer.disk_wait_time > options_.disk_timeout) silence = std::max(silence, peer.disk_wait_time);
+    if (peer.disk_wait_time > options_.disk_timeout)
+      silence = std::max(silence, peer.disk_wait_time);
     if (const auto entry = recordless_times_by_peer_.find(peer.member.node_name);
         entry != recordless_times_by_peer_.end()) {
       silence = std::max(silence, context_.loop.get_time() - entry->second);
@@ -219,7 +220,7 @@ void Replica::Implementation::learn_commits(const PeerStatus& peer) {
 }
 
 bool Replica::Implementation::handle_commit_notice(const CommitNotice& notice) {
-  witnessed_commits_.add_commit({DataId{notice.data_id}, notice.position, "a client"});
+  client_notices_.add_notice(notice);
   if (resources_.get_primary() == nullptr || make_peer_status().missing_commits.empty())
     return true;
   context_.role_event.notify_all();
@@ -395,6 +396,7 @@ void Replica::Implementation::handle_tick() {
   lossy_client_ids_ = clients_.list_lossy_clients();
   reliable_client_count_ =
       lossy_client_ids_.empty() ? heard_client_count_ : count_heard_clients(lossy_client_ids_);
+  client_notices_.verify_pending_notices();
   fence_.handle_tick(*peers_);
   resources_.handle_tick(peers_->get_needed_lsn());
   peers_->handle_tick();
@@ -462,7 +464,10 @@ void Replica::Implementation::handle_verification_failure() {
 
 void Replica::Implementation::start_controller() {
   controller_.emplace(context_, resources_, tracker_, *peers_, role_log_, switchover_, admission_,
-                      fence_, [this] { return make_peer_status(); });
+                      fence_, [this] {
+                        client_notices_.verify_pending_notices();
+                        return make_peer_status();
+                      });
 }
 
 void Replica::Implementation::handle_task_failure(const std::exception_ptr& failure) {

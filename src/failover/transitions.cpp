@@ -236,7 +236,8 @@ Configuration make_solo_configuration(const Configuration& current, const Member
           .published_lsn = std::min(published_lsn, start_position.lsn),
           .forced_epoch = current.forced_epoch,
           .voided_epoch = current.voided_epoch,
-          .node_names = current.node_names};
+          .node_names = current.node_names,
+          .notice_key = current.notice_key};
 }
 
 Configuration make_pair_configuration(const Configuration& current, const Member& standby,

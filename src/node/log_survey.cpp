@@ -45,6 +45,12 @@ NodeLog parse_node_log(const DirectoryNode& node, const json& status) {
 }  // namespace
 
 json format_log(const LogDescription& log, const std::optional<Configuration>& stored_record) {
+  json record;
+  if (stored_record) {
+    record = json::parse(format_configuration(*stored_record));
+    // Gateways may read the status.
+    record.erase("notice_key");
+  }
   json epoch_starts = json::array();
   for (const Position start : log.history.epoch_starts)
     epoch_starts.push_back({start.epoch, start.lsn});
@@ -55,7 +61,7 @@ json format_log(const LogDescription& log, const std::optional<Configuration>& s
           {"published_lsn", log.published_lsn},
           {"checkpoint_lsn", log.checkpoint_lsn},
           {"last_commit_lsn", log.last_commit_lsn},
-          {"record", stored_record ? json::parse(format_configuration(*stored_record)) : json()}};
+          {"record", record}};
 }
 
 NodeLog fetch_node_log(FleetClient& fleet, const DirectoryNode& node) {

@@ -197,7 +197,8 @@ void Node::apply_assignment(const Assignment& assignment) {
   provisional_start_task_ = {};
   const bool is_provisional = has_provisional_replica();
   if (is_provisional || assignment.pair_name != options_.replica.pair_name) {
-    if (replica_ && !is_provisional) former_incarnations_.push_back(replica_->inspect_node().status.member);
+    if (replica_ && !is_provisional)
+      former_incarnations_.push_back(replica_->inspect_node().status.member);
     if (assignment.pair_name.empty()) former_incarnations_.clear();
     replica_.reset();
     watchdog_.reset();
@@ -230,8 +231,9 @@ void Node::start_reading_stored_log() {
   });
 }
 
-// A pair without etcd needs the statuses of its spare for its lease. The stored name may have passed
-// to other data, so this replica never reads the record, and the first assignment replaces it.
+// A pair without etcd needs the statuses of its spare for its lease. The stored name may have
+// passed to other data, so this replica never reads the record, and the first assignment replaces
+// it.
 void Node::start_provisional_replica() {
   do {
     scheduler_.sleep_for(kAssignmentTimeout);
@@ -239,7 +241,9 @@ void Node::start_provisional_replica() {
   const std::optional<StoredAssignment> stored = read_stored_assignment(disk_);
   ReplicaOptions& options = options_.replica;
   // A copy of the data directory at another address must not pass for the registered node.
-  if (is_stopping_ || !stored || stored->self != PeerAddress{options.node_name, options.peer_address}) return;
+  if (is_stopping_ || !stored ||
+      stored->self != PeerAddress{options.node_name, options.peer_address})
+    return;
   spdlog::warn("etcd does not answer; connecting to the last known nodes of pair {}",
                stored->pair_name);
   options.pair_name = stored->pair_name;

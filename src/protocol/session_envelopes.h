@@ -28,11 +28,19 @@ struct ClientHello {
 
 struct ClientHeartbeat {};
 
+// The high 16 bits of a notice's signature tell pairs of the same name apart. The others prove to a
+// node that a node of the pair has issued the notice; see replication/notice_signature.h.
+inline constexpr std::uint64_t kSignaturePairMask = 0xffff'0000'0000'0000;
+
+constexpr bool is_same_pair(std::uint64_t signature, std::uint64_t other_signature) {
+  return ((signature ^ other_signature) & kSignaturePairMask) == 0;
+}
+
 // The last published commit. A primary sends it ahead of the first message that may depend on it,
 // to the clients that have sent one. A client passes the highest on to the other nodes, so that a
 // node which has lost that commit does not serve.
 struct CommitNotice {
-  std::uint64_t data_id = 0;  // Tells pairs of the same name apart.
+  std::uint64_t signature = 0;
   Position position;
 
   friend bool operator==(const CommitNotice&, const CommitNotice&) = default;
@@ -41,7 +49,7 @@ struct CommitNotice {
 // The last forced promotion. A node sends it to the clients that have sent one, and a client passes
 // the highest on to every node, so that a primary which it has replaced stops.
 struct PromotionNotice {
-  std::uint64_t data_id = 0;
+  std::uint64_t signature = 0;
   Epoch forced_epoch{};
 
   friend bool operator==(const PromotionNotice&, const PromotionNotice&) = default;

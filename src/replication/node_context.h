@@ -62,6 +62,7 @@ struct NodeContext {
   // By node name. Former peers stay, because a stream or a copy from one may still be in progress.
   std::map<std::string, std::string> peer_addresses;
   SkippedWrites skipped_writes;
+  std::string notice_key;  // That of the latest record; see replication/notice_signature.h.
 };
 
 // Starts a new incarnation. The arguments must outlive the result.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "replication/notice_signature.h"
 #include "replication/residency_records.h"
 
 namespace holdfast {
@@ -341,7 +342,8 @@ void PrimaryStream::publish_commits() {
 
 void PrimaryStream::announce_commit(Lsn published_lsn) {
   const LogDescription& log = log_.get_description();
-  clients_.set_last_commit({to_integer(log.data_id), log.history.get_position(published_lsn)});
+  clients_.set_last_commit(sign_commit_notice(context_.notice_key, log.data_id,
+                                              log.history.get_position(published_lsn)));
 }
 
 void PrimaryStream::update_stable_lsn() {

@@ -247,17 +247,21 @@ def test_certificates_are_private_valid_and_never_overwritten(tmp_path):
         subprocess.run(verify_command + arguments, cwd=tmp_path, check=True)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="a node cannot tell a forged notice from one that it issued"
-)
-def test_gateway_credentials_cannot_stop_the_pair_with_a_false_notice(cluster):
-    commit_notice_tag = b"\3"
+@pytest.mark.parametrize("is_promotion", [False, True])
+def test_gateway_credentials_cannot_stop_the_pair_with_a_false_notice(cluster, is_promotion):
     primary = cluster.find_node("primary")
-    status = primary.fetch_status()
+    status = wait_until(lambda: (status := primary.fetch_status())["log"]["record"] and status)
+    assert "notice_key" not in status["log"]["record"]
     client = SessionClient(cluster)
     client.connect_to_node(replace(primary, tls_directory=cluster.get_tls_directory("gateway")))
-    fields = int(status["log"]["data_id"]) % 2**64, status["epoch"], 10**9
-    client.send_message(commit_notice_tag, *map(encode_uint, fields))
-    time.sleep(1)
-    client.close_connection()
+    data_id, epoch = int(status["log"]["data_id"]) % 2**64, status["epoch"]
+    tag, *fields = (
+        (b"\4", data_id, epoch + 1000) if is_promotion else (b"\3", data_id, epoch, 10**9)
+    )
+    with cluster.open_connection() as connection:
+        connection.execute("BEGIN; CREATE TABLE seats (seat int)")
+        client.send_message(tag, *map(encode_uint, fields))
+        time.sleep(1)
+        client.close_connection()
+        connection.execute("ROLLBACK")
     assert primary.fetch_status()["role"] == "primary"

@@ -1,0 +1,16 @@
+#pragma once
+
+// A notice from a client can stop a primary, so a node accepts only those that a node of its pair
+// has signed. The key is in the pair's record, which no client can read.
+
+#include <string_view>
+
+#include "protocol/session_envelopes.h"
+#include "replication/member.h"
+
+namespace holdfast {
+
+CommitNotice sign_commit_notice(std::string_view key, DataId data_id, Position position);
+PromotionNotice sign_promotion_notice(std::string_view key, DataId data_id, Epoch forced_epoch);
+
+}  // namespace holdfast
