@@ -14,9 +14,15 @@ that a peer can replace still copies everything, because its disk may have more 
 **Still open: a damaged page that is not cached.** A copy could mark the page as lost, and statements that need it could
 fail with XX001. But the only member cannot know that the rows are lost: an absent node may have them, and would be
 overwritten by, or continue from, a history without them. So this needs an operator's command, a mark in the stored format,
-and a rule for the rollback, purge and replay that need the page. It was not attempted in the time available.
+and a rule for the rollback, purge and replay that need the page. A second look considered doing it without an operator, by storing a valid page of the type "lost" once every
+peer has answered without data. That still destroys a page after a read error that would have passed, and overwrites a retired
+node that returns with the rows, so it trades a pair that refuses commits for one that can lose them. Neither was built.
 
-**Cost.** Each damaged page takes one more checkpoint and one more start of the copy. A backup that finds the damage fails,
+**Many damaged pages.** A tester of the fix (a model) found that they were repaired one at a time, each after another start of the copy.
+After the second repair, the node now reads its whole file without the verification's rate limit, and rewrites all damaged
+pages in one checkpoint.
+
+**Cost.** One damaged page takes one more checkpoint and one more start of the copy, and several take a read of the whole file. A backup that finds the damage fails,
 and the next one succeeds.
 
-**Test.** `test_intact_tables_accept_commits_beside_a_damaged_page`, which is an expected failure for the uncached page.
+**Tests.** `test_many_cached_pages_are_repaired_together`, and `test_intact_tables_accept_commits_beside_a_damaged_page`, which is an expected failure for the uncached page.

@@ -31,12 +31,15 @@ class DataVerifier {
  private:
   void run_passes();
   void repair_page();
+  // Returns false if damage remains.
+  bool repair_all_pages();
 
   NodeContext& context_;
   PageStore& store_;
   std::exception_ptr failure_;
   std::exception_ptr attempted_failure_;  // That of the last repair.
   std::uint64_t completed_pass_count_ = 0;
+  bool has_repaired_page_ = false;  // Since the last complete pass.
   Task task_;
   Task repair_task_;
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "common/check.h"
@@ -156,29 +157,39 @@ void Checkpointer::commit_checkpoint() {
   committed_.notify_all();
 }
 
-bool Checkpointer::repair_page(PageLocation location) {
-  if (!mark_page_for_rewrite(location)) return false;
-  repair_generation_ = map_.get_generation();
-  committed_.wait_until([this] { return committed_generation_ >= repair_generation_; });
-  return true;
+bool Checkpointer::repair_pages(std::span<const PageLocation> locations) {
+  const std::size_t remaining_count = mark_pages_for_rewrite(locations);
+  if (remaining_count < locations.size()) {
+    repair_generation_ = map_.get_generation();
+    committed_.wait_until([this] { return committed_generation_ >= repair_generation_; });
+  }
+  return remaining_count == 0;
 }
 
-// Every checkpoint replaces the manifest, and drops the page versions that are no longer current.
-bool Checkpointer::mark_page_for_rewrite(PageLocation location) {
+// Returns the number of pages that are current and not resident. Every checkpoint replaces the
+// manifest, and drops the page versions that are no longer current.
+std::size_t Checkpointer::mark_pages_for_rewrite(std::span<const PageLocation> locations) {
+  std::set<std::pair<BlockNumber, std::uint32_t>> damaged;
+  for (const PageLocation location : locations) damaged.emplace(location.block, location.checksum);
+  const auto is_damaged = [&](PageLocation location) {
+    return damaged.contains({location.block, location.checksum});
+  };
   const std::vector<PageLocation>& map_pages = committed_structure_->map_page_locations;
-  if (const auto map_page = std::ranges::find(map_pages, location); map_page != map_pages.end()) {
-    map_.mark_map_page_changed(map_page - map_pages.begin());
-    return true;
+  for (std::size_t index = 0; index < map_pages.size(); ++index) {
+    if (is_damaged(map_pages[index])) map_.mark_map_page_changed(index);
   }
+  std::size_t remaining_count = 0;
   for (std::size_t id = 1; id < map_.get_map_page_count() * kPagesPerMapPage; ++id) {
     if (id % kPagesPerMapPage == 0) scheduler_.yield_if_due();
     const auto page_id = static_cast<PageId>(id);
-    if (map_.get_location(page_id) != location) continue;
-    const FrameIndex frame = pool_.find_frame(page_id);
-    if (frame != kNoFrame) pool_.mark_dirty(frame);
-    return frame != kNoFrame;
+    if (!is_damaged(map_.get_location(page_id))) continue;
+    if (const FrameIndex frame = pool_.find_frame(page_id); frame != kNoFrame) {
+      pool_.mark_dirty(frame);
+    } else {
+      ++remaining_count;
+    }
   }
-  return true;
+  return remaining_count;
 }
 
 }  // namespace holdfast::storage

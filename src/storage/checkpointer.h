@@ -30,7 +30,7 @@ class Checkpointer {
   bool write_checkpoint(std::string_view metadata, const MetadataSerializer& serialize_tail,
                         const std::function<bool()>& should_pace);
   void commit_checkpoint();
-  bool repair_page(PageLocation location);
+  bool repair_pages(std::span<const PageLocation> locations);
   [[nodiscard]] bool is_repair_pending() const {
     return repair_generation_ >= map_.get_generation();
   }
@@ -45,7 +45,7 @@ class Checkpointer {
   void stage_pages(std::string_view metadata, const MetadataSerializer& serialize_tail,
                    const std::function<bool()>& should_pace);
   void pause_after_page();
-  bool mark_page_for_rewrite(PageLocation location);
+  std::size_t mark_pages_for_rewrite(std::span<const PageLocation> locations);
 
   Scheduler& scheduler_;
   PageFile& file_;

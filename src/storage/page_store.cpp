@@ -73,8 +73,12 @@ void PageStore::commit_checkpoint() { components_->checkpointer.commit_checkpoin
 
 void PageStore::verify_data_file() { storage::verify_data_file(*components_); }
 
-bool PageStore::repair_page(storage::PageLocation location) {
-  return components_->checkpointer.repair_page(location);
+std::vector<storage::PageLocation> PageStore::list_damaged_pages() {
+  return storage::list_damaged_pages(*components_);
+}
+
+bool PageStore::repair_pages(std::span<const storage::PageLocation> locations) {
+  return components_->checkpointer.repair_pages(locations);
 }
 
 bool PageStore::is_repair_pending() const { return components_->checkpointer.is_repair_pending(); }

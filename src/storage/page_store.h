@@ -134,10 +134,12 @@ class PageStore {
   // Reads the committed checkpoint's structure and the stored version of every page, beside traffic
   // and without using the pool. Throws CorruptionError. Suspends for at least 1 ms per page.
   void verify_data_file();
-  // Replaces the damaged page at `location` from memory, and suspends until a checkpoint without
-  // that page is committed. Returns false if the page is current and not resident.
-  bool repair_page(storage::PageLocation location);
-  // Returns whether repair_page() waits for a checkpoint to begin.
+  // Reads the same pages as fast as the disk allows, and returns those that are damaged. Suspends.
+  std::vector<storage::PageLocation> list_damaged_pages();
+  // Replaces the damaged pages at `locations` from memory, and suspends until a checkpoint without
+  // them is committed. Returns false if one of them is current and not resident, and so remains.
+  bool repair_pages(std::span<const storage::PageLocation> locations);
+  // Returns whether repair_pages() waits for a checkpoint to begin.
   [[nodiscard]] bool is_repair_pending() const;
 
   // `observer` is told of leaves that enter the pool, become hot and leave it. It must not call the

@@ -1,11 +1,12 @@
 """A damaged page on a pair's only member is never served, and is repaired whenever that is safe."""
 
+import re
 from contextlib import suppress
 from pathlib import Path
 
 import psycopg
 import pytest
-from disk_faults import COPY_MESSAGE, damage_cold_page
+from disk_faults import COPY_MESSAGE, damage_cold_page, invert_bytes
 from holdfast_tools.cluster import wait_until
 from large_table import LargeTable, make_payload_expression
 from node_tools import expect_log_text, fetch_role, promote_node, start_without_waiting
@@ -139,5 +140,31 @@ def test_intact_tables_accept_commits_beside_a_damaged_page(create_cluster, is_c
             wait_until(lambda: node.fetch_status()["standby"], timeout_s=30 if is_cached else 10)
         assert node.fetch_status()["standby"] == standby.name
     connection.execute("INSERT INTO sales VALUES (1)")
+    promote_node(cluster, standby)
+    table.check_content()
+
+
+def test_many_cached_pages_are_repaired_together(create_cluster):
+    table = create_table(create_cluster, spares=0)
+    cluster = table.cluster
+    node = cluster.find_node("primary")
+    keys = range(2000, 4000, 100)
+    connection = cluster.open_connection()
+    for key in keys:
+        connection.execute("SELECT payload FROM large WHERE key = %s", [key])
+    standby = cluster.kill_node("standby")
+    wait_until(lambda: node.fetch_status()["standby"] is None)
+    for path in Path(standby.data_directory).iterdir():
+        path.unlink()
+    data_path = Path(node.data_directory) / "data"
+    pattern = b"|".join(b"row-%d-" % key for key in keys)
+    invert_bytes(data_path, [match.end() for match in re.finditer(pattern, data_path.read_bytes())])
+
+    def count_repairs():
+        return cluster.get_log_path(node).read_text().count("replaced the damaged page")
+
+    with start_without_waiting(cluster):
+        wait_until(lambda: node.fetch_status()["standby"] or count_repairs() > len(keys) / 4)
+        assert node.fetch_status()["standby"] == standby.name
     promote_node(cluster, standby)
     table.check_content()
