@@ -14,6 +14,6 @@ no claim is later than it, and the pair's nodes set it to the present. A new loc
 **Rejected.** Comparing the release counts does not help against 0.1.0, which drops those too. Only ignoring pairs without a time would have left the pairs of an
 upgraded fleet without corrections for good.
 
-**Cost.** The names in a snapshot that an earlier release wrote are not corrected. One write of the directory for each pair after each write by an earlier release.
+**Cost.** The names in a snapshot that an earlier release wrote were not corrected, until [a later fix](names-in-earlier-snapshots.md). One write of the directory for each pair after each write by an earlier release.
 
 **Tests.** The tests of returning nodes and of dropped times in `tests/fault/test_outdated_directory.py`.

@@ -19,7 +19,9 @@ loses its data. A claim needs both. Refusing to serve instead of renaming would 
 **Failed attempt.** One pass over the three steps lost a race in a swap: another node renamed this node's pair between two steps, and the node then stored
 the temporary name. The steps now repeat until the directory is unchanged.
 
-**Limits.** A deletion leaves no trace on nodes that were down, so the deleted pair serves until a node with a later claim starts. Renames by earlier
+**Limits.** A deletion leaves no trace on nodes that were down, so the deleted pair serves until a node with a later claim starts. No rule can prevent that: those
+nodes' disks and etcd are then exactly as after a power failure at the time of the snapshot, from which the pair must resume. Refusing to delete a pair without a running
+node would leave no way to remove one whose machines are lost. `test_pair_that_was_deleted_while_down_does_not_get_its_name_back` is expected to fail. Renames by earlier
 releases have no time, and are not repeated. The first version also renamed healthy pairs: see [name-claims-rename-healthy-pairs.md](name-claims-rename-healthy-pairs.md).
 
 **Cost.** A file `name` in each data directory. `name_time` replaces `former_names` in the directory; earlier directories are read unchanged.

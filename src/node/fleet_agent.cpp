@@ -115,6 +115,7 @@ Duration FleetAgent::run_step() {
     const std::scoped_lock lock(report_mutex_);
     report.swap(report_);
   }
+  is_primary_ = report && report->role == Role::kPrimary;
   try {
     if (!is_registered_) register_self();
     ++steps_since_refresh_;
@@ -206,7 +207,7 @@ void FleetAgent::follow_directory() {
   if (fleet_.get_directory().get_node(get_name()).state == NodeState::kUnassigned) {
     name_claim_.forget_claim();
   }
-  name_claim_.correct_directory();
+  name_claim_.correct_directory(is_primary_);
   update_name_claim();
   const FleetDirectory& directory = fleet_.get_directory();
   const bool is_data_redundant =

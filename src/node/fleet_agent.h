@@ -103,6 +103,7 @@ class FleetAgent {
   FleetClient fleet_;
   NameClaimFile name_claim_{fleet_, options_.registration.name, options_.data_directory};
   bool is_registered_ = false;
+  bool is_primary_ = false;  // According to the report of this step.
   std::atomic<bool> is_waiting_for_etcd_ = true;
   std::optional<Assignment> assignment_;
   Duration step_interval_ = std::chrono::milliseconds(50);

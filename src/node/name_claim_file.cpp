@@ -10,6 +10,7 @@ namespace holdfast {
 namespace {
 
 constexpr const char* kFileName = "name";
+constexpr std::chrono::microseconds kEarliestNameTime{1};
 
 std::string read_optional_file(const std::filesystem::path& path) {
   return std::filesystem::exists(path) ? read_text_file(path) : "";
@@ -53,9 +54,9 @@ bool NameClaimFile::has_other_data(const std::string& pair_name) {
 
 // Each step decides again inside the update. A record changes its key only together with the
 // directory, so that also validates the records that it has read.
-void NameClaimFile::correct_directory() {
+void NameClaimFile::correct_directory(bool is_primary) {
   read_files();
-  set_missing_name_time();
+  set_missing_name_time(is_primary);
   if (!claim_) return;
   // Other nodes make their corrections at the same time.
   for (std::int64_t revision = -1; revision != fleet_.get_directory_revision();) {
@@ -67,10 +68,35 @@ void NameClaimFile::correct_directory() {
   }
 }
 
-// The present name counts as the latest, because an earlier release may have renamed the pair.
-void NameClaimFile::set_missing_name_time() {
+// The file is read first, so only an etcd that has lost a write can have an earlier epoch.
+bool NameClaimFile::has_later_record(const std::string& pair_name) {
+  std::optional<Configuration> copy;
+  try {
+    copy = parse_record_file(read_optional_file(data_directory_ / kRecordFileName));
+  } catch (const std::runtime_error& error) {
+    spdlog::debug("{}", error.what());
+  }
+  const std::optional<VersionedConfiguration> record = fleet_.fetch_record(pair_name);
+  return copy && record && record->configuration.data_id == copy->data_id &&
+         record->configuration.epoch < copy->epoch;
+}
+
+// An earlier release has written the directory. In a snapshot from before this node's last epoch,
+// the names precede the claims. Otherwise the present name counts as the latest, because that
+// release may have renamed the pair; only a primary can be sure that it is not such a snapshot.
+void NameClaimFile::set_missing_name_time(bool is_primary) {
   const std::string pair_name = fleet_.get_directory().get_node(node_name_).pair_name;
   if (!data_id_ || !lacks_name_time(fleet_.get_directory(), pair_name)) return;
+  if (has_later_record(pair_name)) {
+    fleet_.update_directory([&](FleetDirectory& directory) {
+      for (const std::string& name : {pair_name, get_pair_name().value_or(pair_name)}) {
+        if (lacks_name_time(directory, name))
+          directory.pairs.at(name).name_time = kEarliestNameTime;
+      }
+    });
+    return;
+  }
+  if (!is_primary) return;
   std::chrono::microseconds time = get_unix_time();
   if (claim_) time = std::max(time, claim_->name_time + std::chrono::microseconds(1));
   fleet_.update_directory([&](FleetDirectory& directory) {

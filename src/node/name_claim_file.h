@@ -16,8 +16,8 @@ class NameClaimFile {
   NameClaimFile(FleetClient& fleet, std::string node_name, std::filesystem::path data_directory);
 
   // Repeats the renames that the directory lacks, and retires the node from a pair that it had
-  // left.
-  void correct_directory();
+  // left. `is_primary` tells whether the node serves its pair.
+  void correct_directory(bool is_primary);
   // Stores the name that the last fetched directory gives to the node's data.
   void update_claim();
   // Call when the data directory is found empty.
@@ -35,7 +35,8 @@ class NameClaimFile {
   void retire_from_left_pair();
   void restore_own_name();
   void restore_own_name_time();
-  void set_missing_name_time();
+  bool has_later_record(const std::string& pair_name);
+  void set_missing_name_time(bool is_primary);
 
   FleetClient& fleet_;
   std::string node_name_;

@@ -222,13 +222,19 @@ def test_pair_that_was_deleted_while_down_does_not_get_its_name_back(create_clus
     assert cluster.fetch_pair().name != "pair1"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a directory without name times is not corrected")
-def test_rename_is_repeated_after_a_snapshot_of_an_earlier_release(create_cluster):
-    cluster = create_cluster(spares=0)
-    kill_nodes(cluster, cluster.fetch_pair().nodes)
+def take_snapshot_in_first_format(cluster):
+    kill_nodes(
+        cluster,
+        [Node(**fields) for pair in cluster.fetch_status()["pairs"] for fields in pair["nodes"]],
+    )
     write_directory_in_first_format(cluster)
     take_etcd_snapshot(cluster)
     cluster.start_processes()
+
+
+def test_rename_is_repeated_after_a_snapshot_of_an_earlier_release(create_cluster):
+    cluster = create_cluster(spares=0)
+    take_snapshot_in_first_format(cluster)
     rename_pairs(cluster, ("pair1", "sales"))
     nodes = cluster.fetch_pair().nodes
     wait_for_stored_name(nodes, "sales")
@@ -238,3 +244,20 @@ def test_rename_is_repeated_after_a_snapshot_of_an_earlier_release(create_cluste
     with start_without_waiting(cluster):
         wait_for_activity(nodes[0], "cannot recover", "serving", "mirroring")
         assert cluster.fetch_pair().name == "sales"
+
+
+def test_swap_of_names_is_repeated_after_a_snapshot_of_an_earlier_release(create_cluster):
+    cluster = create_cluster(pairs=2, spares=0, buffer_pool="16MB")
+    take_snapshot_in_first_format(cluster)
+    rename_pairs(cluster, ("pair1", "other"), ("pair2", "pair1"), ("other", "pair2"))
+    for index, name in enumerate(["pair1", "pair2"]):
+        add_label(cluster, name, name)
+        wait_for_stored_name(cluster.fetch_pair(index).nodes, cluster.fetch_pair(index).name)
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        wait_for_pairs(cluster, {"pair1": "pair2-node1", "pair2": "pair1-node1"})
+        for name in "pair1", "pair2":
+            promote_pair(cluster, name)
+            assert list_labels(cluster, name) == [name]

@@ -24,7 +24,8 @@ def make_case(*values, is_default):
 
 
 def fetch_role(cluster, node):
-    return next(other.role for other in cluster.fetch_pair().nodes if other.name == node.name)
+    nodes = [fields for pair in cluster.fetch_status()["pairs"] for fields in pair["nodes"]]
+    return next(fields["role"] for fields in nodes if fields["name"] == node.name)
 
 
 @contextmanager

@@ -1,0 +1,18 @@
+# After a restore of a snapshot that an earlier release wrote, a name served its former database
+
+**Found by** the developer of [an earlier fix](name-claims-rename-healthy-pairs.md) (a model), as its known cost.
+
+**How it showed.** A fleet was upgraded, pairs were renamed, and etcd returned to a snapshot from before the upgrade. The pairs kept their old names.
+
+**Cause.** Such a directory has no name times. It looked like one that a node of the earlier release had just written, whose names are the latest.
+
+**Fix.** The pair's record tells the two apart, because an upgrade and a rename each start a new epoch. A node whose copy of the record has a later epoch than
+etcd's gives its pair, and the holder of its claimed name, the earliest time. The usual corrections follow. Only a primary sets a missing time to the present,
+because a spare that has been down since the snapshot cannot see the restore.
+
+**Limit.** A pair whose nodes have all been down since the snapshot keeps its name, like [one that was deleted meanwhile](outdated-directory-names.md), unless the
+snapshot has the name's new holder as a pair.
+
+**Cost.** After an upgrade, a pair has no name time until its primary next reads the directory, within 10 s.
+
+**Tests.** The two tests `…_after_a_snapshot_of_an_earlier_release` in `tests/fault/test_outdated_directory.py`.
