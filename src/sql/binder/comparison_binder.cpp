@@ -427,7 +427,7 @@ ExpressionPtr bind_subquery(Scope& scope, const ast::Subquery& node, ast::Locati
     result.collation = outputs[0]->collation;
     scope.state.subquery_names[node.query.get()] = subquery.query->columns[0].name;
   }
-  result.subquery_class = scope.matches_subqueries && subquery.plan.kind != SubqueryKind::kAny
+  result.subquery_class = scope.matches_subqueries
                               ? classify_subquery(scope.state.statement, result.index, first_slot)
                               : result.index;
   for (const SlotAssignment& parameter : subquery.parameters) {

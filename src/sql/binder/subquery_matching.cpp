@@ -39,9 +39,15 @@ class StructureWriter {
     add_slots(query.group_keys);
     add_slots(query.dependent_values);
     add_order(query.order_by);
-    is_complete &= query.correlated_ctes.empty() && query.windows.empty() &&
-                   query.generator_levels.empty() && !query.has_locking_clause &&
-                   !query.is_volatile;
+    add_numbers(query.windows.size(), query.generator_levels.size());
+    for (const BoundWindow& window : query.windows) add_window(window);
+    for (const std::vector<GeneratorCall>& calls : query.generator_levels) add_generators(calls);
+    is_complete &= query.correlated_ctes.empty() && !query.has_locking_clause && !query.is_volatile;
+  }
+
+  void add_slots(const std::vector<Slot>& slots) {
+    add_numbers(slots.size());
+    for (const Slot slot : slots) add_slot(slot);
   }
 
   std::vector<std::uint64_t> structure;
@@ -53,6 +59,21 @@ class StructureWriter {
   void add_order(const std::vector<SortExpression>& keys) {
     add_numbers(keys.size());
     for (const SortExpression& key : keys) add_numbers(key.is_descending, key.is_nulls_first);
+  }
+
+  void add_window(const BoundWindow& window) {
+    add_numbers(window.partition_by.size(), window.calls.size());
+    add_order(window.order_by);
+    for (const WindowCall& call : window.calls) {
+      add_numbers(call.kind, call.arguments.size(), call.filter != nullptr, call.is_rows_frame,
+                  call.frame_start.kind, call.frame_end.kind);
+      add_slot(call.result_slot);
+    }
+  }
+
+  void add_generators(const std::vector<GeneratorCall>& calls) {
+    add_numbers(calls.size());
+    for (const GeneratorCall& call : calls) add_slots(call.result_slots);
   }
 
   void add_relation(const Relation& relation) {
@@ -67,11 +88,11 @@ class StructureWriter {
   }
   void add_node(const QueryRelation& node) {
     add_query(*node.query);
-    for (const Slot slot : node.slots) add_slot(slot);
+    add_slots(node.slots);
   }
   void add_node(const ValuesNode& node) {
-    add_numbers(node.rows.size(), node.slots.size());
-    for (const Slot slot : node.slots) add_slot(slot);
+    add_numbers(node.rows.size());
+    add_slots(node.slots);
   }
   void add_node(const InnerJoin& node) {
     add_numbers(node.inputs.size(), node.conditions.size());
@@ -82,18 +103,33 @@ class StructureWriter {
     add_relation(*node.left);
     add_relation(*node.right);
   }
-  template <typename Node>
-  void add_node(const Node& /*node*/) {
-    is_complete = false;
+  void add_node(const GenerateNode& node) {
+    add_generators(node.calls);
+    add_numbers(node.ordinality_slot.has_value());
+  }
+  void add_node(const SetRelation& node) {
+    add_numbers(node.kind, node.is_all, node.slots.size());
+    for (const TypedSlot& column : node.slots) {
+      add_numbers(column.type_id);
+      add_slot(column.slot);
+    }
+    add_query(*node.left);
+    add_query(*node.right);
+  }
+  // A WITH query inside the subquery has another index in each copy, so those do not match.
+  void add_node(const CteRelation& node) {
+    add_numbers(node.scan.cte_index, node.scan.is_work_table);
+    add_slots(node.scan.slots);
   }
 
   Slot first_slot_;
 };
 
-// Returns one tree of all expressions of `query`, with slots relative to `first_slot`.
-ExpressionPtr gather_expressions(BoundQuery& query, Slot first_slot) {
+// Returns one tree of all expressions of `subquery`, with slots relative to `first_slot`.
+ExpressionPtr gather_expressions(const BoundSubquery& subquery, Slot first_slot) {
   ExpressionList expressions;
-  visit_expressions(query, [&](ExpressionPtr& expression) { expressions.push_back(expression); });
+  if (subquery.plan.test != nullptr) expressions.push_back(subquery.plan.test);
+  visit_expressions(*subquery.query, [&](ExpressionPtr& expression) { expressions.push_back(expression); });
   const ExpressionPtr tree =
       make_expression(ExpressionKind::kArray, TypeId::kRecord, std::move(expressions));
   SlotSubstitution substitution;
@@ -110,10 +146,12 @@ std::uint32_t classify_subquery(BoundStatement& statement, std::uint32_t index, 
   StructureWriter writer(first_slot);
   writer.add_numbers(subquery.plan.kind);
   writer.add_slots(subquery.parameters);
+  writer.add_slots(subquery.plan.operand_slots);
+  writer.add_slots(subquery.plan.row_slots);
   writer.add_query(*subquery.query);
   if (!writer.is_complete) return index;
 
-  ExpressionPtr expressions = gather_expressions(*subquery.query, first_slot);
+  ExpressionPtr expressions = gather_expressions(subquery, first_slot);
   std::vector<SubqueryClass>& classes = statement.subquery_classes[writer.structure];
   for (const SubqueryClass& other : classes) {
     if (are_expressions_equal(other.expressions, expressions)) return other.index;

@@ -9,7 +9,7 @@
 namespace holdfast::sql {
 
 // Returns the Expression::subquery_class of statement.subqueries[index], which has just been bound
-// and has allocated the slots from `first_slot` on. Precondition: its kind is not kAny.
+// and has allocated the slots from `first_slot` on.
 std::uint32_t classify_subquery(BoundStatement& statement, std::uint32_t index, Slot first_slot);
 
 }  // namespace holdfast::sql

@@ -75,6 +75,7 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
  private:
   // Returns whether the row of each target still exists, and they pass the recheck.
   bool load_latest_rows(bool takes_locks) {
+    bool has_changed = false;
     for (std::size_t index = 0; index < node_.targets.size(); ++index) {
       const LockRowsNode::Target& target = node_.targets[index];
       const TableDefinition& table = *target.slots.table;
@@ -88,11 +89,19 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
       if (!row) return false;
       if (!row->is_newer_than_snapshot && !has_lost_snapshot(target)) continue;
       has_loaded_newer_row_ |= row->is_newer_than_snapshot;
+      const std::string earlier_columns = encode_columns(target);
       save_input_row();
       decoders_[index].decode_row(key_, row->value, slots_);
       key.assign_string(key_);
+      has_changed |= row->is_newer_than_snapshot || encode_columns(target) != earlier_columns;
     }
-    return input_values_.empty() || evaluator_.test_condition(node_.recheck);
+    return !has_changed || evaluator_.test_condition(node_.recheck);
+  }
+
+  [[nodiscard]] std::string encode_columns(const LockRowsNode::Target& target) const {
+    std::string columns;
+    for (const ColumnSlot& column : target.slots.columns) append_stored_value(columns, slots_[column.slot]);
+    return columns;
   }
 
   // Two-phase locking keeps no snapshot between fetches, so a row that it read without a lock may

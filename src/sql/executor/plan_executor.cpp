@@ -62,7 +62,8 @@ PlanExecutor::PlanExecutor(StatementPlanPtr plan, ExecutionContext& context)
                  plan_->parameter_types.size() + plan_->literal_types.size(), plan_->cache_count,
                  this),
       foreign_keys_(runtime_),
-      subqueries_(plan_->subqueries.size()) {
+      subqueries_(plan_->subqueries.size()),
+      has_nested_write_(std::ranges::any_of(plan_->ctes, &CtePlan::is_data_modifying)) {
   ctes_.reserve(plan_->ctes.size());
   work_tables_.reserve(plan_->ctes.size());
   for (const CtePlan& cte : plan_->ctes) {
@@ -167,7 +168,7 @@ bool PlanExecutor::save_operator_state() {
   // The spools may have run further subqueries.
   std::map<std::size_t, std::string> results;
   for (std::size_t index = 0; index < subqueries_.size(); ++index) {
-    if (subqueries_[index] && subqueries_[index]->has_unrepeatable_result())
+    if (subqueries_[index] && subqueries_[index]->has_result_to_save())
       results[index] = subqueries_[index]->encode_result();
   }
   for (const std::string& part : {encode_value(results), slots, state.bytes})
@@ -216,7 +217,8 @@ std::uint64_t PlanExecutor::produce_rows(RowSink& sink, std::optional<ResumePosi
 
 void PlanExecutor::write_or_buffer_row(RowSink& sink) {
   locked_rows_.clear();
-  root_->append_locked_rows(locked_rows_);
+  // A statement that writes has run to its end before any later one, so it omits no row.
+  if (!has_nested_write_) root_->append_locked_rows(locked_rows_);
   if (!is_limit_reached_.has_value()) return write_row_with_locks(sink, output_row_);
   std::string row;
   for (const Value& value : output_row_) append_stored_value(row, value);

@@ -123,6 +123,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   std::vector<CteBuffer> ctes_;
   std::vector<RowBuffer> work_tables_;
   std::vector<std::unique_ptr<SubqueryRunner>> subqueries_;  // Each is built at its first use.
+  const bool has_nested_write_;
   ResumePosition position_;
   std::string_view current_key_;
   bool is_resuming_ = false;

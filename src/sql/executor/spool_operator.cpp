@@ -35,6 +35,7 @@ class SpoolOperator final : public NodeOperator<SpoolNode> {
       runtime_.check_interrupts();
       row = buffered_rows_.get_row(row_index_++);
     } else {
+      if (failure_) std::rethrow_exception(failure_);
       return !is_input_finished_ && input_.read_next();
     }
     if (row) restore_slots(*row, slots_, node_.kept_slots);
@@ -44,6 +45,7 @@ class SpoolOperator final : public NodeOperator<SpoolNode> {
   void finish_execution() override {
     is_reading_spool_ = is_input_finished_ = false;
     row_index_ = 0;
+    failure_ = nullptr;
     buffered_rows_.clear();
   }
 
@@ -56,7 +58,7 @@ class SpoolOperator final : public NodeOperator<SpoolNode> {
       state.spool_writes.emplace_back([this] { executor_.get_spools().keep_spool(spool_id_); });
       return true;
     }
-    if (node_.is_limited && (node_.locks_rows || !buffer_input())) return false;
+    if (node_.is_limited && (node_.has_side_effects || !buffer_input())) return false;
     const std::vector<Value> input_slots(slots_, slots_ + executor_.get_plan().slot_count);
     state.spool_writes.emplace_back([this, input_slots] {
       std::ranges::copy(input_slots, slots_);
@@ -78,16 +80,21 @@ class SpoolOperator final : public NodeOperator<SpoolNode> {
     return row;
   }
 
-  // Returns false if the input has too many rows, of which the query may never read any.
+  // Returns false if the input has too many rows, or fails. The query may never read that far.
   bool buffer_input() {
     constexpr std::size_t kMaxBufferedSize = std::size_t{1} << 20;
     const std::string current_row = encode_row();
-    for (std::size_t size = 0; size <= kMaxBufferedSize;) {
-      is_input_finished_ = !input_.read_next();
-      if (is_input_finished_) break;
-      const std::string row = encode_row();
-      buffered_rows_.append_row(row);
-      size += 1 + row.size();
+    try {
+      for (std::size_t size = 0; size <= kMaxBufferedSize;) {
+        is_input_finished_ = !input_.read_next();
+        if (is_input_finished_) break;
+        const std::string row = encode_row();
+        buffered_rows_.append_row(row);
+        size += 1 + row.size();
+      }
+    } catch (const SqlException& exception) {
+      if (!is_data_error(exception)) throw;
+      failure_ = std::current_exception();
     }
     restore_slots(current_row, slots_, node_.kept_slots);
     return is_input_finished_;
@@ -103,6 +110,7 @@ class SpoolOperator final : public NodeOperator<SpoolNode> {
   RowBuffer buffered_rows_;  // Read ahead by save_state().
   std::size_t row_index_ = 0;
   bool is_input_finished_ = false;
+  std::exception_ptr failure_;  // Follows `buffered_rows_`.
 };
 
 }  // namespace

@@ -34,6 +34,7 @@ void SubqueryRunner::clear_results() {
   failure_ = nullptr;
   cached_result_.reset();
   is_buffered_ = false;
+  buffered_size_ = 0;
   rows_.clear();
   rows_with_null_.clear();
   keys_.clear();
@@ -100,7 +101,13 @@ void SubqueryRunner::buffer_current_row() {
   scratch_.clear();
   append_slots(scratch_, slots, plan_.row_slots);
   rows_.append_row(scratch_);
+  buffered_size_ += scratch_.size();
   if (has_null) rows_with_null_.append_row(scratch_);
+}
+
+bool SubqueryRunner::is_result_large() const {
+  constexpr std::size_t kMaxSavedSize = std::size_t{64} << 10;
+  return buffered_size_ + (cached_result_ ? cached_result_->get_heap_size() : 0) > kMaxSavedSize;
 }
 
 std::string SubqueryRunner::encode_result() const {

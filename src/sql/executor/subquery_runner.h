@@ -31,19 +31,17 @@ class SubqueryRunner {
   // Called at the end of an execution. May suspend.
   void clear_results();
 
-  // A paused query keeps a result that another run of the subquery might not produce.
-  [[nodiscard]] bool has_unrepeatable_result() const {
-    return !plan_.is_repeatable && (cached_result_ || is_buffered_);
+  // A paused query keeps the result of an uncorrelated subquery. Each pause stores it again, so a
+  // large one must be computed again instead.
+  [[nodiscard]] bool has_result_to_save() const {
+    return (cached_result_ || is_buffered_) && !(plan_.is_repeatable && is_result_large());
   }
-  // Each pause stores the result again, so it must be small.
-  [[nodiscard]] bool can_save_result() const {
-    constexpr std::size_t kMaxSavedRowCount = 10'000;
-    return plan_.is_repeatable || rows_.get_row_count() <= kMaxSavedRowCount;
-  }
+  [[nodiscard]] bool can_save_result() const { return plan_.is_repeatable || !is_result_large(); }
   [[nodiscard]] std::string encode_result() const;
   void restore_result(std::string_view encoded_result);
 
  private:
+  [[nodiscard]] bool is_result_large() const;
   Value run_without_operands();
   Value collect_array();
   Value test_streamed_rows();
@@ -60,6 +58,7 @@ class SubqueryRunner {
   std::optional<Value> cached_result_;
   // For an uncorrelated kAny.
   bool is_buffered_ = false;
+  std::size_t buffered_size_ = 0;
   RowBuffer rows_;            // Without duplicates if the test is hashable.
   RowBuffer rows_with_null_;  // Only if the test is hashable.
   KeyTable keys_;

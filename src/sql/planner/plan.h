@@ -326,7 +326,7 @@ struct SpoolNode {
   bool is_optional = false;
   // A LimitNode above may end the query long before the input has computed its last row.
   bool is_limited = false;
-  bool locks_rows = false;  // The input does.
+  bool has_side_effects = false;  // The input locks rows or is volatile.
 };
 
 // The value has the column's type and modifier.
@@ -392,7 +392,8 @@ struct SubqueryPlan {
   RowSource source;  // Restarted for each evaluation. kExists has no outputs.
   // Otherwise the rows are the same throughout an execution, so `source` should run only once.
   bool is_correlated = false;
-  bool is_repeatable = true;  // It is not volatile, and locks no rows.
+  // It is not volatile, locks no rows, and reads no setting, sequence or system view.
+  bool is_repeatable = true;
   // kAny: the arguments of the kSubquery expression are stored in `operand_slots`, and the outputs
   // of each row in `row_slots`. `test` reads only those.
   std::vector<Slot> operand_slots;

@@ -58,7 +58,8 @@ class Finalizer {
     if (!cte.is_correlated) discard_accesses(start);
   }
 
-  [[nodiscard]] std::optional<std::uint64_t> get_pausable_plan_hash() const {
+  [[nodiscard]] std::optional<std::uint64_t> compute_pausable_plan_hash() {
+    digest_.add_values(state_.statement.slots.size());
     const bool is_pausable =
         state_.is_locking_select && effects_.has_deferred_locks && !has_unrepeatable_buffer_;
     return is_pausable ? std::optional(digest_.get_hash()) : std::nullopt;
@@ -77,12 +78,15 @@ class Finalizer {
     bool locks_rows = false;
     bool has_deferred_locks = false;  // A pause precedes some of them.
     bool is_volatile = false;
+    bool reads_unversioned_state = false;  // A setting, a sequence or a system view.
 
-    [[nodiscard]] bool is_repeatable() const { return !locks_rows && !is_volatile; }
+    [[nodiscard]] bool has_side_effects() const { return locks_rows || is_volatile; }
+    [[nodiscard]] bool is_repeatable() const { return !has_side_effects() && !reads_unversioned_state; }
     void add_effects(const Effects& other) {
       locks_rows |= other.locks_rows;
       has_deferred_locks |= other.has_deferred_locks;
       is_volatile |= other.is_volatile;
+      reads_unversioned_state |= other.reads_unversioned_state;
     }
   };
 
@@ -195,6 +199,7 @@ class Finalizer {
       if (node->kind == ExpressionKind::kConstant || node->kind == ExpressionKind::kParameter) {
         return node;
       }
+      effects_.reads_unversioned_state |= node->function != nullptr && node->function->name == "current_setting";
       const bool is_scalar = node->function == nullptr || node->function->evaluate != nullptr;
       if (!is_caching || node->has_slot || node->is_volatile() || !is_scalar) return nullptr;
       if (state_.statement.changes_settings && !is_immutable(node)) return nullptr;
@@ -243,13 +248,13 @@ class Finalizer {
     Context context = context_;
     context.is_pausable = can_save_state(*plan);
     const Effects effects = finalize_in_context(context, [&] { finalize_operation(plan); });
-    // A resumed hash join builds its table again, which only a deferred lock or a LIMIT justifies.
+    // A resumed hash join builds its table again, which only a side effect or a LIMIT justifies.
     if (context.is_pausable && is_hashed_input_repeatable_ &&
-        (context.is_limited || effects.has_deferred_locks)) {
+        (context.is_limited || effects.has_deferred_locks || effects.is_volatile)) {
       return;
     }
     effects_.has_deferred_locks = had_deferred_locks;
-    add_spool(plan, start, {.locks_rows = effects.locks_rows});
+    add_spool(plan, start, {.has_side_effects = effects.has_side_effects()});
   }
 
   // `plan` was finalized since `start`.
@@ -317,7 +322,7 @@ class Finalizer {
   }
 
   void finalize_node(VirtualScanNode& node) {
-    plan_.effects.uses_shared_state = true;
+    plan_.effects.uses_shared_state = effects_.reads_unversioned_state = true;
     finalize_target(node.target);
   }
 
@@ -509,7 +514,7 @@ class Finalizer {
     const Position start = get_position();
     const Effects effects = finalize_in_context(context_, [&] { finalize_input(node.input); });
     if (context_.is_pausable && !std::holds_alternative<SpoolNode>(node.input->operation))
-      add_spool(node.input, start, {.is_optional = true, .locks_rows = effects.locks_rows});
+      add_spool(node.input, start, {.is_optional = true, .has_side_effects = effects.has_side_effects()});
     record_row_locks();
   }
 
@@ -562,7 +567,7 @@ void finalize_plan(PlannerState& state, RowSource root, StatementPlan& plan) {
   Finalizer finalizer(state, plan);
   finalizer.finalize_source(root);
   plan.root = std::move(root);
-  plan.pausable_plan_hash = finalizer.get_pausable_plan_hash();
+  plan.pausable_plan_hash = finalizer.compute_pausable_plan_hash();
   for (const BoundCtePtr& cte : state.statement.ctes) {
     if (cte->query->has_write()) finalizer.finalize_cte(*cte);
   }

@@ -158,6 +158,11 @@ StatementPlanPtr plan_statement(const ast::Query& query, const PlanOptions& opti
     call_with_enum_names(context.execution, [&] { is_bound = try_bind_statement(binder, query); });
     if (is_bound) {
       StatementPlanPtr plan = plan_bound_statement(binder, options);
+      // A resumed query may be planned again from its own text, and must get the same plan.
+      for (const LiteralParameter& literal : binder.literals) {
+        if (plan->pausable_plan_hash && literal.usage != nullptr)
+          literal.usage->must_be_constant |= literal.usage->is_compared;
+      }
       if (!mark_constant_literals(binder.literals)) {
         if (!options.resumed_tree_id || find_resumed_tree(*plan)) return plan;
         throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,

@@ -10,6 +10,7 @@
 #include "sql/planner/cost_model.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/path_builder.h"
+#include "sql/planner/planner.h"
 #include "sql/planner/query_simplifier.h"
 
 namespace holdfast::sql {
@@ -231,10 +232,24 @@ class QueryPlanner {
       const bool is_top_n = !is_distinct_after_sort() && join_.lock_targets.empty() &&
                             query_.generator_levels.empty() && is_repeatable(query_.limit) &&
                             is_repeatable(query_.offset);
+      add_stable_outputs();
       add_sort(query_.order_by,
                is_top_n ? SortNode{.limit = query_.limit, .offset = query_.offset} : SortNode{});
     }
     if (is_distinct_after_sort()) path_ = add_distinct(state_, path_, query_.distinct_keys, true);
+  }
+
+  // A locking query may pause after its sort. As in PostgreSQL, its outputs then keep the settings
+  // of the first fetch.
+  void add_stable_outputs() {
+    BoundQuery& root = *state_.statement.query;
+    if (&root != &query_ || join_.lock_targets.empty() || root.has_write()) return;
+    for (ExpressionPtr& output : root.outputs) {
+      if (is_immutable(output) || output->is_volatile() || output->has_subquery) continue;
+      stable_outputs_.push_back({state_.statement.allocate_slot(), output});
+      output = make_slot_like(stable_outputs_.back().slot, *output);
+    }
+    path_ = add_projection(path_, stable_outputs_);
   }
 
   void add_row_locks() {
@@ -248,6 +263,7 @@ class QueryPlanner {
     }
     path_.total_cost += path_.rows * kRowLockCost;
     join_.recheck.add_assignments(query_.projections);
+    join_.recheck.add_assignments(stable_outputs_);
     const SlotSet& slots = join_.recheck.modified_slots;
     path_ = attach_plan(
         path_,
@@ -280,6 +296,7 @@ class QueryPlanner {
   const BoundQuery& query_;
   double row_goal_;
   JoinPlan join_;
+  std::vector<SlotAssignment> stable_outputs_;
   Path path_;
 };
 

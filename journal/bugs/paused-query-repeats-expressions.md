@@ -1,0 +1,16 @@
+# A locking cursor evaluated expressions too often
+
+**Found by** an independent tester of clients (a model), as regressions of [cursor-locked-unfetched-rows.md](cursor-locked-unfetched-rows.md).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Under `LIMIT 3`, `pg_try_advisory_xact_lock(id)` locked 1,000 ids, and a row past the limit failed the first fetch | A pause read the input ahead | Scans and joins save their state. Other inputs are read ahead only if they are not volatile, and their error waits for its row |
+| A serializable `SKIP LOCKED` took each advisory lock twice, or lost rows after `SET LOCAL` | Without a snapshot, every stored row was rechecked | Only a row whose columns differ is |
+| `(SELECT last_value FROM sequence)` changed between rows | Each fetch ran the subquery again | A pause keeps the result. One over 64 KiB is computed again if it reads only tables, and otherwise prevents the pause |
+| So did `current_setting` above a sort | Outputs were evaluated after the sort | Stable outputs of a locking query are evaluated before it |
+
+**Still different from PostgreSQL.** A hash table or a large subquery that a fetch computes again uses the `TimeZone` and `DateStyle` of that fetch.
+
+**Cost.** A locking query with a sort evaluates its stable outputs for all sorted rows. Not timed.
+
+**Test.** `tests/sql/scripts/locking_cursors.sql`.
