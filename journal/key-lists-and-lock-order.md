@@ -18,4 +18,4 @@ can deadlock with a transaction that locks the same rows singly in the order of 
 A first pass without locks could sort the rows and lock them in that order, before the real scan. It was rejected on
 paper, because it adds a commoner deadlock. Two transactions run `WHERE status = 'free' ORDER BY price FOR UPDATE`.
 One waits for seat 1; its holder sells it; the other then starts and locks seat 2 first. Each now holds a row of the range that the
-other must lock. In index order, equal statements never deadlock. docs/transactions.md states the rule.
+other must lock. In index order, equal statements never deadlock. [A later fix](bugs/serializable-locks-in-scan-order.md) avoids that cycle.

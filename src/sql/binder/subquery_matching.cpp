@@ -129,7 +129,8 @@ class StructureWriter {
 ExpressionPtr gather_expressions(const BoundSubquery& subquery, Slot first_slot) {
   ExpressionList expressions;
   if (subquery.plan.test != nullptr) expressions.push_back(subquery.plan.test);
-  visit_expressions(*subquery.query, [&](ExpressionPtr& expression) { expressions.push_back(expression); });
+  visit_expressions(*subquery.query,
+                    [&](ExpressionPtr& expression) { expressions.push_back(expression); });
   const ExpressionPtr tree =
       make_expression(ExpressionKind::kArray, TypeId::kRecord, std::move(expressions));
   SlotSubstitution substitution;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/executor/lock_collector.h"
 #include "sql/executor/locked_rows.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_locking.h"
@@ -23,6 +24,9 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
   void start_rows() override {
     input_values_.clear();
     is_resumed_ = has_loaded_newer_row_ = false;
+    if (!node_.lock_order.empty() &&
+        runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking)
+      lock_in_sort_order();
     input_.start_rows();
   }
 
@@ -39,7 +43,10 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
     return false;
   }
 
-  void finish_execution() override { input_values_.clear(); }
+  void finish_execution() override {
+    input_values_.clear();
+    if (collector_) collector_->clear();
+  }
 
   bool save_state(PausedState& state) override {
     std::string values;
@@ -73,6 +80,27 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
   }
 
  private:
+  void lock_in_sort_order() {
+    if (first_pass_ == nullptr) {
+      const auto* spool = std::get_if<SpoolNode>(&node_.input->operation);
+      const auto& sort =
+          std::get<SortNode>((spool != nullptr ? spool->input : node_.input)->operation);
+      first_pass_ =
+          &executor_.build_collecting_operator(*sort.input, collector_.emplace(node_, evaluator_));
+    }
+    if (!collector_->has_point_locks()) return;
+    collector_->clear();
+    try {
+      first_pass_->start_rows();
+      while (first_pass_->read_next()) {
+      }
+    } catch (const SqlException& exception) {
+      // Rows that are not locked may be inconsistent. A real error recurs in the second pass.
+      if (!is_data_error(exception)) throw;
+    }
+    collector_->lock_rows();
+  }
+
   // Returns whether the row of each target still exists, and they pass the recheck.
   bool load_latest_rows(bool takes_locks) {
     bool has_changed = false;
@@ -100,7 +128,8 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
 
   [[nodiscard]] std::string encode_columns(const LockRowsNode::Target& target) const {
     std::string columns;
-    for (const ColumnSlot& column : target.slots.columns) append_stored_value(columns, slots_[column.slot]);
+    for (const ColumnSlot& column : target.slots.columns)
+      append_stored_value(columns, slots_[column.slot]);
     return columns;
   }
 
@@ -135,6 +164,8 @@ class LockRowsOperator final : public NodeOperator<LockRowsNode> {
   Operator& input_;
   std::vector<RowDecoder> decoders_;
   bool skips_locked_rows_ = false;
+  std::optional<LockCollector> collector_;
+  Operator* first_pass_ = nullptr;
   std::string key_;
   bool is_resumed_ = false;
   bool has_loaded_newer_row_ = false;  // In this execution.

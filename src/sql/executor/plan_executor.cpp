@@ -1,5 +1,7 @@
 #include "sql/executor/plan_executor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/fiber.h"
 #include "sql/executor/locked_rows.h"
 #include "sql/executor/run_plan.h"
@@ -90,6 +92,12 @@ Operator& PlanExecutor::build_operator(const PlanNode& node) {
   OperatorPtr result = std::visit(
       [this](const auto& operation) { return make_operator(operation, *this); }, node.operation);
   return *operators_.emplace_back(std::move(result));
+}
+
+Operator& PlanExecutor::build_collecting_operator(const PlanNode& node, LockCollector& collector) {
+  lock_collector_ = &collector;
+  const absl::Cleanup reset_collector = [this] { lock_collector_ = nullptr; };
+  return build_operator(node);
 }
 
 std::uint64_t PlanExecutor::execute_plan(ExecutionContext& context, RowSink& sink,

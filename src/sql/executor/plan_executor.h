@@ -14,6 +14,8 @@
 
 namespace holdfast::sql {
 
+class LockCollector;
+
 // Where a resumable query paused. Sessions mirror its encoding.
 struct ResumePosition {
   TreeId tree_id{};
@@ -75,6 +77,9 @@ class PlanExecutor final : private SubqueryEvaluator {
 
   // The executor owns the result.
   Operator& build_operator(const PlanNode& node);
+  // Builds the first pass of `collector`. Its scans find that in get_lock_collector().
+  Operator& build_collecting_operator(const PlanNode& node, LockCollector& collector);
+  [[nodiscard]] LockCollector* get_lock_collector() const { return lock_collector_; }
 
   [[nodiscard]] const StatementPlan& get_plan() const { return *plan_; }
   [[nodiscard]] StatementRuntime& get_runtime() { return runtime_; }
@@ -137,6 +142,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   std::optional<bool> is_limit_reached_;
   std::vector<OperatorPtr> operators_;
   Operator* root_ = nullptr;
+  LockCollector* lock_collector_ = nullptr;
   SpoolId last_spool_id_ = 0;
   DeferringRowSink* deferring_sink_ = nullptr;  // Set if the operators may save their state.
   SavepointNumber cursor_savepoint_number_{};   // Of the locks that precede their row's fetch.

@@ -4,6 +4,7 @@
 
 #include "common/short_copy.h"
 #include "sql/executor/key_range_iterator.h"
+#include "sql/executor/lock_collector.h"
 #include "sql/executor/locked_rows.h"
 #include "sql/executor/plan_executor.h"
 #include "sql/executor/row_filter.h"
@@ -65,7 +66,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
         filter_(table_, remove_columns(node.target.columns, index_key_slots_), node.filter,
                 evaluator_),
         last_key_value_(find_last_key_value(node, filter_)),
-        prefetcher_(node, evaluator_) {
+        prefetcher_(node, evaluator_),
+        collector_(executor.get_lock_collector()),
+        is_collected_(collector_ != nullptr && collector_->register_scan(node)) {
     if (node.lock) latest_row_decoder_ = make_slot_decoder(table_, node.target.columns);
   }
 
@@ -172,7 +175,10 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   void choose_locking() {
     range_lock_.reset();
     read_mode_ = ReadMode::kSnapshot;
-    if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
+    if (is_collected_) collector_->start_ordered_scan();
+    if (collector_ != nullptr && collector_->has_ordered_scan_started()) {
+      read_mode_ = ReadMode::kLatest;
+    } else if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
       const RowLock lock =
           node_.lock.value_or(node_.later_lock.value_or(RowLock{LockMode::kForShare}));
       if (lock.wait_action == WaitAction::kSkipLocked || runtime_.is_repetition()) {
@@ -194,6 +200,9 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     const bool is_segmented = range_lock_ && node_.is_limited;
     // A resumed scan requests the same range again, which finds the lock that it already holds.
     if (range_lock_ && !is_segmented) lock_range(range);
+    // Statements on the same range queue here, before either has locked a row.
+    if (is_collected_)
+      runtime_.get_access().lock_range(tree_id_, range, get_two_phase_mode(node_.later_lock->mode));
     if (resume_key_ && is_forward) range.begin = std::max(range.begin, get_next_key(*resume_key_));
     if (resume_key_ && !is_forward && (!range.end || *resume_key_ < *range.end)) {
       range.end = resume_key_;
@@ -251,6 +260,7 @@ class ScanOperator final : public NodeOperator<ScanNode> {
       runtime_.check_interrupts();
       return false;
     }
+    if (is_collected_ && !is_secondary_) collector_->add_row(key);
     const std::optional<Entry> entry = read_entry(tree_id_, key);
     if (!entry) return false;
     if (is_secondary_) return accept_index_entry(*entry);
@@ -281,6 +291,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
     if (position_ != nullptr) record_position(entry.key);
     if (read_mode_ == ReadMode::kLatest) index_entry_key_ = entry.key;
     row_key_ = get_indexed_row_key(*node_.index, entry.key, entry.value);
+    if (is_collected_)
+      collector_->add_row(row_key_, tree_id_, node_.is_unique_lookup ? index_entry_key_ : "");
     if (!node_.is_index_only) {
       const std::optional<Entry> row = read_entry(table_.tree_id, row_key_);
       return row && filter_.load_row(row_key_, row->value);
@@ -344,6 +356,8 @@ class ScanOperator final : public NodeOperator<ScanNode> {
   std::string key_suffix_;             // Its key encoding, or empty.
   RowDecoder latest_row_decoder_;
   ScanPrefetcher prefetcher_;
+  LockCollector* const collector_;  // Null unless this scan is part of its first pass.
+  const bool is_collected_;
 
   ReadMode read_mode_ = ReadMode::kSnapshot;
   // Taken on each range, on each looked-up key and on each row that an index entry refers to.

@@ -316,6 +316,10 @@ struct LockRowsNode {
   // it is advanced.
   std::vector<Slot> modified_slots;
   bool skips_own_writes = false;  // As in ScanNode.
+  // The leading keys of a SortNode below, as far as they read only one target. May be empty. See
+  // executor/lock_collector.h.
+  std::vector<SortExpression> lock_order;
+  std::size_t ordered_target_index = 0;
 };
 
 // Passes on its input. When the query pauses, it stores the remaining rows (deferred_locks.h).

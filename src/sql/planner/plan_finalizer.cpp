@@ -81,7 +81,9 @@ class Finalizer {
     bool reads_unversioned_state = false;  // A setting, a sequence or a system view.
 
     [[nodiscard]] bool has_side_effects() const { return locks_rows || is_volatile; }
-    [[nodiscard]] bool is_repeatable() const { return !has_side_effects() && !reads_unversioned_state; }
+    [[nodiscard]] bool is_repeatable() const {
+      return !has_side_effects() && !reads_unversioned_state;
+    }
     void add_effects(const Effects& other) {
       locks_rows |= other.locks_rows;
       has_deferred_locks |= other.has_deferred_locks;
@@ -199,7 +201,8 @@ class Finalizer {
       if (node->kind == ExpressionKind::kConstant || node->kind == ExpressionKind::kParameter) {
         return node;
       }
-      effects_.reads_unversioned_state |= node->function != nullptr && node->function->name == "current_setting";
+      effects_.reads_unversioned_state |=
+          node->function != nullptr && node->function->name == "current_setting";
       const bool is_scalar = node->function == nullptr || node->function->evaluate != nullptr;
       if (!is_caching || node->has_slot || node->is_volatile() || !is_scalar) return nullptr;
       if (state_.statement.changes_settings && !is_immutable(node)) return nullptr;
@@ -507,14 +510,17 @@ class Finalizer {
     plan_.effects.may_read_many_ranges = true;
     node.skips_own_writes = !is_in_write_;
     finalize_uncached(node.recheck);
+    for (SortExpression& key : node.lock_order) finalize_expression(key.expression);
     for (LockRowsNode::Target& target : node.targets) {
       record_read(*target.slots.key_slot);
       remove_unneeded_columns(target.slots);
     }
     const Position start = get_position();
     const Effects effects = finalize_in_context(context_, [&] { finalize_input(node.input); });
+    if (effects.has_side_effects()) node.lock_order.clear();  // The input cannot run twice.
     if (context_.is_pausable && !std::holds_alternative<SpoolNode>(node.input->operation))
-      add_spool(node.input, start, {.is_optional = true, .has_side_effects = effects.has_side_effects()});
+      add_spool(node.input, start,
+                {.is_optional = true, .has_side_effects = effects.has_side_effects()});
     record_row_locks();
   }
 

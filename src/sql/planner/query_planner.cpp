@@ -265,10 +265,27 @@ class QueryPlanner {
     join_.recheck.add_assignments(query_.projections);
     join_.recheck.add_assignments(stable_outputs_);
     const SlotSet& slots = join_.recheck.modified_slots;
-    path_ = attach_plan(
-        path_,
-        LockRowsNode{
-            path_.plan, join_.lock_targets, join_.recheck.condition, {slots.begin(), slots.end()}});
+    LockRowsNode node{
+        path_.plan, join_.lock_targets, join_.recheck.condition, {slots.begin(), slots.end()}};
+    if (std::holds_alternative<SortNode>(path_.plan->operation)) choose_lock_order(node);
+    path_ = attach_plan(path_, std::move(node));
+  }
+
+  void choose_lock_order(LockRowsNode& node) const {
+    for (std::size_t index = 0; index < node.targets.size() && node.lock_order.empty(); ++index) {
+      const LockRowsNode::Target& target = node.targets[index];
+      if (target.lock.wait_action != ast::LockingClause::WaitAction::kWait) continue;
+      SlotSet target_slots;
+      for (const ColumnSlot& column : target.slots.columns) target_slots.insert(column.slot);
+      node.ordered_target_index = index;
+      for (const SortExpression& key : query_.order_by) {
+        const Expression& value = *key.expression;
+        if (value.is_volatile() || value.has_subquery ||
+            !std::ranges::includes(target_slots, get_slots(value)))
+          break;
+        if (value.has_slot) node.lock_order.push_back(key);
+      }
+    }
   }
 
   void add_limit() {

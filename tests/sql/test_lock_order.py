@@ -1,0 +1,67 @@
+"""A serializable locking query locks its rows in the order of ORDER BY, whatever it scans."""
+
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+import psycopg
+import pytest
+from holdfast_tools.cluster import wait_until
+
+SCHEMA = """
+    DROP TABLE IF EXISTS coach, train;
+    CREATE TABLE train (id int PRIMARY KEY);
+    CREATE TABLE coach (id int PRIMARY KEY, code int UNIQUE, train_id int, name text, sold int);
+    CREATE INDEX ON coach (train_id);
+    INSERT INTO train VALUES (1);
+    INSERT INTO coach VALUES (1, 1, 1, 'C', 0), (2, 2, 1, 'B', 0), (3, 3, 1, 'A', 0)"""
+SOURCES = [
+    "coach WHERE id IN (1, 2, 3)",
+    "coach WHERE code IN (1, 2, 3)",
+    "coach WHERE train_id = 1",
+    "coach WHERE (id = 1 OR code = 2 OR id = 3)",
+    "coach WHERE id IN (SELECT generate_series(1, 3))",
+    "train JOIN coach ON train_id = train.id WHERE train.id = 1",
+]
+
+
+@pytest.mark.parametrize("source", SOURCES)
+def test_a_waiting_query_has_locked_only_the_earlier_rows(server_uris, source):
+    uri = server_uris[-1]
+    with (
+        psycopg.connect(uri, autocommit=True) as monitor,
+        ThreadPoolExecutor(1) as executor,
+        psycopg.connect(uri, autocommit=True) as waiter,
+        psycopg.connect(uri) as holder,
+    ):
+        monitor.execute(SCHEMA)
+        holder.execute("UPDATE coach SET sold = 1 WHERE id = 2")
+        future = executor.submit(
+            waiter.execute, f"SELECT name, sold FROM {source} ORDER BY name FOR UPDATE OF coach"
+        )
+        wait_until(lambda: monitor.execute("SELECT 1 FROM pg_locks WHERE NOT granted").fetchone())
+        free_rows = monitor.execute("SELECT name FROM coach FOR UPDATE SKIP LOCKED").fetchall()
+        holder.commit()
+        assert future.result().fetchall() == [("A", 0), ("B", 1), ("C", 0)]
+        assert free_rows == [("C",)]
+
+
+@pytest.mark.parametrize("source", SOURCES)
+def test_equal_queries_whose_filter_changes_do_not_deadlock(server_uris, source):
+    def run_transactions(seed):
+        random = Random(seed)
+        with psycopg.connect(server_uris[-1]) as connection:
+            for _ in range(100):
+                if seed % 2 == 0:
+                    query = (
+                        f"SELECT FROM {source} AND sold % 2 = 0 ORDER BY name FOR UPDATE OF coach"
+                    )
+                    connection.execute(query)
+                for coach_id in sorted(random.sample([1, 2, 3], 2), reverse=True):
+                    connection.execute("UPDATE coach SET sold = sold + 1 WHERE id = %s", [coach_id])
+                connection.commit()
+
+    with psycopg.connect(server_uris[-1], autocommit=True) as connection:
+        connection.execute(SCHEMA)
+        with ThreadPoolExecutor(4) as executor:
+            list(executor.map(run_transactions, range(4)))
+        assert connection.execute("SELECT sum(sold) FROM coach").fetchall() == [(800,)]
