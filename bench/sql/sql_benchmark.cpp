@@ -31,7 +31,7 @@ class StatelessSession final : public SessionServices {
   void set_setting(std::string_view, std::optional<std::string>, bool) override {}
   std::optional<std::int64_t> get_sequence_value(TreeId) const override { return {}; }
   TreeId get_last_sequence_id() const override { return {}; }
-  void set_sequence_value(TreeId, std::int64_t) override {}
+  void set_sequence_value(TreeId, std::int64_t, bool) override {}
   bool acquire_advisory_lock(std::string_view, LockMode, WaitPolicy) override { return false; }
   bool release_advisory_lock(std::string_view, LockMode) override { return false; }
   void release_all_advisory_locks() override {}

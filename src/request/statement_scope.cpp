@@ -261,10 +261,10 @@ TreeId StatementScope::get_last_sequence_id() const {
   return (changed_sequences_ ? *changed_sequences_ : *session_.sequences).last_sequence_id;
 }
 
-void StatementScope::set_sequence_value(TreeId sequence_id, std::int64_t value) {
+void StatementScope::set_sequence_value(TreeId sequence_id, std::int64_t value, bool is_nextval) {
   if (!changed_sequences_) changed_sequences_ = *session_.sequences;
   changed_sequences_->current_values[sequence_id] = value;
-  changed_sequences_->last_sequence_id = sequence_id;
+  if (is_nextval) changed_sequences_->last_sequence_id = sequence_id;
 }
 
 void StatementScope::log_call(const LoggedCall& call, const CallResult& result) {

@@ -71,9 +71,9 @@ class SessionServices {
   // For currval and lastval.
   [[nodiscard]] virtual std::optional<std::int64_t> get_sequence_value(
       TreeId sequence_id) const = 0;
-  // Of the latest set_sequence_value(), or 0.
+  // Of the latest nextval, or 0.
   [[nodiscard]] virtual TreeId get_last_sequence_id() const = 0;
-  virtual void set_sequence_value(TreeId sequence_id, std::int64_t value) = 0;
+  virtual void set_sequence_value(TreeId sequence_id, std::int64_t value, bool is_nextval) = 0;
   // Returns `read()`, which advances the counter if `is_nextval`, unless an earlier attempt of the
   // statement has recorded the result of this call.
   virtual SequencePosition record_sequence_read(TreeId /*counter_id*/, bool /*is_nextval*/,

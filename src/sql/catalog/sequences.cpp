@@ -110,7 +110,7 @@ std::int64_t advance_sequence(ObjectId id, ExecutionContext& context) {
   };
   const std::int64_t value =
       context.session.record_sequence_read(sequence.counter_id, /*is_nextval=*/true, advance).value;
-  context.session.set_sequence_value(sequence.id, value);
+  context.session.set_sequence_value(sequence.id, value, /*is_nextval=*/true);
   return value;
 }
 
@@ -137,7 +137,7 @@ void set_sequence_position(ObjectId id, std::int64_t value, bool is_called,
         counters.set_counter(sequence.counter_id,
                              position.is_called ? std::optional(position.value) : std::nullopt);
       });
-  if (is_called) context.session.set_sequence_value(sequence.id, value);
+  if (is_called) context.session.set_sequence_value(sequence.id, value, /*is_nextval=*/false);
 }
 
 }  // namespace holdfast::sql

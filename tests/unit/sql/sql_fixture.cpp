@@ -300,8 +300,9 @@ std::optional<std::int64_t> TestSession::get_sequence_value(TreeId sequence_id) 
   return value == sequence_values_.end() ? std::nullopt : std::optional(value->second);
 }
 
-void TestSession::set_sequence_value(TreeId sequence_id, std::int64_t value) {
-  sequence_values_[last_sequence_id_ = sequence_id] = value;
+void TestSession::set_sequence_value(TreeId sequence_id, std::int64_t value, bool is_nextval) {
+  sequence_values_[sequence_id] = value;
+  if (is_nextval) last_sequence_id_ = sequence_id;
 }
 
 bool TestSession::acquire_advisory_lock(std::string_view /*key*/, LockMode /*mode*/,
