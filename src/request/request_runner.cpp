@@ -175,6 +175,9 @@ void RequestRunner::run_step() {
   if (progress.phase == Phase::kCommit) {
     commit_transaction();
   } else if (progress.phase == Phase::kContinuePortal) {
+    // The client discards the rows of the earlier steps if this one fails.
+    running_portal_name_ = progress.execution.portal_name;
+    running_cursor_name_ = progress.execution.cursor_name;
     admit_work();
     if (progress.query) get_script();
     execute_stored_portal(progress.execution);
@@ -203,6 +206,7 @@ void RequestRunner::finish_step() {
 
   command_type_.reset();
   running_portal_name_.reset();
+  running_cursor_name_.reset();
   command_text_ = {};
   session_.reply.accept_output();
   session_.staged_strings.expire_strings();
@@ -248,6 +252,7 @@ void RequestRunner::handle_error(SqlError error) {
   restart_timeout();
   session_.discard_unfinished_chunks();
   if (*session_.copy_in) end_copy_in();
+  if (running_cursor_name_) session_.fail_portal(*running_cursor_name_);
   if (running_portal_name_) session_.close_portal(*running_portal_name_);
 
   RequestProgress& progress = session_.progress.edit();

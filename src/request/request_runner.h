@@ -119,6 +119,7 @@ class RequestRunner {
   std::optional<postgres::FrontendType> command_type_;
   std::string_view command_text_;
   std::optional<std::string> running_portal_name_;  // An error closes this portal.
+  std::optional<std::string> running_cursor_name_;  // And fails this one, which a FETCH advances.
   std::string materialized_cursor_name_;            // The latest one of this commit.
   std::optional<RegenerableRows> regenerable_rows_;
   StatementPointer timed_statement_;

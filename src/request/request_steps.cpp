@@ -202,6 +202,7 @@ Purpose RequestRunner::choose_purpose(const Portal& portal) {
 
 ReplyWriter RequestRunner::make_writer(const Portal& portal, const Execution& execution) {
   const auto* fetch = find_command<sql::FetchCommand>(*binder_.get_statement(*portal.source));
+  if (fetch != nullptr && fetch->row_count != 0) running_cursor_name_ = fetch->name;
   const bool uses_cursor_format = fetch != nullptr && session_.progress->query;
   return {environment_, session_, session_.reply, execution,
           (uses_cursor_format ? binder_.get_portal(fetch->name) : portal).result_formats};
@@ -238,6 +239,7 @@ void RequestRunner::finish_rows(const PortalPosition& position,
   } else if (!position.is_finished()) {
     execution.delivered_row_count = writer.get_row_count();
     execution.has_started = true;
+    execution.cursor_name = running_cursor_name_;
     RequestProgress& progress = session_.progress.edit();
     progress.phase = Phase::kContinuePortal;
     progress.execution = std::move(execution);

@@ -44,7 +44,7 @@ void Session::set_portal_position(const std::string& name, const PortalPosition&
   }
 }
 
-void Session::close_portal(std::string_view name) {
+void Session::erase_portal_position(std::string_view name) {
   if (const PortalPosition* position = portal_positions.find(name)) {
     const auto erase_chunks = [this](const auto& rows) {
       for (auto chunk_id = rows.first_chunk_id; chunk_id < rows.end_chunk_id; ++chunk_id)
@@ -54,6 +54,16 @@ void Session::close_portal(std::string_view name) {
     for (const auto& [spool_id, rows] : position->spools) erase_chunks(rows);
     portal_positions.erase(name);
   }
+}
+
+void Session::fail_portal(const std::string& name) {
+  if (portal_positions.find(name) == nullptr) return;
+  erase_portal_position(name);
+  set_portal_position(name, {});
+}
+
+void Session::close_portal(std::string_view name) {
+  erase_portal_position(name);
   portals.erase(name);
   if (const auto entry = transaction_portals.find(name); entry != transaction_portals.end()) {
     transaction_portals.erase(entry);

@@ -192,6 +192,7 @@ struct Execution {
   DescriptionKind description = DescriptionKind::kNone;
   std::uint64_t delivered_row_count = 0;
   bool has_started = false;
+  std::optional<std::string> cursor_name;  // Of a FETCH that has started.
 
   friend bool operator==(const Execution&, const Execution&) = default;
 };

@@ -37,6 +37,7 @@ class TestSession {
   void send_numbered_cancel(SequenceNumber number);
   void send_close();
 
+  [[nodiscard]] const SessionToken& get_token() const { return request_.token; }
   [[nodiscard]] std::string get_process_id() const { return std::to_string(key_.process_id); }
 
   std::size_t partial_reply_count = 0;
