@@ -81,8 +81,8 @@ struct Session : SessionState {
   void set_portal_position(const std::string& name, const PortalPosition& position);
   // Has no effect if there is no such portal.
   void close_portal(std::string_view name);
-  // Frees its rows, and makes each further FETCH fail with 55000. Has no effect on a portal that has
-  // not started.
+  // Frees its rows, and makes each further FETCH fail with 55000. Has no effect on a portal that
+  // has not started.
   void fail_portal(const std::string& name);
   void erase_portal_position(std::string_view name);
   void close_transaction_portals_if(const std::function<bool(const Portal&)>& should_close);

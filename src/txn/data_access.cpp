@@ -133,8 +133,17 @@ std::optional<Entry> DataAccess::read_entry(TreeId tree_id, std::string_view key
   return find_entry(point_lookup_, tree_id, mode, entry) ? std::optional(entry) : std::nullopt;
 }
 
+std::optional<Entry> DataAccess::read_conflict(TreeId tree_id, std::string_view key,
+                                               ConflictUse use) {
+  HOLDFAST_CHECK(is_on_write_thread());
+  Entry entry{.key = key};
+  return find_entry(point_lookup_, tree_id, ReadMode::kCurrent, entry, use) ? std::optional(entry)
+                                                                            : std::nullopt;
+}
+
 // Completes `entry`, whose key is set, and returns whether it is visible.
-bool DataAccess::find_entry(TreeLookup& lookup, TreeId tree_id, ReadMode mode, Entry& entry) {
+bool DataAccess::find_entry(TreeLookup& lookup, TreeId tree_id, ReadMode mode, Entry& entry,
+                            ConflictUse use) {
   const std::string_view key = entry.key;
   std::unique_ptr<ChainPosition> position;
   while (true) {
@@ -147,7 +156,7 @@ bool DataAccess::find_entry(TreeLookup& lookup, TreeId tree_id, ReadMode mode, E
     if (resolution.kind == Resolution::Kind::kAbsent) return false;
     if (resolution.kind == Resolution::Kind::kPaused) continue;
     if (mode == ReadMode::kCurrent) {
-      wait_for_writer(tree_id, key, *resolution.blocking_write_set);
+      wait_for_writer(tree_id, key, *stored_entry, *resolution.blocking_write_set, use);
     } else {
       wait_for_transaction(resolution.blocking_write_set->transaction_id, mode);
     }
@@ -180,8 +189,8 @@ bool DataAccess::has_written_key(TreeId tree_id, std::string_view key, WriteId f
 }
 
 InsertResult DataAccess::try_insert_entry(TreeId tree_id, std::string_view key,
-                                          std::string_view value) {
-  return write_entry(WriteKind::kInsert, tree_id, key, value);
+                                          std::string_view value, ConflictUse use) {
+  return write_entry(WriteKind::kInsert, tree_id, key, value, use);
 }
 
 std::size_t DataAccess::append_entries(TreeId tree_id, std::span<const KeyValue> entries) {
@@ -211,7 +220,7 @@ void DataAccess::erase_entry(TreeId tree_id, std::string_view key) {
 }
 
 InsertResult DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string_view key,
-                                     std::string_view value) {
+                                     std::string_view value, ConflictUse use) {
   check_entry_size(key, value);
   account_for_record(key.size() + value.size());
   const bool has_payload = kind == WriteKind::kInsert || kind == WriteKind::kPut;
@@ -235,7 +244,7 @@ InsertResult DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string
     const Resolution resolution =
         resolve_version(tree_id, stored_entry, ReadMode::kCurrent, entry, position);
     if (resolution.kind == Resolution::Kind::kBlocked) {
-      wait_for_writer(tree_id, key, *resolution.blocking_write_set);
+      wait_for_writer(tree_id, key, stored_entry, *resolution.blocking_write_set, use);
       continue;
     }
     const bool is_present = resolution.kind == Resolution::Kind::kVisible;
@@ -311,9 +320,26 @@ void DataAccess::wait_for_turn(TreeId tree_id, std::string_view key) {
   acquire_lock(make_turn(tree_id, key), WaitPolicy::kWait);
 }
 
+// Returns whether the key exists however its writer ends now.
+bool DataAccess::is_updated(TreeId tree_id, std::string_view key,
+                            std::string_view stored_entry) const {
+  Entry entry{.key = key};
+  std::unique_ptr<ChainPosition> position;
+  return !decode_version(stored_entry).is_tombstone &&
+         resolve_version(tree_id, stored_entry, ReadMode::kLatest, entry, position).kind ==
+             Resolution::Kind::kVisible;
+}
+
 // All waiters for a transaction wake at once, so only the first in the key's queue waits for it.
-void DataAccess::wait_for_writer(TreeId tree_id, std::string_view key, const WriteSet& write_set) {
-  if (holds_key_lock(tree_id, key)) {
+void DataAccess::wait_for_writer(TreeId tree_id, std::string_view key,
+                                 std::string_view stored_entry, const WriteSet& write_set,
+                                 ConflictUse use) {
+  const bool skips_queue =
+      use == ConflictUse::kTest &&
+      !(unqueued_key_ && unqueued_key_->first == tree_id && unqueued_key_->second == key) &&
+      is_updated(tree_id, key, stored_entry);
+  if (skips_queue) unqueued_key_ = std::make_unique<std::pair<TreeId, std::string>>(tree_id, key);
+  if (skips_queue || holds_key_lock(tree_id, key)) {
     if (!manager_.locks.get_state().is_held(session_id_, make_turn(tree_id, key)))
       manager_.locks.release_turn(session_id_);
     wait_for_transaction(write_set.transaction_id, ReadMode::kCurrent);

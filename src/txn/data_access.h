@@ -39,6 +39,14 @@ enum class InsertResult : std::uint8_t {
   kReusedKeyAfterSnapshot,
 };
 
+// What an insert does with an entry that has its key.
+enum class ConflictUse : std::uint8_t {
+  kLock,
+  // It only reports or skips the duplicate. So it waits for a transaction that updates the entry
+  // outside the key's queue, where it would also wait for the next holder of the row's lock.
+  kTest,
+};
+
 class TransactionHandle;
 struct WriteThreadView;
 
@@ -107,6 +115,8 @@ class DataAccess {
   }
 
   std::optional<Entry> read_entry(TreeId tree_id, std::string_view key, ReadMode mode);
+  // A kCurrent read. For the write thread.
+  std::optional<Entry> read_conflict(TreeId tree_id, std::string_view key, ConflictUse use);
   // Makes reads, writes and scans that start at `keys` faster, if they follow soon. Worthwhile for
   // two or more unrelated keys. Never suspends, and leaves every Entry valid.
   void prefetch_entries(std::span<const TreeKey> keys) const;
@@ -126,7 +136,8 @@ class DataAccess {
     return try_insert_entry(tree_id, key, value) != InsertResult::kDuplicate;
   }
   [[nodiscard]] InsertResult try_insert_entry(TreeId tree_id, std::string_view key,
-                                              std::string_view value);
+                                              std::string_view value,
+                                              ConflictUse use = ConflictUse::kLock);
   // Like insert_entry() for some of the leading `entries`, if they ascend from the end of the user
   // tree, but several times faster. Returns their number, which may be 0.
   std::size_t append_entries(TreeId tree_id, std::span<const KeyValue> entries);
@@ -325,7 +336,8 @@ class DataAccess {
   [[nodiscard]] std::string_view resume_chain(TreeId tree_id, std::string_view stored_entry,
                                               ReadMode mode, std::string_view key,
                                               const ChainPosition& position) const;
-  bool find_entry(TreeLookup& lookup, TreeId tree_id, ReadMode mode, Entry& entry);
+  bool find_entry(TreeLookup& lookup, TreeId tree_id, ReadMode mode, Entry& entry,
+                  ConflictUse use = ConflictUse::kLock);
   // Must follow the last suspension of a read, because a purge also removes keys and trees.
   void check_snapshot(TreeId tree_id, ReadMode mode) const {
     if (manager_.versions.is_snapshot_expired(snapshot_lsn_) &&
@@ -335,12 +347,16 @@ class DataAccess {
   }
   // The result is meaningful for kInsert.
   InsertResult write_entry(WriteKind kind, TreeId tree_id, std::string_view key,
-                           std::string_view value);
+                           std::string_view value, ConflictUse use = ConflictUse::kLock);
   WriteId get_current_write_id();
   WriteId get_second_write_id();
   [[nodiscard]] bool holds_key_lock(TreeId tree_id, std::string_view key) const;
   void wait_for_turn(TreeId tree_id, std::string_view key);
-  void wait_for_writer(TreeId tree_id, std::string_view key, const WriteSet& write_set);
+  // `write_set` blocks a read of the tree entry `stored_entry`.
+  void wait_for_writer(TreeId tree_id, std::string_view key, std::string_view stored_entry,
+                       const WriteSet& write_set, ConflictUse use);
+  [[nodiscard]] bool is_updated(TreeId tree_id, std::string_view key,
+                                std::string_view stored_entry) const;
   void wait_for_transaction(WriteId transaction_id, ReadMode mode);
   [[nodiscard]] bool can_meet_implicit_locks(const LockRequest& request, WaitPolicy policy) const;
   void make_lock_explicit(TreeId tree_id, const TreeCursor& cursor,
@@ -367,6 +383,8 @@ class DataAccess {
   std::optional<WriteId> current_write_id_;
   std::optional<WriteId> second_write_id_;  // See WriteKind::kEraseKeepingVersion.
   std::uint64_t lock_wait_count_ = 0;
+  // The last key that was awaited outside its queue. Doing that again could starve the statement.
+  std::unique_ptr<std::pair<TreeId, std::string>> unqueued_key_;
   std::size_t unchecked_record_size_ = 0;
   // One of these owns the bytes of the last read_entry() result.
   EntryBuffer point_buffer_;

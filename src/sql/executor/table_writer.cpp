@@ -55,12 +55,12 @@ void TableWriter::insert_row(std::span<Value> row) {
 }
 
 std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
-    std::span<Value> row, std::span<const std::size_t> arbiter_indexes) {
+    std::span<Value> row, std::span<const std::size_t> arbiter_indexes, ConflictUse use) {
   complete_row(row);
   encode_new_entries(row);
   // The insertion is the atomic test. The read before it waits for no lock on an existing row.
   do {
-    if (std::optional<Conflict> conflict = find_conflict(arbiter_indexes)) return conflict;
+    if (std::optional<Conflict> conflict = find_conflict(arbiter_indexes, use)) return conflict;
   } while (!insert_arbiter_entries(arbiter_indexes));
 
   for (const std::size_t index : arbiter_indexes) {
@@ -78,13 +78,13 @@ std::optional<TableWriter::Conflict> TableWriter::insert_row_unless_conflict(
 }
 
 std::optional<TableWriter::Conflict> TableWriter::find_conflict(
-    std::span<const std::size_t> arbiter_indexes) {
+    std::span<const std::size_t> arbiter_indexes, ConflictUse use) {
   for (const std::size_t index : arbiter_indexes) {
     const std::size_t tree_index = get_tree_index(index);
     const IndexEntry& entry = new_entries_[tree_index];
     if (!entry.is_present || !entry.is_unique) continue;
-    if (const std::optional<Entry> existing_entry = runtime_.get_access().read_entry(
-            tree_ids_[tree_index], entry.key, ReadMode::kCurrent)) {
+    if (const std::optional<Entry> existing_entry =
+            runtime_.get_access().read_conflict(tree_ids_[tree_index], entry.key, use)) {
       return Conflict{.row_key = tree_index == 0 ? entry.key : std::string(existing_entry->value),
                       .tree_id = tree_ids_[tree_index],
                       .entry_key = entry.key};
@@ -324,11 +324,11 @@ void TableWriter::encode_index_entry(std::size_t index, std::string_view row_key
   (entry.is_unique ? entry.value : entry.key).append(row_key);
 }
 
-bool TableWriter::try_insert_entry(std::size_t tree_index) {
+bool TableWriter::try_insert_entry(std::size_t tree_index, ConflictUse use) {
   DataAccess& access = runtime_.get_access();
   const TreeId tree_id = tree_ids_[tree_index];
   const IndexEntry& entry = new_entries_[tree_index];
-  const InsertResult result = access.try_insert_entry(tree_id, entry.key, entry.value);
+  const InsertResult result = access.try_insert_entry(tree_id, entry.key, entry.value, use);
   if (result == InsertResult::kDuplicate) return false;
   // The new entry would hide the snapshot's, whose row stays visible through the other trees.
   if (result == InsertResult::kReusedKeyAfterSnapshot &&
@@ -346,9 +346,11 @@ void TableWriter::insert_new_entry(std::size_t tree_index, std::span<const Value
   const IndexEntry& entry = new_entries_[tree_index];
   if (!entry.is_present) return;
   // The error tells the transaction that the key exists, and a savepoint lets it act on that.
+  const bool locks_conflict = runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking;
   do {
-    if (try_insert_entry(tree_index)) return;
-  } while (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking &&
+    if (try_insert_entry(tree_index, locks_conflict ? ConflictUse::kLock : ConflictUse::kTest))
+      return;
+  } while (locks_conflict &&
            !runtime_.get_access().lock_key_if_present(tree_ids_[tree_index], entry.key));
   if (tree_index == 0 && !format_.has_primary_key()) {
     throw_sql_error(sqlstate::kInternalError,

@@ -61,7 +61,8 @@ class TableWriter {
   // Like insert_row, but if the row conflicts in one of `arbiter_indexes`, which are indexes of
   // TableDefinition::indexes, it leaves no entry and returns the other row, which it does not lock.
   std::optional<Conflict> insert_row_unless_conflict(std::span<Value> row,
-                                                     std::span<const std::size_t> arbiter_indexes);
+                                                     std::span<const std::size_t> arbiter_indexes,
+                                                     ConflictUse use);
   // Precondition of both: the row `key` is locked, and `old_row` is its latest version.
   void update_row(std::string_view key, std::span<const Value> old_row, std::span<Value> new_row,
                   std::span<const ColumnNumber> assigned_columns);
@@ -88,9 +89,10 @@ class TableWriter {
   void encode_index_entry(std::size_t index, std::string_view row_key, std::span<const Value> row,
                           IndexEntry& entry);
   void load_row_if_needed(std::span<const Value> row);
-  [[nodiscard]] bool try_insert_entry(std::size_t tree_index);
+  [[nodiscard]] bool try_insert_entry(std::size_t tree_index, ConflictUse use = ConflictUse::kLock);
   void insert_new_entry(std::size_t tree_index, std::span<const Value> row);
-  std::optional<Conflict> find_conflict(std::span<const std::size_t> arbiter_indexes);
+  std::optional<Conflict> find_conflict(std::span<const std::size_t> arbiter_indexes,
+                                        ConflictUse use);
   [[nodiscard]] bool insert_arbiter_entries(std::span<const std::size_t> arbiter_indexes);
   [[nodiscard]] std::size_t get_tree_index(std::size_t index) const {
     return format_.has_primary_key() ? index : index + 1;

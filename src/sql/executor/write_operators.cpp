@@ -91,10 +91,16 @@ class InsertOperator final : public WriteOperator<InsertNode> {
   }
 
  private:
+  [[nodiscard]] ConflictUse get_conflict_use(const ConflictAction& action) const {
+    return action.is_update || runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking
+               ? ConflictUse::kLock
+               : ConflictUse::kTest;
+  }
+
   // Returns whether a row was written.
   bool insert_or_resolve_conflict(std::span<Value> row, const ConflictAction& action) {
-    while (const std::optional<TableWriter::Conflict> conflict =
-               writer_.insert_row_unless_conflict(row, action.arbiter_indexes)) {
+    while (const std::optional<TableWriter::Conflict> conflict = writer_.insert_row_unless_conflict(
+               row, action.arbiter_indexes, get_conflict_use(action))) {
       const std::optional<Entry> existing_row = lock_conflicting_row(*conflict, action);
       if (!existing_row) continue;
       if (existing_row->is_newer_than_snapshot &&
@@ -128,7 +134,7 @@ class InsertOperator final : public WriteOperator<InsertNode> {
     if (is_secondary && !has_entry()) return std::nullopt;
     const std::uint64_t wait_count = access.get_lock_wait_count();
     const std::optional<Entry> row =
-        access.read_entry(table_.tree_id, conflict.row_key, ReadMode::kCurrent);
+        access.read_conflict(table_.tree_id, conflict.row_key, get_conflict_use(action));
     // The writer of the row may have removed the entry during the wait.
     if (access.get_lock_wait_count() != wait_count) return std::nullopt;
     if (!row && is_secondary &&

@@ -51,7 +51,8 @@ TEST_F(FailedFetchTest, CursorCannotBeRunAfterAnErrorInAnyChunk) {
 TEST_F(FailedFetchTest, CursorCannotBeRunAfterATimeoutBetweenChunks) {
   session.run_query("DECLARE held CURSOR WITH HOLD FOR TABLE notes");
   session.run_query(
-      "BEGIN; DECLARE plain CURSOR FOR TABLE notes; SET statement_timeout = '1s'; SAVEPOINT attempt");
+      "BEGIN; DECLARE plain CURSOR FOR TABLE notes; SET statement_timeout = '1s'; SAVEPOINT "
+      "attempt");
   for (const char* name : {"plain", "held"}) {
     session.send_query(fmt::format("FETCH ALL FROM {}", name));
     expect_timeout_between_chunks();
