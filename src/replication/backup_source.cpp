@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <limits>
+
 #include "storage/storage_error.h"
 
 namespace holdfast {
@@ -23,6 +25,7 @@ BackupSource::BackupSource(NodeContext& context, LocalData& data, Lsn min_publis
         try {
           write_record(BackupHeader{context_.options.pair_name, context_.options.node_name});
           write_checkpoint();
+          is_reading_checkpoint_ = false;
           write_wal(min_published_lsn);
         } catch (const CorruptionError& error) {
           context_.logger.error("cannot send a backup: {}", error.what());
@@ -49,6 +52,19 @@ BackupPiece BackupSource::take_piece(std::uint64_t offset) {
                      checkpoint_size_ + data_.get_log().get_wal().get_size_after(needed_lsn_));
   piece_taken_.notify_all();
   return piece;
+}
+
+void BackupSource::handle_tick() {
+  if (failure_ || !is_reading_checkpoint_ ||
+      !data_.get_store().get_disk_space().needs_replaced_blocks()) {
+    return;
+  }
+  failure_ =
+      "its disk has no space to keep the old versions of the pages that change during the backup; "
+      "write the backup faster, or enlarge the file system";
+  context_.logger.warn("abandoning a backup, because {}", *failure_);
+  task_ = {};
+  needed_lsn_ = Lsn{std::numeric_limits<std::uint64_t>::max()};
 }
 
 bool BackupSource::is_active() const {

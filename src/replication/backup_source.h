@@ -35,6 +35,9 @@ class BackupSource {
   // Returns the bytes that are ready. Throws std::runtime_error if the backup has failed.
   BackupPiece take_piece(std::uint64_t offset);
 
+  // Fails the backup if the disk needs the blocks of its checkpoint.
+  void handle_tick();
+
   // Returns the LSN after which the backup needs the WAL.
   [[nodiscard]] Lsn get_needed_lsn() const { return needed_lsn_; }
   // Returns false once the last piece has been taken, or the reader has stopped asking.
@@ -52,6 +55,7 @@ class BackupSource {
   std::string ready_bytes_;
   std::uint64_t taken_size_ = 0;
   std::uint64_t checkpoint_size_ = 0;
+  bool is_reading_checkpoint_ = true;
   bool is_complete_ = false;
   std::optional<std::string> failure_;
   TimePoint request_time_;

@@ -113,16 +113,20 @@ void StreamSource::trim_log(Lsn needed_lsn) {
   const bool is_transferring =
       last_transfer_time_ &&
       context_.loop.get_time() - *last_transfer_time_ < kTransferRetentionTime;
-  std::uint64_t retention_size = context_.options.wal_retention_size;
+  std::uint64_t retention_size =
+      context_.options.wal_retention_size * (is_transferring ? kTransferRetentionFactor : 1);
   if (data_.get_space_level() >= SpaceLevel::kLow) {
-    retention_size = std::min(retention_size, context_.options.checkpoint_wal_size);
+    const std::uint64_t transfer_size =
+        is_transferring ? data_.get_store().get_disk_space().get_reserve_size() / 4 : 0;
+    retention_size =
+        std::min(retention_size, std::max(context_.options.checkpoint_wal_size, transfer_size));
   }
-  data_.get_log().trim_entries(needed_lsn,
-                               retention_size * (is_transferring ? kTransferRetentionFactor : 1));
+  data_.get_log().trim_entries(needed_lsn, retention_size);
 }
 
 void StreamSource::handle_tick() {
   for (const auto& [node_name, feed] : feeds_) feed->handle_tick();
+  for (auto& [backup_id, backup] : backups_) backup.handle_tick();
   std::erase_if(feeds_, [](const auto& entry) { return !entry.second->is_open(); });
   std::erase_if(copies_, [](const auto& entry) { return !entry.second->is_active(); });
   std::erase_if(backups_, [](const auto& entry) { return !entry.second.is_active(); });

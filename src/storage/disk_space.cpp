@@ -85,6 +85,11 @@ bool DiskSpace::has_reclaimable_pages() const {
          kMinReclaimableSize;
 }
 
+bool DiskSpace::needs_replaced_blocks() const {
+  return get_level() >= SpaceLevel::kLow && get_size_of_pages(file_.count_replaced_blocks()) >=
+                                                std::max(reserve_size_ / 4, kMinReclaimableSize);
+}
+
 bool DiskSpace::has_checkpoint_space() const {
   const std::int64_t undo_size = get_undo_size();
   return compute_free_size() + get_punchable_size() >=

@@ -72,6 +72,8 @@ class DiskSpace {
   [[nodiscard]] SpaceLevel get_level(std::uint64_t added_undo_size = 0) const;
   // Returns whether a checkpoint would free more than it takes.
   [[nodiscard]] bool has_reclaimable_pages() const;
+  // Returns whether space is low, and a pinned checkpoint would keep much of it from being freed.
+  [[nodiscard]] bool needs_replaced_blocks() const;
   // Returns whether a checkpoint that began now would fit into the file system.
   [[nodiscard]] bool has_checkpoint_space() const;
 
