@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 
 #include "storage/disk_space.h"
 #include "storage/tree_access.h"
@@ -63,7 +64,7 @@ void UndoCleaner::run_rollbacks() {
     changed_.wait_until([this] { return !rollback_batches_.empty(); });
     WriteSetList& batch = rollback_batches_.front();
     for (const auto& write_set : batch) std::ranges::for_each(write_set->allocated_ids, drop_id_);
-    for (const auto& write_set : batch) clean_records(*write_set);
+    for (const auto& write_set : batch) clean_records(*write_set, [] {});
     const auto inserting_sets = std::ranges::partition(
         batch, [](const auto& write_set) { return write_set->inserted_ranges.empty(); });
     if (!inserting_sets.empty()) {
@@ -91,16 +92,30 @@ void UndoCleaner::run_scans() {
 void UndoCleaner::run_purges() {
   while (true) {
     changed_.wait_until([this] { return is_purging(); });
-    for (const auto& write_set : purged_sets_) {
-      std::ranges::for_each(write_set->dropped_ids, drop_id_);
-    }
-    for (const auto& write_set : purged_sets_) {
-      if (write_set->has_tombstones) clean_records(*write_set);
+    drop_purged_ids(0);
+    // NOLINTNEXTLINE(modernize-loop-convert): extend_purge() appends to the list.
+    for (std::size_t index = 0; index < purged_sets_.size(); ++index) {
+      WriteSet& write_set = *purged_sets_[index];
+      if (write_set.has_tombstones) clean_records(write_set, [this] { extend_purge(); });
     }
     forget_write_sets(purged_sets_);
     take_purged_sets();
     changed_.notify_all();
   }
+}
+
+void UndoCleaner::drop_purged_ids(std::size_t first_index) {
+  for (const auto& write_set : std::span(purged_sets_).subspan(first_index)) {
+    std::ranges::for_each(write_set->dropped_ids, drop_id_);
+  }
+}
+
+// A later DROP or TRUNCATE may free the disk space for which the purge waits.
+void UndoCleaner::extend_purge() {
+  const std::size_t first_index = purged_sets_.size();
+  std::ranges::move(table_.purge_write_sets(purged_lsn_, kMaxPurgeBatchSize),
+                    std::back_inserter(purged_sets_));
+  drop_purged_ids(first_index);
 }
 
 void UndoCleaner::forget_write_sets(WriteSetList& write_sets) {
@@ -112,10 +127,10 @@ void UndoCleaner::forget_write_sets(WriteSetList& write_sets) {
   }
 }
 
-void UndoCleaner::clean_records(WriteSet& write_set) {
+void UndoCleaner::clean_records(WriteSet& write_set, absl::FunctionRef<void()> on_wait) {
   scheduler_.yield_if_due();
   while (const std::optional<UndoRecord> record = write_set.find_uncleaned_record()) {
-    clean_entry(record->tree_id, record->key);
+    clean_entry(record->tree_id, record->key, on_wait);
     table_.skip_cleaned_record(write_set);
     scheduler_.yield_if_due();
   }
@@ -147,15 +162,16 @@ void UndoCleaner::clean_range(TreeId tree_id, std::string_view first_key,
        has_entry && cursor.get_key() <= last_key; has_entry = cursor.move_next()) {
     const WriteSet* writer = table_.find_write_set(decode_version(cursor.get_value()).write_id);
     if (writer != nullptr && writer->state == WriteState::kRolledBack) {
-      clean_entry(tree_id, cursor.get_key());
+      clean_entry(tree_id, cursor.get_key(), [] {});
     }
     scheduler_.yield_if_due();
   }
 }
 
 // Waits for disk space only if the entry must change, so that DROP and TRUNCATE end the wait.
-void UndoCleaner::clean_entry(TreeId tree_id, std::string_view key) {
-  for (DiskSpace& space = store_.get_disk_space();; space.wait_for_measurement()) {
+void UndoCleaner::clean_entry(TreeId tree_id, std::string_view key,
+                              absl::FunctionRef<void()> on_wait) {
+  for (DiskSpace& space = store_.get_disk_space();; space.wait_for_measurement(), on_wait()) {
     TreeSlot slot(store_, tree_id, key, kMaxValueSize);
     const std::optional<std::string_view> entry = slot.get_value();
     if (!entry) return;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <functional>
 
@@ -38,10 +40,13 @@ class UndoCleaner {
   void run_scans();
   void run_purges();
   void forget_write_sets(WriteSetList& write_sets);
-  void clean_records(WriteSet& write_set);
+  void drop_purged_ids(std::size_t first_index);
+  void extend_purge();
+  // `on_wait` is called repeatedly while an entry waits for disk space.
+  void clean_records(WriteSet& write_set, absl::FunctionRef<void()> on_wait);
   void clean_ranges(const WriteSetList& write_sets);
   void clean_range(TreeId tree_id, std::string_view first_key, std::string_view last_key);
-  void clean_entry(TreeId tree_id, std::string_view key);
+  void clean_entry(TreeId tree_id, std::string_view key, absl::FunctionRef<void()> on_wait);
   [[nodiscard]] bool is_purged_tombstone(const Version& version) const;
 
   Scheduler& scheduler_;
