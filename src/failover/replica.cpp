@@ -68,6 +68,8 @@ class Replica::Implementation {
   void release_frames_of_dead_peers();
   void handle_verification_failure();
   void reload_data_if_needed();
+  [[nodiscard]] bool can_replace_oversized_data() const;
+  void replace_oversized_data(const std::string& cause);
   void restart_incarnation(DataCondition condition);
   void start_controller();
   void discard_corrupt_data(const std::string& cause);
@@ -81,6 +83,7 @@ class Replica::Implementation {
   std::vector<ClientId> lossy_client_ids_;
   std::uint32_t reliable_client_count_ = 0;
   bool is_source_silent_ = false;
+  bool has_reloaded_ = false;
   RoleLog role_log_{context_};
   SwitchoverPolicy switchover_{
       context_, [this](const auto& excluded_ids) { return count_heard_clients(excluded_ids); }};
@@ -482,6 +485,8 @@ void Replica::Implementation::handle_task_failure(const std::exception_ptr& fail
   }
   if (is_corruption) {
     discard_corrupt_data(message);
+  } else if (can_replace_oversized_data()) {
+    replace_oversized_data(message);
   } else {
     stop_node(message);
   }
@@ -497,13 +502,44 @@ void Replica::Implementation::discard_corrupt_data(const std::string& cause) {
 
 void Replica::Implementation::reload_data_if_needed() {
   const LocalData* data = resources_.get_data();
-  if (!controller_ || data == nullptr || !data->needs_reload() ||
+  if (!controller_ || data == nullptr ||
+      !(data->needs_reload() || data->is_blocked_by_rollback()) ||
       resources_.describe_log().condition != DataCondition::kIntact) {
     return;
   }
-  role_log_.record_role(Role::kSpare, tracker_.get_epoch(),
-                        "replays the WAL again, because the disk has no space for a rollback");
+  // The old data makes room for a copy only if two other nodes have its commits.
+  if (can_replace_oversized_data() && tracker_.get_latest()->configuration.standby) {
+    const Lsn checkpoint_lsn = resources_.describe_log().checkpoint_lsn;
+    const auto has_newer_checkpoint = [&](const PeerStatus& peer) {
+      return peer.is_primary && peer.log.checkpoint_lsn > checkpoint_lsn;
+    };
+    if (data->is_blocked_by_rollback() &&
+        std::ranges::any_of(peers_->get_live_statuses(), has_newer_checkpoint)) {
+      return replace_oversized_data("the disk has no space for a checkpoint");
+    }
+    // Under load, each further reload would meet another rollback.
+    if (has_reloaded_) return;
+  }
+  if (!data->needs_reload()) return;
+  has_reloaded_ = true;
+  context_.logger.warn("replaying the WAL again, because the disk has no space for a rollback");
+  role_log_.record_role(Role::kSpare, tracker_.get_epoch(), "gave up the role to reload its data");
   restart_incarnation(DataCondition::kClosed);
+}
+
+// A spare refuses no writes, so its WAL and changed pages can outgrow a disk that holds the
+// primary's checkpoint.
+bool Replica::Implementation::can_replace_oversized_data() const {
+  const PeerStatus self = make_peer_status();
+  return self.log.condition == DataCondition::kIntact &&
+         resources_.get_data()->get_space_level() >= SpaceLevel::kFull && self.configuration &&
+         !self.configuration->configuration.has_member(options_.node_name) &&
+         std::ranges::any_of(peers_->get_live_statuses(), &PeerStatus::is_primary);
+}
+
+void Replica::Implementation::replace_oversized_data(const std::string& cause) {
+  context_.logger.error("treating the data as corrupt, to replace it with a copy: {}", cause);
+  restart_incarnation(DataCondition::kCorrupt);
 }
 
 void Replica::Implementation::restart_incarnation(DataCondition condition) {

@@ -11,6 +11,7 @@ namespace holdfast {
 namespace {
 
 constexpr Duration kLowSpaceInterval = std::chrono::seconds(1);
+constexpr Duration kMinBlockedDuration = std::chrono::seconds(10);
 constexpr Duration kMinWarningInterval = std::chrono::seconds(10);
 
 }  // namespace
@@ -84,9 +85,15 @@ void CheckpointScheduler::start_checkpoint_if_due(ReplicatedState& state, Positi
   if (!store_.get_disk_space().has_checkpoint_space()) {
     postpone_checkpoint();
     find_skippable_writes(state.get_versions(), position);
+    if (!state.get_versions().has_pending_rollbacks()) {
+      blocked_time_.reset();
+    } else if (!blocked_time_) {
+      blocked_time_ = context_.loop.get_time();
+    }
     return;
   }
   is_postponed_ = false;
+  blocked_time_.reset();
   reload_lsn_.reset();
   const std::uint64_t captured_size = std::exchange(uncaptured_size_, 0);
   capture_time_ = context_.loop.get_time();
@@ -102,6 +109,10 @@ void CheckpointScheduler::start_checkpoint_if_due(ReplicatedState& state, Positi
     uncaptured_size_ += captured_size;
     postpone_checkpoint();
   });
+}
+
+bool CheckpointScheduler::is_blocked_by_rollback() const {
+  return blocked_time_ && context_.loop.get_time() - *blocked_time_ >= kMinBlockedDuration;
 }
 
 void CheckpointScheduler::postpone_checkpoint() {

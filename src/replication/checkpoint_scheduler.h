@@ -57,6 +57,8 @@ class CheckpointScheduler {
   [[nodiscard]] bool needs_reload(Lsn durable_lsn) const {
     return reload_lsn_ && *reload_lsn_ <= durable_lsn;
   }
+  // Returns whether the undo of a rollback has long kept every checkpoint from fitting.
+  [[nodiscard]] bool is_blocked_by_rollback() const;
   [[nodiscard]] Lsn get_committed_lsn() const { return committed_lsn_; }
   [[nodiscard]] bool is_checkpoint_running() const { return task_.is_active(); }
 
@@ -75,6 +77,7 @@ class CheckpointScheduler {
   std::uint64_t uncaptured_size_ = 0;
   TimePoint capture_time_;
   bool is_postponed_ = false;
+  std::optional<TimePoint> blocked_time_;  // Since when is_blocked_by_rollback() is pending.
   WriteId replayed_end_id_{};
   std::optional<std::set<WriteId>> continued_ids_;  // Once the state has had its sessions.
   std::optional<Lsn> reload_lsn_;

@@ -56,6 +56,9 @@ class LocalData {
   [[nodiscard]] DataVerifier& get_verifier() const { return *verifier_; }
   [[nodiscard]] CacheWarmer& get_cache_warmer() const { return *cache_warmer_; }
   [[nodiscard]] SpaceLevel get_space_level() const { return store_->get_disk_space().get_level(); }
+  [[nodiscard]] bool is_blocked_by_rollback() const {
+    return checkpoints_->is_blocked_by_rollback();
+  }
   // See CheckpointScheduler::needs_reload().
   [[nodiscard]] bool needs_reload() const {
     return checkpoints_->needs_reload(log_->get_durable_entry_lsn());

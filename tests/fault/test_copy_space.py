@@ -3,7 +3,13 @@
 from pathlib import Path
 
 import pytest
-from disk_faults import COPY_MESSAGE, invert_bytes, limit_disk_capacity, preload_injector
+from disk_faults import (
+    COPY_MESSAGE,
+    invert_bytes,
+    limit_disk_capacity,
+    measure_used_size,
+    preload_injector,
+)
 from holdfast_tools.cluster import wait_until
 from large_table import LargeTable
 from node_tools import (
@@ -15,10 +21,6 @@ from node_tools import (
 )
 
 TABLE_SIZE_MIB = 48
-
-
-def measure_used_size(node):
-    return sum(path.stat().st_blocks * 512 for path in Path(node.data_directory).iterdir())
 
 
 @pytest.fixture

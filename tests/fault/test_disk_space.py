@@ -1,15 +1,24 @@
 """A full disk refuses writes, stops no node, and is freed by ROLLBACK, TRUNCATE and DROP."""
 
 import os
+import signal
+import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
 
 import psycopg
 import pytest
-from disk_faults import limit_disk_capacity, preload_injector
-from holdfast_tools.cluster import wait_until
-from node_tools import expect_log_text, fetch_role, kill_nodes, make_case, wait_until_settled
+from disk_faults import COPY_MESSAGE, limit_disk_capacity, measure_used_size, preload_injector
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
+from node_tools import (
+    expect_log_text,
+    fetch_role,
+    kill_nodes,
+    make_case,
+    promote_node,
+    wait_until_settled,
+)
 
 CAPACITY = 300 << 20
 INSERT_ROWS = (
@@ -47,10 +56,6 @@ def wait_until_accepted(connection, statement):
 def wait_for_available_size(cluster, is_expected):
     for node in cluster.fetch_pair().nodes:
         wait_until(lambda: is_expected(node.fetch_status()["disk"]["available_size"]))
-
-
-def measure_used_size(node):
-    return sum(file.stat().st_blocks * 512 for file in Path(node.data_directory).iterdir())
 
 
 def occupy_disk(node, remaining_size):
@@ -179,6 +184,68 @@ def test_undo_of_a_large_delete_does_not_fill_the_disk(cluster, row_size):
     assert connection.execute(query).fetchone() == (row_count,)
 
 
+def take_released_space(nodes):
+    """Leave 40 MiB on each disk, also after the node has released what it can."""
+    for node in nodes * 6:
+        limit_disk_capacity(node, measure_used_size(node) + (40 << 20))
+        time.sleep(0.2)
+
+
+def wait_for_postponed_checkpoints(cluster, nodes):
+    for node in nodes:
+        wait_until(lambda: "postponing the checkpoint" in cluster.get_log_path(node).read_text())
+
+
+def roll_back_without_space(cluster, nodes):
+    """Leave `nodes` with a rollback whose undo no checkpoint can hold."""
+    for node in cluster.fetch_pair().nodes:
+        limit_disk_capacity(node, 10 * CAPACITY)
+    cluster.restart_with_node_options(disk_reserve="16MB", checkpoint_interval="1s")
+    connection = cluster.open_connection()
+    load_rows(connection, 1000, CAPACITY // 3)
+    connection.execute("CREATE TABLE archive AS SELECT * FROM imports")
+    connection.execute("BEGIN; UPDATE imports SET body = upper(body)")
+    update_lsn = cluster.find_node("primary").fetch_status()["stream"]["end_lsn"]
+    for node in nodes:
+        wait_until(lambda: node.fetch_status()["stream"]["checkpoint_lsn"] >= update_lsn)
+    take_released_space(nodes)
+    connection.execute("ROLLBACK")
+    wait_for_postponed_checkpoints(cluster, nodes)
+    return connection
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["DROP TABLE archive", "TRUNCATE imports"],
+        pytest.param(
+            ["DROP TABLE archive"],
+            marks=pytest.mark.xfail(
+                raises=TimeoutError, reason="only a checkpoint frees a dropped table"
+            ),
+        ),
+    ],
+)
+def test_space_returns_while_a_rollback_waits_for_it(cluster, statements):
+    connection = roll_back_without_space(cluster, cluster.fetch_pair().nodes)
+    for statement in statements:
+        time.sleep(3)  # The cleanup proceeds until it must wait for space.
+        connection.execute(statement)
+    wait_until_accepted(connection, "INSERT INTO sales VALUES (1)")
+
+
+def test_spare_copies_the_data_if_its_rollback_waits_for_space(cluster):
+    spare = cluster.find_node("spare")
+    connection = roll_back_without_space(cluster, [spare])
+
+    def has_space():
+        connection.execute("INSERT INTO sales VALUES (1)")
+        return spare.fetch_status().get("disk", {}).get("available_size", 0) > 32 << 20
+
+    wait_until(has_space)
+    wait_until_settled(cluster)
+
+
 def test_rollback_on_low_disks_keeps_sessions_after_a_rolling_restart(cluster):
     """Every node has replayed the undo, and none has space for a checkpoint of its rollback."""
     nodes = cluster.fetch_pair().nodes
@@ -193,13 +260,9 @@ def test_rollback_on_low_disks_keeps_sessions_after_a_rolling_restart(cluster):
         kill_nodes(cluster, [node])
         cluster.start_processes()
         wait_until_settled(cluster)
-    # A node that is short of space releases some, which another program takes too.
-    for node in nodes * 6:
-        limit_disk_capacity(node, measure_used_size(node) + (40 << 20))
-        time.sleep(0.2)
+    take_released_space(nodes)
     batch.execute("ROLLBACK")
-    for node in nodes:
-        wait_until(lambda: "postponing the checkpoint" in cluster.get_log_path(node).read_text())
+    wait_for_postponed_checkpoints(cluster, nodes)
     time.sleep(3)
     booking.execute("COMMIT")
     query = "SELECT count(*) FROM imports WHERE body LIKE 'x%'"
@@ -217,6 +280,52 @@ def test_spare_postpones_a_checkpoint_for_which_it_has_no_space(cluster):
     connection.execute("COMMIT")
     wait_until(lambda: spare.fetch_status()["disk"]["available_size"] > CAPACITY // 2)
     wait_until_settled(cluster)
+
+
+def test_spare_copies_the_data_if_its_own_outgrows_the_disk(create_cluster, monkeypatch):
+    """The spare has no space for the changed pages beside the old ones, but enough for a copy."""
+    preload_injector(monkeypatch)
+    cluster = create_cluster(buffer_pool="8MB")
+    cluster.restart_with_node_options(disk_reserve="4MB", checkpoint_interval="1s")
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE imports (id int PRIMARY KEY, body text)")
+    row_count = load_rows(connection, 1000, 60 << 20)
+    spare = cluster.find_node("spare")
+    limit_disk_capacity(spare, 150 << 20)
+    kill_nodes(cluster, [spare])
+    connection.execute("BEGIN; UPDATE imports SET body = upper(body)")
+    connection.execute("UPDATE imports SET body = lower(body); COMMIT")
+    primary = cluster.find_node("primary")
+    commit_lsn = primary.fetch_status()["stream"]["published_lsn"]
+    # A checkpoint with the undo would not fit either.
+    wait_until(lambda: primary.fetch_status()["stream"]["checkpoint_lsn"] > commit_lsn)
+    with expect_log_text(cluster, spare, "treating the data as corrupt", COPY_MESSAGE):
+        cluster.start_processes()
+    wait_until_settled(cluster)
+    promote_node(cluster, spare)
+    query = "SELECT count(*) FROM imports WHERE body LIKE 'x%'"
+    assert connection.execute(query).fetchone() == (row_count,)
+
+
+def test_stalled_backup_does_not_fill_the_disk_of_its_source(cluster, tmp_path):
+    cluster.restart_with_node_options(disk_reserve="32MB", checkpoint_wal_size="8MB")
+    connection = cluster.open_connection()
+    row_count = load_rows(connection, 1000, CAPACITY * 2 // 5)
+    spare = cluster.find_node("spare")
+    command = [HOLDFAST_PROGRAM, "backup", "--data-dir", cluster.directory, "--output"]
+    with subprocess.Popen([*command, tmp_path / "backup"], stderr=subprocess.PIPE) as backup:
+        while b"sending a backup" not in cluster.get_log_path(spare).read_bytes():
+            assert backup.poll() is None
+        backup.send_signal(signal.SIGSTOP)
+        try:
+            for first_id in [*range(0, row_count, 1000)] * 2:
+                update = "UPDATE imports SET body = body WHERE id >= %s AND id < %s"
+                wait_until_accepted(connection, update % (first_id, first_id + 1000))
+        finally:
+            backup.send_signal(signal.SIGCONT)
+        assert b"no space to keep the old versions" in backup.communicate()[1]
+    assert fetch_role(cluster, spare) == "spare"
+    assert "treating the data as corrupt" not in cluster.get_log_path(spare).read_text()
 
 
 def test_nodes_restart_on_disks_that_an_unfinished_checkpoint_has_filled(cluster):

@@ -2,7 +2,7 @@
 
 import os
 import re
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from enum import IntFlag
 from pathlib import Path
 
@@ -52,6 +52,15 @@ def delay_disk_operations(node, operations, delay_ms):
 def limit_disk_capacity(node, capacity):
     """Make the node's directory act as a file system of `capacity` bytes."""
     Path(f"{node.data_directory}.capacity").write_text(f"{capacity}\n")
+
+
+def measure_used_size(node):
+    """Return the bytes that count against the capacity."""
+    used_size = 0
+    for path in Path(node.data_directory).iterdir():
+        with suppress(FileNotFoundError):
+            used_size += path.stat().st_blocks * 512
+    return used_size
 
 
 def invert_bytes(path, offsets):

@@ -1,0 +1,22 @@
+# A rejoining spare filled its disk, and then exited at every start
+
+**Found by** an independent tester of histories (a model).
+
+**How it showed.** On three equal disks of 260 MB, two clients updated and deleted whole tables. A restarted spare either exited with
+ENOSPC during every later replay, or replayed its growing WAL every 2 s. Another spare stayed at 0 available bytes after the load.
+
+**Cause.** Only members refuse writes. A spare that catches up appends WAL and copies pages while its checkpoint is postponed, so
+that fits less and less. Each [reload](checkpoint-space.md) under load met another rollback.
+
+**Fix.** A node that is no member and hears a primary treats its data as corrupt, and so copies the primary's, in two cases: a write
+fails while its disk is full, or the undo of a rollback has kept every checkpoint from fitting for 10 s. The second needs a pair with a
+standby, since the old files make room only if two nodes have their commits, and a newer checkpoint on the primary. Such a spare
+reloads only once.
+
+**A failed attempt.** The first version copied instead of each second reload. When the primary's checkpoint held the same undo, the
+spare transferred all data twice every 2 s.
+
+**Cost.** Until the copy is installed, `status` and `promote` take the node's intact data for corrupt. A restart ends that.
+
+**Tests.** `test_spare_copies_the_data_if_its_own_outgrows_the_disk` and `test_spare_copies_the_data_if_its_rollback_waits_for_space`
+in `tests/fault/test_disk_space.py`.
