@@ -111,6 +111,8 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A role with the name of the initial administrator was listed twice](bugs/administrator-listed-twice.md)
 - [A rolled-back ALTER SEQUENCE left the sequence behind values that it had issued](bugs/alter-sequence-rollback.md)
 - [ALTER TABLE ran each action to its end, in written order](bugs/alter-table-action-order.md)
+- [An array from an int2vector started at 1 once it was stored or combined](bugs/array-lower-bound.md)
+- [A slow backup filled the disk of its source](bugs/backup-fills-its-source.md)
 - [A backup from a deposed primary lacked acknowledged commits](bugs/backup-from-deposed-primary.md)
 - [A parameter in BETWEEN failed with 42P08 if the bounds had different types](bugs/between-parameter-type.md)
 - [A bulk write kept the healthy spare from being admitted, and commits were refused](bugs/bulk-writers-outrun-followers.md)
@@ -124,6 +126,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Concurrent index builds, concurrent drops and VALIDATE CONSTRAINT blocked writers](bugs/concurrent-ddl-blocks-writers.md)
 - [A restore dropped a U+FEFF at the start of a table's first value](bugs/copy-drops-leading-byte-order-mark.md)
 - [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
+- [A cursor locked all rows at its first fetch if a join, a UNION or a LIMIT kept it from pausing](bugs/cursor-locked-rows-below-joins.md)
 - [A cursor over a sort or a join locked rows that it had not returned](bugs/cursor-locked-unfetched-rows.md)
 - [A pair that was cut off acknowledged commits after a forced promotion](bugs/cut-off-pair-after-promotion.md)
 - [A cycle of views could not be dropped, and blocked DDL on other tables](bugs/cycle-of-views.md)
@@ -135,9 +138,14 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
 - [A dumped view's column took the new name of a renamed enum type](bugs/dumped-view-column-follows-enum.md)
 - [A dumped view could return a newer column under another name, or not be restored](bugs/dumped-view-sees-newer-columns.md)
+- [ON CONFLICT DO NOTHING waited for a transaction that only locked the row](bugs/duplicate-waits-for-row-locker.md)
+- [A cancel that overtook its request was lost in a takeover](bugs/early-cancel-lost-in-takeover.md)
 - [Conditions and arguments ran on rows that should not have reached them](bugs/early-evaluation.md)
 - [Expressions were merged or kept apart by their shape alone](bugs/equal-expressions.md)
-- [A gateway's credentials can stop a pair with one false notice (open)](bugs/false-witness-stops-pair.md)
+- [After a failed FETCH, the cursor continued behind rows that the client had discarded](bugs/failed-fetch-skips-rows.md)
+- [An operand that always fails showed whether a view hides a matching row](bugs/failing-operand-reveals-hidden-row.md)
+- [A gateway's credentials could stop a pair with one false notice](bugs/false-witness-stops-pair.md)
+- [A float's cast to text was refused in an index](bugs/float-text-in-index.md)
 - [Deleting a referenced row left orphans if a referencing row moved during the scan](bugs/foreign-key-scan-missed-moved-rows.md)
 - [`format` refused a width that is given as an argument](bugs/format-width-argument.md)
 - [An exception in a built-in function aborted the node](bugs/function-exception-aborts-node.md)
@@ -159,59 +167,78 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A char(n) comparison on a varchar key column missed rows](bugs/key-suffix-of-another-type.md)
 - [A follower that fell 32 MiB behind lost its sessions and started over](bugs/lagging-follower-loses-sessions.md)
 - [An autocommit SELECT with over 256 KiB of parameters took locks](bugs/large-bind-split-from-execute.md)
+- [A row with over 64 MiB of text could not be restored from an uncompressed archive](bugs/large-copy-data-message.md)
 - [A session or old row of over 32 MiB kept every restarted node out of the pair](bugs/large-session-blocks-rejoin.md)
 - [A checkpoint's undo was read a page at a time, and held three times](bugs/large-undo-in-checkpoints.md)
 - [A late answer from etcd extended the lease, so a replaced pair acknowledged commits](bugs/late-etcd-answer-extends-lease.md)
 - [The independent check put no time bound on a request that can wait for a lock](bugs/lock-waits-without-time-bound.md)
+- [A locking SELECT omitted the rows that its own WITH query wrote](bugs/locking-select-omits-rows-of-own-write.md)
 - [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
 - [Four slow expressions blocked every larger statement of other sessions](bugs/long-jobs-block-other-sessions.md)
 - [One gateway host with packet loss caused a handover every few seconds](bugs/lossy-gateway-handovers.md)
+- [A member with packet loss kept its role, or became the only member](bugs/lossy-member-wins.md)
 - [`11:59:59.9999999 PM` was stored as noon](bugs/meridiem-after-rounding.md)
 - [Most of PostgreSQL's zone abbreviations were invalid input](bugs/missing-zone-abbreviations.md)
 - [The nodes' corrections of the directory renamed healthy pairs](bugs/name-claims-rename-healthy-pairs.md)
+- [After a restore of a snapshot that an earlier release wrote, a name served its former database](bugs/names-in-earlier-snapshots.md)
 - [A cascade deleted rows that a NO ACTION key protects](bugs/no-action-after-cascades.md)
 - [NULLIF converted a date or a timestamp to the other argument's type](bugs/nullif-converts-time.md)
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
+- [A locking cursor evaluated expressions too often](bugs/paused-query-repeats-expressions.md)
+- [Three kinds of condition on a join view or EXCEPT still scanned and locked a whole table](bugs/prefilters-without-indexes.md)
 - [Prepared statements resolved 'now' to 1970, and kept literals of a former column type](bugs/prepared-literals-rewritten.md)
 - [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
 - [A primary that had lost the gateways and etcd kept its role](bugs/primary-without-gateways-and-etcd.md)
 - [Locks and ON CONFLICT needed other privileges than in PostgreSQL](bugs/privileges-of-locks-and-upserts.md)
 - [A forced promotion dropped or revived the last commits of a log, and reported no loss](bugs/promotion-misjudges-last-commits.md)
 - [After the loss of etcd's data, `promote` missed an earlier promotion and reported no loss](bugs/promotion-misses-earlier-promotion.md)
+- [After a restore of etcd, promoting one member published a refused commit](bugs/promotion-trusts-restored-record.md)
 - [The purge waited behind scans of whole tables, until every write failed with 53200](bugs/purge-behind-scans.md)
+- [After a ROLLBACK on a low disk, DROP and TRUNCATE returned no space](bugs/purge-waits-before-a-drop.md)
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
 - [The independent check accepted any delay before a waiter entered its queue](bugs/queue-entry-not-checked.md)
 - [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
+- [A regclass() literal in a default or a CHECK did not follow a rename](bugs/regclass-array-follows-rename.md)
 - [An optional group inside a loop captured wrongly, or aborted the primary](bugs/regex-optional-iterations-in-loop.md)
 - [A reinstated or promoted node shared a machine with another node of its pair](bugs/reinstatement-ignores-placement.md)
 - [RENAME COLUMN changed the join of a view with NATURAL JOIN](bugs/rename-changes-natural-join-view.md)
 - [One failure during a rename left the pair without a primary, and a reused name ended nodes](bugs/rename-with-one-failure.md)
 - [While etcd was down, a repair made a member give up its role](bugs/repair-without-etcd.md)
 - [After a restore of etcd, two histories had the same epoch](bugs/repeated-epoch-after-restore.md)
+- [A subquery in the select list did not match the same one in GROUP BY or ORDER BY](bugs/repeated-subquery-key-refused.md)
 - [On a slow link, one bulk write withheld the replies of all sessions](bugs/reply-permits-expire-in-transit.md)
 - [Memory that no limit counted took a node past its documented size](bugs/resident-memory.md)
+- [A takeover failed a large statement with 53200](bugs/restart-doubles-undo.md)
+- [A node that kept restarting on a failed disk was never replaced](bugs/restart-loop-never-replaced.md)
 - [After COMMENT ON, a restarted statement read outside its advisory lock](bugs/restart-lost-snapshot-after-unlock.md)
+- [A restarted statement repeated its calls to advisory locks and sequences](bugs/restart-repeated-advisory-calls.md)
 - [A takeover repeated setval, so nextval returned values twice](bugs/restart-repeated-setval.md)
 - [Open: a member that restarts while etcd is down does not bring the replies back](bugs/restart-without-etcd.md)
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
 - [A resumed commit turned a complete reply into a partial one](bugs/resumed-commit-partial-reply.md)
 - [The code for a definite rollback was also pgjdbc's code for a closed socket](bugs/rollback-code-shared-with-drivers.md)
+- [On low disks, one ROLLBACK made all nodes reload their data, and every session ended](bugs/rollback-reloads-all-nodes.md)
 - [A request that had committed was answered with "rolled back"](bugs/rollback-reported-for-committed-request.md)
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
 - [A row's identity was only its primary key](bugs/row-identity.md)
 - [A stored value whose text exceeded 64 MiB could not be read or dumped](bugs/row-text-over-value-limit.md)
 - [DDL on a sequence did not wait for callers of nextval, and the wrong readers locked it](bugs/sequence-functions-take-no-lock.md)
+- [ORDER BY did not decide the order of a serializable query's row locks](bugs/serializable-locks-in-scan-order.md)
 - [Allowing lost sessions turned off checks that do not depend on them](bugs/session-loss-allowance-too-wide.md)
 - [Five small differences in a session's settings and state](bugs/session-state-differences.md)
 - [set_config was dropped, unseen or forgotten](bugs/set-config-effects.md)
+- [setval on another sequence changed lastval](bugs/setval-changes-lastval.md)
 - [Open: members on old disks resume without a commit if every witness is silent](bugs/silent-witnesses.md)
 - [With a slow etcd, a primary did not hand over](bugs/slow-etcd-handover.md)
+- [With a slow etcd, a takeover waited for three requests in a row](bugs/slow-etcd-takeover.md)
 - [JSON paths with repeated keys, logarithms near 1, and two valid expressions that were refused](bugs/small-function-differences.md)
 - [Beside DDL, a snapshot saw a row that its own cascade had deleted, or lost its enum type](bugs/snapshot-beside-ddl.md)
 - [A spare host handed its role back to a node whose disk was full](bugs/spare-host-resigns-to-full-node.md)
+- [A rejoining spare filled its disk, and then exited at every start](bugs/spare-outgrows-its-disk.md)
+- [A spare that restarted while etcd was down stopped the pair's replies](bugs/spare-restart-without-etcd.md)
 - [Before Linux 6.13, stacks beyond the first 16,384 had no guard page](bugs/stacks-without-guard.md)
 - [A node with a stalled disk was ready, was never replaced, and made `backup` hang](bugs/stalled-disk-counts-as-healthy.md)
 - [A member with slow reads delayed requests without end, and the healthy spare did not replace it](bugs/standby-with-slow-reads-stays.md)
@@ -222,8 +249,10 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A literal in a CHECK or an index changed its value with the column's type](bugs/stored-literal-follows-column-type.md)
 - [Two corrections of the binder broke stored indexes, constraints and views](bugs/stored-nullif-and-recursive-views.md)
 - [A relation name in a default or a CHECK was resolved at each write](bugs/stored-regclass-resolved-late.md)
+- [Definitions of both releases changed their values, or failed, after the upgrade](bugs/stored-text-read-by-new-rules.md)
 - [New checks refused views and conflict targets that the last release accepted](bugs/stricter-key-checks.md)
 - [A syntax error repeated the password](bugs/syntax-error-repeats-password.md)
+- [PostgreSQL's dump of a view with a whole-row reference was refused](bugs/table-name-as-type.md)
 - [A takeover counted as idle time and as waiting for a standby, and lock_timeout started again](bugs/takeover-counted-against-timeouts.md)
 - [The time in `2024-01-15-10:30:00` was taken for a zone offset](bugs/time-after-hyphen.md)
 - [`SET TIME ZONE INTERVAL '2' HOUR` set an offset of two seconds](bugs/time-zone-interval-fields.md)
