@@ -12,6 +12,7 @@ class ValuesOperator final : public NodeOperator<ValuesNode> {
   ValuesOperator(const ValuesNode& node, PlanExecutor& executor) : NodeOperator(node, executor) {}
 
   void start_rows() override { row_index_ = 0; }
+  [[nodiscard]] bool is_finished() const override { return row_index_ == node_.rows.size(); }
   void resume_rows(Decoder& state) override { row_index_ = state.read_varint(); }
 
   bool save_state(PausedState& state) override {
@@ -201,7 +202,9 @@ class LimitOperator final : public NodeOperator<LimitNode> {
   bool read_next() override {
     if (remaining_row_count_ == 0) return false;
     for (; skipped_row_count_ > 0; --skipped_row_count_) {
-      if (!input_.skip_row()) return false;
+      if (!(node_.volatile_outputs.empty() ? input_.skip_row() : input_.read_next())) return false;
+      for (const ExpressionPtr& output : node_.volatile_outputs)
+        evaluator_.evaluate_expression(*output);
     }
     if (remaining_row_count_) --*remaining_row_count_;
     return input_.read_next();

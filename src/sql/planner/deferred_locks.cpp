@@ -21,11 +21,12 @@ bool is_locking_query(const BoundStatement& statement, const BoundQuery& query) 
 
 }  // namespace
 
-bool is_locking_select(const BoundStatement& statement) {
+bool is_pausable_select(const BoundStatement& statement) {
   const auto has_mode = [&](LockMode mode) {
     return std::ranges::count(statement.table_locks, mode, &TableLock::mode) > 0;
   };
-  return has_mode(LockMode::kRowShare) && !has_mode(LockMode::kRowExclusive);
+  return (has_mode(LockMode::kRowShare) || statement.query->is_volatile) &&
+         !has_mode(LockMode::kRowExclusive);
 }
 
 bool has_locking_query(const BoundStatement& statement, const Relation& relation) {

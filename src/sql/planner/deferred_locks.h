@@ -9,8 +9,9 @@
 
 namespace holdfast::sql {
 
-// Returns whether `statement` locks rows and writes none.
-bool is_locking_select(const BoundStatement& statement);
+// Returns whether `statement` writes no rows, and locks some or has a volatile function, which may
+// take an advisory lock.
+bool is_pausable_select(const BoundStatement& statement);
 
 // Returns whether reading `relation` runs a query with a locking clause.
 bool has_locking_query(const BoundStatement& statement, const Relation& relation);

@@ -65,7 +65,7 @@ class JoinSearch {
   JoinSearch(PlannerState& state, const JoinGraph& graph, const OrderRequest& order)
       : state_(state), graph_(graph), order_(remove_fixed_keys(state, graph, order)) {
     for (const JoinItem& item : graph.items) {
-      locking_items_.push_back(state.is_locking_select && graph.items.size() > 1 &&
+      locking_items_.push_back(state.is_pausable_select && graph.items.size() > 1 &&
                                item.kind == JoinKind::kInner &&
                                has_locking_query(state.statement, *item.relation));
     }

@@ -241,6 +241,7 @@ struct LimitNode {
   PlanPtr input;
   ExpressionPtr limit;
   ExpressionPtr offset;
+  ExpressionList volatile_outputs;  // Evaluated for each skipped row, for their side effects.
 };
 
 // Computes the calls of one window. The input is sorted by the partition keys and then the order

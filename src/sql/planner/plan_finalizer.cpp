@@ -61,7 +61,7 @@ class Finalizer {
   [[nodiscard]] std::optional<std::uint64_t> compute_pausable_plan_hash() {
     digest_.add_values(state_.statement.slots.size());
     const bool is_pausable =
-        state_.is_locking_select && effects_.has_deferred_locks && !has_unrepeatable_buffer_;
+        state_.is_pausable_select && effects_.has_deferred_effects && !has_unrepeatable_buffer_;
     return is_pausable ? std::optional(digest_.get_hash()) : std::nullopt;
   }
 
@@ -76,7 +76,7 @@ class Finalizer {
   // What a subtree does, with its subqueries.
   struct Effects {
     bool locks_rows = false;
-    bool has_deferred_locks = false;  // A pause precedes some of them.
+    bool has_deferred_effects = false;  // A pause precedes a row lock or a volatile call.
     bool is_volatile = false;
     bool reads_unversioned_state = false;  // A setting, a sequence or a system view.
 
@@ -86,7 +86,7 @@ class Finalizer {
     }
     void add_effects(const Effects& other) {
       locks_rows |= other.locks_rows;
-      has_deferred_locks |= other.has_deferred_locks;
+      has_deferred_effects |= other.has_deferred_effects;
       is_volatile |= other.is_volatile;
       reads_unversioned_state |= other.reads_unversioned_state;
     }
@@ -104,7 +104,7 @@ class Finalizer {
   }
 
   void record_row_locks() {
-    plan_.effects.locks_rows = effects_.locks_rows = effects_.has_deferred_locks = true;
+    plan_.effects.locks_rows = effects_.locks_rows = effects_.has_deferred_effects = true;
   }
 
   // A point in the traversal. The accesses after it belong to the subtrees visited since.
@@ -221,6 +221,7 @@ class Finalizer {
     state_.access.check_interrupts();
     plan_.effects.uses_shared_state |= expression->is_volatile();
     effects_.is_volatile |= expression->is_volatile();
+    effects_.has_deferred_effects |= expression->is_volatile();
     for (const Slot slot : get_slots(*expression)) record_read(slot);
     expression = lower_expression(expression, is_caching_);
   }
@@ -236,7 +237,7 @@ class Finalizer {
 
   void finalize_input(PlanPtr& plan) {
     const auto* cte_scan = std::get_if<CteScanNode>(&plan->operation);
-    if (cte_scan != nullptr && state_.is_locking_select && !context_.is_restarted) {
+    if (cte_scan != nullptr && state_.is_pausable_select && !context_.is_restarted) {
       // An output of a CTE is evaluated even if nothing reads it.
       for (const Slot slot : cte_scan->slots) record_read(slot);
       plan = inline_unrepeatable_cte(state_, plan);
@@ -247,16 +248,16 @@ class Finalizer {
       return finalize_operation(plan);
 
     const Position start = get_position();
-    const bool had_deferred_locks = effects_.has_deferred_locks;
+    const bool had_deferred_effects = effects_.has_deferred_effects;
     Context context = context_;
     context.is_pausable = can_save_state(*plan);
     const Effects effects = finalize_in_context(context, [&] { finalize_operation(plan); });
     // A resumed hash join builds its table again, which only a side effect or a LIMIT justifies.
     if (context.is_pausable && is_hashed_input_repeatable_ &&
-        (context.is_limited || effects.has_deferred_locks || effects.is_volatile)) {
+        (context.is_limited || effects.has_deferred_effects || effects.is_volatile)) {
       return;
     }
-    effects_.has_deferred_locks = had_deferred_locks;
+    effects_.has_deferred_effects = had_deferred_effects;
     add_spool(plan, start, {.has_side_effects = effects.has_side_effects()});
   }
 
@@ -273,7 +274,7 @@ class Finalizer {
   void finalize_operation(PlanPtr& plan) {
     check_stack_depth();
     PlanNode node = *plan;
-    if (state_.is_locking_select) digest_.add_values(node.operation.index());
+    if (state_.is_pausable_select) digest_.add_values(node.operation.index());
     std::visit([this](auto& operation) { finalize_node(operation); }, node.operation);
     const auto* projection = std::get_if<ProjectNode>(&node.operation);
     plan = projection != nullptr && projection->assignments.empty()
@@ -445,6 +446,7 @@ class Finalizer {
   void finalize_node(LimitNode& node) {
     finalize_uncached(node.limit);
     finalize_uncached(node.offset);
+    for (ExpressionPtr& output : node.volatile_outputs) finalize_expression(output);
     Context context = context_;
     context.is_limited |= node.limit != nullptr;
     finalize_in_context(context, [&] { finalize_input(node.input); });
@@ -556,7 +558,7 @@ class Finalizer {
   std::map<Slot, std::size_t> need_order_;  // Numbers the slots in the order of their first read.
   std::vector<Slot> reads_;
   std::vector<Slot> writes_;
-  Context context_{.is_pausable = state_.is_locking_select};
+  Context context_{.is_pausable = state_.is_pausable_select};
   Effects effects_;  // Since the innermost finalize_in_context() began.
   std::map<std::uint32_t, Effects> subquery_effects_;
   bool is_hashed_input_repeatable_ = true;  // Of the hash join that was finalized last.

@@ -109,10 +109,10 @@ StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& op
       .access = binder.context.execution.access,
       .resumed_tree_id = has_saved_state ? std::nullopt : options.resumed_tree_id,
       .table_statistics = {options.table_statistics.begin(), options.table_statistics.end()},
-      .is_locking_select = is_locking_select(statement)};
+      .is_pausable_select = is_pausable_select(statement)};
   auto plan = std::make_shared<StatementPlan>();
   const Path path = plan_query(state, query, options.is_for_cursor ? kCursorRowGoal : kAllRows);
-  state.is_locking_select &= find_resumable_scan(statement, *path.plan) == nullptr;
+  state.is_pausable_select &= find_resumable_scan(statement, *path.plan) == nullptr;
   finalize_plan(state, {path.plan, query.outputs}, *plan);
 
   plan->operand_check = std::move(state.operand_check);

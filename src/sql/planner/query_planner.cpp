@@ -299,7 +299,12 @@ class QueryPlanner {
       limited_scan.is_limited = true;
       path_ = attach_plan(path_, std::move(limited_scan));
     }
-    path_ = attach_plan(path_, LimitNode{path_.plan, query_.limit, query_.offset});
+    LimitNode node{path_.plan, query_.limit, query_.offset};
+    if (query_.offset != nullptr) {
+      std::ranges::copy_if(query_.outputs, std::back_inserter(node.volatile_outputs),
+                           &Expression::is_volatile);
+    }
+    path_ = attach_plan(path_, std::move(node));
   }
 
   void add_write(std::monostate /*no_write*/) {}

@@ -16,6 +16,12 @@ COMMIT
 BEGIN; DECLARE c CURSOR FOR WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 + 0 / (5 - n) FROM numbers) SELECT n FROM numbers, LATERAL (SELECT FROM task WHERE id = n FOR UPDATE) locked LIMIT 3; FETCH c
 FETCH ALL c
 COMMIT
+-- A volatile output is evaluated for the fetched rows and for those that OFFSET skips.
+BEGIN; DECLARE c NO SCROLL CURSOR WITH HOLD FOR SELECT id, nextval('calls') FROM task WHERE id < 9 ORDER BY urgency OFFSET 2; FETCH 2 c
+SELECT currval('calls')
+COMMIT
+SELECT currval('calls')
+FETCH ALL c
 -- It returns the rows that its own WITH query writes, also past the first chunk of its reply.
 WITH touched AS (UPDATE task SET urgency = 0) SELECT id, note FROM task ORDER BY id LIMIT 399 FOR UPDATE
 WITH taken AS (SELECT * FROM task ORDER BY id FOR UPDATE), erased AS (DELETE FROM task) TABLE taken

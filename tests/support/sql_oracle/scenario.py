@@ -89,13 +89,14 @@ class Scenario:
         self.servers.compare_statement("CLOSE c")
 
     def run_paused_steps(self, step_count):
-        """Pause any plan after each row. A locking subquery makes it save its operators."""
+        """Pause any plan after each row. A locking or volatile output makes it pausable."""
         self.create_tables()
         compare = self.servers.compare_statement
         for _ in range(step_count):
             shape, tolerance = self.generator.make_statement_query()
             text = self.generator.fix_literals(shape)
-            text = f"SELECT *, (SELECT 1 FROM t0 LIMIT 1 FOR SHARE) FROM ({text}) paused"
+            output = self.random.choice(["(SELECT 1 FROM t0 LIMIT 1 FOR SHARE)", "random() < 2"])
+            text = f"SELECT *, {output} FROM ({text}) paused"
             compare(f"BEGIN ISOLATION LEVEL {self.random.choice(ISOLATION_LEVELS)}")
             if not compare(f"DECLARE c NO SCROLL CURSOR FOR {text}").sqlstate:
                 self.servers.compare_cursor(text, self.random.choice([1, 1, 3]), tolerance)
