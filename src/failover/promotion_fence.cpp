@@ -90,7 +90,7 @@ void PromotionFence::renew_lease(const PeerMonitor& peers) {
   const bool is_expired = resources_.get_primary() != nullptr &&
                           context_.loop.get_time() > context_.reply_deadline + kCheckInterval &&
                           context_.reply_deadline < attempt_deadline_;
-  if (!std::exchange(has_warned_, is_expired) && is_expired) {
+  if (!std::exchange(is_lease_expired_, is_expired) && is_expired) {
     context_.logger.error(
         "holding all replies, because neither member reaches etcd or every spare");
   }

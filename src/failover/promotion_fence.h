@@ -21,6 +21,8 @@ class PromotionFence {
   void handle_tick(const PeerMonitor& peers);
   // Returns how much longer this node's own contacts give the pair a lease.
   [[nodiscard]] Duration get_remaining_lease() const;
+  // Returns whether this node is a primary that has been without a lease for a while.
+  [[nodiscard]] bool is_lease_expired() const { return is_lease_expired_; }
   // Returns whether a primary that the last forced promotion replaced may not have stopped yet.
   [[nodiscard]] bool is_pending() const;
 
@@ -41,7 +43,7 @@ class PromotionFence {
   TimePoint attempt_deadline_;
   TimePoint own_lease_end_time_;
   TimePoint relayed_lease_end_time_;
-  bool has_warned_ = false;
+  bool is_lease_expired_ = false;
   Task task_;
   Task majority_task_;
 };

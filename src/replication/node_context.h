@@ -20,9 +20,10 @@
 
 namespace holdfast {
 
-// The period of heartbeats and of timeout checks. Components get it as a call to handle_tick().
+// The period of heartbeats and of timeout checks. Components get it as a call to handle_tick(). It is
+// bounded, because heartbeats renew a lease of fixed length (failover/promotion_fence.h).
 inline Duration get_tick_interval(const ReplicaOptions& options) {
-  return options.failure_timeout / 10;
+  return std::min<Duration>(options.failure_timeout / 10, std::chrono::milliseconds(250));
 }
 
 // The interval of a LatencyWindow. One stall within disk_timeout covers only half of the window.

@@ -1,5 +1,8 @@
 """A healthy pair does not need etcd, and a role change needs only a majority of its members."""
 
+import os
+import select
+import signal
 import subprocess
 import time
 from contextlib import ExitStack
@@ -185,3 +188,26 @@ def test_late_answers_from_etcd_do_not_extend_the_lease(create_proxied_cluster):
     for proxy in proxies:
         proxy.delay_s = 0
     query.result(timeout=20)
+
+
+def test_pair_with_a_long_failure_timeout_serves_without_etcd(create_cluster):
+    cluster = create_cluster(buffer_pool="16MB")
+    cluster.restart_with_node_options(failure_timeout="30s")
+    etcd_pid = cluster.fetch_status()["etcd"]["pid"]
+    with cluster.open_connection() as connection:
+        os.kill(etcd_pid, signal.SIGKILL)
+        time.sleep(4)
+        connection.pgconn.send_query(b"SELECT 1")
+        is_readable = select.select([connection], [], [], 10)[0]
+        connection.close()
+    assert is_readable
+
+
+def test_primary_without_a_lease_is_not_in_sync(networked_cluster):
+    cluster = networked_cluster
+    primary, spare = (cluster.find_node(role).name for role in ("primary", "spare"))
+    cluster.kill_processes(*ETCD_MEMBERS, spare)
+    wait_until(lambda: not cluster.fetch_node_status(primary)["in_sync"], timeout_s=10)
+    assert "holds all replies" in cluster.fetch_node_status(primary)["activity"]
+    cluster.start_process(spare)
+    wait_until(lambda: cluster.fetch_node_status(primary)["in_sync"])
