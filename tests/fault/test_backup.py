@@ -16,6 +16,7 @@ from large_table import LargeTable
 from networked_cluster import GATEWAYS
 from node_tools import promote_node
 from postgres_tools import query_column
+from recovery_tools import commit_sale, list_sales, run_command, run_nodes, wait_for_activity
 
 WRITER_COUNT = 4
 
@@ -204,3 +205,27 @@ def test_administrator_hides_a_stored_role_with_its_name(cluster):
     cluster.start_processes()
     with cluster.open_connection(user="dba") as connection:
         assert query_column(connection, "SELECT rolname FROM pg_roles") == ["dba"]
+
+
+def test_backup_is_restored_into_a_retired_node(create_cluster, tmp_path):
+    cluster = create_cluster(pool_nodes=2, buffer_pool="16MB")
+    cluster.restart_with_node_options(replacement_delay="1s")
+    commit_sale(cluster, 1)
+    take_backup(cluster, tmp_path / "backup").check_returncode()
+    spare = cluster.kill_node("spare")
+    wait_until(lambda: spare.name in run_command(cluster, "pool", "list"))
+    shutil.rmtree(spare.data_directory)
+    run_holdfast(
+        "restore", "--input", tmp_path / "backup", "--node-dir", spare.data_directory
+    ).check_returncode()
+    (empty_name,) = {node["name"] for node in cluster.fetch_status()["pool"]} - {spare.name}
+
+    with run_nodes(cluster, [spare]):
+        wait_for_activity(spare, "retired")
+        arguments = ["pair", "create", "copy", "--nodes", spare.name, empty_name]
+        wait_until(
+            lambda: run_holdfast(*arguments, "--data-dir", cluster.directory).returncode == 0,
+            timeout_s=10,
+        )
+        cluster.uris = [cluster.uri.replace("/pair1", "/copy")]
+        assert list_sales(cluster) == [1]
