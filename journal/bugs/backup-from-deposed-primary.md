@@ -9,4 +9,7 @@
 **Fix.** It reads the record first, and accepts only a primary whose epoch is at least that of the record and of every node that answers. Otherwise it
 retries for 2 s and fails.
 
-**Test.** `test_deposed_primary_sends_no_backup` in `tests/fault/test_backup.py`.
+The retry had no test at first. Writing one showed that a silent primary used up those 2 s in the first attempt, so a backup during a takeover failed.
+They now start after that attempt.
+
+**Tests.** `test_deposed_primary_sends_no_backup` and `test_backup_asks_again_after_a_takeover` in `tests/fault/test_backup.py`.

@@ -110,9 +110,10 @@ std::optional<ReplicaStatus> find_current_primary(FleetClient& fleet, AdminClien
 // Returns the nodes to read from, in order of preference.
 std::vector<BackupOrigin> list_origins(FleetClient& fleet, AdminClient& client,
                                        const BackupCommand& command) {
+  std::optional<ReplicaStatus> primary = find_current_primary(fleet, client, command.pair_name);
+  // The time for a role change starts now, because a silent node has held up that attempt.
   const auto deadline = std::chrono::steady_clock::now() + kStatusTimeout;
-  std::optional<ReplicaStatus> primary;
-  while (!(primary = find_current_primary(fleet, client, command.pair_name))) {
+  while (!primary) {
     if (std::chrono::steady_clock::now() > deadline) {
       throw std::runtime_error(fmt::format(
           "no primary of pair {} answers in the current epoch, so its last commit is unknown; see "
@@ -120,6 +121,7 @@ std::vector<BackupOrigin> list_origins(FleetClient& fleet, AdminClient& client,
           command.pair_name));
     }
     std::this_thread::sleep_for(kStatusTimeout / 20);
+    primary = find_current_primary(fleet, client, command.pair_name);
   }
   if (!command.node_name.empty() && command.node_name != primary->primary_name &&
       std::ranges::count(primary->followers, command.node_name, &FollowerStatus::node_name) == 0) {

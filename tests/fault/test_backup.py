@@ -229,3 +229,14 @@ def test_backup_is_restored_into_a_retired_node(create_cluster, tmp_path):
         )
         cluster.uris = [cluster.uri.replace("/pair1", "/copy")]
         assert list_sales(cluster) == [1]
+
+
+def test_backup_asks_again_after_a_takeover(create_cluster, tmp_path):
+    cluster = create_cluster(buffer_pool="16MB")
+    # The command's first question reaches the standby before it takes over.
+    cluster.restart_with_node_options(failure_timeout="1s")
+    commit_sale(cluster, 1)
+    with cluster.pause_node("primary"):
+        result = take_backup(cluster, tmp_path / "backup")
+    assert result.returncode == 0, result.stderr
+    assert list_sales(create_cluster(restore=tmp_path / "backup", spares=0)) == [1]
