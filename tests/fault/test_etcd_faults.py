@@ -5,12 +5,13 @@ import select
 import signal
 import subprocess
 import time
+import tomllib
 from contextlib import ExitStack
 
 import pytest
 from etcd_proxy import run_etcd_proxy
 from history_checker import Allowances
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
 from network_namespaces import list_two_way_links
 from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
 from postgres_tools import start_call
@@ -211,3 +212,16 @@ def test_primary_without_a_lease_is_not_in_sync(networked_cluster):
     assert "holds all replies" in cluster.fetch_node_status(primary)["activity"]
     cluster.start_process(spare)
     wait_until(lambda: cluster.fetch_node_status(primary)["in_sync"])
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="names are resolved once, with the options")
+def test_command_works_although_one_etcd_endpoint_does_not_resolve(cluster):
+    config = tomllib.loads((cluster.directory / "config/pair1-node1.toml").read_text())
+    # The resolver refuses a label of this length without a query.
+    endpoints = [*config["etcd_endpoints"], f"{'x' * 64}:2379"]
+    result = run_holdfast(
+        "status",
+        f"--cluster-secret-file={cluster.directory / 'config' / config['cluster_secret_file']}",
+        *[f"--etcd-endpoints={endpoint}" for endpoint in endpoints],
+    )
+    assert result.returncode == 0, result.stderr
