@@ -218,7 +218,8 @@ def test_backup_is_restored_into_a_retired_node(create_cluster, tmp_path):
     run_holdfast(
         "restore", "--input", tmp_path / "backup", "--node-dir", spare.data_directory
     ).check_returncode()
-    (empty_name,) = {node["name"] for node in cluster.fetch_status()["pool"]} - {spare.name}
+    pool_rows = run_command(cluster, "pool", "list").splitlines()
+    (empty_name,) = (row.split()[0] for row in pool_rows if "unassigned" in row)
 
     with run_nodes(cluster, [spare]):
         wait_for_activity(spare, "retired")
@@ -239,4 +240,4 @@ def test_backup_asks_again_after_a_takeover(create_cluster, tmp_path):
     with cluster.pause_node("primary"):
         result = take_backup(cluster, tmp_path / "backup")
     assert result.returncode == 0, result.stderr
-    assert list_sales(create_cluster(restore=tmp_path / "backup", spares=0)) == [1]
+    assert list_sales(create_cluster(backups=[tmp_path / "backup"], spares=0)) == [1]
