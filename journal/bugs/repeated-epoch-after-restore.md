@@ -18,7 +18,11 @@ to agree. It followed the primary and aborted on an invariant.
 **Fix.** A node is up to date as of an echo from the partner that the record names, and stays so while etcd's answers are less than 500 ms
 apart. Otherwise its takeover or eviction skips epochs, also if the gap begins while it repeats the write. The skip is at least a million,
 which passes every lost history that skipped none, plus a random number below a billion. A forced promotion without a current record now
-skips a trillion. What remains is a restore within 500 ms, and two draws that nearly coincide.
+skips a trillion. What remains is two draws that nearly coincide.
+
+A restore within 500 ms remained at first. But only two nodes can replace a record without a recovery, its primary and that one's partner, so it
+suffices that they choose different epochs. The primary now always skips a random number between 100 and 10,100, and a takeover still adds one. That needs no clock.
+The epoch no longer counts evictions, so two checks in the simulator count the records' epochs instead of subtracting them.
 
 With distinct epochs the case still lost its commit without an error. The standby had died before it synced the publication, so its log
 showed only a commit record, which it truncated. But commits need both members to have the start of their epoch. So a commit record in
@@ -28,8 +32,8 @@ member from an older log. That recovery notes the epochs which it voids in the r
 The simulator's monitor took a jump of the epoch for a recovery, and so compared records that were not adjacent. It now checks every
 adjacent pair in etcd's history.
 
-**Cost.** Epochs are larger numbers after a restart or an outage. The record has the optional field `voided_epoch`. The data files are
+**Cost.** Epochs are larger numbers after a restart, an eviction or an outage. The record has the optional field `voided_epoch`. The data files are
 unchanged.
 
-**Tests.** `OldDisksTest.EvictionOnARestoredEtcdDoesNotRepeatALostEpoch`, `OrdinaryRoleChangesSkipNoEpoch`, and
+**Tests.** `OldDisksTest.EvictionOnARestoredEtcdDoesNotRepeatALostEpoch`, `EvictionRightAfterARestoreDoesNotRepeatALostEpoch`, `OrdinaryRoleChangesSkipFewEpochs`, and
 `OnlyMemberTest.StandbyWithARefusedCommitFollowsARepairFromAnOlderEpoch`.

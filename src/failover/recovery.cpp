@@ -17,6 +17,9 @@ constexpr int kOpeningPeerTimeoutCount = 40;
 // A lost history that skipped no epochs ends below the minimum.
 constexpr std::uint64_t kMinSkippedEpochCount = 1'000'000;
 constexpr std::uint64_t kSkippedEpochRange = 1'000'000'000;
+// These need only cover a lost history that is too short for a gap in what the primary has heard.
+constexpr std::uint64_t kMinEvictionSkipCount = 100;
+constexpr std::uint64_t kEvictionSkipRange = 10'000;
 
 Remain wait_for(std::string activity) {
   return {.activity = std::move(activity), .needs_polling = true};
@@ -439,6 +442,11 @@ Epoch choose_unused_epoch(const Configuration& current, Random& random) {
   if (is_new_pair(current)) return next_epoch;
   return Epoch{to_integer(next_epoch) + kMinSkippedEpochCount +
                random.generate_value<std::uint64_t>() % kSkippedEpochRange};
+}
+
+Epoch choose_eviction_epoch(const Configuration& current, Random& random) {
+  return Epoch{to_integer(current.epoch) + kMinEvictionSkipCount +
+               random.generate_value<std::uint64_t>() % kEvictionSkipRange};
 }
 
 // The history forgets old epochs, so an unchanged position is taken from `current`.

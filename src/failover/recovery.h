@@ -36,6 +36,10 @@ bool covers_published_commits(const LogDescription& log, const Configuration& co
 // successors may then exist in other logs, so a random number of epochs is skipped.
 Epoch choose_unused_epoch(const Configuration& current, Random& random);
 
+// Returns the epoch that the primary of `current` starts if it continues without its partner. That
+// differs from the epochs that the partner may have started in a takeover which the store has lost.
+Epoch choose_eviction_epoch(const Configuration& current, Random& random);
+
 // Completes `next`, which the node with `log` is about to write over `current`.
 void set_published_epoch(Configuration& next, const Configuration& current,
                          const LogDescription& log);

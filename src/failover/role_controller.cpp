@@ -419,6 +419,9 @@ bool RoleController::start_epoch(Position start_position, Lsn published_lsn, Epo
       make_solo_configuration(configuration_, context_.self, start_position, published_lsn);
   if (candidate) next.candidate = candidate->member;
   const Epoch unused_epoch = choose_unused_epoch(configuration_, context_.random);
+  if (configuration_.primary == context_.self && configuration_.get_mirror()) {
+    next.epoch = choose_eviction_epoch(configuration_, context_.random);
+  }
   if (kind == EpochKind::kRecovery) next.epoch = unused_epoch;
   if (kind == EpochKind::kRecovery &&
       !resources_.describe_log().contains_position(configuration_.start_position)) {

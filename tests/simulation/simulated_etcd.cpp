@@ -46,6 +46,14 @@ std::unique_ptr<ConfigurationStore> SimulatedEtcd::attach_process(std::string ho
   return std::make_unique<Client>(*this, std::move(host), scheduler);
 }
 
+std::size_t SimulatedEtcd::count_epochs_after(Epoch epoch) const {
+  std::set<Epoch> epochs;
+  for (const StoredValue& stored : history_) {
+    if (stored.revision != 0) epochs.insert(parse_configuration(stored.value).epoch);
+  }
+  return std::distance(epochs.upper_bound(epoch), epochs.end());
+}
+
 std::optional<Configuration> SimulatedEtcd::get_configuration() const {
   if (history_.back().revision == 0) return std::nullopt;
   return parse_configuration(history_.back().value);

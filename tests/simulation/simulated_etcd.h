@@ -34,6 +34,8 @@ class SimulatedEtcd {
   std::unique_ptr<ConfigurationStore> attach_process(std::string host, Scheduler& scheduler);
 
   [[nodiscard]] std::optional<Configuration> get_configuration() const;
+  // Returns the number of epochs after `epoch` that have had a record.
+  [[nodiscard]] std::size_t count_epochs_after(Epoch epoch) const;
   // Returns whether a write is on its way that would succeed if it landed now.
   [[nodiscard]] bool has_pending_write() const {
     return pending_revisions_.contains(history_.back().revision);

@@ -213,7 +213,7 @@ class Simulation {
     world_.scheduler.sleep_for(kSettledTime);
     expect_commit_latency_below(milliseconds(100));
     // When its backoff ends, a node that the primary reaches may replace one on a spare host.
-    if (to_integer(world_.etcd.get_configuration()->epoch) > to_integer(settled_epoch) + 2) {
+    if (world_.etcd.count_epochs_after(settled_epoch) > 2) {
       world_.report_violation("the roles did not settle");
     }
     while (fault_task.is_active()) world_.scheduler.sleep_for(kPollInterval);

@@ -214,7 +214,26 @@ TEST_P(OldDisksTest, EvictionOnARestoredEtcdDoesNotRepeatALostEpoch) {
               ::testing::Contains(::testing::StartsWith("superseded-")));
 }
 
-TEST_P(OldDisksTest, OrdinaryRoleChangesSkipNoEpoch) {
+TEST_P(OldDisksTest, EvictionRightAfterARestoreDoesNotRepeatALostEpoch) {
+  run_monitored(seconds(1));
+  const SimulatedEtcd::Snapshot snapshot = cluster.world.etcd.take_snapshot();
+  const Epoch epoch = get_configuration().epoch;
+  cluster.world.network.isolate_host(primary->get_name(), CutMode::kLoss);
+  cluster.world.etcd.faults.unreachable_hosts = {primary->get_name()};
+  const auto has_new_epoch = [&] { return get_configuration().epoch > epoch; };
+  ASSERT_TRUE(cluster.world.clock.run_until(has_new_epoch, seconds(1)));
+  const Epoch lost_epoch = get_configuration().epoch;
+  standby->kill_process();
+  spare->kill_process();
+  cluster.world.etcd.restore_snapshot(snapshot);
+  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.network.heal_all();
+  ASSERT_TRUE(cluster.world.clock.run_until(has_new_epoch, seconds(5)));
+  EXPECT_EQ(get_configuration().primary.node_name, primary->get_name());
+  EXPECT_GT(get_configuration().epoch, get_successor(lost_epoch));
+}
+
+TEST_P(OldDisksTest, OrdinaryRoleChangesSkipFewEpochs) {
   for (const Role role : {Role::kPrimary, Role::kStandby}) {
     const Epoch epoch = get_configuration().epoch;
     SimulatedNode& member = *cluster.pair.find_node(role);
@@ -222,7 +241,9 @@ TEST_P(OldDisksTest, OrdinaryRoleChangesSkipNoEpoch) {
     run_monitored(seconds(1));
     member.set_paused(false);
     ASSERT_TRUE(cluster.wait_until_healthy());
-    EXPECT_EQ(to_integer(get_configuration().epoch), to_integer(epoch) + 2);
+    EXPECT_EQ(cluster.world.etcd.count_epochs_after(epoch), 2);
+    EXPECT_LE(to_integer(get_configuration().epoch) - to_integer(epoch),
+              role == Role::kPrimary ? 2 : 10'100);
     run_monitored(seconds(1));
   }
 }
