@@ -19,6 +19,10 @@ the commit was acknowledged, or refused in an epoch that etcd has lost.
 commit that neither a record nor a witness confirms, the command fails, and asks for the other member, `--intact-etcd` or `--restored-etcd`.
 If it has none, the promotion proceeds, and the report says `MAY BE LOST`.
 
+A tester of the fix (a model) found that a deposed primary, which was stopped only after etcd had been forced into a new cluster, renewed the write time when it
+recorded its exit. A node that may have missed an epoch now leaves that time alone (`OutdatedRecordTest.ExitOfADeposedPrimaryKeepsTheWriteTime`). A member that keeps running
+can also evict or take over on the outdated record, if every witness of the later epochs is lost. So the manual's commands now stop the nodes first.
+
 **Limits.** The comparison uses two machines' clocks, and each time has an error of 1 s. It does not notice an earlier record that is put into a running etcd,
 or an etcd that resumes from a snapshot of its memory. The report names that reliance.
 

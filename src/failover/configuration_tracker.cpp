@@ -151,7 +151,10 @@ bool ConfigurationTracker::write_configuration(Configuration next, Epoch replace
 }
 
 bool ConfigurationTracker::amend_configuration(Configuration next, Duration timeout) {
+  const WallTime previous_time = next.write_time;
   complete_record(next);
+  // A forced promotion takes the time as proof that no later epoch existed then.
+  if (may_have_missed_epoch()) next.write_time = previous_time;
   return handle_answer(
       store_.compare_and_swap(StoredValue(stored_), format_configuration(next), timeout));
 }

@@ -71,6 +71,24 @@ TEST_P(OutdatedRecordTest, MembersOfLaterEpochsAreSuperseded) {
   EXPECT_THAT(list_sales(), ElementsAre(1));
 }
 
+TEST_P(OutdatedRecordTest, ExitOfADeposedPrimaryKeepsTheWriteTime) {
+  run_monitored(seconds(2));
+  snapshot = cluster.world.etcd.take_snapshot();
+  const Configuration record = get_configuration();
+  cluster.world.network.isolate_host(primary->get_name(), CutMode::kLoss);
+  cluster.world.etcd.faults.unreachable_hosts = {primary->get_name()};
+  cluster.world.clock.run_for(seconds(3));
+  standby->kill_process();
+  spare->kill_process();
+  cluster.world.etcd.restore_snapshot(snapshot);
+  cluster.world.etcd.faults.unreachable_hosts.clear();
+  primary->start_shutdown();
+  cluster.world.clock.run_for(seconds(3));
+  ASSERT_EQ(get_configuration().epoch, record.epoch);
+  ASSERT_EQ(get_configuration().primary.resources, ExclusiveResources{});
+  EXPECT_EQ(get_configuration().write_time, record.write_time);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OutdatedRecordTest, ::testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace
