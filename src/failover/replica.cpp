@@ -604,7 +604,8 @@ ReplicaStatus Replica::Implementation::get_status() const {
   if (is_disk_stalled) status.activity += ", but the disk does not answer";
   const bool is_lease_expired = status.role == Role::kPrimary && fence_.is_lease_expired();
   if (is_lease_expired) status.activity += ", but holds all replies without etcd and a spare";
-  status.is_in_sync = status.role != Role::kSpare && controller_->is_in_sync() && !is_disk_stalled && !is_lease_expired;
+  status.is_in_sync = status.role != Role::kSpare && controller_->is_in_sync() &&
+                      !is_disk_stalled && !is_lease_expired;
   if (const LocalData* data = resources_.get_data()) {
     const LogDescription& log = data->get_log().get_description();
     status.has_volatile_state = status.role == Role::kPrimary || data->has_volatile_state();

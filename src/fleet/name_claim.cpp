@@ -102,7 +102,8 @@ std::string make_outdated_name(const FleetDirectory& directory, const std::strin
   }
 }
 
-// A deletion erases a time, so a later name may have an earlier one. The count then shows the order.
+// A deletion erases a time, so a later name may have an earlier one. The count then shows the
+// order.
 bool can_restore_name(const FleetDirectory& directory, const std::string& pair_name,
                       const NameClaim& claim) {
   return !claim.is_deleted && !directory.pairs.contains(claim.pair_name) &&

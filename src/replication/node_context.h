@@ -20,8 +20,8 @@
 
 namespace holdfast {
 
-// The period of heartbeats and of timeout checks. Components get it as a call to handle_tick(). It is
-// bounded, because heartbeats renew a lease of fixed length (failover/promotion_fence.h).
+// The period of heartbeats and of timeout checks. Components get it as a call to handle_tick(). It
+// is bounded, because heartbeats renew a lease of fixed length (failover/promotion_fence.h).
 inline Duration get_tick_interval(const ReplicaOptions& options) {
   return std::min<Duration>(options.failure_timeout / 10, std::chrono::milliseconds(250));
 }
