@@ -15,7 +15,8 @@ wait held for all clients, so a real cut of another gateway stalled that one for
 **Fix.** Loss is a property of one client, and the kernel sees it long before a silence of 500 ms occurs. A node that is not the primary
 reads each connection's counts of retransmitted and reordered segments every 300 ms, and reports the clients whose counts rise. The
 primary leaves them out of both numbers. A difference that only they make must last 6 s, so a lossy gateway that is also cut off from
-the primary keeps its sessions.
+the primary keeps its sessions. At first those 6 s had to be continuous. But the standby misses such a gateway too now and then, and a
+simulated session waited for over 10 s. Such gaps no longer restart the wait.
 
 | other option | why not |
 |---|---|

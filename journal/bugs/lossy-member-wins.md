@@ -20,10 +20,14 @@
 
 1. Each node reports how long ago each of its links last had a delay: a round trip of 25 ms, or an echo that is 150 ms old. Both
    members read the spare's report. One whose link had a delay within 10 s, and at least 250 ms later than its partner's, waits 0.5 s
-   before it replaces that partner, and 1.5 s before it continues alone. The condition is evaluated again at each step.
+   before it replaces that partner. One with a recent delay whose link is not clearly the better one searches for a candidate for 1.75 s
+   before it continues alone. The conditions are evaluated again at each step.
 2. Both members act when the other reports 350 ms of silence. Time in which the node itself was paused does not count.
 3. Congestion makes echoes old, and loss stops them. If they stop, and a spare with the sessions reports that the partner has the worse
    link, there is no grace period.
+4. If both members ask for the spare, it leaves a source that reports that it does not hear the spare.
+5. A primary that loses a client's connection sends padded statuses. Two of about 2,200 seeds of `degraded` had a primary whose link dropped only
+   large replies. Their clients reconnected at once, so they were still heard, and commits took up to 4.1 s.
 
 | other option | why not |
 |---|---|
@@ -35,11 +39,15 @@
 The first version waited 1.5 s in both cases. `test_standby_that_accepts_no_connection_does_not_take_over` then failed: a healthy primary
 with a delay from its start waited for longer than the faulty standby, which continued alone. The measurements below are of that version.
 
+The second version counted the 1.5 s from the loss, and needed a clear difference. With etcd on the nodes' machines, the lossy primary
+still became the only member in 2 of 82 trials. The election of a new leader used up the wait, and on the busy machine the healthy link
+had delays too. The wait now starts when etcd answers, and also holds on a tie.
+
 The first guess was that the standby must also take over when the gateways stop hearing the primary. After fix 3, no trial needed that.
 
 ## Safety argument
 
-The three rules decide only *when* a member starts a takeover or an eviction. The steps, their order and the choice of the candidate are
+These rules decide only *when* a member starts a takeover or an eviction. The steps, their order and the choice of the candidate are
 unchanged, and [their argument](only-member-window.md#safety-argument) uses no clock and no failure detector. So
 [no timeout affects safety](../fencing.md). The explorer of [the model](../recovery-model.md) is not in the repository, and was not run again.
 
@@ -56,12 +64,15 @@ These trials ran on separate network namespaces with TLS, on a machine with a lo
 | Fixes 1 and 2 | 5% to 70%, the same | 112 | 2.4 s | 0 |
 | All three | 10% to 60%, the primary, any direction | 180 | 1.3 s | 0 |
 
+With the final rules, and etcd's leader placed on the lossy member's machine, none of 108 trials with 20% to 70% loss refused a commit.
+Five had a statement of 3.2 to 4.2 s. In the three whose logs were read, etcd took no write until it had elected a leader again.
+
 ## Cost
 
 If the members lose each other and the one with the better link cannot act, as without etcd, the stall is 0.5 s longer.
-If the spare and a member fall silent together, the other member serves reads 1 s later than before. A partner that refuses connections or has restarted is replaced as fast as before.
+If the spare and a member fall silent together, the other member serves reads 1.75 s later than before. A partner that refuses connections or has restarted is replaced as fast as before.
 
 ## Tests
 
-`LossyLinkTest`, `SimulationTest.LossyMemberDoesNotBecomeTheOnlyMember` with the two seeds, the scenario `lossy`, and
+`LossyLinkTest`, `PacketSizeLimitTest`, `SimulationTest.LossyMemberDoesNotBecomeTheOnlyMember` with the two seeds, the scenario `lossy`, and
 `test_lossy_primary_stalls_no_statement_beyond_the_bound`. `mutations.py` removes each rule.

@@ -24,8 +24,8 @@ bool is_delay_more_recent(Duration time_since_delay, Duration other_time_since_d
 
 }  // namespace
 
-bool has_worse_link(const NodeContext& context, const PeerMonitor& peers,
-                    const std::string& partner_name) {
+LinkRating rate_own_link(const NodeContext& context, const PeerMonitor& peers,
+                         const std::string& partner_name) {
   Duration own_time{};
   Duration partner_time{};
   for (const PeerAddress& peer : context.options.peers) {
@@ -41,7 +41,11 @@ bool has_worse_link(const NodeContext& context, const PeerMonitor& peers,
     }
     partner_time = std::max(partner_time, reported_time);
   }
-  return is_delay_more_recent(own_time, partner_time, context.options);
+  if (is_delay_more_recent(own_time, partner_time, context.options)) return LinkRating::kWorse;
+  const bool is_good = own_time >= kDelayMemoryFactor * context.options.failure_timeout ||
+                       partner_time == Duration{} ||
+                       is_delay_more_recent(partner_time, own_time, context.options);
+  return is_good ? LinkRating::kGood : LinkRating::kUncertain;
 }
 
 bool has_better_link(const NodeContext& context, const PeerMonitor& peers,

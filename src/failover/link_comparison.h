@@ -7,15 +7,14 @@
 #include <string>
 
 #include "failover/peer_monitor.h"
+#include "failover/transitions.h"
 
 namespace holdfast {
 
-// Returns whether this node's links to the spares have had a delay lately, and a link of the
-// partner has had none since. A partner that is dead or paused therefore never has the better link.
-bool has_worse_link(const NodeContext& context, const PeerMonitor& peers,
-                    const std::string& partner_name);
+LinkRating rate_own_link(const NodeContext& context, const PeerMonitor& peers,
+                         const std::string& partner_name);
 
-// Returns whether a spare that has the sessions reports the opposite.
+// Returns whether a spare that has the sessions reports that the partner's link is worse.
 bool has_better_link(const NodeContext& context, const PeerMonitor& peers,
                      const std::string& partner_name);
 

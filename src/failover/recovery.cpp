@@ -152,8 +152,8 @@ bool can_salvage_log(const LogDescription& log, const LogDescription& source_log
 }
 
 // Returns the member that this spare follows in order to become its candidate, or null. If both
-// ask, it stays with one whose stream works. Its log is never truncated for a member that is not
-// yet the primary, because the other member may have named it meanwhile.
+// ask, it stays with one whose stream works in both directions. Its log is never truncated for a
+// member that is not yet the primary, because the other member may have named it meanwhile.
 const PeerStatus* find_seeking_member(const Observation& observation,
                                       const Configuration& configuration,
                                       const Timeouts& timeouts) {
@@ -163,7 +163,8 @@ const PeerStatus* find_seeking_member(const Observation& observation,
     const PeerStatus* peer = find_live_member(observation.live_peers, member);
     if (peer == nullptr || !peer->is_seeking_candidate) continue;
     if (observation.source == member) {
-      if (observation.partner.silence < timeouts.failure_timeout) return peer;
+      const PartnerHealth& health = observation.partner;
+      if (std::max(health.silence, health.reported_silence) < timeouts.failure_timeout) return peer;
       if (chosen_member == nullptr) chosen_member = peer;
     } else if (can_become_candidate(observation.self, *peer) &&
                (chosen_member == nullptr || observation.source == chosen_member->member)) {

@@ -21,6 +21,7 @@ namespace {
 constexpr Duration kMaxAdmissionWaitTime = std::chrono::seconds(5);
 // With the time above, less than the switchover command waits for its reply.
 constexpr Duration kMaxWarmingWaitTime = std::chrono::seconds(4);
+constexpr Duration kLargeProbeInterval = std::chrono::milliseconds(500);
 // How long an exit waits for the configuration store.
 constexpr Duration kExitTimeout = std::chrono::seconds(2);
 
@@ -51,6 +52,7 @@ class Replica::Implementation {
 
  private:
   [[nodiscard]] ClientServerHandlers make_client_handlers();
+  void probe_with_large_packets();
   [[nodiscard]] PeerStatus make_peer_status() const;
   void learn_commits(const PeerStatus& peer);
   bool handle_commit_notice(const CommitNotice& notice);
@@ -84,6 +86,7 @@ class Replica::Implementation {
   std::uint32_t reliable_client_count_ = 0;
   bool is_source_silent_ = false;
   bool has_reloaded_ = false;
+  TimePoint next_large_probe_time_;
   RoleLog role_log_{context_};
   SwitchoverPolicy switchover_{
       context_, [this](const auto& excluded_ids) { return count_heard_clients(excluded_ids); }};
@@ -152,14 +155,23 @@ ClientServerHandlers Replica::Implementation::make_client_handlers() {
     resources_.get_primary()->handle_message(client_id, std::move(message));
   };
   const auto handle_connection_change = [this](ClientId client_id, bool is_connected) {
-    if (resources_.get_primary() != nullptr)
-      get_state()->set_client_connected(client_id, is_connected);
+    if (resources_.get_primary() == nullptr) return;
+    get_state()->set_client_connected(client_id, is_connected);
+    if (!is_connected) probe_with_large_packets();
   };
   return {.on_message = handle_message,
           .on_connection_change = handle_connection_change,
           .on_commit_notice = [this](const auto& notice) { return handle_commit_notice(notice); },
           .on_promotion_notice =
               [this](const PromotionNotice& notice) { client_notices_.add_notice(notice); }};
+}
+
+// If this node's link drops a large reply, the client reconnects at once and so is still heard. The
+// padded statuses then get stuck too, which shows the standby that the fault is not the client's.
+void Replica::Implementation::probe_with_large_packets() {
+  if (!peers_ || context_.loop.get_time() < next_large_probe_time_) return;
+  next_large_probe_time_ = context_.loop.get_time() + kLargeProbeInterval;
+  peers_->request_echoes();
 }
 
 PeerStatus Replica::Implementation::make_peer_status() const {

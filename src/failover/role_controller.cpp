@@ -138,7 +138,8 @@ PartnerHealth RoleController::observe_partner() const {
                          .has_restarted = is_known_dead && peers_.has_restarted(member),
                          .is_unreachable = is_unheard || is_lossy ||
                                            peers_.is_unreachable(member.node_name, grace_period),
-                         .silence = silence};
+                         .silence = silence,
+                         .reported_silence = reported_silence};
   };
   if (const StreamReceiver* receiver = resources_.get_receiver()) {
     return observe_member(receiver->get_source(), receiver->is_established(),
@@ -168,7 +169,7 @@ PartnerLoss RoleController::observe_loss() const {
           .hears_client = count_clients(context_.options.failure_timeout / 2) > count_clients({}),
           .has_pool = !context_.options.pool_addresses.empty(),
           .is_repeated = context_.loop.get_time() < suspicion_end_time_,
-          .has_worse_link = has_worse_link(context_, peers_, probe_->get_partner().node_name)};
+          .link_rating = rate_own_link(context_, peers_, probe_->get_partner().node_name)};
 }
 
 void RoleController::update_probe() {

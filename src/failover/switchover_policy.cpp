@@ -20,6 +20,7 @@ constexpr Duration kMaxReconnectionSpread = std::chrono::milliseconds(1500);
 
 // Less than the time after which the sessions of a client that the primary does not hear end.
 constexpr Duration kUnreliableDeficitTime = std::chrono::seconds(6);
+constexpr Duration kMaxDeficitGap = std::chrono::seconds(3);
 
 // Among many clients, some are always starting or stopping.
 bool is_count_higher(std::uint32_t client_count, std::uint32_t primary_client_count) {
@@ -144,13 +145,19 @@ bool SwitchoverPolicy::is_closer_to_clients(const Member& spare) const {
 // The counts differ briefly whenever a client starts or stops, so the difference must last.
 std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerStatus& self,
                                                                    const PeerStatus* standby) {
-  const bool has_lost_client =
-      self.heard_client_count < std::exchange(previous_client_count_, self.heard_client_count);
+  const std::uint32_t previous_count =
+      std::exchange(previous_client_count_, self.heard_client_count);
+  const bool has_lost_client = self.heard_client_count < previous_count;
+  const TimePoint now = context_.loop.get_time();
   if (standby == nullptr || !hears_more_clients(*standby, self)) {
-    client_deficit_time_.reset();
+    // A lossy client that this node has lost is silent at the standby too, now and then.
+    const bool is_gap = standby != nullptr && !standby->lossy_client_ids.empty() &&
+                        self.heard_client_count <= previous_count &&
+                        now - last_deficit_time_ < kMaxDeficitGap;
+    if (!is_gap) client_deficit_time_.reset();
     return std::nullopt;
   }
-  const TimePoint now = context_.loop.get_time();
+  last_deficit_time_ = now;
   if (!client_deficit_time_) {
     client_deficit_time_ = now;
     is_deficit_from_new_client_ = !has_lost_client && self.heard_client_count > 0;

@@ -84,6 +84,7 @@ class SwitchoverPolicy {
   bool is_stopping_ = false;
   std::optional<TimePoint> client_deficit_time_;  // Since when the standby hears more clients.
   bool is_deficit_from_new_client_ = false;       // Rather than from one that this node lost.
+  TimePoint last_deficit_time_;
   std::uint32_t previous_client_count_ = 0;
   std::optional<SpareLead> spare_lead_;
   bool is_due_for_clients_ = false;

@@ -12,7 +12,7 @@ namespace {
 
 using namespace transition;
 
-constexpr int kWorseLinkTimeoutCount = 6;
+constexpr int kLossySearchTimeoutCount = 7;
 
 std::int64_t to_milliseconds(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
@@ -176,8 +176,8 @@ bool may_replace_partner(const Observation& observation, const Timeouts& timeout
   if (health.has_restarted) return true;
   // A node that loses one partner after another is the likely cause. So is one whose link has had
   // delays, because a lossy link passes the probe now and then.
-  const bool is_suspect =
-      loss.has_worse_link || (loss.is_repeated && !has_possible_candidate(observation));
+  const bool is_suspect = loss.link_rating == LinkRating::kWorse ||
+                          (loss.is_repeated && !has_possible_candidate(observation));
   if (loss.has_reached_spare && (health.is_known_dead || (loss.has_synced_disk && !is_suspect))) {
     return true;
   }
@@ -207,10 +207,9 @@ bool has_possible_candidate(const Observation& observation) {
 // A spare that follows but lags is waited for less long than a partner that reaches no spare waits.
 // If no spare even connects, this node may be the faulty one, and its partner gets time to win.
 bool may_continue_alone(const Observation& observation, const Timeouts& timeouts) {
-  // This is longer than the partner waits.
-  if (observation.loss.has_worse_link && !observation.partner.is_known_dead &&
-      observation.loss.duration < kWorseLinkTimeoutCount * timeouts.failure_timeout) {
-    return false;
+  // The search starts when the store answers, which the same fault may delay for both members.
+  if (observation.loss.link_rating != LinkRating::kGood && !observation.partner.is_known_dead) {
+    return observation.search.duration >= kLossySearchTimeoutCount * timeouts.failure_timeout;
   }
   if (!has_possible_candidate(observation)) return true;
   const SearchProgress& search = observation.search;

@@ -34,7 +34,15 @@ struct PartnerHealth {
   bool has_restarted = false;   // Unlike a refused connection, a firewall cannot cause this.
   bool is_unreachable = false;  // It receives nothing from this node, but may still send.
   Duration silence{};
+  Duration reported_silence{};  // For how long it had not heard this node on the stream.
   Duration disk_wait_time{};
+};
+
+// A member's link to the spares, compared with its partner's (failover/link_comparison.h).
+enum class LinkRating : std::uint8_t {
+  kGood,       // It has had no delay lately, or the partner's has had one since or is down.
+  kUncertain,  // Both had their last delays at about the same time.
+  kWorse,      // It has had a delay lately, and the partner's has had none since.
 };
 
 // What a member has found out since it lost its partner (failover/replacement_probe.h).
@@ -44,8 +52,8 @@ struct PartnerLoss {
   bool has_synced_disk = false;
   bool hears_client = false;
   bool has_pool = false;
-  bool is_repeated = false;     // This node has recently replaced another silent partner.
-  bool has_worse_link = false;  // The partner reaches the spare more reliably than this node.
+  bool is_repeated = false;  // This node has recently replaced another silent partner.
+  LinkRating link_rating = LinkRating::kGood;
 };
 
 // The state of a member's search for a candidate (failover/candidate_search.h).

@@ -136,9 +136,11 @@ MUTATIONS = {
     "a node that loses a second partner waits longer": [
         (TRANSITIONS, "(loss.is_repeated &&", "(false &&")
     ],
-    "the member with the worse link waits longer": [(TRANSITIONS, "loss.has_worse_link ||", "")],
+    "the member with the worse link waits longer": [
+        (TRANSITIONS, "loss.link_rating == LinkRating::kWorse ||", "")
+    ],
     "the member with the worse link is the last to continue alone": [
-        (TRANSITIONS, "if (observation.loss.has_worse_link &&", "if (false &&")
+        (TRANSITIONS, "if (observation.loss.link_rating != LinkRating::kGood &&", "if (false &&")
     ],
     "a partner that the spare has lost too is replaced at once": [
         (
@@ -147,10 +149,26 @@ MUTATIONS = {
             "true",
         )
     ],
+    "a member with a recent delay does not continue alone on a tie": [
+        ("failover/link_comparison.cpp", ": LinkRating::kUncertain", ": LinkRating::kGood")
+    ],
+    "a spare leaves a source that does not hear it": [
+        (RECOVERY, "std::max(health.silence, health.reported_silence)", "health.silence")
+    ],
+    "a primary that loses a client sends large packets to its peers": [
+        ("failover/replica.cpp", "if (!is_connected) probe_with_large_packets();", "")
+    ],
     "a member acts on the silence that its partner reports": [(CONTROLLER, "is_unheard ||", "")],
     "stopped echoes of a lossy partner get no grace period": [(CONTROLLER, "is_lossy ||", "")],
     "a slow etcd is not checked before a dead member is replaced": [
         (CONTROLLER, "(probe_ && observe_partner().is_known_dead &&", "(false &&")
+    ],
+    "a lossy client that is cut off from the primary gets a handover": [
+        (
+            "failover/switchover_policy.cpp",
+            "if (!is_gap) client_deficit_time_",
+            "client_deficit_time_",
+        )
     ],
     "a lossy client does not count for a handover": [
         ("replication/client_server.cpp", "== 0) detect_packet_loss();", "== 0) {}")

@@ -1,5 +1,6 @@
 // A member whose network has had delays must not replace a healthy partner.
 
+#include "simulation/simulation.h"
 #include "simulation/suite/sales_fixture.h"
 
 namespace holdfast::testing {
@@ -90,6 +91,35 @@ TEST_P(LossyLinkTest, MemberThatLosesBothNodesLeavesTimeToASlowPartner) {
   EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
 }
 
+// The faulty machine also has the leader of etcd. The healthy link has a delay by chance.
+TEST_P(LossyLinkTest, MemberThatLosesBothNodesLeavesTimeAfterAnElection) {
+  network.cut_two_way(standby->get_name(), spare->get_name());
+  run_monitored(milliseconds(80));
+  network.heal_all();
+  run_monitored(milliseconds(120));
+  auto& unreachable_hosts = cluster.world.etcd.faults.unreachable_hosts;
+  unreachable_hosts = {primary->get_name(), standby->get_name()};
+  network.cut_two_way(primary->get_name(), standby->get_name());
+  network.cut_two_way(primary->get_name(), spare->get_name());
+  run_monitored(seconds(2));
+  unreachable_hosts.erase(primary->get_name());
+  run_monitored(milliseconds(600));
+  unreachable_hosts.clear();
+  expect_commit_within(milliseconds(500));
+  EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
+}
+
+TEST_P(LossyLinkTest, SpareLeavesAPrimaryThatAsksForItButDoesNotHearIt) {
+  auto& unreachable_hosts = cluster.world.etcd.faults.unreachable_hosts;
+  unreachable_hosts = {standby->get_name()};
+  network.cut_one_way(standby->get_name(), primary->get_name());
+  run_monitored(milliseconds(100));
+  network.cut_one_way(spare->get_name(), primary->get_name());
+  run_monitored(milliseconds(700));
+  unreachable_hosts.clear();
+  expect_commit_within(milliseconds(300));
+}
+
 TEST_P(LossyLinkTest, StandbyTakesOverWhenOnlyItsAcknowledgementsAreStuck) {
   delay_link_to_spare(*primary);
   network.stall_connections(standby->get_name(), primary->get_name(), standby->get_name());
@@ -107,7 +137,21 @@ TEST_P(LossyLinkTest, StuckStatusesReplaceOnlyAPrimaryWithDelays) {
   EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
 }
 
+TEST_P(LossyLinkTest, ClientThatDropsLargeRepliesChangesNoRole) {
+  const Epoch epoch = get_configuration().epoch;
+  client->run_query("INSERT INTO sales SELECT generate_series(3, 300); COMMIT");
+  network.set_link_faults("agent", {.max_message_size = 1500});
+  EXPECT_EQ(client->run_query("SELECT id FROM sales").command_tag, "");
+  EXPECT_EQ(get_configuration().epoch, epoch);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LossyLinkTest, ::testing::Range<std::uint64_t>(1, 5));
+
+// The primary's link drops only some replies, and their clients reconnect at once.
+TEST(PacketSizeLimitTest, PrimaryThatDropsOnlyLargeRepliesIsReplaced) {
+  EXPECT_THAT(run_simulation({.seed = 310001944, .scenario = Scenario::kDegradedLinks}).violations,
+              ::testing::IsEmpty());
+}
 
 }  // namespace
 }  // namespace holdfast::testing

@@ -194,9 +194,13 @@ TEST_F(SwitchoverTest, ClientWithPacketLossNeitherCausesNorDelaysAHandover) {
 }
 
 TEST_F(SwitchoverTest, ClientWithPacketLossThatLosesThePrimaryKeepsItsSession) {
-  cluster.world.network.set_link_faults("app", {.loss_probability = 0.05});
-  cluster.world.clock.run_for(seconds(20));
-  cut_link("app", cluster.pair.find_node(Role::kPrimary)->get_name());
+  cluster.world.network.set_link_faults("app", {.loss_probability = 0.1});
+  for (int count = 0; count < 3; ++count) {
+    cluster.world.network.heal_all();
+    cluster.world.clock.run_for(seconds(20));
+    cut_link("app", cluster.pair.find_node(Role::kPrimary)->get_name());
+    ASSERT_EQ(client.run_query("SELECT 1").command_tag, "SELECT 1");
+  }
   expect_commit_within(seconds(9));
 }
 
