@@ -16,6 +16,8 @@ casts as explicit ones once it has chosen the operator.
 A tester of the fix (a model) found two operands that must get no cast: the field of EXTRACT, where the text no longer parsed, and a column
 under IS NULL, where the index no longer matched an upsert's conflict target.
 
+The casts of other operands were [added later](altered-type-drops-operand-casts.md).
+
 **Cost.** A change from `text` to an enum under `CHECK (state <> 'held')` fails with 42883, as in PostgreSQL.
 
 **Test.** `tests/sql/scripts/stored_definitions.sql`.

@@ -73,6 +73,13 @@ bool has_query(const ast::Statement& syntax) {
          !std::holds_alternative<ast::SetConstraints>(syntax.node);
 }
 
+// Returns the query of a CREATE TABLE AS that has parameters, or null.
+const ast::Query* find_parameterized_source(const ast::Statement& syntax) {
+  const auto* creation =
+      std::get_if<ast::CreateTableAs>(std::get_if<ast::DdlStatement>(&syntax.node));
+  return creation != nullptr && syntax.parameter_count > 0 ? creation->query.get() : nullptr;
+}
+
 std::shared_ptr<const StatementDescription> describe_plan(const PreparedPlan& prepared_plan,
                                                           const ast::Statement& syntax) {
   const StatementPlan& plan = prepared_plan.get_plan();
@@ -314,6 +321,14 @@ std::shared_ptr<const StatementDescription> SqlProcessor::describe_statement(
   if (const auto* copy = std::get_if<ast::CopyFrom>(&syntax.node)) {
     return describe_utility(parameter_types, describe_copy_from(*copy, context));
   }
+  if (const ast::Query* source = find_parameterized_source(syntax)) {
+    CatalogReader catalog(context);
+    return describe_utility(plan_statement(*source,
+                                           {.parameter_count = syntax.parameter_count,
+                                            .parameter_types = parameter_types},
+                                           {get_function_registry(), catalog, context})
+                                ->parameter_types);
+  }
   if (!has_query(syntax)) return describe_utility(parameter_types);
   return describe_plan(*bind_plan(*statement.data_, parameter_types, nullptr, context).plan,
                        syntax);
@@ -359,7 +374,12 @@ ExecutionResult SqlProcessor::execute_statement(const Statement& statement,
   const std::shared_ptr<const StatementData> data = statement.data_;
   const ast::Statement& syntax = data->shape->syntax;
   if (const auto* ddl = std::get_if<ast::DdlStatement>(&syntax.node)) {
-    return context.access.run_on_write_thread([&] { return execute_ddl_statement(*ddl, context); });
+    const ParameterValues values =
+        find_parameterized_source(syntax) != nullptr && parameter_types.size() == parameters.size()
+            ? ParameterValues{parameter_types, parameters}
+            : ParameterValues{};
+    return context.access.run_on_write_thread(
+        [&] { return execute_ddl_statement(*ddl, values, context); });
   }
   if (const auto* set_constraints = std::get_if<ast::SetConstraints>(&syntax.node)) {
     context.access.run_on_write_thread([&] { set_constraint_modes(*set_constraints, context); });

@@ -44,3 +44,11 @@ def test_renamed_enum_type(check_dump):
         CREATE VIEW states AS SELECT 'sold'::status, 'sold'::status AS named ORDER BY status;
         CREATE VIEW nested AS SELECT status FROM (SELECT (CAST('{sold}' AS status[])), 1 AS id) s"""
     check_dump(views, "ALTER TYPE status RENAME TO outcome")
+
+
+def test_column_added_under_the_alias_of_a_join(check_dump):
+    check_dump(
+        """CREATE VIEW star AS SELECT * FROM (trains JOIN seats USING (id)) offer;
+        CREATE VIEW named AS SELECT offer.passenger FROM (trains JOIN seats USING (id)) offer""",
+        "ALTER TABLE trains ADD passenger text DEFAULT 'nobody'",
+    )

@@ -112,3 +112,21 @@ def test_array_of_names_as_a_parameter(servers):
         statement.decode(), lambda connection: connection.exec_params(statement, [b"{pg_class}"])
     )
     assert (outcome.rows, servers.differences) == (((b"{1259}",),), [])
+
+
+@pytest.mark.parametrize(
+    "statement, values, types",
+    [
+        (b"CREATE TABLE copied AS SELECT $2 AS label WHERE 2 > $1", [b"1", b"a"], None),
+        (b"SELECT $1 AS id, $2::date INTO copied ORDER BY $1 LIMIT $1", [b"2", None], [20, 0]),
+        (b"CREATE TABLE copied AS SELECT $2::int", [b"1", b"2"], None),
+        (b"CREATE VIEW copied AS SELECT $1", [b"1"], [23]),
+        (b"SELECT * FROM upper($1, $2) AS result", [None, b"a"], [2278, 25]),
+    ],
+)
+def test_parameters_of_a_table_creation_and_of_type_void(empty_servers, statement, values, types):
+    empty_servers.compare_request(
+        statement.decode(), lambda connection: connection.exec_params(statement, values, types)
+    )
+    empty_servers.compare_statement("SELECT * FROM copied ORDER BY 1", EXACT_ORDER)
+    assert not empty_servers.differences, "\n".join(empty_servers.differences)

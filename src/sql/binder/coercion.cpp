@@ -8,6 +8,7 @@
 #include <optional>
 #include <utility>
 
+#include "sql/binder/cast_recorder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/record_fields.h"
 #include "sql/binder/text_upgrader.h"
@@ -213,10 +214,7 @@ Value cast_float_to_exact_text(Arguments arguments, const CallContext& context) 
 ExpressionPtr coerce_type(BinderState& state, const ExpressionPtr& expression, TypeId target,
                           CastContext context) {
   if (expression->type_id == target) return expression;
-  if (state.context.record != nullptr && expression->kind == ExpressionKind::kConstant &&
-      expression->location != ast::kNoLocation) {
-    state.context.record->literal_types.emplace(expression->location, target);
-  }
+  if (state.cast_recorder != nullptr) state.cast_recorder->record_conversion(expression, target);
   if (expression->type_id == TypeId::kUnknown && (expression->kind == ExpressionKind::kConstant ||
                                                   expression->kind == ExpressionKind::kParameter)) {
     return call_with_location(expression->location, [&] {
@@ -290,6 +288,11 @@ ExpressionPtr bind_literal(BinderState& state, const ast::Literal& literal,
 }
 
 ExpressionPtr bind_parameter(const BinderState& state, int number, ast::Location location) {
+  if (const auto [types, values] = state.context.constant_parameters;
+      number >= 1 && number <= std::ssize(values)) {
+    const auto index = static_cast<std::size_t>(number - 1);
+    return make_constant(values[index], types[index]);
+  }
   if (number < 1 || number > std::ssize(state.parameter_types)) {
     throw_error_at(location, sqlstate::kUndefinedParameter,
                    fmt::format("there is no parameter ${}", number));

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/fiber.h"
+#include "sql/binder/cast_recorder.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/comparison_binder.h"
 #include "sql/binder/expression_builder.h"
@@ -337,7 +338,9 @@ ExpressionPtr bind_expression(Scope& scope, const ast::Expression& expression) {
   check_stack_depth();
   scope.state.context.execution.access.check_interrupts();
   if (scope.state.text_upgrader != nullptr) scope.state.text_upgrader->upgrade_patterns(expression);
-  return std::visit(NodeBinder(scope, expression.location), expression.node);
+  ExpressionPtr value = std::visit(NodeBinder(scope, expression.location), expression.node);
+  if (scope.state.cast_recorder == nullptr) return value;
+  return scope.state.cast_recorder->track_node(expression, *value);
 }
 
 ExpressionList bind_expressions(Scope& scope, const ast::ExpressionList& expressions) {
@@ -386,7 +389,9 @@ ExpressionPtr OperandSharing::share_operand(const ExpressionPtr& operand) {
     return operand;
   }
   assignments_.push_back({state_.statement.allocate_slot(), operand});
-  return make_slot_like(assignments_.back().slot, *operand);
+  ExpressionPtr slot = make_slot_like(assignments_.back().slot, *operand);
+  if (state_.cast_recorder != nullptr) state_.cast_recorder->track_substitute(operand, slot);
+  return slot;
 }
 
 ExpressionPtr OperandSharing::wrap_result(ExpressionPtr result) const {

@@ -381,6 +381,8 @@ ScopeRelations bind_join(Scope& scope, const ast::Join& join, const ast::Alias& 
     }
   }
 
+  if (BindingRecord* record = scope.state.context.record)
+    record->has_join_alias |= !alias.name.empty();
   // An alias hides the inputs. Otherwise only those with a name remain useful.
   std::erase_if(relations, [&](const ScopeRelation& relation) {
     return !alias.name.empty() || relation.name.empty();

@@ -96,6 +96,10 @@ class CallBinder {
     if (is_aggregate) return bind_aggregate();
 
     ExpressionList arguments = bind_expressions(scope_, node_.arguments);
+    // JDBC passes a parameter of type void for the result of a call.
+    std::erase_if(arguments, [](const ExpressionPtr& argument) {
+      return argument->kind == ExpressionKind::kParameter && argument->type_id == TypeId::kVoid;
+    });
     // As in PostgreSQL, a type's name is also a function that casts to it.
     const std::optional<TypeId> cast_type = find_type_by_name(node_.name);
     ExpressionPtr call = overloads.empty() && cast_type && arguments.size() == 1

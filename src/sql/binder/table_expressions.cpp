@@ -51,6 +51,7 @@ StandaloneExpression bind_standalone_expression(const ast::Expression& expressio
   BinderState state{.context = recording_context,
                     .has_exact_float_text = options.construct.starts_with("index") ||
                                             options.construct == "column generation expressions"};
+  state.cast_recorder = options.cast_recorder;
   Scope scope{.state = state, .clause = {options.construct}};
   if (options.table != nullptr) {
     const Slot first_slot = allocate_row_slots(state.statement, *options.table, {});

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -41,12 +42,18 @@ struct BindingRecord {
   std::map<ast::Location, std::string> type_named_columns;  // Outputs named after a cast's type.
   std::map<ast::Location, std::string> star_expansions;     // Only in a view.
   std::set<std::string> schema_names;                       // Those of regnamespace literals.
-  std::map<ast::Location, TypeId> literal_types;  // The first type that each literal is cast to.
   bool has_unexpanded_star = false;  // A star of a view stands for a column without a unique name.
+  bool has_join_alias = false;
   bool has_user_regtype = false;
 
   // Throws 0A000 if the bound text cannot be stored.
   void check_storable() const;
+};
+
+// The values of a statement's parameters, with their types in parallel.
+struct ParameterValues {
+  std::span<const TypeId> types;
+  std::span<const Value> values;
 };
 
 // Binding may suspend. It records the catalog entries that it depends on in `catalog`.
@@ -54,8 +61,11 @@ struct BindingContext {
   const FunctionRegistry& functions;
   CatalogReader& catalog;
   ExecutionContext& execution;
-  BindingRecord* record = nullptr;  // Filled by binding, unless it is null.
+  BindingRecord* record = nullptr;      // Filled by binding, unless it is null.
+  ParameterValues constant_parameters;  // For a plan that runs once. They are bound as constants.
 };
+
+class CastRecorder;
 
 struct ExpressionOptions {
   // Names the construct in error messages: "check constraints", "DEFAULT expressions",
@@ -68,6 +78,7 @@ struct ExpressionOptions {
   TypeId target_type = TypeId::kUnspecified;
   TypeModifier target_modifier = kNoTypeModifier;
   std::string_view target_column_name;  // For the 42804 message. May be empty.
+  CastRecorder* cast_recorder = nullptr;
 };
 
 struct StandaloneExpression {

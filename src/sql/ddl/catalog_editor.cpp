@@ -48,7 +48,7 @@ void CatalogEditor::bind_under_locks(
     const std::function<void(const BindingContext&)>& bind_and_lock) {
   flush_changes();
   read_catalog_under_locks(context_, [&](CatalogReader& catalog) {
-    bind_and_lock({get_function_registry(), catalog, context_});
+    bind_and_lock({get_function_registry(), catalog, context_, nullptr, parameters_});
   });
 }
 

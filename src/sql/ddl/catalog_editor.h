@@ -19,7 +19,9 @@ namespace holdfast::sql {
 // changed after the snapshot throws 40001.
 class CatalogEditor {
  public:
-  explicit CatalogEditor(ExecutionContext& context) : context_(context) {}
+  // Only bind_under_locks() passes `parameters` on.
+  explicit CatalogEditor(ExecutionContext& context, ParameterValues parameters = {})
+      : context_(context), parameters_(parameters) {}
 
   [[nodiscard]] ExecutionContext& get_context() const { return context_; }
   [[nodiscard]] DataAccess& get_access() const { return context_.access; }
@@ -97,6 +99,7 @@ class CatalogEditor {
   ObjectId register_relation(const ast::RelationName& name, RelationKind kind);
 
   ExecutionContext& context_;
+  ParameterValues parameters_;
   std::optional<PrivilegeSet> required_privileges_;
   std::optional<CatalogReader> reader_;
   std::map<ObjectId, EditedDefinition> definitions_by_id_;

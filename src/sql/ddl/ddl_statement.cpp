@@ -159,7 +159,7 @@ void execute_do_block(const ast::DoBlock& block, ExecutionContext& context) {
     if (statement == nullptr || !detects_duplicate_before_writing(*statement)) {
       throw_unsupported(ast::DoBlock::kOtherForms);
     }
-    execute_ddl_statement(*statement, context);
+    execute_ddl_statement(*statement, {}, context);
   } catch (const SqlException& exception) {
     SqlError error = exception.get_error();
     if (error.sqlstate == sqlstate::kDuplicateObject) return;
@@ -171,7 +171,7 @@ void execute_do_block(const ast::DoBlock& block, ExecutionContext& context) {
 }  // namespace
 
 ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
-                                      ExecutionContext& context) {
+                                      ParameterValues parameters, ExecutionContext& context) {
   ExecutionResult result{.command_tag = get_command_tag(statement)};
   if (context.is_read_only && !std::holds_alternative<ast::LockTable>(statement) &&
       !std::holds_alternative<ast::Vacuum>(statement)) {
@@ -185,7 +185,7 @@ ExecutionResult execute_ddl_statement(const ast::DdlStatement& statement,
       context.concurrency_mode == ConcurrencyMode::kTransactionSnapshot) {
     context.concurrency_mode = ConcurrencyMode::kStatementSnapshot;
   }
-  CatalogEditor editor(context);
+  CatalogEditor editor(context, parameters);
   authorize_statement(editor, statement);
   const auto run_node = Overloaded{
       [&](const ast::CreateTable& node) { create_table(editor, node); },

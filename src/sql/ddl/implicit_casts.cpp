@@ -1,8 +1,8 @@
 #include "sql/ddl/implicit_casts.h"
 
 #include <algorithm>
-#include <set>
 
+#include "sql/binder/cast_recorder.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
 #include "sql/system_catalog/definition_text.h"
@@ -21,45 +21,82 @@ const ast::Expression* find_unconverted_operand(const ast::Expression& parent) {
   return is_extract ? call->arguments.front().get() : nullptr;
 }
 
+// Returns whether PostgreSQL applies the operator of `parent` to the two types as they are.
+bool has_cross_type_operator(const ast::Expression& parent, CastRecorder::Conversion conversion) {
+  const auto* operation = std::get_if<ast::OperatorCall>(&parent.node);
+  const auto* function = std::get_if<ast::ConditionalFunction>(&parent.node);
+  const bool is_comparison =
+      operation != nullptr
+          ? operation->name.find_first_not_of("<=>") == std::string::npos
+          : std::holds_alternative<ast::DistinctTest>(parent.node) ||
+                std::holds_alternative<ast::BetweenTest>(parent.node) ||
+                std::holds_alternative<ast::InList>(parent.node) ||
+                std::holds_alternative<ast::ArrayComparison>(parent.node) ||
+                std::holds_alternative<ast::RowConstructor>(parent.node) ||
+                (function != nullptr && function->kind == ast::ConditionalFunction::Kind::kNullIf);
+  if (operation == nullptr && !is_comparison) return false;
+  const auto get_scalar_info = [](TypeId type) -> const TypeInfo& {
+    return get_type_info(is_array_type(type) ? get_element_type(type) : type);
+  };
+  const TypeInfo& source = get_scalar_info(conversion.source_type);
+  const TypeInfo& target = get_scalar_info(conversion.target_type);
+  if (source.category == TypeCategory::kDateTime)
+    return is_comparison && target.category == TypeCategory::kDateTime;
+  if (source.category == TypeCategory::kNumeric && source.family == target.family)
+    return is_comparison || operation->name.find_first_not_of("+-*/") == std::string::npos;
+  return !is_comparison && operation->name == "||" && conversion.target_type == TypeId::kText &&
+         source.category != TypeCategory::kString;
+}
+
+// Formats `expression`, with the conversions of its descendants as casts.
+std::string format_with_casts(const ast::Expression& expression, const CastRecorder& recorder,
+                              CatalogReader& catalog) {
+  return format_expression(
+      expression, [&](const ast::Expression& node) -> std::optional<std::string> {
+        if (&node == &expression) return std::nullopt;
+        std::string text = format_with_casts(node, recorder, catalog);
+        // The literals get the type bpchar, which a varchar operand would turn into text.
+        const auto* list = std::get_if<ast::InList>(&expression.node);
+        if (list != nullptr && list->operand.get() == &node && !recorder.find_conversion(node) &&
+            recorder.has_type(TypeId::kBpchar, &node))
+          return text + "::bpchar";
+        const CastRecorder::Conversion* conversion = recorder.find_conversion(node);
+        if (conversion == nullptr || &node == find_unconverted_operand(expression) ||
+            get_type_info(conversion->target_type).category == TypeCategory::kPseudo ||
+            (conversion->source_type != TypeId::kUnknown &&
+             has_cross_type_operator(expression, *conversion))) {
+          return text;
+        }
+        const ast::Expression cast{
+            ast::Cast{std::make_shared<const ast::Expression>(node),
+                      make_stored_type_name(conversion->target_type, catalog)}};
+        return format_expression(cast, [&](const ast::Expression& part) {
+          return &part == &cast ? std::nullopt : std::optional(text);
+        });
+      });
+}
+
 void add_casts(CatalogEditor& editor, const TableDefinition& table,
                const std::map<ColumnNumber, TypeId>& new_types, std::string& stored_text) {
   if (stored_text.empty()) return;
-  // Unlike parse_expression(), this gives the literals their locations.
-  const std::vector<ParsedStatement> statements = parse_statements("SELECT " + stored_text);
-  const ast::Query& query = *std::get<ast::QueryPtr>(statements.at(0).statement.node);
-  const ast::Expression& expression = *std::get<ast::Select>(query.body).items.at(0).expression;
-  const StandaloneExpression bound =
-      bind_standalone_expression(expression, {.construct = "stored expressions", .table = &table},
-                                 editor.open_binding_context());
-  if (std::ranges::none_of(bound.referenced_columns,
-                           [&](ColumnNumber number) { return new_types.contains(number); })) {
-    return;
-  }
-  const auto find_cast_type = [&](const ast::Expression& node) -> std::optional<TypeId> {
-    if (const auto* reference = std::get_if<ast::ColumnReference>(&node.node)) {
-      const ColumnDefinition& column = table.get_column(reference->names.back());
-      const bool stops_being_text =
-          column.type_id == TypeId::kVarchar && new_types.contains(column.number) &&
-          get_type_info(new_types.at(column.number)).category != TypeCategory::kString;
-      return stops_being_text ? std::optional(TypeId::kText) : std::nullopt;
-    }
-    const auto type = bound.record.literal_types.find(node.location);
-    if (!std::holds_alternative<ast::Literal>(node.node) ||
-        type == bound.record.literal_types.end() ||
-        get_type_info(type->second).category == TypeCategory::kPseudo) {
-      return std::nullopt;
-    }
-    return type->second;
+  const ast::ExpressionPtr expression = parse_expression(stored_text);
+  CastRecorder recorder;
+  const StandaloneExpression bound = bind_standalone_expression(
+      *expression, {.construct = "stored expressions", .table = &table, .cast_recorder = &recorder},
+      editor.open_binding_context());
+  // Text and varchar have the same operators, unless the other operand is a char(n).
+  const bool has_padded_operand = recorder.has_type(TypeId::kBpchar);
+  const auto is_plain_string = [](TypeId type) {
+    return type == TypeId::kText || type == TypeId::kVarchar;
   };
-  std::set<const ast::Expression*> unconverted_operands;
-  stored_text =
-      format_expression(expression, [&](const ast::Expression& node) -> std::optional<std::string> {
-        unconverted_operands.insert(find_unconverted_operand(node));
-        const std::optional<TypeId> type = find_cast_type(node);
-        if (!type || unconverted_operands.contains(&node)) return std::nullopt;
-        return format_expression({ast::Cast{std::make_shared<const ast::Expression>(node),
-                                            make_stored_type_name(*type, editor.open_reader())}});
-      });
+  const auto changes_operators = [&](ColumnNumber number) {
+    return new_types.contains(number) &&
+           (has_padded_operand || !is_plain_string(new_types.at(number)) ||
+            !is_plain_string(table.get_column(number).type_id));
+  };
+  if (std::ranges::any_of(bound.referenced_columns, changes_operators)) {
+    stored_text = format_with_casts(*expression, recorder, editor.open_reader());
+  }
 }
 
 }  // namespace

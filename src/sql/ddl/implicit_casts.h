@@ -8,7 +8,7 @@ namespace holdfast::sql {
 
 // Called before columns of `table` get `new_types`. Writes the conversions that follow from the
 // present types into the CHECK constraints and indexes on those columns, so that a literal keeps
-// its type and value, and a varchar column is still read as text.
+// its type and value, and an operand is still converted as it was.
 void make_casts_explicit(CatalogEditor& editor, TableDefinition& table,
                          const std::map<ColumnNumber, TypeId>& new_types);
 

@@ -78,10 +78,12 @@ void replace_from_item(TokenEditor& editor, std::size_t index, const ChangedTabl
 
 // Gives the columns of the table at `index` their original names, and the newer ones aliases that
 // the text does not use.
-void alias_changed_columns(TokenEditor& editor, std::size_t index, const ChangedTable& item) {
-  const bool has_natural_join = editor.has_unqualified_word("natural");
+void alias_changed_columns(TokenEditor& editor, std::size_t index, const ChangedTable& item,
+                           const BindingRecord& record) {
+  // A join's alias qualifies the columns of all its inputs.
+  const bool shares_all_names = record.has_join_alias || editor.has_unqualified_word("natural");
   const auto is_significant = [&](const std::string& name) {
-    return has_natural_join || editor.has_unqualified_word(name);
+    return shares_all_names || editor.has_unqualified_word(name);
   };
   bool has_conflict = false;
   std::vector<std::string> names = item.alias.column_names;
@@ -127,7 +129,7 @@ void hide_newer_columns(TokenEditor& editor, const TableDefinition& view,
                                     format_qualified_name(table->get_schema_name(), table->name)),
                         item.alias.column_names);
     } else {
-      alias_changed_columns(editor, index, item);
+      alias_changed_columns(editor, index, item, record);
     }
   });
   if (!has_changed_table || record.has_unexpanded_star) return;
