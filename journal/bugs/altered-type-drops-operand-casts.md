@@ -12,7 +12,7 @@ for two integer, two float or two time types, where this binder converts an oper
 too if the expression has a `char(n)` operand.
 
 **Measured.** 1,500 random combinations of a CHECK, its column types and a change were compared with PostgreSQL 15. The first version differed in 8, all with `char(n)`,
-which led to the rule for `text` and `varchar`.
+which led to the rule for `text` and `varchar`. Casting every `char(n)` operand of IN to `bpchar` was wrong too: PostgreSQL has that effect only for a change to `varchar`.
 
 **Still open.** The operand of IN or BETWEEN gets the cast of its first comparison for all of them, which differs from PostgreSQL if the list mixes `char(n)` and other strings.
 

@@ -9,6 +9,9 @@
 **Fix.** An array value has a flag for the lower bound 0, and the binder's tracking is gone. The flag is part of equality, of keys and of the stored
 form, and the text and binary formats carry it, as in `[0:1]={7,8}`, so that a dump keeps it. No function makes another bound, so input with one is still 0A000.
 
+A tester of the fix (a model) showed that a released CHECK or generated column on `vector::int2[]` then disagreed with its rows. The upgrade of a
+table's definition now adds a full slice to such a cast, which starts at 1. A view gets PostgreSQL's bound.
+
 **Cost.** A new tag in the stored form and a new terminator in keys, only for such arrays. An earlier release's index on a column of a vector type is rebuilt once.
 
 **Still open.** PostgreSQL sorts `[0:1]={7,8}` just before `{7,8}`; here it is just after. The key of a one-based array ends with the lowest byte, so

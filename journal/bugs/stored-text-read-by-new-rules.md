@@ -22,8 +22,10 @@ translation from RE2. The binder is needed because `'02:30.0'` may as well be a 
 text, and the definition's first change stores it. An edited index is rebuilt and an edited CHECK validated before the next write, because the second
 release may have written rows under its own reading. The translation is now a parser of RE2's syntax that spells out each atom's flags.
 
-The two releases store the same bytes for the first two rows of the table. But only c5539ba gave each constraint a catalog entry of its own, and ids ascend. So a
-definition counts as 4c65a43's if some constraint lacks that entry, and none that is as old as the definition has it.
+The two releases store the same bytes for the first two rows of the table. But only c5539ba gave each constraint a catalog entry of its own. So a database
+counts as 4c65a43's if a released constraint lacks that entry, and no released definition has a trace of c5539ba. My first version read this from the
+present constraints and their ids. A tester of the fix (a model) showed that dropping the last old key then changed other tables' defaults. The change that
+upgrades or drops a table now stores its traces.
 
 A migration of the whole catalog at the first start was rejected: it needs a write before the first read, also while a pair cannot commit.
 
@@ -36,6 +38,9 @@ Listing `pg_attribute` over those 1,162 views took 0.24 to 0.43 s instead of 0.0
 **Still open.**
 
 - A database of 4c65a43 without any key or CHECK constraint has no such evidence, and reads the first two rows as PostgreSQL does.
+- If c5539ba ran on a database of 4c65a43 and created no constraint, it may have left no trace, and its own text is then read as 4c65a43's. The
+  catalog is the same as after a direct upgrade, which is the likelier case.
+- A literal that is cast through `text`, as in `'02:30.0'::text::interval`, has PostgreSQL's value.
 - A pattern that is computed, or is part of SIMILAR TO, is not translated, nor is that quantifier.
 
 **Tests.** `tests/compatibility/test_released_definitions.py`, on backups that hold each release's own results.

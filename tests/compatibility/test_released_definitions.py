@@ -138,6 +138,8 @@ def check_literals(connection):
         connection,
         {
             "INSERT INTO defaults DEFAULT VALUES": "INSERT 0 1",
+            "UPDATE vectors SET id = id + 1": "UPDATE 1",
+            "INSERT INTO vectors VALUES (2, '7 8')": "23505",
             "UPDATE stops SET visit_count = visit_count + 1": "UPDATE 1",
             "INSERT INTO stops (wait, arrival) VALUES ('2:31:00', '2025-01-01')": "23514",
             "INSERT INTO stops (wait, arrival) VALUES ('2:30:00', '2025-01-01')": "23505",
@@ -167,6 +169,20 @@ def test_dump_has_the_values_of_time_literals(restore_backup, create_cluster, tm
     run_tool("pg_dump", source.uri, "--format=custom", f"--file={tmp_path / 'dump'}")
     run_tool("pg_restore", f"--dbname={target.uri}", "--exit-on-error", tmp_path / "dump")
     check_literals(target.open_connection())
+
+
+@pytest.mark.parametrize(
+    "release, expected", [("4c65a43", "10:30:00.5"), ("c5539ba", "00:10:30.5")]
+)
+def test_view_keeps_its_value_without_the_constraints_of_the_release(
+    restore_backup, release, expected
+):
+    connection = restore_backup(release).open_connection()
+    connection.execute(
+        """DROP TABLE stops, runs, vectors CASCADE;
+        ALTER TABLE slots DROP CONSTRAINT slots_pkey, ADD PRIMARY KEY (start)"""
+    )
+    assert query_value(connection, "SELECT value::text FROM clock") == expected
 
 
 def test_cascade_evaluates_upgraded_text(restore_backup):

@@ -34,11 +34,9 @@ class CastRecorder {
     const auto entry = conversions_.find(&node);
     return entry == conversions_.end() ? nullptr : &entry->second;
   }
-  // Returns whether `node`, or else any node, has a value of `type`.
-  [[nodiscard]] bool has_type(TypeId type, const ast::Expression* node = nullptr) const {
-    return std::ranges::any_of(nodes_, [&](const auto& entry) {
-      return entry.first->type_id == type && (node == nullptr || entry.second == node);
-    });
+  [[nodiscard]] bool has_type(TypeId type) const {
+    return std::ranges::any_of(nodes_,
+                               [&](const auto& entry) { return entry.first->type_id == type; });
   }
 
  private:

@@ -384,7 +384,10 @@ ResolvedType coerce_to_common_type(BinderState& state, ExpressionList& expressio
   for (ExpressionPtr& expression : expressions) {
     expression = coerce_implicitly(state, expression, type_id);
   }
-  if (type_id == TypeId::kRecord) match_record_fields(state, expressions);
+  if (type_id == TypeId::kRecord) {
+    match_record_fields(state, expressions);
+    record_untyped_nulls(state, expressions);
+  }
   const TypeModifier modifier = expressions.front()->type_modifier;
   const bool is_shared = std::ranges::all_of(expressions, [&](const ExpressionPtr& expression) {
     return expression->type_modifier == modifier;

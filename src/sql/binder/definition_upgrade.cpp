@@ -3,12 +3,14 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <set>
 
 #include "sql/binder/coercion.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/binder/text_upgrader.h"
 #include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/catalog_scan.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
@@ -29,37 +31,49 @@ bool may_text_change(std::string_view text) {
                                                   has_word("substring")));
 }
 
-// The releases gave the lower bound 1 to an array that an expression makes from a vector.
-bool may_convert_vector(const TableDefinition& table, const IndexDefinition& index) {
-  return std::ranges::any_of(index.referenced_columns, [&](ColumnNumber number) {
-    return is_vector_type(table.get_column(number).type_id);
-  });
+bool has_vector_column(const TableDefinition& table) {
+  return std::ranges::any_of(table.columns, is_vector_type, &ColumnDefinition::type_id);
 }
 
-ObjectId get_newest_id(const TableDefinition& table) {
-  ObjectId id = table.id;
-  for (const ColumnDefinition& column : table.columns) id = std::max(id, column.default_id);
-  for (const IndexDefinition& index : table.indexes) id = std::max(id, index.id);
-  for (const auto& [name, constraint_id] : table.list_constraints())
-    id = std::max(id, constraint_id);
-  return id;
+// In the releases, an array that was cast from a vector started at 0 only for a subscript or a
+// function of its bounds. A slice gives the others their lower bound of 1.
+std::string slice_vector_casts(const TableDefinition& table, const std::string& text) {
+  std::set<const ast::Expression*> zero_based_nodes;
+  return format_expression(
+      *parse_expression(text), [&](const ast::Expression& node) -> std::optional<std::string> {
+        if (const auto* subscript = std::get_if<ast::Subscript>(&node.node))
+          zero_based_nodes.insert(subscript->operand.get());
+        if (const auto* call = std::get_if<ast::FunctionCall>(&node.node);
+            call != nullptr && !call->arguments.empty() &&
+            (call->name == "array_lower" || call->name == "array_upper" ||
+             call->name == "array_position"))
+          zero_based_nodes.insert(call->arguments.front().get());
+        const auto* cast = std::get_if<ast::Cast>(&node.node);
+        const auto* reference =
+            cast ? std::get_if<ast::ColumnReference>(&cast->operand->node) : nullptr;
+        const ColumnDefinition* column =
+            reference ? table.find_column(reference->names.back()) : nullptr;
+        if (column == nullptr || !is_vector_type(column->type_id) || !cast->type.is_array ||
+            zero_based_nodes.contains(&node))
+          return std::nullopt;
+        return "(" + format_expression(node) + ")[ : ]";
+      });
 }
 
-// The two releases encode a definition alike, but only the second gave a constraint a catalog entry
-// of its own, and ids ascend. A database without any constraint counts as one of the second.
-InputRules find_input_rules(const TableDefinition& table, DataAccess& access) {
-  const ObjectId newest_id = get_newest_id(table);
-  InputRules rules = InputRules::kSecondRelease;
-  for (const TablePtr& other_table : CatalogReader(access, ReadMode::kLatest).list_tables()) {
-    for (const auto& [name, id] : other_table->list_constraints()) {
-      if (!access.read_entry(kCatalogTree, make_constraint_key(id), ReadMode::kLatest)) {
-        rules = InputRules::kFirstRelease;
-      } else if (id <= newest_id) {
-        return InputRules::kSecondRelease;
-      }
-    }
-  }
-  return rules;
+// The two releases encode most definitions alike. Once the second has run on a database, all text
+// has had its meaning, so any trace of it decides. So does the lack of all traces.
+InputRules find_input_rules(DataAccess& access) {
+  // In this order, a concurrent upgrade cannot hide the traces of a table.
+  std::vector<ReleaseTraces> traces;
+  for (const TablePtr& table : CatalogReader(access, ReadMode::kLatest).list_tables())
+    traces.push_back(find_release_traces(*table, access));
+  std::ranges::copy(list_values<ReleaseTraces>(
+                        access, make_release_traces_key(kNoObject).substr(0, 1), ReadMode::kLatest),
+                    std::back_inserter(traces));
+  return std::ranges::any_of(traces, &ReleaseTraces::has_first_release) &&
+                 std::ranges::none_of(traces, &ReleaseTraces::has_second_release)
+             ? InputRules::kFirstRelease
+             : InputRules::kSecondRelease;
 }
 
 class DefinitionUpgrader {
@@ -79,7 +93,11 @@ class DefinitionUpgrader {
     for (IndexDefinition& index : table_.indexes) {
       bool is_changed = upgrade_expression(index.predicate);
       for (IndexKey& key : index.keys) is_changed |= upgrade_expression(key.expression);
-      if (is_changed || may_convert_vector(table_, index)) upgrade.outdated_ids.push_back(index.id);
+      // An implicit conversion of a vector may have another lower bound now.
+      is_changed |= std::ranges::any_of(index.referenced_columns, [&](ColumnNumber number) {
+        return is_vector_type(table_.get_column(number).type_id);
+      });
+      if (is_changed) upgrade.outdated_ids.push_back(index.id);
     }
     upgrade.is_complete = true;
   }
@@ -101,7 +119,7 @@ class DefinitionUpgrader {
 
  private:
   [[nodiscard]] TextUpgrader make_upgrader() const {
-    return TextUpgrader([this] { return find_input_rules(table_, context_.execution.access); });
+    return TextUpgrader([this] { return find_input_rules(context_.execution.access); });
   }
 
   // Returns false if `text` is invalid, so that its users report the error and it can be replaced.
@@ -122,6 +140,7 @@ class DefinitionUpgrader {
 
   // Returns whether `text` has changed. Its value is assigned to `column`, unless that is null.
   bool upgrade_expression(std::string& text, const ColumnDefinition* column = nullptr) const {
+    if (!text.empty() && has_vector_column(table_)) text = slice_vector_casts(table_, text);
     if (!may_text_change(text)) return false;
     const std::string query_text = "SELECT " + text;
     TextUpgrader upgrader = make_upgrader();
@@ -151,16 +170,29 @@ class DefinitionUpgrader {
 
 }  // namespace
 
+ReleaseTraces find_release_traces(const TableDefinition& table, DataAccess& access) {
+  if (table.extension->text->upgrade->is_complete) return {};
+  ReleaseTraces traces{.has_second_release =
+                           table.extension.value != TableExtension{.text = table.extension->text}};
+  // Only the second release gave a constraint an entry of its own.
+  for (const auto& [name, id] : table.list_constraints()) {
+    const bool has_entry =
+        access.read_entry(kCatalogTree, make_constraint_key(id), ReadMode::kLatest).has_value();
+    (has_entry ? traces.has_second_release : traces.has_first_release) = true;
+  }
+  return traces;
+}
+
 bool may_change_in_upgrade(const TableDefinition& table) {
   using std::ranges::any_of;
   if (table.extension->text->upgrade->is_complete) return false;
-  return may_text_change(table.view_query) ||
+  return may_text_change(table.view_query) || has_vector_column(table) ||
          any_of(table.columns, may_text_change, &ColumnDefinition::default_expression) ||
          any_of(table.extension->generated_columns, may_text_change,
                 &GeneratedColumn::expression) ||
          any_of(table.checks, may_text_change, &CheckDefinition::expression) ||
-         any_of(table.indexes, [&](const IndexDefinition& index) {
-           return may_convert_vector(table, index) || may_text_change(index.predicate) ||
+         any_of(table.indexes, [](const IndexDefinition& index) {
+           return may_text_change(index.predicate) ||
                   any_of(index.keys, may_text_change, &IndexKey::expression);
          });
 }

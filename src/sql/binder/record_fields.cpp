@@ -112,9 +112,20 @@ ExpressionPtr cast_to_row_type(BinderState& state, const ExpressionPtr& value,
                    fmt::format("a cast of another value than its row to type {} is not supported",
                                format_identifier(table.name)));
   }
-  if (state.context.record != nullptr)
-    state.context.record->row_types[location] = is_null ? "unknown" : "record";
-  return is_null ? make_constant({}, TypeId::kRecord) : value;
+  if (state.context.record != nullptr) state.context.record->row_types[location] = "record";
+  return is_null ? make_expression({.type_id = TypeId::kRecord, .location = location}) : value;
+}
+
+void record_untyped_nulls(const BinderState& state, const ExpressionList& alternatives) {
+  const auto is_constant = [](const ExpressionPtr& value) {
+    return value->kind == ExpressionKind::kConstant;
+  };
+  BindingRecord* record = state.context.record;
+  if (record == nullptr || std::ranges::all_of(alternatives, is_constant)) return;
+  for (const ExpressionPtr& value : alternatives) {
+    if (is_constant(value) && record->row_types.contains(value->location))
+      record->row_types[value->location] = "unknown";
+  }
 }
 
 ExpressionPtr select_record_field(const ExpressionPtr& record, std::string_view name,

@@ -33,6 +33,10 @@ TablePtr find_row_type(const ast::TypeName& name, CatalogReader& catalog);
 ExpressionPtr cast_to_row_type(BinderState& state, const ExpressionPtr& value,
                                const TableDefinition& table, ast::Location location);
 
+// Lets a view store such a NULL without a type if another of the `alternatives` of one value gives
+// it one. PostgreSQL cannot match a NULL of type record with a table's row.
+void record_untyped_nulls(const BinderState& state, const ExpressionList& alternatives);
+
 // Returns `(record).name`. Throws 42809, 42703, or 0A000 if the fields are not known.
 ExpressionPtr select_record_field(const ExpressionPtr& record, std::string_view name,
                                   ast::Location location);

@@ -8,6 +8,7 @@
 //   'c' id     The ColumnNumbers of a table's columns with COLLATE "C". Absent: none.
 //   'v' id     The function version with which an index was built (index_versions.h).
 //   'k' id     The id of a constraint's table. Version 0.1.0 wrote none.
+//   'u' id     The ReleaseTraces of a table that has since been upgraded or dropped.
 //   's' name   SchemaDefinition. That of public exists only if its comment was changed.
 //   'S'        Present once a schema has been created.
 //   't' name   The id of an enum type. The name is encoded as for 'n'.
@@ -42,6 +43,7 @@ inline std::string make_type_name_key(std::string_view schema, std::string_view 
 }
 inline std::string make_enum_key(ObjectId id) { return 'e' + encode_value(id); }
 inline std::string make_constraint_key(ObjectId id) { return 'k' + encode_value(id); }
+inline std::string make_release_traces_key(ObjectId id) { return 'u' + encode_value(id); }
 inline std::string make_schema_key(std::string_view name) { return 's' + std::string(name); }
 inline std::string make_id_key(ObjectId id) { return 'i' + encode_value(id); }
 inline std::string make_definition_key(ObjectId id) { return 'd' + encode_value(id); }

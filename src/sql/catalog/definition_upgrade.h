@@ -9,6 +9,16 @@
 
 namespace holdfast::sql {
 
+// Which releases have certainly changed a definition. It is stored, so field order is fixed.
+struct ReleaseTraces {
+  bool has_first_release = false;
+  bool has_second_release = false;
+};
+
+// `table` is as it is stored. There are no traces once its upgrade is complete, so the change that
+// completes it must store them under make_release_traces_key().
+ReleaseTraces find_release_traces(const TableDefinition& table, DataAccess& access);
+
 // A quick test that binds nothing.
 bool may_change_in_upgrade(const TableDefinition& table);
 

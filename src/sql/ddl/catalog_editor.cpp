@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/authorizer.h"
-#include "sql/catalog/definition_upgrade.h"
 #include "sql/catalog/enums.h"
 #include "sql/system_catalog/definition_text.h"
 
@@ -126,7 +125,9 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
     throw_concurrent_change(fmt::format("the relation with OID {}", to_integer(id)));
   }
   auto definition = decode_value<StoredDefinition>(entry->value);
+  ReleaseTraces traces;
   if (auto* table = std::get_if<TableDefinition>(&definition)) {
+    traces = find_release_traces(*table, access);
     CatalogReader catalog(context_, ReadMode::kLatest);
     upgrade_definition(*table, catalog, context_);
   }
@@ -134,7 +135,14 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
   EditedDefinition& edited = definitions_by_id_[id];
   edited.stored_value = encode_value(definition);
   edited.definition = std::move(definition);
+  edited.unstored_traces = traces;
   return edited.definition;
+}
+
+void CatalogEditor::store_release_traces(ObjectId id, EditedDefinition& edited) const {
+  const ReleaseTraces traces = std::exchange(edited.unstored_traces, {});
+  if (traces.has_first_release || traces.has_second_release)
+    get_access().put_entry(kCatalogTree, make_release_traces_key(id), encode_value(traces));
 }
 
 TableDefinition& CatalogEditor::edit_table(ObjectId id, LockMode mode) {
@@ -245,6 +253,7 @@ void CatalogEditor::remove_name(const RelationEntry& entry) {
 void CatalogEditor::remove_definition(ObjectId id) {
   EditedDefinition& edited = definitions_by_id_.at(id);
   edited.is_removed = true;
+  store_release_traces(id, edited);
   update_constraint_entries(get_access(), id, edited.stored_value, "");
   std::visit([&](const auto& definition) { remove_name(make_relation_entry(definition)); },
              edited.definition);
@@ -273,6 +282,7 @@ void CatalogEditor::flush_changes() {
     if (const auto* table = std::get_if<TableDefinition>(&edited.definition)) {
       lock_used_enums(*table);
     }
+    store_release_traces(id, edited);
     get_access().put_entry(kCatalogTree, make_definition_key(id), value);
     update_constraint_entries(get_access(), id, edited.stored_value, value);
     edited.stored_value = std::move(value);

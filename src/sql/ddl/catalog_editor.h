@@ -7,6 +7,7 @@
 #include "sql/binder/table_expressions.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_reader.h"
+#include "sql/catalog/definition_upgrade.h"
 #include "sql/catalog/standard_functions.h"
 
 namespace holdfast::sql {
@@ -89,12 +90,14 @@ class CatalogEditor {
  private:
   struct EditedDefinition {
     StoredDefinition definition;
+    ReleaseTraces unstored_traces;
     std::string stored_value;
     bool is_removed = false;
   };
 
   // Blocks DROP TYPE, which could not see the uncommitted use. Throws 40001 if it came first.
   void lock_used_enums(const TableDefinition& table) const;
+  void store_release_traces(ObjectId id, EditedDefinition& edited) const;
   StoredDefinition& edit_definition(ObjectId id, LockMode mode);
   ObjectId register_relation(const ast::RelationName& name, RelationKind kind);
 

@@ -1,6 +1,7 @@
 #include "sql/ddl/implicit_casts.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "sql/binder/cast_recorder.h"
 #include "sql/parser/parser.h"
@@ -50,15 +51,16 @@ bool has_cross_type_operator(const ast::Expression& parent, CastRecorder::Conver
 
 // Formats `expression`, with the conversions of its descendants as casts.
 std::string format_with_casts(const ast::Expression& expression, const CastRecorder& recorder,
+                              const std::function<bool(const ast::Expression&)>& becomes_unpadded,
                               CatalogReader& catalog) {
   return format_expression(
       expression, [&](const ast::Expression& node) -> std::optional<std::string> {
         if (&node == &expression) return std::nullopt;
-        std::string text = format_with_casts(node, recorder, catalog);
-        // The literals get the type bpchar, which a varchar operand would turn into text.
+        std::string text = format_with_casts(node, recorder, becomes_unpadded, catalog);
+        // The literals get the type bpchar, which a varchar operand of IN would turn into text.
         const auto* list = std::get_if<ast::InList>(&expression.node);
         if (list != nullptr && list->operand.get() == &node && !recorder.find_conversion(node) &&
-            recorder.has_type(TypeId::kBpchar, &node))
+            becomes_unpadded(node))
           return text + "::bpchar";
         const CastRecorder::Conversion* conversion = recorder.find_conversion(node);
         if (conversion == nullptr || &node == find_unconverted_operand(expression) ||
@@ -94,8 +96,15 @@ void add_casts(CatalogEditor& editor, const TableDefinition& table,
            (has_padded_operand || !is_plain_string(new_types.at(number)) ||
             !is_plain_string(table.get_column(number).type_id));
   };
+  const auto becomes_unpadded = [&](const ast::Expression& node) {
+    const auto* reference = std::get_if<ast::ColumnReference>(&node.node);
+    if (reference == nullptr) return false;
+    const ColumnDefinition& column = table.get_column(reference->names.back());
+    return column.type_id == TypeId::kBpchar && new_types.contains(column.number) &&
+           new_types.at(column.number) == TypeId::kVarchar;
+  };
   if (std::ranges::any_of(bound.referenced_columns, changes_operators)) {
-    stored_text = format_with_casts(*expression, recorder, editor.open_reader());
+    stored_text = format_with_casts(*expression, recorder, becomes_unpadded, editor.open_reader());
   }
 }
 

@@ -148,6 +148,22 @@ bool is_valid_syntax(const std::string& text) {
   }
 }
 
+// Gives the alias `name` to the output that ends with the cast to the type at `location`.
+void alias_output(TokenEditor& editor, ast::Location location, const std::string& name) {
+  editor.visit_entries(
+      std::map{std::pair{location, name}}, [&](std::size_t index, const std::string& alias) {
+        // Brackets and parentheses may follow the type. The output ends where an alias first
+        // parses.
+        for (index = editor.skip_item(index) - 1; !editor.get_token(index).empty(); ++index) {
+          TokenEditor candidate = editor;
+          candidate.insert_after_token(index, " AS " + format_identifier(alias));
+          if (!is_valid_syntax(candidate.make_text())) continue;
+          editor = std::move(candidate);
+          return;
+        }
+      });
+}
+
 // Gives an alias to each output that is named after an enum type that has since been renamed.
 void alias_type_named_columns(TokenEditor& editor, const BindingRecord& record,
                               CatalogReader& catalog) {
@@ -155,18 +171,7 @@ void alias_type_named_columns(TokenEditor& editor, const BindingRecord& record,
     const auto type = record.user_types.find(location);
     if (type == record.user_types.end() || make_enum_reference(type->second, catalog).name == name)
       continue;
-    editor.visit_entries(
-        std::map{std::pair{location, name}}, [&](std::size_t index, const std::string& alias) {
-          // Brackets and parentheses may follow the type. The output ends where an alias first
-          // parses.
-          for (index = editor.skip_item(index) - 1; !editor.get_token(index).empty(); ++index) {
-            TokenEditor candidate = editor;
-            candidate.insert_after_token(index, " AS " + format_identifier(alias));
-            if (!is_valid_syntax(candidate.make_text())) continue;
-            editor = std::move(candidate);
-            return;
-          }
-        });
+    alias_output(editor, location, name);
   }
 }
 
@@ -206,6 +211,9 @@ std::string make_stored_view_query(const ast::CreateView& statement, const Bindi
     editor.replace_item(
         index, format_qualified_name(name.schema, name.name) + (name.is_array ? "[]" : ""));
   });
+  for (const auto& [location, name] : record.type_named_columns) {
+    if (record.row_types.contains(location)) alias_output(editor, location, name);
+  }
   replace_relation_names(editor, record, catalog, [](const RelationEntry& relation) {
     const std::string_view schema = relation.get_schema_name();
     return qualify_stored_name({.name = relation.name}).schema == schema

@@ -38,3 +38,7 @@ INSERT INTO slots VALUES ('08:00'), ('10:30.5');
 CREATE TABLE runs (start time DEFAULT '10:30.5' REFERENCES slots ON DELETE SET DEFAULT);
 INSERT INTO runs VALUES ('08:00');
 CREATE VIEW clock AS SELECT time '10:30.5' AS value;
+
+CREATE TABLE vectors (id int, vector int2vector, copy int2[] CHECK (copy = vector::int2[]));
+CREATE UNIQUE INDEX ON vectors ((vector::int2[]));
+INSERT INTO vectors VALUES (1, '7 8', '{7,8}');

@@ -21,3 +21,6 @@ ALTER TABLE codes ALTER plain TYPE text
 INSERT INTO codes VALUES ('a', 'a ')
 ALTER TABLE codes ALTER padded TYPE varchar(4)
 INSERT INTO codes VALUES ('b ', 'b')
+ALTER TABLE codes ADD other char(4) CHECK (other IN ('a', 'b'))
+ALTER TABLE codes ALTER other TYPE text
+INSERT INTO codes VALUES ('a', 'a', 'a ')

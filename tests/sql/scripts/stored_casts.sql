@@ -16,6 +16,8 @@ CREATE VIEW documents AS SELECT to_json(CASE WHEN id = 1 THEN s.*::speeds ELSE N
 SET search_path = pg_catalog
 SELECT * FROM public.documents ORDER BY 1
 RESET search_path
+CREATE VIEW null_rows AS SELECT to_json(NULL::speeds)::text AS plain, row_to_json(q.speeds)::text AS nested, to_json(q)::text AS named FROM (SELECT NULL::speeds, 1 AS id) q
+SELECT * FROM null_rows
 SELECT NULL::missing
 -- A regclass[] literal follows a rename, and outlives a drop.
 CREATE TABLE seats ()
