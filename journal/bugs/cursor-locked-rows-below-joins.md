@@ -21,7 +21,9 @@ index key. A fetch that has loaded a newer version therefore spools the rest of 
 | Skip a row that changed during a serializable fetch | After a wait, free seats would look sold out |
 
 **Cost.** Each pause mirrors the current row once more. A hash join under a `LIMIT` or above a row lock builds its table again in each fetch,
-and a fetch plans its query again once the cached plan has other statistics. Nothing was timed.
+and a fetch plans its query again once the cached plan has other statistics. An independent tester (a model) measured 100 to 270 ms for each
+`FETCH 1` with 200,000 hashed rows, against under 1 ms when the first fetch locked everything. A large subquery in a filter had that cost too; now the
+filtered rows are spooled, unless there is a `LIMIT`.
 [transactions.md](../../docs/transactions.md#what-is-locked) lists the plans that still cannot pause.
 
 **Tests.** `test_generated_cursors.py`, `test_paused_queries_match_postgres` and `paused_operators.txt`. The queries of

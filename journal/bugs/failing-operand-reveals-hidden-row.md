@@ -15,6 +15,8 @@ subquery, an invalid regular expression, and a division on another table that wa
 
 **Fix.** `constant_operands.h` builds that check. Anything else in the join that can fail, whichever columns it reads, keeps a join view from merging.
 My first version counted every regular expression as fallible, which moved it behind the cast that it guards; `evaluation_order.txt` caught that.
+It also entered the branches of `CASE`, and an independent tester (a model) showed that `WHEN $1 = '' OR price IS NULL` then no longer guarded
+`$1::int`. Operands in such branches now count as fallible instead.
 
 **Cost.** Constant operands are evaluated twice, and can now fail a query on a view that has no rows. More queries use prefilters. Not timed.
 

@@ -8,8 +8,9 @@
 | A serializable `SKIP LOCKED` took each advisory lock twice, or lost rows after `SET LOCAL` | Without a snapshot, every stored row was rechecked | Only a row whose columns differ is |
 | `(SELECT last_value FROM sequence)` changed between rows | Each fetch ran the subquery again | A pause keeps the result. One over 64 KiB is computed again if it reads only tables, and otherwise prevents the pause |
 | So did `current_setting` above a sort | Outputs were evaluated after the sort | Stable outputs of a locking query are evaluated before it |
+| A second tester saw a materialized `WITH` query lose rows as `statement_timestamp()` advanced | It was computed again too | That function counts like a setting, and a pause keeps a complete result of up to 64 KiB |
 
-**Still different from PostgreSQL.** A hash table or a large subquery that a fetch computes again uses the `TimeZone` and `DateStyle` of that fetch.
+**Still different from PostgreSQL.** A hash table, or a large or partly read subquery or `WITH` query, that a fetch computes again uses the `TimeZone` and `DateStyle` of that fetch.
 
 **Cost.** A locking query with a sort evaluates its stable outputs for all sorted rows. Not timed.
 

@@ -16,8 +16,11 @@ in the order of `name`.
 **Fix.** `lock_collector.h` runs the sort's input once without row locks, if the leading sort keys read one locked table. Tables that the plan
 reads before that one are locked first, as before, so a transaction that locks a parent and then its children meets no new cycle.
 
+An independent tester (a model) then saw half of 400 equal transactions deadlock if they updated the sort key, because a waiter kept its old order.
+Queries on the same set of rows now first queue for one key that names the set, which `pg_locks` shows beside the lowest row.
+
 **What remains.** Several index ranges are still locked in index order, and an input that is volatile or has its own locking clause cannot run twice.
-As in PostgreSQL, two queries with different orders can now deadlock.
+As in PostgreSQL, two queries with different orders, or on different rows whose sort keys change, can now deadlock.
 
 **Cost.** Such a query reads its input twice, unless it only scans ranges of a primary key. Not timed.
 

@@ -65,3 +65,35 @@ def test_equal_queries_whose_filter_changes_do_not_deadlock(server_uris, source)
         with ThreadPoolExecutor(4) as executor:
             list(executor.map(run_transactions, range(4)))
         assert connection.execute("SELECT sum(sold) FROM coach").fetchall() == [(800,)]
+
+
+def test_equal_queries_whose_sort_key_changes_do_not_deadlock(server_uris):
+    def run_transactions(_):
+        query = "SELECT id FROM coach WHERE id IN (1, 2, 3) ORDER BY sold FOR UPDATE"
+        with psycopg.connect(server_uris[-1]) as connection:
+            for _ in range(100):
+                first_row = connection.execute(query).fetchone()
+                connection.execute("UPDATE coach SET sold = sold + 1 WHERE id = %s", first_row)
+                connection.execute("SELECT * FROM pg_locks")
+                connection.commit()
+
+    with psycopg.connect(server_uris[-1], autocommit=True) as connection:
+        connection.execute(SCHEMA)
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(run_transactions, range(4)))
+
+
+def test_the_holder_of_the_first_row_passes_an_equal_query_that_waits_for_it(server_uris):
+    query = "SELECT name FROM coach WHERE id IN (1, 2, 3) ORDER BY name FOR UPDATE"
+    with (
+        psycopg.connect(server_uris[-1], autocommit=True) as waiter,
+        ThreadPoolExecutor(1) as executor,
+        psycopg.connect(server_uris[-1]) as holder,
+    ):
+        waiter.execute(SCHEMA)
+        holder.execute("SELECT FROM coach WHERE id = 3 FOR UPDATE")
+        future = executor.submit(waiter.execute, query)
+        wait_until(lambda: holder.execute("SELECT 1 FROM pg_locks WHERE NOT granted").fetchone())
+        rows = holder.execute(query).fetchall()
+        holder.commit()
+        assert rows == future.result().fetchall() == [("A",), ("B",), ("C",)]

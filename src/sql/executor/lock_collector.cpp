@@ -1,5 +1,6 @@
 #include "sql/executor/lock_collector.h"
 
+#include "common/digest.h"
 #include "common/encoding.h"
 #include "sql/executor/row_locking.h"
 
@@ -49,10 +50,34 @@ void LockCollector::append_sort_keys(std::string& output) try {
   if (!is_data_error(exception)) throw;
 }
 
+// Two statements on the same rows see different orders if a sort key changes between their first
+// passes. So they first queue for a key that names the set, and lies next to its lowest row.
+void LockCollector::lock_row_set(LockMode mode) {
+  DataAccess& access = evaluator_.get_runtime().get_access();
+  std::string_view lowest_key;
+  std::uint64_t set_hash = 0;
+  for (std::size_t index = 0; index < sorter_.get_row_count(); ++index) {
+    access.check_interrupts();
+    const std::string_view key = decode_value<CollectedRow>(sorter_.get_row(index)).row_key;
+    if (index == 0 || key < lowest_key) lowest_key = key;
+    Digest digest;
+    digest.add_values(key);
+    set_hash += digest.get_hash();
+  }
+  const std::string set_key = std::string(lowest_key) + encode_value(set_hash);
+  try {
+    if (set_key.size() <= kMaxKeySize) access.lock_key(target_.slots.table->tree_id, set_key, mode);
+  } catch (const SqlException& exception) {
+    // Its holder waits for a row that this transaction has locked earlier.
+    if (exception.get_error().sqlstate != sqlstate::kDeadlockDetected) throw;
+  }
+}
+
 void LockCollector::lock_rows() {
   DataAccess& access = evaluator_.get_runtime().get_access();
   const LockMode mode = get_two_phase_mode(target_.lock.mode);
   sorter_.sort_rows();
+  if (sorter_.get_row_count() > 1) lock_row_set(mode);
   for (std::size_t index = 0; index < sorter_.get_row_count(); ++index) {
     access.check_interrupts();
     const auto row = decode_value<CollectedRow>(sorter_.get_row(index));

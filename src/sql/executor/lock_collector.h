@@ -36,6 +36,7 @@ class LockCollector {
 
  private:
   void append_sort_keys(std::string& output);
+  void lock_row_set(LockMode mode);
 
   const LockRowsNode::Target& target_;
   const std::vector<SortExpression>& keys_;

@@ -17,7 +17,8 @@ struct PausedState {
   std::string bytes;
   // They run in this order once the pause is certain, and may overwrite any slot.
   std::vector<std::function<void()>> spool_writes;
-  bool must_spool_input = false;  // From a LockRowsNode to the SpoolNode below it.
+  bool has_large_subquery_result = false;  // Each later execution might compute it again.
+  bool must_spool_input = false;           // From a LockRowsNode to the SpoolNode below it.
 };
 
 // An iterator that leaves each row in the executor's slots. It is built once and then serves many

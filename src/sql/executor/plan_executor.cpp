@@ -12,6 +12,8 @@ namespace {
 
 constexpr SpoolId kStateSpoolId = 0;
 
+using SavedCtes = std::vector<std::optional<std::vector<std::string_view>>>;
+
 }  // namespace
 
 CteBuffer::CteBuffer(const RowSource& source, PlanExecutor& executor)
@@ -55,6 +57,21 @@ void CteBuffer::clear() {
   is_finished_ = false;
   rows_.clear();
   trim_scratch_string(row_);
+}
+
+std::optional<std::vector<std::string_view>> CteBuffer::list_rows_to_save() const {
+  if (!is_finished_) return std::nullopt;
+  std::vector<std::string_view> rows;
+  for (std::size_t size = 0; rows.size() < rows_.get_row_count();) {
+    size += 1 + rows.emplace_back(rows_.get_row(rows.size())).size();
+    if (size > kMaxSavedResultSize) return std::nullopt;
+  }
+  return rows;
+}
+
+void CteBuffer::restore_rows(const std::vector<std::string_view>& rows) {
+  for (const std::string_view row : rows) rows_.append_row(row);
+  is_finished_ = true;
 }
 
 PlanExecutor::PlanExecutor(StatementPlanPtr plan, ExecutionContext& context)
@@ -164,6 +181,8 @@ PlanExecutor::Pause PlanExecutor::pause_execution() {
 
 bool PlanExecutor::save_operator_state() {
   PausedState state;
+  for (const std::unique_ptr<SubqueryRunner>& subquery : subqueries_)
+    state.has_large_subquery_result |= subquery && subquery->is_result_large();
   const auto can_save_result = [](const std::unique_ptr<SubqueryRunner>& subquery) {
     return !subquery || subquery->can_save_result();
   };
@@ -179,7 +198,10 @@ bool PlanExecutor::save_operator_state() {
     if (subqueries_[index] && subqueries_[index]->has_result_to_save())
       results[index] = subqueries_[index]->encode_result();
   }
-  for (const std::string& part : {encode_value(results), slots, state.bytes})
+  SavedCtes cte_rows;
+  for (const CteBuffer& cte : ctes_) cte_rows.push_back(cte.list_rows_to_save());
+  for (const std::string& part :
+       {encode_value(results), encode_value(cte_rows), slots, state.bytes})
     deferring_sink_->append_spooled_row(kStateSpoolId, part);
   return true;
 }
@@ -189,6 +211,10 @@ void PlanExecutor::resume_operators() {
   for (const auto& [index, result] :
        decode_value<std::map<std::size_t, std::string_view>>(read_part())) {
     get_subquery_runner(index).restore_result(result);
+  }
+  const auto cte_rows = decode_value<SavedCtes>(read_part());
+  for (std::size_t index = 0; index < ctes_.size(); ++index) {
+    if (cte_rows[index]) ctes_[index].restore_rows(*cte_rows[index]);
   }
   std::string_view slots = read_part();
   for (Value& value : std::span(evaluator_.get_slots(), plan_->slot_count))

@@ -37,6 +37,9 @@ class CteBuffer {
   // Runs the source to its end, without buffering the rows that remain.
   void drain_source();
   void clear();
+  // For a pause. Returns all rows if they are computed and small, and otherwise nothing.
+  [[nodiscard]] std::optional<std::vector<std::string_view>> list_rows_to_save() const;
+  void restore_rows(const std::vector<std::string_view>& rows);
 
  private:
   bool advance_source();

@@ -50,8 +50,10 @@ class SpoolOperator final : public NodeOperator<SpoolNode> {
   }
 
   bool save_state(PausedState& state) override {
-    const bool resumes_input =
-        !std::exchange(state.must_spool_input, false) && node_.is_optional && !is_reading_spool_;
+    const bool must_spool =
+        std::exchange(state.must_spool_input, false) ||
+        (state.has_large_subquery_result && !node_.is_limited && !node_.has_side_effects);
+    const bool resumes_input = !must_spool && node_.is_optional && !is_reading_spool_;
     append_encoded(state.bytes, resumes_input);
     if (resumes_input) return input_.save_state(state);
     if (is_reading_spool_) {

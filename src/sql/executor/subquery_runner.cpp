@@ -106,8 +106,8 @@ void SubqueryRunner::buffer_current_row() {
 }
 
 bool SubqueryRunner::is_result_large() const {
-  constexpr std::size_t kMaxSavedSize = std::size_t{64} << 10;
-  return buffered_size_ + (cached_result_ ? cached_result_->get_heap_size() : 0) > kMaxSavedSize;
+  return buffered_size_ + (cached_result_ ? cached_result_->get_heap_size() : 0) >
+         kMaxSavedResultSize;
 }
 
 std::string SubqueryRunner::encode_result() const {

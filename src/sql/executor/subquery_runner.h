@@ -9,6 +9,9 @@
 
 namespace holdfast::sql {
 
+// Each pause stores the results of subqueries and CTEs again, so it omits larger ones.
+inline constexpr std::size_t kMaxSavedResultSize = std::size_t{64} << 10;
+
 // Calls `function` and records its error in `failure`, or throws the recorded error again. An error
 // guard (planner/prefilters.h) continues after an error, and must not then read a partial result.
 template <typename Function>
@@ -37,11 +40,11 @@ class SubqueryRunner {
     return (cached_result_ || is_buffered_) && !(plan_.is_repeatable && is_result_large());
   }
   [[nodiscard]] bool can_save_result() const { return plan_.is_repeatable || !is_result_large(); }
+  [[nodiscard]] bool is_result_large() const;
   [[nodiscard]] std::string encode_result() const;
   void restore_result(std::string_view encoded_result);
 
  private:
-  [[nodiscard]] bool is_result_large() const;
   Value run_without_operands();
   Value collect_array();
   Value test_streamed_rows();

@@ -7,7 +7,6 @@
 #include "common/fiber.h"
 #include "common/overloaded.h"
 #include "sql/planner/constant_operands.h"
-#include "sql/planner/planner.h"
 #include "sql/planner/prefilters.h"
 #include "sql/planner/query_simplifier.h"
 
@@ -42,24 +41,6 @@ bool is_total_call(const Expression& call) {
 bool can_node_fail(const Expression& node) {
   return node.kind == ExpressionKind::kSubquery ||
          (node.function != nullptr && !is_total_call(node));
-}
-
-// This follows the operands that make_operand_check() evaluates.
-bool can_fail_after_check(const Expression& expression, bool is_in_branch) {
-  check_stack_depth();
-  if (is_error_guard(expression) || (is_constant_operand(expression) && !is_in_branch))
-    return false;
-  if (can_node_fail(expression) && (is_in_branch || !has_constant_regex(expression))) return true;
-  const ExpressionKind kind = expression.kind;
-  for (const ExpressionPtr& argument : expression.arguments) {
-    if (!is_constant_operand(*argument) || !is_immutable(argument)) {
-      if (can_fail_after_check(*argument, is_in_branch)) return true;
-    }
-    if (kind == ExpressionKind::kLet && is_constant_operand(*argument))
-      return can_fail(*expression.arguments[1]);
-    is_in_branch |= kind == ExpressionKind::kCase || kind == ExpressionKind::kCoalesce;
-  }
-  return false;
 }
 
 using FailureTest = bool (*)(const Expression&);
@@ -107,7 +88,15 @@ bool can_fail(const Expression& expression) {
 }
 
 bool can_fail_on_row(const Expression& expression) {
-  return can_fail_after_check(expression, /*is_in_branch=*/false);
+  check_stack_depth();
+  if (is_error_guard(expression) || is_constant_operand(expression)) return false;
+  if (can_node_fail(expression) && !has_constant_regex(expression)) return true;
+  const std::size_t checked_count = count_checked_arguments(expression);
+  for (std::size_t index = 0; index < expression.arguments.size(); ++index) {
+    const Expression& argument = *expression.arguments[index];
+    if (index < checked_count ? can_fail_on_row(argument) : can_fail(argument)) return true;
+  }
+  return false;
 }
 
 bool can_join_fail(const BoundQuery& query, const Relation* view) {

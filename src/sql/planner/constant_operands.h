@@ -16,9 +16,12 @@ bool is_constant_operand(const Expression& expression);
 // fail.
 bool has_constant_regex(const Expression& expression);
 
+// Returns how many leading arguments of `expression` the check visits. The others, such as the
+// branches of CASE, may be unreachable.
+std::size_t count_checked_arguments(const Expression& expression);
+
 // Returns a condition that evaluates the constant operands in the WHERE, ON and HAVING clauses of
-// `query` and is then true, or null if none can fail. It omits those that a constant condition
-// makes unreachable, and stable ones in the branches of CASE and COALESCE.
+// `query` and is then true, or null if none can fail.
 ExpressionPtr make_operand_check(const BoundQuery& query);
 
 // Returns an expression that evaluates `value` and is false.

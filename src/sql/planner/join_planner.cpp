@@ -8,6 +8,7 @@
 
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/locking_binder.h"
+#include "sql/planner/constant_operands.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/deferred_locks.h"
 #include "sql/planner/join_graph.h"
@@ -56,6 +57,21 @@ bool is_correlated(const JoinGraph& graph) {
   return std::ranges::any_of(graph.result_conditions, [&](const ExpressionPtr& condition) {
     return !std::ranges::includes(graph.slots, get_slots(*condition));
   });
+}
+
+// Returns the ON conditions of `item` that read no column, or null. They precede the keys of its
+// scan or hash table, which they may keep from failing, as in `$1 <> '' AND id = $1::int`.
+ExpressionPtr find_constant_guard(const JoinItem& item) {
+  ExpressionList conditions;
+  for (const ExpressionPtr& condition : item.local_conditions) {
+    if (is_constant_operand(*condition)) conditions.push_back(condition);
+  }
+  return make_condition(conditions);
+}
+
+Path add_constant_guard(const JoinItem& item, const Path& path) {
+  ExpressionPtr guard = find_constant_guard(item);
+  return guard != nullptr ? attach_plan(path, FilterNode{path.plan, std::move(guard), true}) : path;
 }
 
 // Dynamic programming over left-deep joins. Both join methods keep the order of their outer input,
@@ -155,7 +171,7 @@ class JoinSearch {
     const std::vector<Path> paths =
         plan_item(state_, item, can_be_first ? translate_order(item) : OrderRequest{});
     ItemPlans& plans = item_plans_.emplace_back();
-    plans.full_path = std::ranges::min(paths, {}, &Path::total_cost);
+    plans.full_path = add_constant_guard(item, std::ranges::min(paths, {}, &Path::total_cost));
     const auto* table = std::get_if<TableRelation>(&item.relation->node);
     plans.base_rows = table != nullptr ? register_table(state_, *table) : plans.full_path.rows;
 
@@ -230,6 +246,7 @@ class JoinSearch {
       const auto [lookup, is_new] = plans.lookups_by_conditions.try_emplace(condition_indexes);
       if (is_new) {
         lookup->second = plan_item_lookup(state_, item, conditions, plans.full_path.total_cost);
+        if (lookup->second) lookup->second = add_constant_guard(item, *lookup->second);
       }
       if (lookup->second) add_join(make_nested_loop(item, outer.path, *lookup->second, {}, rows));
     }
@@ -240,6 +257,11 @@ class JoinSearch {
     }
     HashJoinNode join{.kind = item.kind};
     split_hash_conditions(conditions, item.slots, get_slots_of(outer.items), join);
+    if (const ExpressionPtr guard = find_constant_guard(item)) {
+      for (ExpressionPtr& key : join.outer_keys)
+        key = make_expression(ExpressionKind::kCase, key->type_id,
+                              {guard, key, make_constant({}, key->type_id)});
+    }
     const auto add_hash_join = [&](Path path, bool hashes_locking_query) {
       const double cost = hashes_locking_query ? get_hash_build_cost(kEarlyLockRowCount) : 0;
       path.startup_cost += cost;

@@ -202,7 +202,8 @@ class Finalizer {
         return node;
       }
       effects_.reads_unversioned_state |=
-          node->function != nullptr && node->function->name == "current_setting";
+          node->function != nullptr && (node->function->name == "current_setting" ||
+                                        node->function->name == "statement_timestamp");
       const bool is_scalar = node->function == nullptr || node->function->evaluate != nullptr;
       if (!is_caching || node->has_slot || node->is_volatile() || !is_scalar) return nullptr;
       if (state_.statement.changes_settings && !is_immutable(node)) return nullptr;

@@ -254,7 +254,10 @@ class QueryPlanner {
 
   void add_row_locks() {
     if (join_.lock_targets.empty()) return;
-    if (const auto* scan = std::get_if<ScanNode>(&path_.plan->operation)) {
+    // With a separate lock, a pause can store the filtered rows instead of a large subquery result.
+    const auto* scan = std::get_if<ScanNode>(&path_.plan->operation);
+    if (scan != nullptr && !(state_.is_pausable_select && !query_.has_limit() &&
+                             scan->filter != nullptr && scan->filter->has_subquery)) {
       ScanNode locking_scan = *scan;
       locking_scan.lock = std::exchange(locking_scan.later_lock, std::nullopt);
       locking_scan.recheck = join_.recheck.condition;

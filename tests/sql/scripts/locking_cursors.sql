@@ -9,6 +9,12 @@ COMMIT
 BEGIN; DECLARE c CURSOR FOR SELECT id, (SELECT last_value FROM calls), current_setting('app.zone') FROM task ORDER BY urgency FOR UPDATE; FETCH c
 SET LOCAL app.zone = '2'; SELECT nextval('calls'); FETCH c
 COMMIT
+BEGIN; DECLARE c CURSOR FOR WITH start AS MATERIALIZED (SELECT statement_timestamp() AS time) SELECT (SELECT time = now() FROM start WHERE id > 0) FROM task FOR UPDATE; FETCH c
+FETCH c
+COMMIT
+BEGIN; DECLARE c CURSOR FOR WITH start AS MATERIALIZED (SELECT to_timestamp(0)::text AS time) SELECT (SELECT time FROM start WHERE id > 0) FROM task FOR UPDATE; FETCH c
+SET LOCAL TimeZone = 'Asia/Tokyo'; FETCH c
+COMMIT
 -- It reads no row past its LIMIT.
 BEGIN; DECLARE c CURSOR FOR SELECT id FROM task WHERE nextval('calls') > (SELECT 0) LIMIT 3 FOR UPDATE; FETCH c
 SELECT currval('calls')

@@ -61,6 +61,8 @@ TEST_F(ViewConditionsTest, NoConditionFailsOnARowThatAViewHides) {
              "SELECT id FROM own WHERE (WITH c AS MATERIALIZED (SELECT code::int) TABLE c) = 1",
              "SELECT id FROM own WHERE CASE WHEN 0 = 0 THEN id ELSE 1 / 0 END = 1",
              "SELECT id FROM own WHERE CASE 0 WHEN 0 THEN id ELSE 1 / 0 END = 1",
+             "SELECT id FROM own WHERE CASE WHEN 0 = 0 OR id = 9 THEN true ELSE id < 1 / 0 END",
+             "SELECT id FROM own WHERE NOT (0 > 0 AND id = 9) OR id < 1 / 0",
              "SELECT id FROM own WHERE '' = '' OR id = ''::text::int",
          }) {
       EXPECT_EQ(run_sql(query), "1") << definition << "\n" << query;

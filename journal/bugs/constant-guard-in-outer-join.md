@@ -1,0 +1,13 @@
+# A condition on a parameter did not guard a cast in the ON clause of an outer join
+
+**Found by** an independent tester of the planner (a model).
+
+**How it showed.** `LEFT JOIN offer ON $1 <> '' AND offer.id = $1::int` failed with 22P02 for an empty string.
+
+**Cause.** In `WHERE`, a condition that reads no column runs before the join. In `ON`, it became a filter of the inner scan, which evaluates its keys first.
+
+**Fix.** It also runs before that scan starts, and before the keys of a hash join.
+
+**Cost.** It is evaluated once more for each outer row. Not timed.
+
+**Test.** `tests/sql/scripts/constant_guards.sql`.
