@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <thread>
 
 #include "cli/admin_command.h"
@@ -11,6 +12,7 @@
 #include "cli/option_values.h"
 #include "fleet/name_claim.h"
 #include "fleet/placement.h"
+#include "node/log_survey.h"
 
 namespace holdfast::cli {
 namespace {
@@ -105,6 +107,21 @@ void wait_for_registration(FleetClient& fleet, const std::vector<std::string>& n
   }
 }
 
+// A node that has just started with restored data may not have corrected its own entry yet.
+void correct_former_pairs(FleetClient& fleet, const std::vector<std::string>& node_names) {
+  const auto has_former_pair = [&](const DirectoryNode& node) {
+    return node.state == NodeState::kRetired && !node.pair_name.empty() &&
+           std::ranges::count(node_names, node.name) > 0;
+  };
+  if (std::ranges::none_of(fleet.get_directory().nodes | std::views::values, has_former_pair))
+    return;
+  for (const NodeLog& other : survey_logs(fleet)) {
+    if (has_former_pair(other.node) && other.log.condition == DataCondition::kIntact) {
+      forget_former_pair(fleet, other.node.name, other.log.data_id);
+    }
+  }
+}
+
 // One write creates all of the pairs or none.
 void create_pairs(const FleetCommand& command, FleetClient& fleet) {
   for (const std::string& name : command.names) parse_name(name);
@@ -112,6 +129,7 @@ void create_pairs(const FleetCommand& command, FleetClient& fleet) {
     throw std::runtime_error("--nodes lists every node of one pair; give one name and no --spares");
   }
   wait_for_registration(fleet, command.node_names);
+  correct_former_pairs(fleet, command.node_names);
   const NodeNames live_nodes =
       fleet.list_live_nodes(fleet.fetch_directory().list_unassigned_nodes());
   fleet.update_directory([&](FleetDirectory& directory) {

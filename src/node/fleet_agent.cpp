@@ -231,7 +231,7 @@ bool FleetAgent::check_stored_log() {
     const std::scoped_lock lock(report_mutex_);
     return stored_log_;
   }();
-  if (stored.log.is_newly_restored()) forget_former_pair(stored.log.data_id);
+  if (stored.log.is_newly_restored()) forget_former_pair(fleet_, get_name(), stored.log.data_id);
   // The checkpoint may precede a rename.
   stored.pair_name = name_claim_.get_pair_name().value_or(stored.pair_name);
   const FleetDirectory& directory = fleet_.get_directory();
@@ -261,19 +261,6 @@ bool FleetAgent::check_stored_log() {
     });
   }
   return false;
-}
-
-// A backup has replaced the data with which this node was retired.
-void FleetAgent::forget_former_pair(DataId data_id) {
-  if (fleet_.get_directory().get_node(get_name()).pair_name.empty()) return;
-  fleet_.update_directory([&](FleetDirectory& directory) {
-    const DirectoryNode node = directory.get_node(get_name());
-    if (node.state != NodeState::kRetired || node.pair_name.empty()) return;
-    const std::optional<VersionedConfiguration> record = fleet_.fetch_record(node.pair_name);
-    if (record && record->configuration.data_id != data_id) {
-      directory.nodes.at(get_name()).pair_name.clear();
-    }
-  });
 }
 
 // A member that is about to start may recover the pair, and must know of every later commit.

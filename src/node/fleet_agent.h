@@ -90,7 +90,6 @@ class FleetAgent {
   void check_name_is_unused();
   void follow_directory();
   bool check_stored_log();
-  void forget_former_pair(DataId data_id);
   void survey_other_nodes(const std::string& pair_name);
   [[nodiscard]] bool is_refresh_due(const std::optional<ReplicaReport>& report) const;
   void continue_after_rename(const ReplicaReport& report);

@@ -93,4 +93,16 @@ std::vector<NodeLog> survey_logs(FleetClient& fleet, std::vector<DirectoryNode> 
   return logs;
 }
 
+void forget_former_pair(FleetClient& fleet, const std::string& node_name, DataId data_id) {
+  if (fleet.get_directory().get_node(node_name).pair_name.empty()) return;
+  fleet.update_directory([&](FleetDirectory& directory) {
+    const DirectoryNode node = directory.get_node(node_name);
+    if (node.state != NodeState::kRetired || node.pair_name.empty()) return;
+    const std::optional<VersionedConfiguration> record = fleet.fetch_record(node.pair_name);
+    if (record && record->configuration.data_id != data_id) {
+      directory.nodes.at(node_name).pair_name.clear();
+    }
+  });
+}
+
 }  // namespace holdfast

@@ -33,4 +33,8 @@ NodeLog fetch_node_log(FleetClient& fleet, const DirectoryNode& node);
 // silent, and 10 s for those that are still reading their logs.
 std::vector<NodeLog> survey_logs(FleetClient& fleet, std::vector<DirectoryNode> nodes = {});
 
+// Removes the former pair from the entry of the retired node `node_name`, if that pair does not
+// have the node's data `data_id`, as after a restore of a backup into its directory.
+void forget_former_pair(FleetClient& fleet, const std::string& node_name, DataId data_id);
+
 }  // namespace holdfast

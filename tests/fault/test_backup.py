@@ -222,12 +222,8 @@ def test_backup_is_restored_into_a_retired_node(create_cluster, tmp_path):
     (empty_name,) = (row.split()[0] for row in pool_rows if "unassigned" in row)
 
     with run_nodes(cluster, [spare]):
-        wait_for_activity(spare, "retired")
-        arguments = ["pair", "create", "copy", "--nodes", spare.name, empty_name]
-        wait_until(
-            lambda: run_holdfast(*arguments, "--data-dir", cluster.directory).returncode == 0,
-            timeout_s=10,
-        )
+        wait_for_activity(spare, "")
+        run_command(cluster, "pair", "create", "copy", "--nodes", spare.name, empty_name)
         cluster.uris = [cluster.uri.replace("/pair1", "/copy")]
         assert list_sales(cluster) == [1]
 
