@@ -15,5 +15,7 @@ too if the expression has a `char(n)` operand.
 which led to the rule for `text` and `varchar`. Casting every `char(n)` operand of IN to `bpchar` was wrong too: PostgreSQL has that effect only for a change to `varchar`.
 
 **Still open.** The operand of IN or BETWEEN gets the cast of its first comparison for all of them, which differs from PostgreSQL if the list mixes `char(n)` and other strings.
+After a change from `timestamp` to `date`, `ON CONFLICT … WHERE day > '2020-01-01'` fails with 42P10, because the index's literal is still a timestamp and a proof
+compares values of one type only. That has an expected failure in `tests/sql/test_scripts.py`.
 
 **Test.** `tests/sql/scripts/altered_operand_types.sql`.

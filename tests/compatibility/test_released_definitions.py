@@ -122,6 +122,12 @@ def test_default_keeps_its_value(connection, table):
     assert query_value(connection, f"SELECT count(DISTINCT value) FROM {table}") == 1
 
 
+def test_invalid_views_do_not_prevent_a_dump(restore_backup):
+    cluster = restore_backup()
+    assert "WINDOW w AS (), w AS" in run_tool("pg_dump", cluster.uri)
+    cluster.open_connection().execute("DROP VIEW repeated_window, unused_window")
+
+
 def check_stored_results(connection, name):
     """Compare the view `name` with the rows that the release computed for it."""
     expected, actual = (

@@ -130,3 +130,15 @@ def test_parameters_of_a_table_creation_and_of_type_void(empty_servers, statemen
     )
     empty_servers.compare_statement("SELECT * FROM copied ORDER BY 1", EXACT_ORDER)
     assert not empty_servers.differences, "\n".join(empty_servers.differences)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="no comparison of dates implies one of timestamps")
+def test_conflict_target_matches_a_predicate_on_a_former_timestamp(empty_servers):
+    for statement in [
+        "CREATE TABLE trips (id int, day timestamp)",
+        "CREATE UNIQUE INDEX ON trips (id) WHERE day > '2020-01-01'",
+        "ALTER TABLE trips ALTER day TYPE date",
+        "INSERT INTO trips VALUES (1) ON CONFLICT (id) WHERE day > '2020-01-01' DO NOTHING",
+    ]:
+        empty_servers.compare_statement(statement, EXACT_ORDER)
+    assert not empty_servers.differences

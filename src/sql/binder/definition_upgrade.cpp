@@ -131,9 +131,7 @@ class DefinitionUpgrader {
       bind(scope, *std::get<ast::QueryPtr>(parse_statements(text).at(0).statement.node));
       return true;
     } catch (const SqlException& exception) {
-      const std::string_view error_class = exception.get_error().sqlstate.code.substr(0, 2);
-      constexpr auto kClasses = std::to_array<std::string_view>({"0A", "22", "3F", "42", "54"});
-      if (std::ranges::count(kClasses, error_class) == 0) throw;
+      if (!is_invalid_text_error(exception.get_error().sqlstate)) throw;
     }
     return false;
   }

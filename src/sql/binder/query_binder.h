@@ -1,5 +1,9 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <string_view>
+
 #include "sql/binder/scope.h"
 
 namespace holdfast::sql {
@@ -12,6 +16,13 @@ enum class UnknownOutputs : std::uint8_t {
 // Binds a query or a DML statement in a new child of `parent`.
 BoundQueryPtr bind_query(Scope& parent, const ast::Query& node,
                          UnknownOutputs unknown_outputs = UnknownOutputs::kResolveAsText);
+
+// Returns whether an error of parsing or binding is due to the text, unlike a cancel or a lack of
+// memory.
+inline bool is_invalid_text_error(SqlState sqlstate) {
+  constexpr auto kClasses = std::to_array<std::string_view>({"0A", "22", "3F", "42", "54"});
+  return std::ranges::count(kClasses, sqlstate.code.substr(0, 2)) > 0;
+}
 
 // One value of a row in VALUES or SET.
 struct RowItem {

@@ -175,21 +175,20 @@ void alias_type_named_columns(TokenEditor& editor, const BindingRecord& record,
   }
 }
 
-// Returns the columns as the query itself names them, or nothing if a relation or a schema that it
-// names is missing, as it may be in the middle of a DROP.
+// Returns the columns as the query itself names them, or nothing if it does not bind. A relation
+// may be missing in the middle of a DROP, and 0.1.0 accepted some invalid window clauses.
 std::optional<std::vector<ResultColumn>> bind_view_query(const TableDefinition& view,
                                                          const BindingContext& context) {
-  const std::vector<ParsedStatement> statements = parse_statements(view.view_query);
   BinderState state{.context = context,
                     .is_in_view = true,
                     .open_view_ids = {view.id},
                     .is_describing_view = true};
   Scope scope{.state = state, .view = &view};
   try {
+    const std::vector<ParsedStatement> statements = parse_statements(view.view_query);
     return bind_query(scope, *std::get<ast::QueryPtr>(statements.at(0).statement.node))->columns;
   } catch (const SqlException& exception) {
-    const SqlState sqlstate = exception.get_error().sqlstate;
-    if (!sqlstate.code.starts_with("42") && sqlstate != sqlstate::kInvalidSchemaName) throw;
+    if (!is_invalid_text_error(exception.get_error().sqlstate)) throw;
   }
   return std::nullopt;
 }
