@@ -14,3 +14,8 @@ CREATE VIEW patterns AS SELECT body,
 CREATE TABLE patterns_results AS SELECT * FROM patterns;
 
 CREATE TABLE codes (code text DEFAULT regexp_replace('a1b', '\PL', ''));
+
+CREATE VIEW computed_pattern AS SELECT body, body ~ ('^' || '\pL') FROM inputs;
+CREATE VIEW computed_interval AS SELECT '02:30.0'::text::interval;
+CREATE TABLE computed_pattern_results AS SELECT * FROM computed_pattern;
+CREATE TABLE computed_interval_results AS SELECT * FROM computed_interval;
