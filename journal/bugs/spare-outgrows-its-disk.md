@@ -13,10 +13,13 @@ fails while its disk is full, or the undo of a rollback has kept every checkpoin
 standby, since the old files make room only if two nodes have their commits, and a newer checkpoint on the primary. Such a spare
 reloads only once.
 
-**A failed attempt.** The first version copied instead of each second reload. When the primary's checkpoint held the same undo, the
-spare transferred all data twice every 2 s.
+**Failed attempts.** The first version copied instead of each second reload. When the primary's checkpoint held the same undo, the
+spare transferred all data twice every 2 s. The second kept calling the data corrupt after the primary had died. A tester of this fix
+(a model) showed that recovery and `promote` then refused the only copy of every commit. The node now opens its files again as soon as
+it hears no primary.
 
-**Cost.** Until the copy is installed, `status` and `promote` take the node's intact data for corrupt. A restart ends that.
+**Cost.** While it waits for the copy, the node cannot become a standby, and `status` calls its data corrupt.
 
-**Tests.** `test_spare_copies_the_data_if_its_own_outgrows_the_disk` and `test_spare_copies_the_data_if_its_rollback_waits_for_space`
+**Tests.** `test_follower_that_has_outgrown_its_disk_can_be_promoted`,
+`test_spare_copies_the_data_if_its_own_outgrows_the_disk` and `test_spare_copies_the_data_if_its_rollback_waits_for_space`
 in `tests/fault/test_disk_space.py`.

@@ -72,6 +72,8 @@ class Replica::Implementation {
   void reload_data_if_needed();
   [[nodiscard]] bool can_replace_oversized_data() const;
   void replace_oversized_data(const std::string& cause);
+  void reopen_oversized_data_if_needed();
+  [[nodiscard]] bool hears_primary() const;
   void restart_incarnation(DataCondition condition);
   void start_controller();
   void discard_corrupt_data(const std::string& cause);
@@ -86,6 +88,8 @@ class Replica::Implementation {
   std::uint32_t reliable_client_count_ = 0;
   bool is_source_silent_ = false;
   bool has_reloaded_ = false;
+  bool has_oversized_data_ =
+      false;  // It is intact, and treated as corrupt until a copy replaces it.
   TimePoint next_large_probe_time_;
   RoleLog role_log_{context_};
   SwitchoverPolicy switchover_{
@@ -420,6 +424,7 @@ void Replica::Implementation::handle_tick() {
   context_.role_event.notify_all();
   handle_verification_failure();
   reload_data_if_needed();
+  reopen_oversized_data_if_needed();
 }
 
 // A dead node has lost its sessions, so the WAL serves it as well.
@@ -545,13 +550,29 @@ bool Replica::Implementation::can_replace_oversized_data() const {
   const PeerStatus self = make_peer_status();
   return self.log.condition == DataCondition::kIntact &&
          resources_.get_data()->get_space_level() >= SpaceLevel::kFull && self.configuration &&
-         !self.configuration->configuration.has_member(options_.node_name) &&
-         std::ranges::any_of(peers_->get_live_statuses(), &PeerStatus::is_primary);
+         !self.configuration->configuration.has_member(options_.node_name) && hears_primary();
 }
 
 void Replica::Implementation::replace_oversized_data(const std::string& cause) {
   context_.logger.error("treating the data as corrupt, to replace it with a copy: {}", cause);
+  has_oversized_data_ = true;
   restart_incarnation(DataCondition::kCorrupt);
+}
+
+// Without a primary to copy from, a recovery or a promotion may need these intact files.
+void Replica::Implementation::reopen_oversized_data_if_needed() {
+  if (!controller_ || !has_oversized_data_) return;
+  if (resources_.describe_log().condition == DataCondition::kIntact) {
+    has_oversized_data_ = false;
+  } else if (!hears_primary()) {
+    has_oversized_data_ = false;
+    context_.logger.info("opening the old data again, because no primary answers");
+    restart_incarnation(DataCondition::kClosed);
+  }
+}
+
+bool Replica::Implementation::hears_primary() const {
+  return std::ranges::any_of(peers_->get_live_statuses(), &PeerStatus::is_primary);
 }
 
 void Replica::Implementation::restart_incarnation(DataCondition condition) {

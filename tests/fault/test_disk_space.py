@@ -4,7 +4,7 @@ import os
 import signal
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import psycopg
@@ -17,8 +17,10 @@ from node_tools import (
     kill_nodes,
     make_case,
     promote_node,
+    start_without_waiting,
     wait_until_settled,
 )
+from recovery_tools import run_promote
 
 CAPACITY = 300 << 20
 INSERT_ROWS = (
@@ -282,13 +284,36 @@ def test_spare_postpones_a_checkpoint_for_which_it_has_no_space(cluster):
     wait_until_settled(cluster)
 
 
+def create_small_pool_cluster(create_cluster, monkeypatch, spare_count):
+    preload_injector(monkeypatch)
+    cluster = create_cluster(buffer_pool="8MB", spares=spare_count)
+    cluster.restart_with_node_options(disk_reserve="4MB", checkpoint_interval="1s")
+    cluster.open_connection().execute("CREATE TABLE imports (id int PRIMARY KEY, body text)")
+    return cluster
+
+
+def test_follower_that_has_outgrown_its_disk_can_be_promoted(create_cluster, monkeypatch):
+    cluster = create_small_pool_cluster(create_cluster, monkeypatch, spare_count=0)
+    connection = cluster.open_connection()
+    row_count = load_rows(connection, 1000, 8 << 20)
+    primary, follower = cluster.find_node("primary"), cluster.find_node("standby")
+    kill_nodes(cluster, [follower])
+    connection.execute("BEGIN; " + INSERT_ROWS.format(row_count, row_count + 150_000))
+    limit_disk_capacity(follower, measure_used_size(follower) + (24 << 20))
+    log_texts = "treating the data as corrupt", "cannot copy the data"
+    with ExitStack() as stack, expect_log_text(cluster, follower, "opening the old data again"):
+        with expect_log_text(cluster, follower, *log_texts):
+            stack.enter_context(start_without_waiting(cluster))
+        kill_nodes(cluster, [primary])
+    limit_disk_capacity(follower, 10 * CAPACITY)
+    wait_until(lambda: run_promote(cluster, "--force").returncode == 0)
+    assert count_rows(cluster, "imports") == row_count
+
+
 def test_spare_copies_the_data_if_its_own_outgrows_the_disk(create_cluster, monkeypatch):
     """The spare has no space for the changed pages beside the old ones, but enough for a copy."""
-    preload_injector(monkeypatch)
-    cluster = create_cluster(buffer_pool="8MB")
-    cluster.restart_with_node_options(disk_reserve="4MB", checkpoint_interval="1s")
+    cluster = create_small_pool_cluster(create_cluster, monkeypatch, spare_count=1)
     connection = cluster.open_connection()
-    connection.execute("CREATE TABLE imports (id int PRIMARY KEY, body text)")
     row_count = load_rows(connection, 1000, 60 << 20)
     spare = cluster.find_node("spare")
     limit_disk_capacity(spare, 150 << 20)
