@@ -12,6 +12,8 @@ namespace holdfast {
 namespace {
 
 constexpr std::size_t kMaxPurgeSearchLength = 1024;
+// For one key and one step. A restarted statement has far fewer versions of a key.
+constexpr std::size_t kMaxDiscardCount = 256;
 
 std::uint64_t get_tree_bit(TreeId tree_id) {
   return std::uint64_t{1} << (to_integer(tree_id) % 64);
@@ -265,7 +267,9 @@ void TransactionTable::remember_write(WriteSet& write_set, const UndoRecord& rec
 
 void TransactionTable::discard_overwritten_undo(WriteId write_id, TreeId tree_id,
                                                 std::string_view key) {
-  for (WriteSet* next = find_write_set(write_id); next != nullptr && next->is_undone();) {
+  WriteSet* next = find_write_set(write_id);
+  for (std::size_t count = 0; count < kMaxDiscardCount && next != nullptr && next->is_undone();
+       ++count) {
     WriteSet& write_set = *next;
     const std::string_view entry = write_set.find_previous_entry(tree_id, key);
     next = entry.empty() ? nullptr : find_write_set(decode_version(entry).write_id);
@@ -274,7 +278,8 @@ void TransactionTable::discard_overwritten_undo(WriteId write_id, TreeId tree_id
     const std::lock_guard lock(index_.get_latch(write_set.id));
     memory_size_ -= write_set.get_memory_size();
     checkpoint_size_ -= write_set.get_checkpoint_size();
-    write_set.discard_record(tree_id, key);
+    // A capture keeps every chunk, so moving records would only multiply them.
+    write_set.discard_record(tree_id, key, /*may_move=*/capture_.expired());
     memory_size_ += write_set.get_memory_size();
     checkpoint_size_ += write_set.get_checkpoint_size();
     if (write_set.dropped_chunk_size_ > 0) compacted_ids_.insert(write_set.id);

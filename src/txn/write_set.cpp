@@ -17,7 +17,7 @@ constexpr std::ptrdiff_t kIndexSliceSize = 64;
 constexpr std::size_t kMaxDiscardedSize = std::size_t{64} << 10;
 // Each discarded record lets this many leave the start of the log. In any order of discards, at
 // most about the inverse share of the log then consists of discarded records.
-constexpr std::size_t kCompactionFactor = 16;
+constexpr std::size_t kCompactionFactor = 8;
 
 }  // namespace
 
@@ -61,7 +61,7 @@ void WriteSet::build_index() {
   while (const auto stored_record = undo_log_.read_record(cursor)) index_record(*stored_record);
 }
 
-void WriteSet::discard_record(TreeId tree_id, std::string_view key) {
+void WriteSet::discard_record(TreeId tree_id, std::string_view key, bool may_move) {
   if (!is_indexed_) build_index();
   const auto entry = previous_entries_.find({tree_id, key});
   if (entry == previous_entries_.end()) return;
@@ -73,8 +73,15 @@ void WriteSet::discard_record(TreeId tree_id, std::string_view key) {
        discarded_size_ > kMaxDiscardedSize && count < kCompactionFactor &&
        moved_size < size * kCompactionFactor;
        ++count) {
+    if (!may_move && !is_discarded(*find_uncleaned_record())) return;
     moved_size += drop_first_record();
   }
+}
+
+// The record of an insert is not in the index, and is never discarded.
+bool WriteSet::is_discarded(const UndoRecord& record) const {
+  return !record.previous_entry.empty() &&
+         !previous_entries_.contains({record.tree_id, record.key});
 }
 
 std::size_t WriteSet::drop_first_record() {
@@ -84,12 +91,11 @@ std::size_t WriteSet::drop_first_record() {
   if (uncleaned_cursor_.chunk_index != previous_cursor.chunk_index)
     dropped_chunk_size_ += undo_log_.get_chunk_capacity(previous_cursor);
   const std::size_t size = record.key.size() + record.previous_entry.size();
-  // The record of an insert is not in the index, and so is never discarded.
-  if (!record.previous_entry.empty() &&
-      previous_entries_.erase({record.tree_id, record.key}) == 0) {
+  if (is_discarded(record)) {
     discarded_size_ -= size;
     return 0;
   }
+  if (!record.previous_entry.empty()) previous_entries_.erase({record.tree_id, record.key});
   add_undo_record(record);
   return size;
 }
@@ -116,7 +122,7 @@ std::string_view WriteSet::find_previous_entry(TreeId tree_id, std::string_view 
 }
 
 std::size_t WriteSet::get_memory_size() const {
-  return sizeof(WriteSet) + undo_log_.get_memory_size() - dropped_chunk_size_ +
+  return sizeof(WriteSet) + undo_log_.get_memory_size() - dropped_chunk_size_ - discarded_size_ +
          previous_entries_.size() * kIndexEntrySize;
 }
 

@@ -127,8 +127,10 @@ class WriteSet : public WriteSetHeader {
   friend class TransactionTable;
 
   // For a reserved write set whose version of `key` nobody can reach any more. Discards that undo
-  // record, and drops discarded ones from the start of the log.
-  void discard_record(TreeId tree_id, std::string_view key);
+  // record, and drops discarded ones from the start of the log. Unless `may_move`, it stops at the
+  // first other record.
+  void discard_record(TreeId tree_id, std::string_view key, bool may_move);
+  [[nodiscard]] bool is_discarded(const UndoRecord& record) const;
   // Moves the first uncleaned record to the end of the log, unless it is discarded. Returns the
   // number of bytes that it has moved.
   std::size_t drop_first_record();

@@ -348,6 +348,7 @@ TEST_F(DataAccessTest, FreesTheUndoOfReservedWritesThatAreRepeated) {
           seal_frame();
         };
         primary->compute_digest();  // Waits for the purge.
+        const WriteId first_write_id = get_versions().get_next_write_id();
         write_rows("first");
         const std::size_t attempt_size = get_versions().get_table().get_memory_size();
         const std::string expected_checkpoint =
@@ -357,6 +358,8 @@ TEST_F(DataAccessTest, FreesTheUndoOfReservedWritesThatAreRepeated) {
         keys.erase(keys.begin() + 1);
         if (is_shuffled) std::ranges::shuffle(keys, std::mt19937(1));
         write_rows("second");
+        const WriteSet& captured = *get_versions().get_table().find_write_set(first_write_id);
+        EXPECT_LE(captured.get_undo_log().get_memory_size(), attempt_size);
         EXPECT_TRUE(testing::collect_metadata(std::exchange(serialize_checkpoint, nullptr)) ==
                     expected_checkpoint);
         write_rows("third");
