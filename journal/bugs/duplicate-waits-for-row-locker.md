@@ -16,4 +16,4 @@ the work for a queue on one key quadratic.
 
 **Cost.** If the writer deletes the row after such a wait began, an insert that queues later can get the key first.
 
-**Test.** `tests/unit/sql/scripts/duplicate_of_updated_row.txt`.
+**Tests.** `tests/unit/sql/scripts/duplicate_of_updated_row.txt`, and `tests/fault/test_duplicate_waits.py`, which has an expected failure for a deleted key.

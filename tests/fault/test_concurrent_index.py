@@ -62,6 +62,22 @@ def test_index_has_the_commits_made_during_its_build(
     assert query_column(connection, query) == [2, 6, 10002]
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="nothing throttles the writers")
+def test_build_ends_beside_a_writer_that_is_faster(cluster, connection):
+    """The key of each new row takes far longer to compute than its insertion."""
+    connection.execute("UPDATE seats SET fare = 100000 WHERE id <= 40")
+    builder = cluster.open_connection()
+    statement = "CREATE INDEX CONCURRENTLY ON seats (md5(repeat('0123456789', fare)))"
+    build = start_call(builder.execute, statement)
+    insert = "INSERT INTO seats SELECT -5 * %s - n, 0, 100000 FROM generate_series(1, 5) n"
+    for batch_index in range(2000):
+        if build.done():
+            break
+        connection.execute(insert, [batch_index])
+    builder.cancel()
+    assert build.exception() is None
+
+
 def test_duplicate_committed_during_the_build_leaves_no_index(cluster, connection):
     writer, build = start_blocked_build(cluster, connection)
     writer.execute("INSERT INTO seats VALUES (1, 7); COMMIT")
