@@ -26,7 +26,7 @@ A shorter decay time would also return freed memory, but costs page faults for e
 one graph of 15 million columns is one step; hence the estimate. The login task lives forever and allocates what others
 free, so it looked like the largest consumer; the engine's own reads are exempt.
 
-**What it does not do.** New requests do not wait, and a follower can only purge, since it must hold what the primary held.
+**What it does not do.** [Many small statements](small-statements-exceed-resident-bound.md) passed this bound at first. A follower can only purge, since it must hold what the primary held.
 A step that checks no interrupt, such as libpg_query's parse, is bounded only by its estimate. A large plan that stays in
 the cache keeps the node near the bound. Sanitizer builds have no bound. The tests read the peak resident size; they set no
 cgroup limit.

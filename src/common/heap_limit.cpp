@@ -20,6 +20,7 @@ constexpr std::size_t kMebibyte = std::size_t{1} << 20;
 // and all but small ones are refused from the second. The rest is for steps that cannot fail.
 constexpr std::size_t kSoftOverheadSize = 1024 * kMebibyte;
 constexpr std::size_t kHardOverheadSize = 1536 * kMebibyte;
+constexpr std::size_t kCriticalOverheadSize = 1728 * kMebibyte;
 // A process that stays above the soft size releases memory after this growth, or this interval.
 constexpr std::size_t kReleaseStepSize = 64 * kMebibyte;
 constexpr std::chrono::seconds kReleaseInterval{1};
@@ -52,6 +53,9 @@ std::size_t measure_resident_size() {
     }
     heap_detail::max_consumer_size =
         size <= soft_size ? heap_detail::kUnlimitedSize : hard_size - std::min(size, hard_size);
+    heap_detail::pressure = size >= limited_size + kCriticalOverheadSize ? HeapPressure::kCritical
+                            : size >= hard_size                          ? HeapPressure::kHigh
+                                                                         : HeapPressure::kNone;
     const std::size_t distance = soft_size - std::min(size, soft_size);
     std::this_thread::sleep_for(std::chrono::milliseconds(std::clamp(
         distance / kMaxGrowthPerMillisecond, kMinSampleMilliseconds, kMaxSampleMilliseconds)));

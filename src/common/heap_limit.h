@@ -2,7 +2,7 @@
 
 // A bound on the resident memory of a node, for the consumers that MemoryBudget does not count or
 // underestimates. As the process nears it, the size from which a consumer is refused falls, so the
-// largest one fails first.
+// largest one fails first. Many small ones are held back by the levels of HeapPressure.
 
 #include <atomic>
 #include <cstddef>
@@ -20,7 +20,15 @@ struct AllocatorHooks {
   void (*release_free_memory)() = nullptr;
 };
 
+// Each level includes the measures of the earlier ones.
+enum class HeapPressure : std::uint8_t {
+  kNone,
+  kHigh,      // All but small consumers are refused. New transactions start at a limited rate.
+  kCritical,  // No statement may wait for a lock or sleep, and the smallest alone may run.
+};
+
 namespace heap_detail {
+inline std::atomic<HeapPressure> pressure = HeapPressure::kNone;
 inline constexpr std::size_t kUnlimitedSize = std::numeric_limits<std::size_t>::max();
 inline std::atomic<std::size_t> max_consumer_size = kUnlimitedSize;
 inline AllocatorHooks hooks;
@@ -41,6 +49,10 @@ void start_heap_monitor(std::size_t limited_size);
 inline bool is_near_heap_bound() {
   return heap_detail::max_consumer_size.load(std::memory_order_relaxed) !=
          heap_detail::kUnlimitedSize;
+}
+
+inline HeapPressure get_heap_pressure() {
+  return heap_detail::pressure.load(std::memory_order_relaxed);
 }
 
 // Throws 53200 if a consumer of `consumer_size` bytes is too large for the memory that remains.

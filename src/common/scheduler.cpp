@@ -304,8 +304,11 @@ void request_clock_check() {
 void Scheduler::check_task_heap() const {
   // Above what an ordinary statement needs for its plan and its rows.
   constexpr std::int64_t kSmallTaskSize = std::int64_t{1} << 20;
+  constexpr std::int64_t kSmallestTaskSize = std::int64_t{128} << 10;
   const std::int64_t size = current_task_->heap_balance + get_thread_heap_balance();
-  if (size > kSmallTaskSize) check_heap_bound("statement", size);
+  const bool is_critical = get_heap_pressure() == HeapPressure::kCritical;
+  if (size > (is_critical ? kSmallestTaskSize : kSmallTaskSize))
+    check_heap_bound("statement", size);
 }
 
 const TaskLabel* get_running_task_label() { return running_task_label; }

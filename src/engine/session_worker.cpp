@@ -4,6 +4,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "common/heap_limit.h"
 #include "common/prefetch.h"
 #include "engine/cancellation.h"
 #include "engine/login.h"
@@ -16,6 +17,9 @@ namespace {
 constexpr std::size_t kMaxPrefetchedReplySize = 4096;
 constexpr Duration kMaxTakeoverBacklogTime = std::chrono::seconds(2);
 constexpr Duration kMaxStallTime = std::chrono::seconds(3);
+// Each worker lets its new transactions grow by about a mebibyte between two samples of the heap.
+constexpr Duration kHeapAdmissionInterval = std::chrono::milliseconds(5);
+constexpr Duration kHeapPollInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -248,6 +252,8 @@ void SessionWorker::run_request(Session& session) {
       session.handle->call_write_thread(
           [&](Interrupts&) { resources_.host.wait_for_request_capacity(); });
     }
+    if (get_heap_pressure() != HeapPressure::kNone) [[unlikely]]
+      wait_for_heap(session);
     Request request = *std::exchange(session.queued_request, std::nullopt);
     if (session.reply.get_status() == ReplyStatus::kPartial && !request.payload.empty()) {
       return reject_request(session.attachment->client_id, session, request.sequence_number);
@@ -260,6 +266,24 @@ void SessionWorker::run_request(Session& session) {
   runner.run_request();
   scheduler_.set_task_label(std::nullopt);
   if (!session.attachment->is_closing) send_reply(session, runner.is_reply_implied_by_commit());
+}
+
+// Open transactions and partial replies do not wait, because their end frees memory. The others
+// still get a turn, because the memory may belong to idle sessions or to lock waiters.
+void SessionWorker::wait_for_heap(const Session& session) {
+  if (session.transaction->block_state != BlockState::kIdle ||
+      session.reply.get_status() == ReplyStatus::kPartial)
+    return;
+  const TimePoint start_time = next_admission_time_ =
+      std::max(next_admission_time_ + kHeapAdmissionInterval, loop_.get_time());
+  while (loop_.get_time() < start_time && !session.attachment->is_closing &&
+         session.attachment->cancelled_number != session.queued_request->sequence_number) {
+    scheduler_.sleep_for(std::min<Duration>(start_time - loop_.get_time(), kHeapPollInterval));
+    if (get_heap_pressure() == HeapPressure::kNone) {
+      next_admission_time_ = {};
+      return;
+    }
+  }
 }
 
 void SessionWorker::regenerate_reply(Session& session) {

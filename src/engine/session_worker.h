@@ -78,6 +78,7 @@ class SessionWorker {
   void start_session_task(Session& session);
   void run_requests(Session& session);
   void run_request(Session& session);
+  void wait_for_heap(const Session& session);
   void repeat_reply(Session& session);
   void regenerate_reply(Session& session);
   void send_reply(const Session& session, bool is_implied_by_commit = false);
@@ -105,7 +106,8 @@ class SessionWorker {
   SessionEnvironment environment_;
   std::vector<WorkerLink::Message> outgoing_messages_;  // They follow the records of their batch.
   SessionPrefetcher prefetcher_;
-  TimePoint member_loss_time_;  // Of the latest takeover or eviction.
+  TimePoint next_admission_time_;  // Of a new transaction, under HeapPressure.
+  TimePoint member_loss_time_;     // Of the latest takeover or eviction.
   // The latest session task that returned. The next one frees it while it is in the CPU cache.
   Task finished_task_;
 };

@@ -502,11 +502,21 @@ bool DataAccess::acquire_lock(const LockRequest& request, WaitPolicy policy) {
   return result != LockResult::kUnavailable;
 }
 
+void DataAccess::check_long_wait() const {
+  get_scheduler().check_stack_for_long_wait();
+  if (get_heap_pressure() < HeapPressure::kCritical || session_id_ == SessionId{}) return;
+  throw SqlException(
+      {.sqlstate = sqlstate::kOutOfMemory,
+       .message = "out of memory: the node is at the bound of its resident memory",
+       .detail = "The statement would keep its memory while it waits.",
+       .hint = "Retry later, or end the transactions that other statements wait for."});
+}
+
 // After an error or the timeout, the queue entry remains until the session ends the statement.
 bool DataAccess::wait_for_grant(std::optional<Duration> timeout) {
   while (const Waiter* waiter = manager_.locks.get_state().find_waiter(session_id_)) {
     thread_.interrupts->throw_if_raised();
-    manager_.scheduler.check_stack_for_long_wait();
+    check_long_wait();
     if (!timeout) {
       thread_.interrupts->get_signal().wait_for_notification();
       continue;
@@ -630,7 +640,7 @@ bool DataAccess::has_written_tree(TreeId tree_id) const {
 }
 
 void DataAccess::sleep_for(Duration duration) {
-  get_scheduler().check_stack_for_long_wait();
+  check_long_wait();
   const TimePoint deadline = get_scheduler().get_loop().get_time() + duration;
   do {
     thread_.interrupts->throw_if_raised();

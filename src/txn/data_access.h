@@ -363,6 +363,8 @@ class DataAccess {
                           std::set<SessionId>& writer_ids);
   bool has_inserted_key(TreeId tree_id, std::string_view key);
   bool acquire_lock(const LockRequest& request, WaitPolicy policy);
+  // Throws 53200 if the node cannot keep the statement during a wait that a client controls.
+  void check_long_wait() const;
   [[nodiscard]] bool wait_for_grant(std::optional<Duration> timeout);
   [[noreturn]] static void throw_lock_timeout();
   void account_for_record(std::size_t size);

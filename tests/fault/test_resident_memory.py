@@ -1,6 +1,7 @@
 """Memory that a statement or a session takes is counted, or else bounded by the resident size."""
 
 import re
+import resource
 from contextlib import suppress
 from pathlib import Path
 
@@ -105,6 +106,33 @@ def test_a_statement_whose_memory_no_limit_counts_fails_within_the_bound(create_
     assert not waiter.is_busy() and b"resident memory" in waiter.get_result().error_message
     assert measure_peak_mib(cluster) < BUFFER_POOL_MIB + limit_mib + OVERHEAD_MIB
     assert connection.execute("SELECT count(*) FROM wide").fetchone() == (0,)
+
+
+@needs_heap_bound
+@FULL_SUITE_ONLY
+def test_many_small_statements_stay_within_the_bound(create_cluster):
+    limit_mib = 300
+    max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    cluster = start_cluster(create_cluster, limit_mib)
+    connection = cluster.open_connection()
+    connection.execute(f"CREATE TABLE wide ({', '.join(f'c{n} int' for n in range(1600))})")
+    connection.execute("SELECT pg_advisory_lock(1)")
+    waiters = [cluster.open_connection().pgconn for _ in range(4500)]
+    # Each plan takes over 500 KB, but too little to be refused as a large consumer.
+    query = "SELECT pg_advisory_lock(1), (SELECT ARRAY[(SELECT c0 FROM wide)])"
+    for index, waiter in enumerate(waiters):
+        waiter.send_query(f"{query} AS c{index}".encode())
+
+    def are_all_waiting_or_answered():
+        for waiter in waiters:
+            waiter.consume_input()
+        statistics = cluster.find_node("primary").fetch_status()["engine"]
+        return sum(waiter.is_busy() for waiter in waiters) == int(statistics["waiter_count"])
+
+    wait_until(are_all_waiting_or_answered, timeout_s=120)
+    assert measure_peak_mib(cluster) < BUFFER_POOL_MIB + limit_mib + OVERHEAD_MIB
+    assert connection.execute("SELECT 1").fetchone() == (1,)
 
 
 @needs_heap_bound
