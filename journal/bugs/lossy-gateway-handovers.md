@@ -12,25 +12,30 @@ cuts. A retransmission timeout looks like a cut, at either member in turn.
 only after a difference of 6 s. That left two faults. The evidence came too late, so 1 of 2 runs still had a second handover. And the
 wait held for all clients, so a real cut of another gateway stalled that one for 6 s.
 
-**Fix.** Loss is a property of one client, and the kernel sees it long before a silence of 500 ms occurs. A node that is not the primary
+**Fix.** Loss is a property of one client, and the kernel sees it long before a silence of 500 ms occurs. Each node
 reads each connection's counts of retransmitted and reordered segments every 300 ms, and reports the clients whose counts rise. The
-primary leaves them out of both numbers. A difference that only they make must last 6 s, so a lossy gateway that is also cut off from
+primary leaves those of the standby out of both numbers. A difference that only they make must last 6 s, so a lossy gateway that is also cut off from
 the primary keeps its sessions. At first those 6 s had to be continuous. But the standby misses such a gateway too now and then, and a
 simulated session waited for over 10 s. Such gaps no longer restart the wait.
+
+A tester of this fix (a model) found two regressions. A lossy gateway that was cut off from the primary always stalled for over 6 s, and at 30%
+its sessions ended. So the wait is 1.5 s if the primary hears none of the lossy clients, which loss alone rarely causes. To keep a gateway with
+one thread from repeating that, the role returns only after the 6 s. And loss on the standby's own link marked healthy gateways, whose
+cut then took 6.3 s. So marks count only while every follower with clients has some.
 
 | other option | why not |
 |---|---|
 | A backoff after each handover | The clients of a second real cut would wait. |
 | Gaps between heartbeats | A busy gateway or node has them too, and they miss loss toward the gateway. |
-| The primary's own counts | Heavy traffic loses packets on any network. And if only the primary's link is lossy, the handover is wanted. |
+| Let the primary use its own counts | Heavy traffic loses packets on any network. And if only the primary's link is lossy, the handover is wanted. |
 
 **Safety.** Only the time of a handover changes, not its steps.
 
 **Measured.** A gateway with 4 threads had no handover in 60 s each with 5%, 10%, 20% and 35% loss in both directions, 10% and 20% inbound,
 and 10% outbound. It had one with 50%.
 
-**Cost.** A follower makes one system call for each of its first 512 clients every 300 ms. A gateway that loses packets and is then cut
-off from the primary stalls for up to 6 s. One lost packet toward the standby can delay the handover for that gateway by 2.5 s.
+**Cost.** A node makes one system call for each of its first 512 clients every 300 ms. A gateway that loses packets and is then cut
+off from the primary waits 1.75 s for its handover. It waits 6 s beside a second lossy gateway, or if that handover would undo an earlier one of this kind.
 
-**Tests.** `SwitchoverTest.ClientWithPacketLoss...` (three tests), `EachOfSeveralCutsFromThePrimaryCausesAPromptHandover` for the opposite,
+**Tests.** The tests of `SwitchoverTest` with `Loss` in their names, `EachOfSeveralCutsFromThePrimaryCausesAPromptHandover` for the opposite,
 `test_lossy_gateway_causes_at_most_one_handover` and `test_lossy_gateway_delays_no_handover_for_another_gateway`.

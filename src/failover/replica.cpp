@@ -188,6 +188,7 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .heard_client_count = heard_client_count_,
       .lossy_client_ids = lossy_client_ids_,
       .reliable_client_count = reliable_client_count_,
+      .has_handed_over_for_loss = switchover_.has_handed_over_for_loss(),
       .sync_latency = sync_latencies_.get_range(),
       .peer_latencies = peers_ ? peers_->list_latencies() : std::vector<PeerLatency>{},
       .backoffs = admission_.list_backoffs(),

@@ -20,6 +20,7 @@ constexpr Duration kMaxReconnectionSpread = std::chrono::milliseconds(1500);
 
 // Less than the time after which the sessions of a client that the primary does not hear end.
 constexpr Duration kUnreliableDeficitTime = std::chrono::seconds(6);
+constexpr Duration kHandoverMemoryTime = std::chrono::minutes(10);
 constexpr Duration kMaxDeficitGap = std::chrono::seconds(3);
 
 // Among many clients, some are always starting or stopping.
@@ -63,6 +64,7 @@ void SwitchoverPolicy::observe_pair(const Configuration& configuration, const Pe
   const PeerStatus* standby = self.is_primary && configuration.standby
                                   ? find_live_member(live_peers, *configuration.standby)
                                   : nullptr;
+  track_lossy_clients(self, standby, live_peers);
   track_spare_clients(configuration, self, live_peers);
   cause_ = compare_client_counts(self, standby);
   is_due_for_clients_ = cause_.has_value();
@@ -99,8 +101,33 @@ void SwitchoverPolicy::resign_if_short_of_space(const Configuration& configurati
   start_resigning();
 }
 
+void SwitchoverPolicy::track_lossy_clients(const PeerStatus& self, const PeerStatus* standby,
+                                           const std::vector<PeerStatus>& live_peers) {
+  const TimePoint now = context_.loop.get_time();
+  is_loss_at_clients_ = std::ranges::none_of(live_peers, [](const PeerStatus& peer) {
+    return peer.heard_client_count > 0 && peer.lossy_client_ids.empty();
+  });
+  if (standby == nullptr || standby->lossy_client_ids.empty() ||
+      count_heard_clients_(standby->lossy_client_ids) < count_heard_clients_({})) {
+    lossy_client_heard_time_ = now;
+  }
+  if (has_handed_over_for_loss() && !self.lossy_client_ids.empty()) {
+    handover_memory_end_time_ = now + kHandoverMemoryTime;
+  }
+}
+
+// Returns how long the standby must hear more clients, if only lossy ones make the difference.
+Duration SwitchoverPolicy::get_lossy_deficit_time(const PeerStatus& standby) const {
+  const bool is_cut =
+      context_.clock.get_time_since(lossy_client_heard_time_) >= kMaxReconnectionSpread;
+  return is_cut && !standby.has_handed_over_for_loss ? kMaxReconnectionSpread
+                                                     : kUnreliableDeficitTime;
+}
+
 bool SwitchoverPolicy::hears_more_reliable_clients(const PeerStatus& peer,
                                                    const PeerStatus& self) const {
+  if (!is_loss_at_clients_)
+    return is_count_higher(peer.heard_client_count, self.heard_client_count);
   return is_count_higher(peer.reliable_client_count,
                          peer.lossy_client_ids.empty()
                              ? self.heard_client_count
@@ -164,10 +191,11 @@ std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerSta
     if (spare_lead_ && spare_lead_->member == standby->member)
       client_deficit_time_ = spare_lead_->start_time;
   }
+  is_deficit_from_loss_ = !hears_more_reliable_clients(*standby, self);
   const Duration min_duration =
       std::max({context_.options.failure_timeout,
                 is_deficit_from_new_client_ ? kMaxReconnectionSpread : Duration{},
-                hears_more_reliable_clients(*standby, self) ? Duration{} : kUnreliableDeficitTime});
+                is_deficit_from_loss_ ? get_lossy_deficit_time(*standby) : Duration{}});
   if (now < backoff_end_time_ ||
       context_.clock.get_time_since(*client_deficit_time_) <= min_duration) {
     return std::nullopt;
@@ -177,7 +205,12 @@ std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerSta
                      self.heard_client_count);
 }
 
-void SwitchoverPolicy::record_success() { end_attempt(); }
+void SwitchoverPolicy::record_success() {
+  if (is_due_for_clients_ && is_deficit_from_loss_) {
+    handover_memory_end_time_ = context_.loop.get_time() + kHandoverMemoryTime;
+  }
+  end_attempt();
+}
 
 void SwitchoverPolicy::record_failure(std::string cause) {
   // If the store was the obstacle, the difference has lasted long enough already.

@@ -16,7 +16,8 @@ namespace holdfast {
 // Each handover by the last rule strictly raises the number of clients that the primary hears, so
 // under lasting cuts it does not repeat; one that fails backs off. Packet loss changes the numbers
 // all the time, so clients that lose packets on their way to the standby too are left out of both.
-// A difference that only they make must last much longer.
+// A difference that only they make must last longer, and much longer if it would undo such a
+// handover.
 class SwitchoverPolicy {
  public:
   // Counts the clients that this node hears, except those in the argument.
@@ -52,6 +53,11 @@ class SwitchoverPolicy {
   // Returns whether `spare` should become the standby, and then the primary, because unlike the
   // standby it hears more clients than this node.
   [[nodiscard]] bool is_closer_to_clients(const Member& spare) const;
+  // Returns whether this node has handed over toward lossy clients, and has had some within 10
+  // minutes.
+  [[nodiscard]] bool has_handed_over_for_loss() const {
+    return context_.loop.get_time() < handover_memory_end_time_;
+  }
   [[nodiscard]] bool is_stopping() const { return is_stopping_; }
   [[nodiscard]] bool is_resigning() const {
     return context_.loop.get_time() < resignation_end_time_;
@@ -67,6 +73,9 @@ class SwitchoverPolicy {
   [[nodiscard]] bool hears_more_reliable_clients(const PeerStatus& peer,
                                                  const PeerStatus& self) const;
   [[nodiscard]] bool hears_more_clients(const PeerStatus& peer, const PeerStatus& self) const;
+  [[nodiscard]] Duration get_lossy_deficit_time(const PeerStatus& standby) const;
+  void track_lossy_clients(const PeerStatus& self, const PeerStatus* standby,
+                           const std::vector<PeerStatus>& live_peers);
   void track_spare_clients(const Configuration& configuration, const PeerStatus& self,
                            const std::vector<PeerStatus>& live_peers);
   std::optional<std::string> compare_client_counts(const PeerStatus& self,
@@ -84,7 +93,12 @@ class SwitchoverPolicy {
   bool is_stopping_ = false;
   std::optional<TimePoint> client_deficit_time_;  // Since when the standby hears more clients.
   bool is_deficit_from_new_client_ = false;       // Rather than from one that this node lost.
+  bool is_deficit_from_loss_ = false;             // Only lossy clients make the difference.
   TimePoint last_deficit_time_;
+  // Every other node that has clients reports lossy ones. Otherwise the fault is in a node's link.
+  bool is_loss_at_clients_ = false;
+  TimePoint lossy_client_heard_time_;  // When this node last heard one that the standby reports.
+  TimePoint handover_memory_end_time_;
   std::uint32_t previous_client_count_ = 0;
   std::optional<SpareLead> spare_lead_;
   bool is_due_for_clients_ = false;

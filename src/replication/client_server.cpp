@@ -244,14 +244,10 @@ void ClientServer::detect_packet_loss() {
   absl::erase_if(lossy_end_times_by_client_id_,
                  [&](const auto& entry) { return entry.second <= now; });
   for (Peer& peer : fast_peers_) {
-    if (status_.state != ServingState::kNotPrimary) {
-      peer.lost_packet_count.reset();
-      continue;
-    }
     // A connection that is cut retransmits too.
     if (now - peer.connection->get_last_receive_time() > 2 * options_.heartbeat_interval) continue;
     const std::uint32_t count = peer.connection->count_lost_packets();
-    if (std::exchange(peer.lost_packet_count, count).value_or(count) == count) continue;
+    if (std::exchange(peer.lost_packet_count, count) == count) continue;
     TimePoint& end_time = lossy_end_times_by_client_id_[peer.hello->client_id];
     end_time = std::min(std::max(end_time, now) + kLossMemoryTime, now + kMaxLossMemoryTime);
   }

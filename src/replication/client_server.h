@@ -78,8 +78,7 @@ class ClientServer {
       absl::FunctionRef<bool(TimePoint)> is_recent,
       const std::vector<ClientId>& excluded_ids = {}) const;
   // Returns the clients whose connections have lost packets lately, also those that have closed
-  // since, in ascending order. A primary looks for no losses, because heavy traffic has some on any
-  // network.
+  // since, in ascending order.
   [[nodiscard]] std::vector<ClientId> list_lossy_clients() const;
 
  private:
@@ -96,7 +95,7 @@ class ClientServer {
     bool accepts_promotion_notices = false;
     bool accepts_fragments = false;
     SilenceDetector silence_detector;
-    std::optional<std::uint32_t> lost_packet_count = 0;  // At the last check. Absent on a primary.
+    std::uint32_t lost_packet_count = 0;  // At the last check.
   };
   using PeerList = boost::intrusive::list<Peer, boost::intrusive::constant_time_size<false>>;
 

@@ -4,8 +4,9 @@ import itertools
 import time
 from contextlib import contextmanager
 
+import pytest
 from history_checker import STALL_BOUND_S
-from network_namespaces import list_two_way_links
+from network_namespaces import list_one_way_links, list_two_way_links
 from networked_cluster import GATEWAYS
 from postgres_tools import start_call
 
@@ -66,6 +67,21 @@ def test_lossy_primary_stalls_no_statement_beyond_the_bound(networked_cluster):
         win_count += count_evictions(cluster, primary) > eviction_count
         cluster.network.set_dropped_links([])
     assert win_count <= trial_count // 2
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="etcd can keep a lossy leader")
+def test_lossy_machine_with_a_member_and_the_etcd_leader_is_replaced_in_time(networked_cluster):
+    cluster = networked_cluster
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE notes (body text)")
+    for _ in range(5):
+        cluster.wait_until_all_nodes_follow()
+        names = [cluster.find_node("primary").name, cluster.find_etcd_leader()]
+        links = list_one_way_links(names, set(cluster.hosts) - set(names))
+        cluster.network.set_dropped_links([], list_loss_conditions(cluster, links, percent=60))
+        duration_s = max(measure_inserts(connection, duration_s=2))
+        cluster.network.set_dropped_links([])
+        assert duration_s <= STALL_BOUND_S
 
 
 def test_lossy_gateway_causes_at_most_one_handover(networked_cluster):

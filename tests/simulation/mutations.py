@@ -170,6 +170,15 @@ MUTATIONS = {
             "client_deficit_time_",
         )
     ],
+    "lossy clients that all fall silent get an early handover": [
+        ("failover/switchover_policy.cpp", "return is_cut &&", "return false &&")
+    ],
+    "an early handover for lossy clients is not undone": [
+        ("failover/switchover_policy.cpp", "!standby.has_handed_over_for_loss", "true")
+    ],
+    "loss that one node reports is not the fault of the clients": [
+        ("failover/switchover_policy.cpp", "if (!is_loss_at_clients_)", "if (false)")
+    ],
     "a lossy client does not count for a handover": [
         ("replication/client_server.cpp", "== 0) detect_packet_loss();", "== 0) {}")
     ],

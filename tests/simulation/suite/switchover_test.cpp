@@ -204,6 +204,38 @@ TEST_F(SwitchoverTest, ClientWithPacketLossThatLosesThePrimaryKeepsItsSession) {
   expect_commit_within(seconds(9));
 }
 
+TEST_F(SwitchoverTest, ClientWithPacketLossThatLosesThePrimaryGetsAPromptHandover) {
+  std::list<BlockingClient> other_threads;
+  for (int count = 0; count < 3; ++count) other_threads.emplace_back(cluster, "app");
+  cluster.world.clock.run_for(seconds(1));
+  cluster.world.network.set_link_faults("app", {.loss_probability = 0.1});
+  cluster.world.clock.run_for(seconds(10));
+  cut_link("app", cluster.pair.find_node(Role::kPrimary)->get_name());
+  expect_commit_within(seconds(3));
+}
+
+TEST_F(SwitchoverTest, EarlierLossAtOneFollowerDelaysNoHandover) {
+  const BlockingClient other_client(cluster, "other");
+  cluster.world.clock.run_for(seconds(1));
+  cluster.world.etcd.faults.is_dropping_writes = true;  // The standby keeps its role.
+  cluster.world.network.set_link_faults(standby->get_name(), {.loss_probability = 0.15});
+  cluster.world.clock.run_for(seconds(4));
+  cluster.world.network.set_link_faults(standby->get_name(), {});
+  cluster.world.clock.run_for(seconds(2));
+  cluster.world.etcd.faults.is_dropping_writes = false;
+  ASSERT_EQ(cluster.pair.find_node(Role::kStandby), standby);
+  cut_link("app", primary->get_name());
+  expect_commit_within(seconds(1));
+}
+
+TEST_F(SwitchoverTest, SingleClientWithHeavyPacketLossCausesAtMostOneHandover) {
+  cluster.world.network.set_link_faults("app", {.loss_probability = 0.15});
+  cluster.world.clock.run_for(seconds(5));
+  const Epoch epoch = cluster.world.etcd.get_configuration()->epoch;
+  cluster.world.clock.run_for(seconds(300));
+  EXPECT_LE(to_integer(cluster.world.etcd.get_configuration()->epoch), to_integer(epoch) + 2);
+}
+
 TEST_F(SwitchoverTest, EachOfSeveralCutsFromThePrimaryCausesAPromptHandover) {
   for (int count = 0; count < 4; ++count) {
     cluster.world.clock.run_for(seconds(2));
