@@ -20,10 +20,12 @@ index key. A fetch that has loaded a newer version therefore spools the rest of 
 | Keep the candidates, and fix the join order by the syntax | Changes the plans and the locks of queries that never pause, and misses `LATERAL` |
 | Skip a row that changed during a serializable fetch | After a wait, free seats would look sold out |
 
-**Cost.** Each pause mirrors the current row once more. A hash join under a `LIMIT` or above a row lock builds its table again in each fetch,
-and a fetch plans its query again once the cached plan has other statistics. An independent tester (a model) measured 100 to 270 ms for each
-`FETCH 1` with 200,000 hashed rows, against under 1 ms when the first fetch locked everything. A large subquery in a filter had that cost too; now the
-filtered rows are spooled, unless there is a `LIMIT`.
+The first version built a hash table or a large subquery again in each fetch. An independent tester (a model) measured 100 to 270 ms for each
+`FETCH 1` with 200,000 such rows. Now the second fetch stores a hash table of 4,096 rows or more in 256 partitions, of which later ones load those
+that they probe, and the rows that a large subquery filters are spooled unless there is a `LIMIT`. The same fetches then took 0.2 to 0.7 ms (median of 11, busy machine).
+
+**Cost.** Each pause mirrors the current row once more, a stored hash table counts toward the session's memory, and a fetch plans its query again
+once the cached plan has other statistics.
 [transactions.md](../../docs/transactions.md#what-is-locked) lists the plans that still cannot pause.
 
 **Tests.** `test_generated_cursors.py`, `test_paused_queries_match_postgres` and `paused_operators.txt`. The queries of

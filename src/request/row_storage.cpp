@@ -56,6 +56,11 @@ void StoringSink::keep_spool(sql::SpoolId spool_id) {
     entry->second.is_kept = true;
 }
 
+void StoringSink::rewind_spool(sql::SpoolId spool_id) {
+  InputSpool& spool = input_spools_[spool_id];
+  spool = {{spool.first_chunk_id, spool.unread_rows.end_chunk_id}, spool.first_chunk_id};
+}
+
 std::optional<std::string_view> StoringSink::read_spooled_row(sql::SpoolId spool_id) {
   InputSpool& spool = input_spools_[spool_id];
   SpooledRows& rows = spool.unread_rows;

@@ -38,6 +38,7 @@ class StoringSink final : public sql::DeferringRowSink {
   [[nodiscard]] bool has_row_limit() const override { return consumer_.has_row_limit(); }
   void append_spooled_row(sql::SpoolId spool_id, std::string_view row) override;
   void keep_spool(sql::SpoolId spool_id) override;
+  void rewind_spool(sql::SpoolId spool_id) override;
   std::optional<std::string_view> read_spooled_row(sql::SpoolId spool_id) override;
 
   [[nodiscard]] bool returns_rows() const {

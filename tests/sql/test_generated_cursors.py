@@ -24,6 +24,24 @@ def test_a_cursor_locks_exactly_the_fetched_rows(cluster, seed):
     check_locking_cursors(cluster.uri, seed, cursor_count=100, change_primary=change_primary)
 
 
+def test_a_large_hash_table_keeps_its_rows_across_fetches_and_a_switchover(cluster):
+    with cluster.open_connection() as reader, reader.transaction():
+        reader.execute("CREATE TABLE cabin AS SELECT generate_series(1, 300) AS id")
+        reader.execute(
+            "DECLARE cabins CURSOR FOR SELECT id, n, time FROM (TABLE cabin FOR UPDATE) locked"
+            " LEFT JOIN (SELECT n, to_timestamp(0)::text AS time FROM generate_series(1, 9000) n)"
+            " numbers ON n / 2 = id"
+        )
+        rows = reader.execute("FETCH cabins").fetchall()
+        rows += reader.execute("FETCH 2 cabins").fetchall()
+        run_holdfast("switchover", "--all", "--data-dir", cluster.directory).check_returncode()
+        # A table that is built again has other times.
+        reader.execute("SET LOCAL TimeZone = 'Asia/Tokyo'")
+        while batch := reader.execute("FETCH 7 cabins").fetchall():
+            rows += batch
+    assert rows == [(n // 2, n, rows[0][2]) for n in range(2, 602)]
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="a window operator cannot save its state")
 def test_a_window_above_a_locking_subquery_locks_only_fetched_rows(cluster):
     query = "SELECT id FROM berth FOR UPDATE SKIP LOCKED"

@@ -154,6 +154,7 @@ class KeyTable {
       : runtime_(&runtime), keys_(runtime), buckets_(runtime) {}
 
   [[nodiscard]] std::size_t get_key_count() const { return keys_.get_row_count(); }
+  [[nodiscard]] std::string_view get_key(std::size_t index) const { return keys_.get_row(index); }
   [[nodiscard]] std::optional<std::size_t> find_key(std::string_view key) const;
   Insertion insert_key(std::string_view key);
   void clear() {

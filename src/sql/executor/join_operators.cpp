@@ -1,3 +1,7 @@
+#include <xxhash.h>
+
+#include <bitset>
+
 #include "sql/executor/locked_rows.h"
 #include "sql/executor/plan_executor.h"
 
@@ -115,6 +119,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
       : JoinOperator(node, executor),
         keeps_unmatched_inner_(node.kind == JoinKind::kRight || node.kind == JoinKind::kFull),
         spool_id_(executor.allocate_spool_id()),
+        first_partition_id_(executor.allocate_spool_id(kPartitionCount)),
         keys_(runtime_),
         arena_(runtime_),
         first_rows_(runtime_),
@@ -125,7 +130,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   void start_rows() override {
-    if (!node_.is_inner_reusable) finish_execution();
+    if (!node_.is_inner_reusable || is_partitioned_) finish_execution();
     ++start_number_;
     unmatched_row_index_.reset();
     start_outer_rows();
@@ -142,11 +147,32 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   void finish_execution() override {
-    is_built_ = is_reading_spool_ = false;
+    is_built_ = is_reading_spool_ = is_partitioned_ = false;
     probe_count_ = 0;
     trim_scratch_string(inner_key_);
     clear_table();
     trim_scratch_string(scratch_);
+  }
+
+  // A large table that a second fetch has built is stored in partitions by key, so that each later
+  // fetch loads only those that it probes.
+  bool save_state(PausedState& state) override {
+    constexpr std::size_t kMinPartitionedRowCount = 4096;
+    const bool has_partitions =
+        is_partitioned_ || (is_built_ && executor_.is_resuming() &&
+                            first_rows_.size() + other_rows_.size() >= kMinPartitionedRowCount);
+    append_encoded(state.bytes, has_partitions);
+    if (has_partitions)
+      state.spool_writes.emplace_back(
+          [this] { is_partitioned_ ? keep_partitions() : write_partitions(); });
+    return JoinOperator::save_state(state);
+  }
+
+  void resume_rows(Decoder& state) override {
+    is_built_ = is_partitioned_ = state.read_value<bool>();
+    loaded_partitions_.reset();
+    unmatched_row_index_.reset();
+    JoinOperator::resume_rows(state);
   }
 
   bool save_matches(PausedState& state) {
@@ -171,6 +197,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     is_reading_inner_ = has_key && !is_built_;
     if (is_reading_inner_) inner_.start_rows();
     if (!has_key || !is_built_) return;
+    if (is_partitioned_) load_partition(get_partition(scratch_));
     if (const std::optional<std::size_t> index = keys_.find_key(scratch_)) {
       next_row_ = &first_rows_[*index];
     }
@@ -204,6 +231,60 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     std::uint64_t matched_start_number = 0;  // The last start in which the row had a match.
   };
 
+  static constexpr SpoolId kPartitionCount = 256;
+  using PartitionRow = std::pair<std::string_view, std::string_view>;  // The key and the values.
+
+  static SpoolId get_partition(std::string_view key) {
+    return XXH3_64bits(key.data(), key.size()) % kPartitionCount;
+  }
+
+  void write_partitions() {
+    // For each key, the next one of its partition. Index 0 ends a list, so all are offset by 1.
+    ChunkedVector<std::size_t> next_key_numbers(runtime_);
+    std::vector<std::size_t> first_key_numbers(kPartitionCount);
+    for (std::size_t index = 0; index < keys_.get_key_count(); ++index) {
+      runtime_.check_interrupts();
+      next_key_numbers.push_back(
+          std::exchange(first_key_numbers[get_partition(keys_.get_key(index))], index + 1));
+    }
+    for (SpoolId partition = 0; partition < kPartitionCount; ++partition) {
+      for (std::size_t number = first_key_numbers[partition]; number != 0;
+           number = next_key_numbers[number - 1]) {
+        for (const InnerRow* row = &first_rows_[number - 1]; row != nullptr; row = row->next) {
+          runtime_.check_interrupts();
+          executor_.get_spools().append_spooled_row(
+              first_partition_id_ + partition,
+              encode_value(PartitionRow(keys_.get_key(number - 1), row->values)));
+        }
+      }
+    }
+    next_key_numbers.clear();
+  }
+
+  void keep_partitions() {
+    for (SpoolId partition = 0; partition < kPartitionCount; ++partition) {
+      executor_.get_spools().rewind_spool(first_partition_id_ + partition);
+      executor_.get_spools().keep_spool(first_partition_id_ + partition);
+    }
+  }
+
+  void load_partition(SpoolId partition) {
+    if (loaded_partitions_[partition]) return;
+    while (const auto row =
+               executor_.get_spools().read_spooled_row(first_partition_id_ + partition)) {
+      const auto [key, values] = decode_value<PartitionRow>(*row);
+      insert_row(key, values);
+    }
+    loaded_partitions_.set(partition);
+  }
+
+  void insert_row(std::string_view key, std::string_view values) {
+    const KeyTable::Insertion insertion = keys_.insert_key(key);
+    InnerRow& row = store_row(insertion.is_new ? first_rows_ : other_rows_, values);
+    InnerRow* previous_row = std::exchange(first_rows_[insertion.index].last, &row);
+    if (previous_row != nullptr) previous_row->next = &row;
+  }
+
   bool read_spooled_match() {
     while (const auto row = executor_.get_spools().read_spooled_row(spool_id_)) {
       restore_slots(*row, slots_, node_.inner_slots);
@@ -229,12 +310,9 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     while (inner_.read_next()) {
       inner_key_.clear();
       if (evaluator_.append_key_values(inner_key_, node_.inner_keys)) {
-        const KeyTable::Insertion insertion = keys_.insert_key(inner_key_);
-        InnerRow& row = store_row(insertion.is_new ? first_rows_ : other_rows_);
-        InnerRow* previous_row = std::exchange(first_rows_[insertion.index].last, &row);
-        if (previous_row != nullptr) previous_row->next = &row;
+        insert_row(inner_key_, encode_inner_row());
       } else if (keeps_unmatched_inner_) {
-        store_row(other_rows_);
+        store_row(other_rows_, encode_inner_row());
       }
     }
     is_built_ = true;
@@ -247,10 +325,14 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     arena_.clear();
   }
 
-  InnerRow& store_row(ChunkedVector<InnerRow>& rows) {
+  std::string_view encode_inner_row() {
     scratch_.clear();
     append_slots(scratch_, slots_, node_.inner_slots);
-    rows.push_back({arena_.copy_bytes(scratch_)});
+    return scratch_;
+  }
+
+  InnerRow& store_row(ChunkedVector<InnerRow>& rows, std::string_view values) {
+    rows.push_back({arena_.copy_bytes(values)});
     return rows[rows.size() - 1];
   }
 
@@ -270,6 +352,9 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
 
   const bool keeps_unmatched_inner_;
   const SpoolId spool_id_;
+  const SpoolId first_partition_id_;
+  bool is_partitioned_ = false;  // The table has only `loaded_partitions_`.
+  std::bitset<kPartitionCount> loaded_partitions_;
   bool is_reading_spool_ = false;  // It has the inner rows with the current outer row's key.
   bool is_built_ = false;
   std::uint32_t probe_count_ = 0;

@@ -30,6 +30,8 @@ class DeferringRowSink : public RowSink {
   virtual void append_spooled_row(SpoolId spool_id, std::string_view row) = 0;
   // Keeps the unread rows of a spool for the next execution. Otherwise they are discarded.
   virtual void keep_spool(SpoolId spool_id) = 0;
+  // Makes the rows unread that this execution has read, if no earlier one has read any.
+  virtual void rewind_spool(SpoolId spool_id) = 0;
   // Returns the next row that the previous execution has kept. It is valid until this one ends.
   virtual std::optional<std::string_view> read_spooled_row(SpoolId spool_id) = 0;
 };

@@ -98,7 +98,10 @@ class PlanExecutor final : private SubqueryEvaluator {
   void set_current_key(std::string_view key) { current_key_ = key; }
   [[nodiscard]] bool is_resuming() const { return is_resuming_; }
   // For the constructor of an operator that may store rows at a pause.
-  SpoolId allocate_spool_id() { return ++last_spool_id_; }
+  // Returns the first of `count` consecutive ids.
+  SpoolId allocate_spool_id(SpoolId count = 1) {
+    return std::exchange(last_spool_id_, last_spool_id_ + count) + 1;
+  }
   // Precondition: the execution pauses, or has resumed, by the state of its operators.
   [[nodiscard]] DeferringRowSink& get_spools() const { return *deferring_sink_; }
   // A LIMIT calls this from append_locked_rows(), if it counts locked rows.
