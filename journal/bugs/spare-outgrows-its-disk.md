@@ -16,7 +16,8 @@ reloads only once.
 **Failed attempts.** The first version copied instead of each second reload. When the primary's checkpoint held the same undo, the
 spare transferred all data twice every 2 s. The second kept calling the data corrupt after the primary had died. A tester of this fix
 (a model) showed that recovery and `promote` then refused the only copy of every commit. The node now opens its files again as soon as
-it hears no primary.
+it hears no primary. The same tester found that after any forced promotion the files counted as superseded, and so were never removed;
+the node now remembers the epoch in which its log ended.
 
 **Cost.** While it waits for the copy, the node cannot become a standby, and `status` calls its data corrupt.
 

@@ -11,6 +11,7 @@ ReplicaResources::ReplicaResources(NodeContext& context, ClientServer& clients,
 void ReplicaResources::open_data() {
   HOLDFAST_CHECK(!data_);
   has_opened_log_ = false;
+  closed_end_epoch_ = {};
   data_ = LocalData::open_directory(context_);
   condition_ = data_ ? DataCondition::kIntact : DataCondition::kEmpty;
   if (data_) source_ = std::make_unique<StreamSource>(context_, *data_);
@@ -25,6 +26,7 @@ void ReplicaResources::open_log() {
 }
 
 void ReplicaResources::end_incarnation() {
+  if (has_log()) closed_end_epoch_ = data_->get_log().get_end_position().epoch;
   if (primary_) primary_->stop_serving();
   if (source_) source_->close_connections();
   receiver_.reset();

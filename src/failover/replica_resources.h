@@ -53,6 +53,8 @@ class ReplicaResources {
   void handle_tick(Lsn needed_lsn);
 
   [[nodiscard]] LogDescription describe_log() const;
+  // Returns the epoch at which the log ended when its incarnation did, or 0 after open_data().
+  [[nodiscard]] Epoch get_closed_end_epoch() const { return closed_end_epoch_; }
   // Returns whether the data is corrupt and open_log() has not been tried.
   [[nodiscard]] bool can_open_log() const {
     return condition_ == DataCondition::kCorrupt && !has_opened_log_;
@@ -74,6 +76,7 @@ class ReplicaResources {
   ReplicatedStateFactory create_state_;
   DataCondition condition_ = DataCondition::kClosed;
   bool has_opened_log_ = false;
+  Epoch closed_end_epoch_{};
   Position ticked_position_;
   std::optional<WallTime> last_frame_time_;
   bool has_ended_ = false;  // The open data belongs to an earlier incarnation.

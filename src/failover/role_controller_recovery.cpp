@@ -118,8 +118,11 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
       if (peer.member == copy.source) log = peer.log;
     }
   }
+  // Corrupt files have no description, but this process may have seen them follow the promotion.
+  const bool keeps_old_files =
+      copy.keeps_old_files && resources_.get_closed_end_epoch() < configuration_.forced_epoch;
   const auto can_remove_old_data = [&] {
-    return !copy.keeps_old_files && is_data_dispensable(log, peers_.get_live_statuses());
+    return !keeps_old_files && is_data_dispensable(log, peers_.get_live_statuses());
   };
   const std::unique_ptr<CheckpointImporter> importer = fetch_data_copy(
       context_, copy.source,
@@ -130,7 +133,7 @@ void RoleController::execute_transition(const transition::CopyData& copy) {
     return;
   }
   discard_state();
-  if (copy.keeps_old_files) {
+  if (keeps_old_files) {
     if (const auto prefix = set_aside_data(context_.disk, configuration_.forced_epoch)) {
       context_.logger.warn(
           "kept the old files as \"{}*\", because they may hold commits that the forced promotion "

@@ -310,9 +310,17 @@ def test_follower_that_has_outgrown_its_disk_can_be_promoted(create_cluster, mon
     assert count_rows(cluster, "imports") == row_count
 
 
-def test_spare_copies_the_data_if_its_own_outgrows_the_disk(create_cluster, monkeypatch):
+@pytest.mark.parametrize("was_promoted", [False, True])
+def test_spare_copies_the_data_if_its_own_outgrows_the_disk(
+    create_cluster, monkeypatch, was_promoted
+):
     """The spare has no space for the changed pages beside the old ones, but enough for a copy."""
     cluster = create_small_pool_cluster(create_cluster, monkeypatch, spare_count=1)
+    if was_promoted:
+        wait_until_settled(cluster)
+        kill_nodes(cluster, [cluster.find_node("primary"), cluster.find_node("standby")])
+        assert run_promote(cluster, "--force").returncode == 0
+        cluster.start_processes()
     connection = cluster.open_connection()
     row_count = load_rows(connection, 1000, 60 << 20)
     spare = cluster.find_node("spare")
