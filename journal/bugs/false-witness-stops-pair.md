@@ -26,7 +26,11 @@ without a valid signature. A notice that arrives before the record waits for it,
 The signature replaces the field `data_id`: 16 bits of the id, and 48 of the HMAC. A client returns that field unchanged, so the protocol version stays, and
 gateways of earlier releases remain witnesses. They keep the last notice that they received instead of the highest.
 
-**Limits.** A notice from before the upgrade has no signature. So members' disks and etcd that all return to before the upgrade are not noticed by a gateway.
+A tester of the fix (a model) returned the disks and etcd to snapshots from before the upgrade. The nodes drew another key, ignored the gateway, and served without a commit.
+The old data has no stable secret from which to derive a key. So a node that has seen a record without a key checks no signature for 10 minutes
+(`test_gateway_is_a_witness_after_a_return_to_a_record_without_a_key`).
+
+**Limits.** A false notice works in those 10 minutes, which also follow the upgrade. After them, a gateway with an earlier key is no witness.
 A holder of these credentials can still withhold a true notice, or crowd it out while a starting node waits for its record.
 
 **Cost.** One HMAC on the write thread for each publication. Its effect on throughput was not measured. The record has an optional field.

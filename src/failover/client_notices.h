@@ -10,7 +10,9 @@
 namespace holdfast {
 
 // Passes on the clients' notices that have a valid signature, and drops the others. A notice that
-// arrives before the pair's key is known waits for it.
+// arrives before the record waits for it. A record without a key may be from a snapshot that
+// precedes the key of the clients' notices, so for a while after such a record, the signature is
+// not checked.
 class ClientNotices {
  public:
   using Notice = std::variant<CommitNotice, PromotionNotice>;
@@ -24,6 +26,7 @@ class ClientNotices {
   void verify_pending_notices();
 
  private:
+  [[nodiscard]] bool is_accepted(std::uint64_t signature, std::uint64_t expected_signature) const;
   void verify_notice(const CommitNotice& notice);
   void verify_notice(const PromotionNotice& notice);
 
@@ -31,6 +34,7 @@ class ClientNotices {
   ConfigurationTracker& tracker_;
   WitnessedCommits& commits_;
   std::deque<Notice> pending_notices_;
+  TimePoint unchecked_end_time_ = TimePoint::min();
 };
 
 }  // namespace holdfast

@@ -1,5 +1,6 @@
 """A pair does not serve without a commit that etcd, a node or a gateway has seen."""
 
+import json
 import os
 import shutil
 import signal
@@ -23,6 +24,7 @@ from recovery_tools import (
     wait_for_last_commit,
     wait_for_promotion,
 )
+from released_data import PAIR_KEY, read_etcd_value, write_etcd_value
 
 
 def expect_refusal(node):
@@ -189,6 +191,19 @@ def test_gateway_refuses_a_primary_without_a_commit_that_it_saw(create_cluster):
         cluster.open_connection(connect_timeout=2)
     assert "which a client has seen" in wait_for_promotion(cluster).stdout
     assert list_sales(cluster) == [1]
+
+
+def test_gateway_is_a_witness_after_a_return_to_a_record_without_a_key(create_cluster):
+    cluster = create_cluster(spares=0)
+    nodes = commit_around_member_snapshots(cluster)
+    kill_nodes(cluster, nodes)
+    restore_snapshots(cluster)
+    record = json.loads(read_etcd_value(cluster, PAIR_KEY))
+    del record["notice_key"]
+    write_etcd_value(cluster, PAIR_KEY, json.dumps(record))
+
+    with run_nodes(cluster, nodes):
+        wait_until(lambda: "which a client has seen" in run_promote(cluster).stdout, timeout_s=15)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="no running process has seen the last commit")
