@@ -14,6 +14,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredAssignment, pair_name, self, peers)
 
 namespace {
 
+// Longer than all timeouts of `holdfast promote` between its inspection and its write.
+constexpr Duration kMaxPromotionDuration = std::chrono::minutes(2);
+
 // The file is one block: a line with the record and one with the assignment, each followed by a
 // line with its checksum, and zeros.
 struct alignas(kDiskBlockSize) Block {
@@ -43,10 +46,11 @@ std::string read_file_text(Disk& disk) {
 
 // An assignment that does not fit is cut off, and then reads as absent.
 void write_record_file(Disk& disk, const Configuration& record,
-                       const StoredAssignment& assignment) {
+                       const std::optional<StoredAssignment>& assignment) {
   const auto block = std::make_unique<Block>();
-  (add_checksum(format_configuration(record)) + add_checksum(nlohmann::json(assignment).dump()))
-      .copy(block->text.data(), block->text.size());
+  std::string text = add_checksum(format_configuration(record));
+  if (assignment) text += add_checksum(nlohmann::json(*assignment).dump());
+  text.copy(block->text.data(), block->text.size());
   disk.open_file(kRecordFileName)->write_and_sync_at(0, std::as_bytes(std::span(block->text)));
   disk.sync_directory();
 }
@@ -86,35 +90,62 @@ std::optional<StoredAssignment> read_stored_assignment(Disk& disk) {
 
 RecordFile::RecordFile(NodeContext& context, const ReplicaResources& resources,
                        const ConfigurationTracker& tracker)
-    : task_(context.scheduler.start_task([this, &context, &resources, &tracker] {
-        const std::string text = read_file_text(context.disk);
-        record_ = parse_record_file(text);
-        std::optional<StoredAssignment> assignment = parse_assignment(text);
-        const auto is_write_due = [&] {
-          if (!tracker.get_latest()) return false;
-          if (!is_copy_outdated(record_, tracker.get_latest()->configuration) && assignment &&
-              assignment->pair_name == context.options.pair_name &&
-              assignment->self.address == context.options.peer_address &&
-              assignment->peers == context.options.peers) {
-            return false;
-          }
-          const LogDescription log = resources.describe_log();
-          // A directory without data stays empty, so that its node can return to the pool.
-          return log.condition == DataCondition::kIntact && log.data_id == tracker.get_data_id();
-        };
-        const auto has_standby = [&] { return tracker.get_latest()->configuration.standby; };
-        while (true) {
-          context.role_event.wait_until(is_write_due);
-          // The write must not delay the syncs of an admission, which usually follows at once.
-          const TimePoint deadline = context.loop.get_time() + context.options.failure_timeout;
-          while (!has_standby() && context.role_event.wait_until_deadline(deadline)) {
-          }
-          if (!is_write_due()) continue;
-          const Configuration& latest = tracker.get_latest()->configuration;
-          if (is_copy_outdated(record_, latest)) record_ = latest;
-          assignment = make_assignment(context.options);
-          write_record_file(context.disk, *record_, *assignment);
-        }
-      })) {}
+    : context_(context),
+      tracker_(tracker),
+      task_(context.scheduler.start_task([this, &resources] { write_changes(resources); })) {}
+
+void RecordFile::suspend_assignment() {
+  suspension_end_time_ = context_.loop.get_time() + kMaxPromotionDuration;
+  context_.role_event.notify_all();
+  context_.role_event.wait_until([this] { return !may_have_assignment_; });
+}
+
+bool RecordFile::is_assignment_suspended() const {
+  return suspension_end_time_ &&
+         !tracker_.was_writable_within(context_.loop.get_time() - *suspension_end_time_);
+}
+
+void RecordFile::write_changes(const ReplicaResources& resources) {
+  const std::string text = read_file_text(context_.disk);
+  record_ = parse_record_file(text);
+  std::optional<StoredAssignment> assignment = parse_assignment(text);
+  const auto is_removal_due = [&] { return assignment && is_assignment_suspended(); };
+  const auto is_update_due = [&] {
+    if (!tracker_.get_latest()) return false;
+    const ReplicaOptions& options = context_.options;
+    const bool is_assignment_current =
+        is_assignment_suspended() ||
+        (assignment && assignment->pair_name == options.pair_name &&
+         assignment->self.address == options.peer_address && assignment->peers == options.peers);
+    if (is_assignment_current && !is_copy_outdated(record_, tracker_.get_latest()->configuration)) {
+      return false;
+    }
+    const LogDescription log = resources.describe_log();
+    // A directory without data stays empty, so that its node can return to the pool.
+    return log.condition == DataCondition::kIntact && log.data_id == tracker_.get_data_id();
+  };
+  while (true) {
+    may_have_assignment_ = assignment.has_value();
+    context_.role_event.wait_until([&] { return is_removal_due() || is_update_due(); });
+    // The write must not delay the syncs of an admission, which usually follows at once.
+    const TimePoint deadline = context_.loop.get_time() + context_.options.failure_timeout;
+    while (!is_removal_due() && tracker_.get_latest() &&
+           !tracker_.get_latest()->configuration.standby &&
+           context_.role_event.wait_until_deadline(deadline)) {
+    }
+    if (is_update_due()) {
+      const Configuration& latest = tracker_.get_latest()->configuration;
+      if (is_copy_outdated(record_, latest)) record_ = latest;
+    } else if (!is_removal_due()) {
+      continue;
+    }
+    assignment.reset();
+    if (!is_assignment_suspended()) {
+      assignment = make_assignment(context_.options);
+      may_have_assignment_ = true;
+    }
+    write_record_file(context_.disk, *record_, assignment);
+  }
+}
 
 }  // namespace holdfast

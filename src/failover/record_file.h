@@ -37,9 +37,19 @@ class RecordFile {
              const ConfigurationTracker& tracker);
 
   [[nodiscard]] const std::optional<Configuration>& get_record() const { return record_; }
+  // Removes the assignment from the file, until the store has answered so much later that a forced
+  // promotion which starts now would be known. Suspends until that is durable.
+  void suspend_assignment();
 
  private:
+  void write_changes(const ReplicaResources& resources);
+  [[nodiscard]] bool is_assignment_suspended() const;
+
+  NodeContext& context_;
+  const ConfigurationTracker& tracker_;
   std::optional<Configuration> record_;
+  std::optional<TimePoint> suspension_end_time_;
+  bool may_have_assignment_ = true;
   Task task_;
 };
 

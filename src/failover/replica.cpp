@@ -266,18 +266,24 @@ void Replica::Implementation::handle_peer_request(const PeerRequest& request,
 
 // Runs in a task. The controller may be replaced whenever it suspends.
 AdminReply Replica::Implementation::handle_admin_request(const AdminRequest& request) {
-  return std::visit(
-      Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); },
-                 [&](const SwitchoverRequest&) { return run_switchover(); },
-                 [&](const InspectionRequest&) -> AdminReply { return inspect_node(); },
-                 [&](const BackupRequest& backup) -> AdminReply {
-                   try {
-                     return resources_.wait_for_backup_piece(backup);
-                   } catch (const std::runtime_error& error) {
-                     return AdminError{error.what()};
-                   }
-                 }},
-      request);
+  return std::visit(Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); },
+                               [&](const SwitchoverRequest&) { return run_switchover(); },
+                               [&](const InspectionRequest&) -> AdminReply {
+                                 NodeInspection inspection = inspect_node();
+                                 // After a restart, this node must not renew a lease before it has
+                                 // read the record.
+                                 if (!inspection.status.is_primary && !inspection.hears_primary)
+                                   record_file_.suspend_assignment();
+                                 return inspection;
+                               },
+                               [&](const BackupRequest& backup) -> AdminReply {
+                                 try {
+                                   return resources_.wait_for_backup_piece(backup);
+                                 } catch (const std::runtime_error& error) {
+                                   return AdminError{error.what()};
+                                 }
+                               }},
+                    request);
 }
 
 NodeInspection Replica::Implementation::inspect_node() const {

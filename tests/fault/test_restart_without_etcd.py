@@ -1,9 +1,11 @@
 """A node that restarts while etcd does not answer starts with its stored assignment."""
 
 import select
+import subprocess
 import time
 
-from holdfast_tools.cluster import wait_until
+import pytest
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
 from holdfast_tools.ports import HOST, reserve_ports
 from network_namespaces import list_two_way_links
 from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
@@ -36,7 +38,15 @@ def test_pair_serves_while_its_spare_restarts_without_etcd(networked_cluster):
         connection.execute("INSERT INTO sales VALUES (1)")
 
 
-def test_promoted_spare_that_restarts_without_etcd_renews_no_lease(networked_cluster):
+def inspect_nodes(cluster):
+    """A spare that dies after this cannot know whether the command has written a promotion."""
+    command = [HOLDFAST_PROGRAM, "promote", *cluster.list_common_options("administrator-local")]
+    with cluster.network.enter_host(GATEWAYS[0]):
+        subprocess.run(command, cwd=cluster.directory, check=True, timeout=30)
+
+
+@pytest.mark.parametrize("has_served", [False, True])
+def test_promoted_spare_that_restarts_without_etcd_renews_no_lease(networked_cluster, has_served):
     cluster = networked_cluster
     primary, standby, spare = (
         cluster.find_node(role).name for role in ("primary", "standby", "spare")
@@ -50,12 +60,16 @@ def test_promoted_spare_that_restarts_without_etcd_renews_no_lease(networked_clu
 
     cut_off_hosts_from_others()
     wait_until(lambda: cluster.fetch_node_status(spare)["activity"] == "waiting for a primary")
-    cluster.force_promotion()
+    if has_served:
+        cluster.force_promotion()
+    else:
+        inspect_nodes(cluster)
     cluster.kill_processes(spare)
     cut_off_hosts.append(spare)
     cut_off_hosts_from_others()
     cluster.start_process(spare)
-    wait_until(lambda: cluster.fetch_node_status(spare).get("pair"))
+    wait_until(lambda: cluster.fetch_node_status(spare))
+    time.sleep(LEASE_EXPIRY_S)
     assert not has_reply(connection, timeout_s=OBSERVATION_S + 1)
 
 
