@@ -111,6 +111,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A role with the name of the initial administrator was listed twice](bugs/administrator-listed-twice.md)
 - [A rolled-back ALTER SEQUENCE left the sequence behind values that it had issued](bugs/alter-sequence-rollback.md)
 - [ALTER TABLE ran each action to its end, in written order](bugs/alter-table-action-order.md)
+- [ALTER COLUMN TYPE dropped the implicit casts of columns in a CHECK or an index](bugs/altered-type-drops-operand-casts.md)
 - [An array from an int2vector started at 1 once it was stored or combined](bugs/array-lower-bound.md)
 - [A slow backup filled the disk of its source](bugs/backup-fills-its-source.md)
 - [A backup from a deposed primary lacked acknowledged commits](bugs/backup-from-deposed-primary.md)
@@ -124,6 +125,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a takeover, an acknowledged commit still held its locks](bugs/committed-locks-after-takeover.md)
 - [Concatenating text and an integer was refused in an index or a generated column](bugs/concatenation-not-immutable.md)
 - [Concurrent index builds, concurrent drops and VALIDATE CONSTRAINT blocked writers](bugs/concurrent-ddl-blocks-writers.md)
+- [A condition on a parameter did not guard a cast in the ON clause of an outer join](bugs/constant-guard-in-outer-join.md)
 - [A restore dropped a U+FEFF at the start of a table's first value](bugs/copy-drops-leading-byte-order-mark.md)
 - [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
 - [A cursor locked all rows at its first fetch if a join, a UNION or a LIMIT kept it from pausing](bugs/cursor-locked-rows-below-joins.md)
@@ -138,6 +140,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [PostgreSQL's dump of jsonb_extract_path was refused](bugs/dumped-variadic-path.md)
 - [A dumped view's column took the new name of a renamed enum type](bugs/dumped-view-column-follows-enum.md)
 - [A dumped view could return a newer column under another name, or not be restored](bugs/dumped-view-sees-newer-columns.md)
+- [The dump of a view over a join with an alias could not be restored after ADD COLUMN](bugs/dumped-view-with-join-alias.md)
 - [ON CONFLICT DO NOTHING waited for a transaction that only locked the row](bugs/duplicate-waits-for-row-locker.md)
 - [A cancel that overtook its request was lost in a takeover](bugs/early-cancel-lost-in-takeover.md)
 - [Conditions and arguments ran on rows that should not have reached them](bugs/early-evaluation.md)
@@ -158,11 +161,13 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A gateway used several times its memory_limit](bugs/gateway-uncounted-memory.md)
 - [Two gateways that had each lost another member tied, and the sessions of one ended](bugs/gateways-tie.md)
 - [An unrelated UPDATE changed a generated column](bugs/generated-column-recomputed.md)
+- [The SQL generator never produced the statements behind many wrong answers](bugs/generator-missed-statement-kinds.md)
 - [Errors still revealed the rows that a view hides](bugs/hidden-row-errors.md)
 - [The READ COMMITTED recheck skipped subqueries, outer joins and sorted outputs](bugs/incomplete-recheck.md)
 - [A primary with other time zone data corrupted an index on a local date](bugs/index-on-other-time-zone-rules.md)
 - [`INTERVAL $1 MINUTE` was accepted, and read its parameter as seconds](bugs/interval-parameter-loses-unit.md)
 - [The interval `02:30.0` was read as hours and minutes](bugs/interval-zero-fraction.md)
+- [One view of 0.1.0 that no longer binds failed the dump of the whole database](bugs/invalid-view-fails-dump.md)
 - [An inner JOIN USING always returned the left input's value](bugs/join-using-returns-left-value.md)
 - [A char(n) comparison on a varchar key column missed rows](bugs/key-suffix-of-another-type.md)
 - [A follower that fell 32 MiB behind lost its sessions and started over](bugs/lagging-follower-loses-sessions.md)
@@ -171,6 +176,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A session or old row of over 32 MiB kept every restarted node out of the pair](bugs/large-session-blocks-rejoin.md)
 - [A checkpoint's undo was read a page at a time, and held three times](bugs/large-undo-in-checkpoints.md)
 - [A late answer from etcd extended the lease, so a replaced pair acknowledged commits](bugs/late-etcd-answer-extends-lease.md)
+- [With a long `failure_timeout`, the loss of etcd alone stopped a pair](bugs/lease-with-long-failure-timeout.md)
 - [The independent check put no time bound on a request that can wait for a lock](bugs/lock-waits-without-time-bound.md)
 - [A locking SELECT omitted the rows that its own WITH query wrote](bugs/locking-select-omits-rows-of-own-write.md)
 - [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
@@ -186,6 +192,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [COPY and arrays did not accept the names of regclass, regtype and regnamespace](bugs/object-names-in-copy-and-arrays.md)
 - [A faulty machine could become the only member, and then two healthy nodes could not serve](bugs/only-member-window.md)
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
+- [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
 - [A locking cursor evaluated expressions too often](bugs/paused-query-repeats-expressions.md)
 - [Three kinds of condition on a join view or EXCEPT still scanned and locked a whole table](bugs/prefilters-without-indexes.md)
@@ -205,6 +212,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An optional group inside a loop captured wrongly, or aborted the primary](bugs/regex-optional-iterations-in-loop.md)
 - [A reinstated or promoted node shared a machine with another node of its pair](bugs/reinstatement-ignores-placement.md)
 - [RENAME COLUMN changed the join of a view with NATURAL JOIN](bugs/rename-changes-natural-join-view.md)
+- [After a clock correction, a returning spare reverted a rename](bugs/rename-reverted-after-clock-correction.md)
 - [One failure during a rename left the pair without a primary, and a reused name ended nodes](bugs/rename-with-one-failure.md)
 - [While etcd was down, a repair made a member give up its role](bugs/repair-without-etcd.md)
 - [After a restore of etcd, two histories had the same epoch](bugs/repeated-epoch-after-restore.md)
@@ -218,6 +226,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A takeover repeated setval, so nextval returned values twice](bugs/restart-repeated-setval.md)
 - [Open: a member that restarts while etcd is down does not bring the replies back](bugs/restart-without-etcd.md)
 - [A restarted statement paid for its first attempt](bugs/restarted-statement-leftovers.md)
+- [A backup that was restored into a retired node could not become a pair](bugs/restore-into-retired-node.md)
 - [A resumed commit turned a complete reply into a partial one](bugs/resumed-commit-partial-reply.md)
 - [The code for a definite rollback was also pgjdbc's code for a closed socket](bugs/rollback-code-shared-with-drivers.md)
 - [On low disks, one ROLLBACK made all nodes reload their data, and every session ended](bugs/rollback-reloads-all-nodes.md)
@@ -235,6 +244,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [With a slow etcd, a primary did not hand over](bugs/slow-etcd-handover.md)
 - [With a slow etcd, a takeover waited for three requests in a row](bugs/slow-etcd-takeover.md)
 - [JSON paths with repeated keys, logarithms near 1, and two valid expressions that were refused](bugs/small-function-differences.md)
+- [Many small statements took a node past its documented size](bugs/small-statements-exceed-resident-bound.md)
 - [Beside DDL, a snapshot saw a row that its own cascade had deleted, or lost its enum type](bugs/snapshot-beside-ddl.md)
 - [A spare host handed its role back to a node whose disk was full](bugs/spare-host-resigns-to-full-node.md)
 - [A rejoining spare filled its disk, and then exited at every start](bugs/spare-outgrows-its-disk.md)
@@ -243,6 +253,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A node with a stalled disk was ready, was never replaced, and made `backup` hang](bugs/stalled-disk-counts-as-healthy.md)
 - [A member with slow reads delayed requests without end, and the healthy spare did not replace it](bugs/standby-with-slow-reads-stays.md)
 - [`holdfast status` advised emptying the only copy of commits that a promotion had given up](bugs/status-advises-emptying-only-copy.md)
+- [`status` reported a pair in sync while an expired lease held every reply](bugs/status-ignores-expired-lease.md)
 - [A script of SET statements filled the primary's memory with frames](bugs/steps-mirror-without-flow-control.md)
 - [An orderly stop during a handover was not recorded](bugs/stop-during-handover-not-recorded.md)
 - [Indexes and CHECK constraints of 0.1.0 made valid writes fail after the upgrade](bugs/stored-expressions-of-first-release.md)
@@ -261,9 +272,11 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [One DELETE of large rows passed both memory limits](bugs/undo-of-large-rows.md)
 - [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
 - [Two fault tests were changed for races that nobody had reproduced](bugs/unreplayed-test-races.md)
+- [Open: one name in `etcd_endpoints` that does not resolve stops every start and every command](bugs/unresolved-etcd-endpoint.md)
 - [ON CONFLICT looped for ever, dropped a row, or lost the row that it met](bugs/upsert-conflicts.md)
 - [VALIDATE CONSTRAINT accepted a foreign key that a moving row violated](bugs/validation-misses-moved-row.md)
 - [VALUES had no column limit](bugs/values-without-column-limit.md)
 - [A lookup through a join view or EXCEPT scanned and locked whole tables](bugs/view-condition-scans.md)
 - [A view outlived the schema or the index in its literal, and every dump failed](bugs/view-literal-without-dependency.md)
 - [Volatile calls in window keys and group keys ran once for each mention](bugs/volatile-keys.md)
+- [Volatile outputs ran for unfetched rows, and not for those that OFFSET skips](bugs/volatile-outputs-of-unfetched-rows.md)
