@@ -2,7 +2,8 @@
 
 // Which of two members has the worse network (journal/bugs/lossy-member-wins.md). A lossy link
 // passes any single probe now and then, so the members compare when each last had a delay on its
-// link to the spare. Both use the spare's measurements, and so agree.
+// link to the spare. Both use the spare's measurements, and so agree. In a pair without a spare,
+// they compare the losses on their clients' connections.
 
 #include <string>
 
@@ -12,7 +13,7 @@
 namespace holdfast {
 
 LinkRating rate_own_link(const NodeContext& context, const PeerMonitor& peers,
-                         const std::string& partner_name);
+                         bool has_lossy_clients, const std::string& partner_name);
 
 // Returns whether a spare that has the sessions reports that the partner's link is worse.
 bool has_better_link(const NodeContext& context, const PeerMonitor& peers,

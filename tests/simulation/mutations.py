@@ -158,6 +158,9 @@ MUTATIONS = {
     "a primary that loses a client sends large packets to its peers": [
         ("failover/replica.cpp", "if (!is_connected) probe_with_large_packets();", "")
     ],
+    "without a spare, the member with lossy clients gives way": [
+        ("failover/link_comparison.cpp", "= has_lossy_clients &&", "= false &&")
+    ],
     "a member acts on the silence that its partner reports": [(CONTROLLER, "is_unheard ||", "")],
     "stopped echoes of a lossy partner get no grace period": [(CONTROLLER, "is_lossy ||", "")],
     "a slow etcd is not checked before a dead member is replaced": [

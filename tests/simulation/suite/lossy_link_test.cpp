@@ -145,6 +145,22 @@ TEST_P(LossyLinkTest, ClientThatDropsLargeRepliesChangesNoRole) {
   EXPECT_EQ(get_configuration().epoch, epoch);
 }
 
+TEST_P(LossyLinkTest, StandbyWithLossyClientsLosesInAPairWithoutASpare) {
+  spare->kill_process();
+  for (const auto& [node, partner] : {std::pair(primary, standby), std::pair(standby, primary)}) {
+    node->set_peers({{partner->get_name(), partner->get_name() + ":2"}});
+  }
+  cluster.world.etcd.faults.is_dropping_writes = true;  // The roles stay during the loss.
+  network.set_link_faults(standby->get_name(), {.loss_probability = 0.15});
+  run_monitored(seconds(4));
+  network.set_link_faults(standby->get_name(), {});
+  run_monitored(seconds(2));
+  cluster.world.etcd.faults.is_dropping_writes = false;
+  network.cut_one_way(primary->get_name(), standby->get_name());
+  run_monitored(seconds(1));
+  EXPECT_EQ(get_configuration().primary.node_name, primary->get_name());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LossyLinkTest, ::testing::Range<std::uint64_t>(1, 5));
 
 // The primary's link drops only some replies, and their clients reconnect at once.
