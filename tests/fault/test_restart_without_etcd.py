@@ -45,8 +45,21 @@ def inspect_nodes(cluster):
         subprocess.run(command, cwd=cluster.directory, check=True, timeout=30)
 
 
-@pytest.mark.parametrize("has_served", [False, True])
-def test_promoted_spare_that_restarts_without_etcd_renews_no_lease(networked_cluster, has_served):
+def restore_assignment(cluster, name):
+    """An inspection removes the assignment from the record file, and a restart stores it again."""
+    cluster.kill_processes(name)
+    cluster.start_process(name)
+    wait_until(
+        lambda: b'"pair_name"' in (cluster.directory / "data" / name / "record").read_bytes()
+    )
+
+
+@pytest.mark.parametrize(
+    "has_served, has_assignment", [(False, False), (True, False), (True, True)]
+)
+def test_promoted_spare_that_restarts_without_etcd_renews_no_lease(
+    networked_cluster, has_served, has_assignment
+):
     cluster = networked_cluster
     primary, standby, spare = (
         cluster.find_node(role).name for role in ("primary", "standby", "spare")
@@ -64,11 +77,15 @@ def test_promoted_spare_that_restarts_without_etcd_renews_no_lease(networked_clu
         cluster.force_promotion()
     else:
         inspect_nodes(cluster)
+    if has_assignment:
+        restore_assignment(cluster, spare)
     cluster.kill_processes(spare)
     cut_off_hosts.append(spare)
     cut_off_hosts_from_others()
     cluster.start_process(spare)
     wait_until(lambda: cluster.fetch_node_status(spare))
+    if has_assignment:
+        wait_until(lambda: cluster.fetch_node_status(spare).get("pair"))
     time.sleep(LEASE_EXPIRY_S)
     assert not has_reply(connection, timeout_s=OBSERVATION_S + 1)
 

@@ -58,6 +58,7 @@ def connections(server_uris):
             "generate_series(2, 3) n, LATERAL (SELECT id FROM trip_booking WHERE id = n * 2) b",
             [4, 6],
         ),
+        ("(SELECT id, fare FROM booking EXCEPT SELECT 5, 5.0) q WHERE round(fare) = 1", [1]),
         ("(SELECT id, fare FROM booking EXCEPT SELECT 5, 5.0) q WHERE round(fare) IN (1, 5)", [1]),
     ],
 )

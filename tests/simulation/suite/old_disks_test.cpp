@@ -205,7 +205,9 @@ TEST_P(OldDisksTest, EvictionOnARestoredEtcdDoesNotRepeatALostEpoch) {
   spare->disk_content = {};
   spare->start_process();
   for (int id = 3; id < 10; ++id) commit_sale(id);
-  EXPECT_GT(primary->get_status()->end_position.epoch, lost_epoch);
+  // Every eviction skips some epochs, but too few for a longer lost history.
+  EXPECT_GE(to_integer(primary->get_status()->end_position.epoch),
+            to_integer(lost_epoch) + 1'000'000);
 
   standby->start_process();
   expect_wait_for_operator(standby->get_name() + " has seen");
