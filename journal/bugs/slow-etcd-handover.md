@@ -15,4 +15,7 @@ defeat its compare-and-swap, and the admission of a candidate needs no check.
 **Cost.** A standby that has lost etcd within the last seconds now fences the primary before it finds out. The primary takes the role
 back after 1 s, as it did before.
 
-**Test.** `test_primary_hands_over_while_etcd_is_very_slow`.
+**Later.** At a load average of 80, that check took just over its timeout in one run of the test, and the switchover was abandoned. A requested
+switchover now checks twice, so one that etcd does not allow fails one timeout later.
+
+**Tests.** `test_primary_hands_over_while_etcd_is_very_slow` and `SwitchoverTest.RequestSurvivesOneUnansweredCheckOfEtcd`.

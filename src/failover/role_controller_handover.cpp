@@ -14,7 +14,10 @@ void RoleController::execute_transition(const transition::HandOver& hand_over) {
     record_store_wait(context_.loop.get_time() + context_.options.store_timeout +
                       kStoreWaitFactor * context_.options.failure_timeout);
   }
-  if (!confirm_transition(hand_over)) {
+  // An operator's request ends with its first failure, so it gets a second check.
+  bool is_confirmed = confirm_transition(hand_over);
+  if (!is_confirmed && switchover_.is_requested()) is_confirmed = confirm_transition(hand_over);
+  if (!is_confirmed) {
     switchover_.record_failure("etcd does not accept writes, or the standby did not answer");
     return;
   }

@@ -49,6 +49,7 @@ class SwitchoverPolicy {
   [[nodiscard]] const std::vector<std::string>& get_successor_names() const {
     return successor_names_;
   }
+  [[nodiscard]] bool is_requested() const { return requested_epoch_.has_value(); }
   [[nodiscard]] bool is_due_for_clients() const { return is_due_for_clients_; }
   // Returns whether `spare` should become the standby, and then the primary, because unlike the
   // standby it hears more clients than this node.

@@ -161,6 +161,9 @@ MUTATIONS = {
     "without a spare, the member with lossy clients gives way": [
         ("failover/link_comparison.cpp", "= has_lossy_clients &&", "= false &&")
     ],
+    "a requested switchover checks etcd twice": [
+        ("failover/role_controller_handover.cpp", "switchover_.is_requested()", "false")
+    ],
     "a member acts on the silence that its partner reports": [(CONTROLLER, "is_unheard ||", "")],
     "stopped echoes of a lossy partner get no grace period": [(CONTROLLER, "is_lossy ||", "")],
     "a slow etcd is not checked before a dead member is replaced": [

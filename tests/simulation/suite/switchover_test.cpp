@@ -110,6 +110,16 @@ TEST_F(SwitchoverTest, PrimaryKeepsServingIfItCannotReachEtcd) {
   EXPECT_THAT(role_lines, IsEmpty());
 }
 
+TEST_F(SwitchoverTest, RequestSurvivesOneUnansweredCheckOfEtcd) {
+  cluster.world.etcd.faults.is_dropping_writes = true;
+  cluster.world.clock.run_for(milliseconds(100));
+  ASSERT_TRUE(primary->start_switchover());
+  cluster.world.clock.run_for(milliseconds(100));
+  cluster.world.etcd.faults.is_dropping_writes = false;
+  cluster.world.clock.run_for(seconds(1));
+  EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), standby);
+}
+
 TEST_F(SwitchoverTest, StoppingMembersPassTheirRolesToTheSpare) {
   primary->start_shutdown();
   standby->start_shutdown();
