@@ -23,7 +23,7 @@ A tester of the fix (a model) found three faults in it.
 |---|---|
 | The standby passed on an expired lease as one of length zero, so the deadline trailed the clock. Requests hung without 08007, and nothing was logged. | An expired lease is not passed on. |
 | A link of 155 kbit/s to the machine with the spare and etcd's leader stalled the pair for up to 3.7 s. | A majority of etcd's members, read locally, also renews the lease. One of them has any committed promotion in its log. A longer lease would only have moved the limit, and delayed every promotion. |
-| A spare that restarts while etcd is down does not know its pair, and so renews nothing. | [It starts with its stored peers](spare-restart-without-etcd.md). |
+| A spare that restarts while etcd is down does not know its pair, and so renews nothing. | [Open](spare-restart-without-etcd.md). |
 
 The local reads leave one more gap: the member with the promotion loses its leader before it applies it, and the election takes over 3 s.
 

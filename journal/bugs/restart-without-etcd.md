@@ -19,6 +19,6 @@ A narrower shortcut was also examined: a standby notes on disk that it is about 
 member. It would not help when the primary restarts, a disk that returns to a snapshot loses the note, and the successor lacks the sessions that its
 predecessor had acknowledged, although the record lets it take over.
 
-[A restart of the spare](spare-restart-without-etcd.md) had the same effect, and is fixed.
+[A restart of the spare](spare-restart-without-etcd.md) has the same effect.
 
 **Test.** `test_replies_resume_when_a_member_restarts_while_etcd_is_down` is expected to fail.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "failover/recovery.h"
 #include "replication/notice_signature.h"
 
 namespace holdfast {
@@ -16,14 +15,6 @@ constexpr Duration kPromotionDelay = std::chrono::seconds(3);
 constexpr int kRequestsPerCheck = 4;
 
 static_assert(2 * kCheckInterval < kReplyPeriod && kReplyPeriod < kPromotionDelay);
-
-// A spare that has restarted while the store does not answer knows of a promotion only from its
-// disk.
-bool would_tell_of_promotion(const PeerStatus& spare, const Configuration& record) {
-  if (spare.configuration || spare.log.condition == DataCondition::kEmpty) return true;
-  return spare.log.condition == DataCondition::kIntact && spare.log.data_id == record.data_id &&
-         spare.log.end_position.epoch <= record.epoch && spare.forced_epoch <= record.forced_epoch;
-}
 
 }  // namespace
 
@@ -64,21 +55,16 @@ Duration PromotionFence::get_remaining_lease() const {
 void PromotionFence::renew_lease(const PeerMonitor& peers) {
   if (!tracker_.get_latest() || is_replaced_primary()) return;
   const Configuration& record = tracker_.get_latest()->configuration;
-  const std::vector<PeerStatus> live_peers = peers.get_live_statuses();
   std::optional<TimePoint> spare_end_time;
   for (const PeerAddress& peer : context_.options.peers) {
     if (record.has_member(peer.node_name)) continue;
     const std::optional<TimePoint> echo_time = peers.get_echo_time(peer.node_name);
-    const PeerStatus* spare = find_node(live_peers, peer.node_name);
-    const TimePoint end_time =
-        echo_time && spare != nullptr && would_tell_of_promotion(*spare, record)
-            ? *echo_time + kReplyPeriod
-            : TimePoint{};
+    const TimePoint end_time = echo_time ? *echo_time + kReplyPeriod : TimePoint{};
     spare_end_time = std::min(spare_end_time.value_or(end_time), end_time);
   }
   own_lease_end_time_ = std::max(own_lease_end_time_, spare_end_time.value_or(TimePoint{}));
   if (resources_.get_primary() != nullptr) {
-    for (const PeerStatus& peer : live_peers) {
+    for (const PeerStatus& peer : peers.get_live_statuses()) {
       const std::optional<TimePoint> echo_time = peers.get_echo_time(peer.member.node_name);
       if (peer.member != record.get_mirror() || !echo_time || peer.remaining_lease == Duration{})
         continue;

@@ -106,8 +106,6 @@ class Replica::Implementation {
   WitnessedCommits witnessed_commits_;
   RestartTracker restarts_;
   ClientNotices client_notices_{context_, tracker_, witnessed_commits_};
-  // Since when each peer has known no record. It cannot follow, and so counts as silent.
-  std::map<std::string, TimePoint> recordless_times_by_peer_;
   // These are absent after a fatal error.
   std::optional<PeerMonitor> peers_;
   std::optional<PeerListener> listener_;
@@ -138,11 +136,6 @@ Replica::Implementation::Implementation(ReplicaEnvironment environment, ReplicaO
       [this](const PeerStatus& peer) {
         learn_commits(peer);
         restarts_.record_status(peer, context_.loop.get_time());
-        if (peer.configuration) {
-          recordless_times_by_peer_.erase(peer.member.node_name);
-        } else {
-          recordless_times_by_peer_.try_emplace(peer.member.node_name, context_.loop.get_time());
-        }
       });
   listener_.emplace(context_,
                     [this](const PeerRequest& request, std::unique_ptr<PeerChannel> channel) {
@@ -204,8 +197,6 @@ PeerStatus Replica::Implementation::make_peer_status() const {
     const Configuration& record = status.configuration->configuration;
     status.missing_commits = witnessed_commits_.list_missing_commits(status.log, record);
     status.witnessed_lsn = witnessed_commits_.find_last_lsn(record);
-  } else if (record_file_.get_record()) {
-    status.forced_epoch = record_file_.get_record()->forced_epoch;
   }
   if (const LocalData* data = resources_.get_data()) {
     const DiskSpace& space = data->get_store().get_disk_space();
@@ -221,13 +212,9 @@ PeerActivity Replica::Implementation::get_peer_activity() const {
   if (!peers_) return {};
   PeerActivity activity = peers_->get_activity();
   for (const PeerStatus& peer : peers_->get_live_statuses()) {
+    if (peer.disk_wait_time <= options_.disk_timeout) continue;
     Duration& silence = activity.silences_by_peer[peer.member.node_name];
-    if (peer.disk_wait_time > options_.disk_timeout)
-      silence = std::max(silence, peer.disk_wait_time);
-    if (const auto entry = recordless_times_by_peer_.find(peer.member.node_name);
-        entry != recordless_times_by_peer_.end()) {
-      silence = std::max(silence, context_.loop.get_time() - entry->second);
-    }
+    silence = std::max(silence, peer.disk_wait_time);
   }
   for (auto& [node_name, silence] : activity.silences_by_peer)
     silence = std::max(silence, restarts_.get_loop_duration(node_name, context_.loop.get_time()));
@@ -266,24 +253,18 @@ void Replica::Implementation::handle_peer_request(const PeerRequest& request,
 
 // Runs in a task. The controller may be replaced whenever it suspends.
 AdminReply Replica::Implementation::handle_admin_request(const AdminRequest& request) {
-  return std::visit(Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); },
-                               [&](const SwitchoverRequest&) { return run_switchover(); },
-                               [&](const InspectionRequest&) -> AdminReply {
-                                 NodeInspection inspection = inspect_node();
-                                 // After a restart, this node must not renew a lease before it has
-                                 // read the record.
-                                 if (!inspection.status.is_primary && !inspection.hears_primary)
-                                   record_file_.suspend_assignment();
-                                 return inspection;
-                               },
-                               [&](const BackupRequest& backup) -> AdminReply {
-                                 try {
-                                   return resources_.wait_for_backup_piece(backup);
-                                 } catch (const std::runtime_error& error) {
-                                   return AdminError{error.what()};
-                                 }
-                               }},
-                    request);
+  return std::visit(
+      Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); },
+                 [&](const SwitchoverRequest&) { return run_switchover(); },
+                 [&](const InspectionRequest&) -> AdminReply { return inspect_node(); },
+                 [&](const BackupRequest& backup) -> AdminReply {
+                   try {
+                     return resources_.wait_for_backup_piece(backup);
+                   } catch (const std::runtime_error& error) {
+                     return AdminError{error.what()};
+                   }
+                 }},
+      request);
 }
 
 NodeInspection Replica::Implementation::inspect_node() const {
@@ -605,9 +586,6 @@ void Replica::Implementation::stop_node(const std::string& message) {
 
 void Replica::Implementation::set_peers(std::vector<PeerAddress> peers) {
   options_.peers = std::move(peers);
-  std::erase_if(recordless_times_by_peer_, [&](const auto& entry) {
-    return std::ranges::count(options_.peers, entry.first, &PeerAddress::node_name) == 0;
-  });
   if (peers_) peers_->update_peers();
 }
 

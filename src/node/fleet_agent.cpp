@@ -129,7 +129,6 @@ Duration FleetAgent::run_step() {
   } catch (const NameTakenError& error) {
     handlers_.on_fatal_error(error.what());
   } catch (const EtcdUnavailableError& error) {
-    is_waiting_for_etcd_ = true;
     spdlog::debug("{}", error.what());
   } catch (const std::exception& error) {
     if (!is_registered_) {
@@ -151,7 +150,6 @@ void FleetAgent::register_self() {
     register_node(directory, options_.registration, has_node_data(options_.data_directory));
   });
   is_registered_ = true;
-  is_waiting_for_etcd_ = false;
 }
 
 // A node may move to another address, but not while a process answers at the old one.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <mutex>
@@ -81,8 +80,6 @@ class FleetAgent {
   void set_stored_log(StoredLog stored_log);
   // Returns the name that the node's data had last, or "" if it is unknown. Call on any thread.
   std::string get_data_pair_name();
-  // Before the first assignment, returns whether that waits for etcd. Call on any thread.
-  [[nodiscard]] bool is_waiting_for_etcd() const { return is_waiting_for_etcd_; }
 
  private:
   Duration run_step();
@@ -104,7 +101,6 @@ class FleetAgent {
   NameClaimFile name_claim_{fleet_, options_.registration.name, options_.data_directory};
   bool is_registered_ = false;
   bool is_primary_ = false;  // According to the report of this step.
-  std::atomic<bool> is_waiting_for_etcd_ = true;
   std::optional<Assignment> assignment_;
   Duration step_interval_ = std::chrono::milliseconds(50);
   int steps_since_refresh_ = 0;

@@ -11,7 +11,6 @@
 #include <ranges>
 
 #include "engine/engine.h"
-#include "failover/record_file.h"
 #include "failover/replica.h"
 #include "io/address_space_holder.h"
 #include "io/crash_handler.h"
@@ -31,7 +30,6 @@
 #include "node/pair_record_store.h"
 #include "node/status_format.h"
 #include "node/status_server.h"
-#include "node/unreachable_store.h"
 #include "protocol/scram.h"
 #include "replication/node_context.h"
 
@@ -41,8 +39,6 @@ namespace {
 // No statement within the limits comes near this; a step that does is taken for an endless loop.
 constexpr Duration kMaxStepCpuTime = std::chrono::seconds(10);
 constexpr Duration kReportInterval = std::chrono::milliseconds(500);
-// After this wait for etcd, a node starts with its stored assignment. A pair's lease is longer.
-constexpr Duration kAssignmentTimeout = std::chrono::milliseconds(500);
 
 EngineOptions make_engine_options(const NodeOptions& options) {
   // A login may get its salt from one primary and send its proof to the next, so every node derives
@@ -98,14 +94,15 @@ class Node {
   [[nodiscard]] FleetAgentHandlers make_agent_handlers();
   void apply_assignment(const Assignment& assignment);
   void start_reading_stored_log();
-  void start_provisional_replica();
-  void start_replica(ConfigurationStore& store);
+  void start_replica();
   NodeMeasurements take_measurements();
   nlohmann::json format_node_status();
   void report_to_agent();
   void handle_signal(StopMode mode);
-  [[nodiscard]] ReplicaStatus get_status() const;
-  [[nodiscard]] bool has_provisional_replica() const { return replica_ && !configuration_store_; }
+  [[nodiscard]] ReplicaStatus get_status() const {
+    if (replica_) return replica_->get_status();
+    return {.activity = activity_, .log = stored_log_.log, .stored_record = stored_log_.record};
+  }
 
   NodeOptions options_;
   std::string activity_ = kRegisteringActivity;     // While there is no replica.
@@ -124,7 +121,6 @@ class Node {
   SystemRandom random_;
   std::deque<SystemWorkerThread> workers_;
   std::optional<PairRecordStore> configuration_store_;
-  UnreachableStore unreachable_store_{scheduler_};
   std::optional<Replica> replica_;
   std::optional<StepWatchdog> watchdog_;
   StatusServer status_server_{
@@ -134,7 +130,6 @@ class Node {
   Timer report_timer_{loop_, [this] { report_to_agent(); }};
   std::optional<FleetAgent> agent_;
   Task stored_log_task_;
-  Task provisional_start_task_;
 };
 
 Node::Node(NodeOptions options) : options_(std::move(options)) {
@@ -154,7 +149,6 @@ Node::Node(NodeOptions options) : options_(std::move(options)) {
                                    .data_directory = options_.data_directory,
                                    .replacement_delay = options_.replacement_delay},
                  make_agent_handlers());
-  provisional_start_task_ = scheduler_.start_task([this] { start_provisional_replica(); });
 }
 
 void Node::run_until_signal() {
@@ -194,11 +188,8 @@ FleetAgentHandlers Node::make_agent_handlers() {
 
 void Node::apply_assignment(const Assignment& assignment) {
   if (is_stopping_) return;
-  provisional_start_task_ = {};
-  const bool is_provisional = has_provisional_replica();
-  if (is_provisional || assignment.pair_name != options_.replica.pair_name) {
-    if (replica_ && !is_provisional)
-      former_incarnations_.push_back(replica_->inspect_node().status.member);
+  if (assignment.pair_name != options_.replica.pair_name) {
+    if (replica_) former_incarnations_.push_back(replica_->inspect_node().status.member);
     if (assignment.pair_name.empty()) former_incarnations_.clear();
     replica_.reset();
     watchdog_.reset();
@@ -218,9 +209,7 @@ void Node::apply_assignment(const Assignment& assignment) {
   if (replica_) {
     replica_->set_peers(assignment.peers);
   } else {
-    configuration_store_.emplace(loop_, scheduler_, options_.etcd, assignment.pair_name);
-    start_replica(*configuration_store_);
-    report_timer_.start_after(kReportInterval);
+    start_replica();
   }
 }
 
@@ -231,27 +220,7 @@ void Node::start_reading_stored_log() {
   });
 }
 
-// A pair without etcd needs the statuses of its spare for its lease. The stored name may have
-// passed to other data, so this replica never reads the record, and the first assignment replaces
-// it.
-void Node::start_provisional_replica() {
-  do {
-    scheduler_.sleep_for(kAssignmentTimeout);
-  } while (!agent_->is_waiting_for_etcd());
-  const std::optional<StoredAssignment> stored = read_stored_assignment(disk_);
-  ReplicaOptions& options = options_.replica;
-  // A copy of the data directory at another address must not pass for the registered node.
-  if (is_stopping_ || !stored ||
-      stored->self != PeerAddress{options.node_name, options.peer_address})
-    return;
-  spdlog::warn("etcd does not answer; connecting to the last known nodes of pair {}",
-               stored->pair_name);
-  options.pair_name = stored->pair_name;
-  options.peers = stored->peers;
-  start_replica(unreachable_store_);
-}
-
-void Node::start_replica(ConfigurationStore& store) {
+void Node::start_replica() {
   while (workers_.size() < options_.worker_count) {
     workers_.emplace_back(loop_, fmt::format("worker-{}", workers_.size() + 1),
                           get_tick_interval(options_.replica), kMaxStepCpuTime);
@@ -262,26 +231,19 @@ void Node::start_replica(ConfigurationStore& store) {
   stored_log_task_ = {};
   stored_log_ = {};
   agent_->set_stored_log({});
+  configuration_store_.emplace(loop_, scheduler_, options_.etcd, options_.replica.pair_name);
   replica_.emplace(ReplicaEnvironment{.scheduler = scheduler_,
                                       .network = network_,
                                       .disk = disk_,
                                       .random = random_,
-                                      .configuration_store = store,
+                                      .configuration_store = *configuration_store_,
                                       .create_state = make_engine_factory(
                                           scheduler_, random_, std::move(engine_options)),
                                       .on_fatal_error = exit_with_error},
                    options_.replica);
   for (const WitnessedCommit& commit : witnessed_commits_) replica_->add_witnessed_commit(commit);
   watchdog_.emplace(loop_, loop_, get_tick_interval(options_.replica), kMaxStepCpuTime);
-}
-
-ReplicaStatus Node::get_status() const {
-  if (!replica_) {
-    return {.activity = activity_, .log = stored_log_.log, .stored_record = stored_log_.record};
-  }
-  ReplicaStatus status = replica_->get_status();
-  if (has_provisional_replica()) status.activity = activity_;
-  return status;
+  report_timer_.start_after(kReportInterval);
 }
 
 NodeMeasurements Node::take_measurements() {

@@ -1,4 +1,4 @@
-"""A node that restarts while etcd does not answer starts with its stored assignment."""
+"""A spare that restarts while etcd does not answer cannot know whether it has been promoted."""
 
 import select
 import subprocess
@@ -6,10 +6,8 @@ import time
 
 import pytest
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
-from holdfast_tools.ports import HOST, reserve_ports
 from network_namespaces import list_two_way_links
 from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
-from recovery_tools import run_command, run_nodes
 
 # A lease lasts 2.5 s.
 LEASE_EXPIRY_S = 4
@@ -22,6 +20,7 @@ def has_reply(connection, timeout_s):
     return is_readable
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a node learns its pair only from etcd")
 def test_pair_serves_while_its_spare_restarts_without_etcd(networked_cluster):
     cluster = networked_cluster
     spare = cluster.find_node("spare").name
@@ -45,21 +44,8 @@ def inspect_nodes(cluster):
         subprocess.run(command, cwd=cluster.directory, check=True, timeout=30)
 
 
-def restore_assignment(cluster, name):
-    """An inspection removes the assignment from the record file, and a restart stores it again."""
-    cluster.kill_processes(name)
-    cluster.start_process(name)
-    wait_until(
-        lambda: b'"pair_name"' in (cluster.directory / "data" / name / "record").read_bytes()
-    )
-
-
-@pytest.mark.parametrize(
-    "has_served, has_assignment", [(False, False), (True, False), (True, True)]
-)
-def test_promoted_spare_that_restarts_without_etcd_renews_no_lease(
-    networked_cluster, has_served, has_assignment
-):
+@pytest.mark.parametrize("has_served", [False, True])
+def test_promoted_spare_that_restarts_without_etcd_renews_no_lease(networked_cluster, has_served):
     cluster = networked_cluster
     primary, standby, spare = (
         cluster.find_node(role).name for role in ("primary", "standby", "spare")
@@ -77,23 +63,10 @@ def test_promoted_spare_that_restarts_without_etcd_renews_no_lease(
         cluster.force_promotion()
     else:
         inspect_nodes(cluster)
-    if has_assignment:
-        restore_assignment(cluster, spare)
     cluster.kill_processes(spare)
     cut_off_hosts.append(spare)
     cut_off_hosts_from_others()
     cluster.start_process(spare)
     wait_until(lambda: cluster.fetch_node_status(spare))
-    if has_assignment:
-        wait_until(lambda: cluster.fetch_node_status(spare).get("pair"))
     time.sleep(LEASE_EXPIRY_S)
     assert not has_reply(connection, timeout_s=OBSERVATION_S + 1)
-
-
-def test_spare_that_never_reaches_etcd_is_replaced(create_cluster):
-    cluster = create_cluster(pool_nodes=1, buffer_pool="16MB")
-    cluster.restart_with_node_options(replacement_delay="3s")
-    spare = cluster.kill_node("spare")
-    with reserve_ports(1) as port, run_nodes(cluster, [spare], f"--etcd-endpoints={HOST}:{port}"):
-        wait_until(lambda: "last known nodes" in cluster.get_log_path(spare).read_text())
-        wait_until(lambda: spare.name in run_command(cluster, "pool", "list"))
