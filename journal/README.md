@@ -248,7 +248,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Beside DDL, a snapshot saw a row that its own cascade had deleted, or lost its enum type](bugs/snapshot-beside-ddl.md)
 - [A spare host handed its role back to a node whose disk was full](bugs/spare-host-resigns-to-full-node.md)
 - [A rejoining spare filled its disk, and then exited at every start](bugs/spare-outgrows-its-disk.md)
-- [A spare that restarted while etcd was down stopped the pair's replies](bugs/spare-restart-without-etcd.md)
+- [Open: a spare that restarts while etcd is down stops the pair's replies](bugs/spare-restart-without-etcd.md)
 - [Before Linux 6.13, stacks beyond the first 16,384 had no guard page](bugs/stacks-without-guard.md)
 - [A node with a stalled disk was ready, was never replaced, and made `backup` hang](bugs/stalled-disk-counts-as-healthy.md)
 - [A member with slow reads delayed requests without end, and the healthy spare did not replace it](bugs/standby-with-slow-reads-stays.md)
