@@ -54,7 +54,7 @@ looks visible, and if it is published, a read of the latest version returns an i
 read keeps a write id, and starts again from the tree if that write set's state no longer justifies the skip.
 
 Not bounded: the versions of one key that one transaction wrote and then rolled back are skipped in one
-step, until the cleaner has restored the entry.
+step, until the cleaner has restored the entry. That was [fixed later](bugs/rollback-of-many-statements.md).
 
 ## Two-phase locking
 

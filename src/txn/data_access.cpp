@@ -110,7 +110,9 @@ DataAccess::Resolution DataAccess::resolve_version(TreeId tree_id, std::string_v
                                                  std::string(entry.key));
       return {Resolution::Kind::kPaused, {}};
     }
-    stored_entry = write_set->find_previous_entry(tree_id, entry.key);
+    stored_entry = write_set->is_undone() && !can_resume_after(*write_set, mode)
+                       ? table.skip_versions_in_same_state(*write_set, tree_id, entry.key)
+                       : write_set->find_previous_entry(tree_id, entry.key);
   }
   return {Resolution::Kind::kAbsent, {}};
 }
@@ -376,7 +378,7 @@ bool DataAccess::has_inserted_key(TreeId tree_id, std::string_view key) {
     }
     is_written |=
         write_set->session_id == session_id_ && write_set->state != WriteState::kRolledBack;
-    entry = write_set->find_previous_entry(tree_id, key);
+    entry = table.skip_versions_in_same_state(*write_set, tree_id, key);
   }
   return is_written;
 }

@@ -14,6 +14,19 @@ namespace {
 constexpr std::size_t kMaxPurgeSearchLength = 1024;
 // For one key and one step. A restarted statement has far fewer versions of a key.
 constexpr std::size_t kMaxDiscardCount = 256;
+// In write sets. Each latch would otherwise wait for the cache miss before it.
+constexpr std::size_t kPrefetchDistance = 8;
+// One write set in 2 to this power has the next higher level.
+constexpr int kBitCountPerSkipLevel = 4;
+// A skip pointer that saves fewer steps is not stored.
+constexpr std::size_t kMinSkipStepCount = 8;
+
+// Hashes the id, because the ids of one transaction can have any stride.
+int get_skip_level(WriteId write_id) {
+  constexpr std::uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  const std::uint64_t hash = to_integer(write_id) * kMultiplier;
+  return std::countl_zero((hash ^ (hash >> 32)) * kMultiplier) / kBitCountPerSkipLevel;
+}
 
 std::uint64_t get_tree_bit(TreeId tree_id) {
   return std::uint64_t{1} << (to_integer(tree_id) % 64);
@@ -34,9 +47,50 @@ std::string_view TransactionTable::skip_rolled_back_versions(TreeId tree_id, std
     const WriteSet* write_set = find_write_set(version.write_id);
     if (write_set == nullptr) return version.is_tombstone ? std::string_view() : entry;
     if (!write_set->is_undone()) break;
-    entry = write_set->find_previous_entry(tree_id, key);
+    entry = skip_versions_in_same_state(*write_set, tree_id, key);
   }
   return entry;
+}
+
+// A rollback or a reservation takes the newest versions of a transaction, so the versions between
+// two that have the same state have it too.
+const WriteSet* TransactionTable::find_skip_target(const WriteSet& write_set, TreeId tree_id,
+                                                   std::string_view key) const {
+  ++visit_count_;
+  const std::optional<WriteId> target_id = write_set.find_skip_pointer(tree_id, key);
+  const WriteSet* target = target_id ? find_write_set(*target_id) : nullptr;
+  return target != nullptr && target->state == write_set.state ? target : nullptr;
+}
+
+std::string_view TransactionTable::skip_versions_in_same_state(const WriteSet& write_set,
+                                                               TreeId tree_id,
+                                                               std::string_view key) const {
+  const WriteSet* oldest = &write_set;
+  while (const WriteSet* target = find_skip_target(*oldest, tree_id, key)) oldest = target;
+  return oldest->find_previous_entry(tree_id, key);
+}
+
+void TransactionTable::add_skip_pointer(WriteSet& write_set, const UndoRecord& record) const {
+  const int level = get_skip_level(write_set.id);
+  if (level == 0 || write_set.state == WriteState::kPublished) return;
+  const auto find_writer = [&](std::string_view entry) -> const WriteSet* {
+    const WriteSet* writer =
+        entry.empty() ? nullptr : find_write_set(decode_version(entry).write_id);
+    return writer != nullptr && writer->transaction_id == write_set.transaction_id &&
+                   writer->state == write_set.state
+               ? writer
+               : nullptr;
+  };
+  const WriteSet* target = find_writer(record.previous_entry);
+  std::size_t step_count = 0;
+  for (; target != nullptr && get_skip_level(target->id) < level; ++step_count) {
+    const WriteSet* next = find_skip_target(*target, record.tree_id, record.key);
+    target = next != nullptr ? next
+                             : find_writer(target->find_previous_entry(record.tree_id, record.key));
+  }
+  // Descending ids rule out a cycle if a command writes a key again after a nested one.
+  if (target != nullptr && target->id < write_set.id && step_count >= kMinSkipStepCount)
+    write_set.add_skip_pointer(record.tree_id, record.key, target->id);
 }
 
 void TransactionTable::open_write_set(WriteId write_id, SessionId session_id,
@@ -98,12 +152,20 @@ void TransactionTable::erase_transaction(SessionId session_id) {
 }
 
 void TransactionTable::reserve_write_sets(SessionId session_id, WriteId first_write_id) {
+  undo_open_write_sets(session_id, first_write_id, WriteState::kReserved);
+}
+
+void TransactionTable::undo_open_write_sets(SessionId session_id, WriteId first_write_id,
+                                            WriteState state) {
   while (has_open_writes(session_id, first_write_id)) {
     Transaction& transaction = get_transaction(session_id);
     HOLDFAST_CHECK(!transaction.is_committing());
     auto& write_sets = transaction.write_sets;
+    if (write_sets.size() > kPrefetchDistance)
+      prefetch_memory(write_sets[write_sets.size() - 1 - kPrefetchDistance].get(),
+                      sizeof(WriteSet));
     transaction.memory_size -= write_sets.back()->get_memory_size();
-    set_state(*write_sets.back(), WriteState::kReserved);
+    set_state(*write_sets.back(), state);
     add_to_reservation(std::move(write_sets.back()));
     write_sets.pop_back();
     if (write_sets.empty()) erase_transaction(session_id);
@@ -118,10 +180,13 @@ void TransactionTable::add_to_reservation(std::shared_ptr<WriteSet> write_set) {
 }
 
 WriteSetList TransactionTable::roll_back_write_sets(SessionId session_id, WriteId first_write_id) {
-  reserve_write_sets(session_id, first_write_id);
+  if (const auto reservation = reservations_.find(session_id); reservation != reservations_.end()) {
+    for (const auto& write_set : reservation->second.write_sets)
+      set_state(*write_set, WriteState::kRolledBack);
+  }
+  undo_open_write_sets(session_id, first_write_id, WriteState::kRolledBack);
   WriteSetList write_sets = std::move(reservations_.at(session_id).write_sets);
   reservations_.erase(session_id);
-  for (const auto& write_set : write_sets) set_state(*write_set, WriteState::kRolledBack);
   return write_sets;
 }
 
@@ -254,6 +319,7 @@ void TransactionTable::forget_write_set(WriteSet& write_set) {
 void TransactionTable::remember_write(WriteSet& write_set, const UndoRecord& record,
                                       bool is_tombstone) {
   const std::size_t previous_size = write_set.get_memory_size();
+  add_skip_pointer(write_set, record);
   const std::lock_guard lock(index_.get_latch(write_set.id));
   checkpoint_size_ -= write_set.get_checkpoint_size();
   write_set.remember_write(record, is_tombstone);

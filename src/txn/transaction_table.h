@@ -75,6 +75,19 @@ class TransactionTable {
   // is none, or if it is a tombstone that everyone sees.
   [[nodiscard]] std::string_view skip_rolled_back_versions(TreeId tree_id, std::string_view key,
                                                            std::string_view entry) const;
+  // Returns the entry that `write_set` replaced, or an older one: it may pass any versions of the
+  // same transaction that have the state of `write_set`. Repeated calls pass n such versions in
+  // O(log n) expected steps.
+  [[nodiscard]] std::string_view skip_versions_in_same_state(const WriteSet& write_set,
+                                                             TreeId tree_id,
+                                                             std::string_view key) const;
+  // The number of steps that the function above and add_skip_pointer() have taken, for tests.
+  [[nodiscard]] std::uint64_t get_visit_count() const { return visit_count_; }
+  // Makes the versions that one transaction wrote of a key a skip list. Each write set has a level,
+  // which is a hash of its id. Above level 0, it points to the nearest older version of at least
+  // its level, unless that is near. Does not account for the memory, so it must precede
+  // restore_write_set(); remember_write() calls it itself.
+  void add_skip_pointer(WriteSet& write_set, const UndoRecord& record) const;
 
   void open_write_set(WriteId write_id, SessionId session_id, SavepointNumber savepoint_number);
   // Restores a write set from a checkpoint or an image. Unpublished ones must arrive in id order.
@@ -153,9 +166,14 @@ class TransactionTable {
   };
 
   [[nodiscard]] Transaction& get_transaction(SessionId session_id);
+  // Returns null if there is no skip pointer, or if its target has another state than `write_set`.
+  [[nodiscard]] const WriteSet* find_skip_target(const WriteSet& write_set, TreeId tree_id,
+                                                 std::string_view key) const;
   void add_key_changes(Transaction& transaction, std::uint64_t key_change_mask);
   void add_to_capture(WriteSet& write_set);
   void erase_transaction(SessionId session_id);
+  // Gives the open write sets from `first_write_id` on `state`, and moves them to the reservation.
+  void undo_open_write_sets(SessionId session_id, WriteId first_write_id, WriteState state);
   void add_to_reservation(std::shared_ptr<WriteSet> write_set);
   void set_state(Transaction& transaction, WriteState state, Lsn commit_lsn);
   void set_state(WriteSet& write_set, WriteState state, Lsn commit_lsn = {});
@@ -177,6 +195,7 @@ class TransactionTable {
   std::size_t checkpoint_size_ = 0;
   std::size_t catalog_writer_count_ = 0;
   std::uint64_t catalog_version_ = 0;
+  mutable std::uint64_t visit_count_ = 0;
 };
 
 }  // namespace holdfast

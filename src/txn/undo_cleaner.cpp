@@ -63,10 +63,15 @@ void UndoCleaner::run_rollbacks() {
   while (true) {
     changed_.wait_until([this] { return !rollback_batches_.empty(); });
     WriteSetList& batch = rollback_batches_.front();
-    for (const auto& write_set : batch) std::ranges::for_each(write_set->allocated_ids, drop_id_);
+    for (const auto& write_set : batch) {
+      std::ranges::for_each(write_set->allocated_ids, drop_id_);
+      scheduler_.yield_if_due();
+    }
     for (const auto& write_set : batch) clean_records(*write_set, [] {});
-    const auto inserting_sets = std::ranges::partition(
-        batch, [](const auto& write_set) { return write_set->inserted_ranges.empty(); });
+    const auto inserting_sets = std::ranges::partition(batch, [this](const auto& write_set) {
+      scheduler_.yield_if_due();
+      return write_set->inserted_ranges.empty();
+    });
     if (!inserting_sets.empty()) {
       if (scan_batches_.size() < 2) scan_batches_.emplace_back();
       std::ranges::move(inserting_sets, std::back_inserter(scan_batches_.back()));

@@ -112,6 +112,11 @@ void VersionStore::restore_checkpoint(std::string_view checkpoint) {
   std::ranges::sort(write_sets, {}, [](const auto& write_set) { return write_set->id; });
   WriteSetList rolled_back_sets;
   for (const auto& write_set : write_sets) {
+    RecordLog<UndoRecord>::Cursor cursor;
+    while (const std::optional<UndoRecord> record = write_set->get_undo_log().read_record(cursor)) {
+      table_.add_skip_pointer(*write_set, *record);
+      scheduler_.yield_if_due();
+    }
     table_.restore_write_set(write_set);
     if (write_set->state == WriteState::kRolledBack) rolled_back_sets.push_back(write_set);
   }

@@ -121,9 +121,26 @@ std::string_view WriteSet::find_previous_entry(TreeId tree_id, std::string_view 
   return {};
 }
 
+void WriteSet::add_skip_pointer(TreeId tree_id, std::string_view key, WriteId target_id) {
+  if (!skip_pointers_) {
+    skip_pointers_ = std::make_unique<SkipPointers>();
+    skip_pointers_->memory_size = sizeof(SkipPointers);
+  }
+  if (skip_pointers_->target_ids.try_emplace({tree_id, std::string(key)}, target_id).second)
+    skip_pointers_->memory_size += kIndexEntrySize + key.size();
+}
+
+std::optional<WriteId> WriteSet::find_skip_pointer(TreeId tree_id, std::string_view key) const {
+  if (!skip_pointers_) return std::nullopt;
+  const auto pointer = skip_pointers_->target_ids.find({tree_id, std::string(key)});
+  if (pointer == skip_pointers_->target_ids.end()) return std::nullopt;
+  return pointer->second;
+}
+
 std::size_t WriteSet::get_memory_size() const {
   return sizeof(WriteSet) + undo_log_.get_memory_size() - dropped_chunk_size_ - discarded_size_ +
-         previous_entries_.size() * kIndexEntrySize;
+         previous_entries_.size() * kIndexEntrySize +
+         (skip_pointers_ ? skip_pointers_->memory_size : 0);
 }
 
 std::size_t WriteSet::get_checkpoint_size() const {
@@ -145,9 +162,12 @@ void WriteSet::skip_cleaned_record() {
 }
 
 bool WriteSet::release_index_slice() {
-  const auto slice_size = std::min(kIndexSliceSize, std::ssize(previous_entries_));
-  previous_entries_.erase(std::prev(previous_entries_.end(), slice_size), previous_entries_.end());
-  return !previous_entries_.empty();
+  const auto release_slice = [](auto& map) {
+    map.erase(std::prev(map.end(), std::min(kIndexSliceSize, std::ssize(map))), map.end());
+    return !map.empty();
+  };
+  return release_slice(previous_entries_) ||
+         (skip_pointers_ && release_slice(skip_pointers_->target_ids));
 }
 
 }  // namespace holdfast

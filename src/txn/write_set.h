@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -126,6 +128,11 @@ class WriteSet : public WriteSetHeader {
  private:
   friend class TransactionTable;
 
+  struct SkipPointers {
+    absl::btree_map<std::pair<TreeId, std::string>, WriteId> target_ids;
+    std::size_t memory_size = 0;
+  };
+
   // For a reserved write set whose version of `key` nobody can reach any more. Discards that undo
   // record, and drops discarded ones from the start of the log. Unless `may_move`, it stops at the
   // first other record.
@@ -134,6 +141,9 @@ class WriteSet : public WriteSetHeader {
   // Moves the first uncleaned record to the end of the log, unless it is discarded. Returns the
   // number of bytes that it has moved.
   std::size_t drop_first_record();
+  void add_skip_pointer(TreeId tree_id, std::string_view key, WriteId target_id);
+  [[nodiscard]] std::optional<WriteId> find_skip_pointer(TreeId tree_id,
+                                                         std::string_view key) const;
   void build_index();
   void index_record(const UndoRecord& stored_record);
   void skip_cleaned_record();
@@ -141,6 +151,8 @@ class WriteSet : public WriteSetHeader {
   RecordLog<UndoRecord> undo_log_;
   // Built only when the log is too long to search linearly, or has discarded records.
   absl::btree_map<std::pair<TreeId, std::string_view>, std::string_view> previous_entries_;
+  // See TransactionTable::add_skip_pointer(). Usually null. Only the write thread reads them.
+  std::unique_ptr<SkipPointers> skip_pointers_;
   // No tree entry needs the records before this cursor. The two sizes are of the others.
   RecordLog<UndoRecord>::Cursor uncleaned_cursor_;
   std::size_t cleaned_record_count_ = 0;

@@ -400,6 +400,103 @@ TEST_F(DataAccessTest, PausedReadSurvivesTheEndOfUndoneVersions) {
   }
 }
 
+// One transaction writes many versions of two keys. No step may visit all of them.
+class LongVersionChainTest : public DataAccessTest {
+ protected:
+  static constexpr int kVersionCount = 40'000;
+  static constexpr std::uint64_t kMaxVisitCount = 1000;
+
+  // Returns, for each index, the id of the write set that wrote it.
+  std::vector<WriteId> write_versions() {
+    std::vector<WriteId> write_ids;
+    for (int index = 0; index < kVersionCount; ++index) {
+      write_ids.push_back(get_versions().get_next_write_id());
+      DataAccess access = start_statement(kFirst);
+      access.put_entry(kTree, "a", std::to_string(index));
+      if (index % 2 == 0) access.put_entry(kTree, "b", std::to_string(index));
+    }
+    seal_frame();
+    return write_ids;
+  }
+  void check_visit_counts(const std::function<void()>& run_phase) {
+    const auto get_count = [](const std::optional<Node>& node) {
+      return node->manager->versions.get_table().get_visit_count();
+    };
+    const std::uint64_t primary_count = get_count(primary);
+    const std::uint64_t follower_count = get_count(follower);
+    run_phase();
+    seal_frame();
+    EXPECT_EQ(primary->compute_digest(), follower->compute_digest());
+    EXPECT_LT(get_count(primary) - primary_count, kMaxVisitCount);
+    EXPECT_LT(get_count(follower) - follower_count, kMaxVisitCount);
+  }
+};
+
+TEST_F(LongVersionChainTest, CleansUpARollbackInFewSteps) {
+  for (const bool restarts_follower : {false, true}) {
+    run_task([&] {
+      start_statement(kFirst).put_entry(kTree, "a", "old");
+      commit_transaction(kFirst);
+      write_versions();
+      if (restarts_follower) restart_follower_from_checkpoint();
+      check_visit_counts([&] { primary->manager->roll_back_transaction(kFirst); });
+      EXPECT_EQ(scan_rows(start_statement(kSecond)), (Rows{{"a", "old"}}));
+      EXPECT_EQ(follower->manager->versions.get_table().get_memory_size(), 0U);
+    });
+  }
+}
+
+TEST_F(LongVersionChainTest, WritesOverUndoneVersionsInFewSteps) {
+  for (const bool reserves_writes : {false, true}) {
+    run_task([&] {
+      const std::vector<WriteId> write_ids = write_versions();
+      check_visit_counts([&] {
+        reserves_writes ? get_versions().reserve_writes(kFirst, write_ids[100])
+                        : get_versions().roll_back_writes(kFirst, write_ids[100]);
+        start_statement(kFirst).put_entry(kTree, "a", "new");
+        get_versions().roll_back_writes(kFirst, write_ids[100]);
+      });
+      EXPECT_EQ(scan_rows(start_statement(kFirst)), (Rows{{"a", "99"}, {"b", "98"}}));
+      primary->manager->roll_back_transaction(kFirst);
+    });
+  }
+}
+
+TEST_F(LongVersionChainTest, SkipsExactlyTheVersionsAfterEachSavepoint) {
+  run_task([&] {
+    const std::vector<WriteId> write_ids = write_versions();
+    restart_follower_from_checkpoint();
+    testing::SeededRandom random(5);
+    for (std::uint64_t index = kVersionCount - 1; index > 2000;
+         index -= random.generate_between(1, random.generate_bool(0.1) ? 1500 : 40)) {
+      random.generate_bool(0.7) ? get_versions().reserve_writes(kFirst, write_ids[index])
+                                : get_versions().roll_back_writes(kFirst, write_ids[index]);
+      const Rows expected_rows{{"a", std::to_string(index - 1)},
+                               {"b", std::to_string((index - 1) / 2 * 2)}};
+      ASSERT_EQ(scan_rows(start_statement(kFirst), ReadMode::kCurrent), expected_rows);
+      seal_frame();
+      if (random.generate_bool(0.02)) {
+        ASSERT_EQ(primary->compute_digest(), follower->compute_digest());
+      }
+    }
+  });
+}
+
+TEST_F(DataAccessTest, RollsBackCommandsThatWriteAKeyBeforeAndAfterNestedCommands) {
+  run_task([&] {
+    start_statement(kFirst).put_entry(kTree, "a", "old");
+    commit_transaction(kFirst);
+    for (int outer_index = 0; outer_index < 300; ++outer_index) {
+      DataAccess outer_access = start_statement(kFirst);
+      outer_access.put_entry(kTree, "a", "before");
+      for (int count = 0; count < 12; ++count) start_statement(kFirst).put_entry(kTree, "a", "");
+      outer_access.put_entry(kTree, "a", "after");
+    }
+    primary->manager->roll_back_transaction(kFirst);
+    EXPECT_EQ(scan_rows(start_statement(kSecond), ReadMode::kCurrent), (Rows{{"a", "old"}}));
+  });
+}
+
 TEST_F(DataAccessTest, SuspendsAReadOfALongVersionChain) {
   run_task([&] {
     start_statement(kFirst).put_entry(kTree, "a", "old");
