@@ -8,6 +8,9 @@
 
 **Fix.** It also runs before that scan starts, and before the keys of a hash join.
 
-**Cost.** It is evaluated once more for each outer row. Not timed.
+A later tester (a model) found that `FULL JOIN` still failed: it keeps all `ON` conditions in the join, where the first fix did not look.
+They now guard the hash keys of both its inputs.
+
+**Cost.** It is evaluated once more for each outer row, and in a full join for each key of either input. Not timed.
 
 **Test.** `tests/sql/scripts/constant_guards.sql`.

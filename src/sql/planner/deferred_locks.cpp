@@ -1,6 +1,8 @@
 #include "sql/planner/deferred_locks.h"
 
 #include <algorithm>
+#include <array>
+#include <string_view>
 #include <utility>
 
 #include "common/fiber.h"
@@ -19,14 +21,40 @@ bool is_locking_query(const BoundStatement& statement, const BoundQuery& query) 
   return query.has_locking_clause || has_locking_query(statement, *query.from);
 }
 
+// Returns whether the time of a call of `function` matters to other statements.
+bool has_side_effect(const Function& function) {
+  constexpr auto kIndependentNames = std::to_array<std::string_view>(
+      {"random", "gen_random_uuid", "uuid_generate_v4", "clock_timestamp"});
+  return function.volatility == Volatility::kVolatile &&
+         std::ranges::count(kIndependentNames, function.name) == 0;
+}
+
+bool has_side_effect(const BoundStatement& statement) {
+  if (!statement.query->is_volatile) return false;
+  bool is_found = false;
+  const ExpressionVisitor search_expression = [&](ExpressionPtr& expression) {
+    rewrite_expression(expression, [&](const ExpressionPtr& node) -> ExpressionPtr {
+      is_found |= node->function != nullptr && has_side_effect(*node->function);
+      return is_found || !node->is_volatile() ? node : nullptr;
+    });
+  };
+  const auto search_query = [&](const BoundQueryPtr& query) {
+    if (query != nullptr) visit_expressions(*query, search_expression);
+  };
+  search_query(statement.query);
+  for (const BoundSubquery& subquery : statement.subqueries) search_query(subquery.query);
+  for (const BoundCtePtr& cte : statement.ctes) search_query(cte->query);
+  return is_found;
+}
+
 }  // namespace
 
 bool is_pausable_select(const BoundStatement& statement) {
   const auto has_mode = [&](LockMode mode) {
     return std::ranges::count(statement.table_locks, mode, &TableLock::mode) > 0;
   };
-  return (has_mode(LockMode::kRowShare) || statement.query->is_volatile) &&
-         !has_mode(LockMode::kRowExclusive);
+  return !has_mode(LockMode::kRowExclusive) &&
+         (has_mode(LockMode::kRowShare) || has_side_effect(statement));
 }
 
 bool has_locking_query(const BoundStatement& statement, const Relation& relation) {

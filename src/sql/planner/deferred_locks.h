@@ -9,8 +9,8 @@
 
 namespace holdfast::sql {
 
-// Returns whether `statement` writes no rows, and locks some or has a volatile function, which may
-// take an advisory lock.
+// Returns whether `statement` writes no rows, and locks some or calls a function with a side
+// effect, such as an advisory lock.
 bool is_pausable_select(const BoundStatement& statement);
 
 // Returns whether reading `relation` runs a query with a locking clause.

@@ -8,7 +8,6 @@
 
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/locking_binder.h"
-#include "sql/planner/constant_operands.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/deferred_locks.h"
 #include "sql/planner/join_graph.h"
@@ -59,18 +58,8 @@ bool is_correlated(const JoinGraph& graph) {
   });
 }
 
-// Returns the ON conditions of `item` that read no column, or null. They precede the keys of its
-// scan or hash table, which they may keep from failing, as in `$1 <> '' AND id = $1::int`.
-ExpressionPtr find_constant_guard(const JoinItem& item) {
-  ExpressionList conditions;
-  for (const ExpressionPtr& condition : item.local_conditions) {
-    if (is_constant_operand(*condition)) conditions.push_back(condition);
-  }
-  return make_condition(conditions);
-}
-
 Path add_constant_guard(const JoinItem& item, const Path& path) {
-  ExpressionPtr guard = find_constant_guard(item);
+  ExpressionPtr guard = find_constant_guard(item.local_conditions);
   return guard != nullptr ? attach_plan(path, FilterNode{path.plan, std::move(guard), true}) : path;
 }
 
@@ -257,11 +246,7 @@ class JoinSearch {
     }
     HashJoinNode join{.kind = item.kind};
     split_hash_conditions(conditions, item.slots, get_slots_of(outer.items), join);
-    if (const ExpressionPtr guard = find_constant_guard(item)) {
-      for (ExpressionPtr& key : join.outer_keys)
-        key = make_expression(ExpressionKind::kCase, key->type_id,
-                              {guard, key, make_constant({}, key->type_id)});
-    }
+    guard_hash_keys(find_constant_guard(item.local_conditions), join.outer_keys);
     const auto add_hash_join = [&](Path path, bool hashes_locking_query) {
       const double cost = hashes_locking_query ? get_hash_build_cost(kEarlyLockRowCount) : 0;
       path.startup_cost += cost;

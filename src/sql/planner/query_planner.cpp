@@ -239,13 +239,17 @@ class QueryPlanner {
     if (is_distinct_after_sort()) path_ = add_distinct(state_, path_, query_.distinct_keys, true);
   }
 
-  // A locking query may pause after its sort. As in PostgreSQL, its outputs then keep the settings
-  // of the first fetch.
+  // A query with row locks or a side effect may pause after its sort. As in PostgreSQL, its outputs
+  // then keep the settings of the first fetch.
   void add_stable_outputs() {
     BoundQuery& root = *state_.statement.query;
-    if (&root != &query_ || join_.lock_targets.empty() || root.has_write()) return;
+    const bool can_pause = state_.is_pausable_select || !join_.lock_targets.empty();
+    if (&root != &query_ || !can_pause || root.has_write()) return;
+    const SlotSet late_slots = can_generate_after_sort() ? get_generator_slots(query_) : SlotSet{};
     for (ExpressionPtr& output : root.outputs) {
-      if (is_immutable(output) || output->is_volatile() || output->has_subquery) continue;
+      if (is_immutable(output) || output->is_volatile() || output->has_subquery ||
+          reads_any_slot(*output, late_slots))
+        continue;
       stable_outputs_.push_back({state_.statement.allocate_slot(), output});
       output = make_slot_like(stable_outputs_.back().slot, *output);
     }

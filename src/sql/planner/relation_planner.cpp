@@ -6,6 +6,7 @@
 #include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/planner/condition_order.h"
+#include "sql/planner/constant_operands.h"
 #include "sql/planner/cost_model.h"
 #include "sql/planner/equal_rows.h"
 #include "sql/planner/join_planner.h"
@@ -147,6 +148,9 @@ class RelationPlanner {
     }
     HashJoinNode join{.kind = JoinKind::kFull, .outer = outer.plan, .inner = inner.plan};
     split_hash_conditions(node.conditions, inner_slots, outer_slots, join);
+    const ExpressionPtr guard = find_constant_guard(node.conditions);
+    guard_hash_keys(guard, join.outer_keys);
+    guard_hash_keys(guard, join.inner_keys);
     return make_filtered_path(std::move(join), outer.rows + inner.rows,
                               outer.total_cost + outer.rows * kHashProbeCost + inner.total_cost +
                                   get_hash_build_cost(inner.rows));
@@ -359,6 +363,22 @@ void split_hash_conditions(const ExpressionList& conditions, const SlotSet& inne
     }
   }
   join.condition = make_filter_condition(std::move(other_conditions));
+}
+
+ExpressionPtr find_constant_guard(const ExpressionList& conditions) {
+  ExpressionList guards;
+  for (const ExpressionPtr& condition : conditions) {
+    if (is_constant_operand(*condition)) guards.push_back(condition);
+  }
+  return make_condition(guards);
+}
+
+void guard_hash_keys(const ExpressionPtr& guard, ExpressionList& keys) {
+  if (guard == nullptr) return;
+  for (ExpressionPtr& key : keys) {
+    key = make_expression(ExpressionKind::kCase, key->type_id,
+                          {guard, key, make_constant({}, key->type_id)});
+  }
 }
 
 SlotSet subtract_slots(SlotSet slots, const SlotSet& excluded_slots) {

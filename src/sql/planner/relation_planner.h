@@ -23,6 +23,13 @@ std::optional<Path> plan_item_lookup(PlannerState& state, const JoinItem& item,
 void split_hash_conditions(const ExpressionList& conditions, const SlotSet& inner_slots,
                            const SlotSet& outer_slots, HashJoinNode& join);
 
+// Returns those of the ON `conditions` that read no column, or null. They precede the keys of a
+// scan or hash table, which they may keep from failing, as in `$1 <> '' AND id = $1::int`.
+ExpressionPtr find_constant_guard(const ExpressionList& conditions);
+
+// Makes each of `keys` NULL, without evaluating it, unless `guard` is true. `guard` may be null.
+void guard_hash_keys(const ExpressionPtr& guard, ExpressionList& keys);
+
 // Returns `slots` without `excluded_slots`.
 SlotSet subtract_slots(SlotSet slots, const SlotSet& excluded_slots);
 

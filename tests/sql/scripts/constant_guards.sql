@@ -13,3 +13,13 @@ EXECUTE by_hash ('')
 EXECUTE by_hash ('1')
 EXECUTE by_absence ('')
 EXECUTE by_absence ('1')
+PREPARE full_by_seat (text) AS SELECT * FROM seat FULL JOIN offer ON $1 <> '' AND code = seat.id + $1::int ORDER BY 1, 2
+PREPARE full_by_offer (text) AS SELECT * FROM seat FULL JOIN offer ON $1 <> '' AND code - $1::int = seat.id ORDER BY 1, 2
+PREPARE full_by_filter (text) AS SELECT * FROM seat FULL JOIN offer ON $1 <> '' AND code = seat.id AND code > $1::int ORDER BY 1, 2
+EXECUTE full_by_seat ('')
+EXECUTE full_by_seat ('1')
+EXECUTE full_by_seat (NULL)
+EXECUTE full_by_offer ('')
+EXECUTE full_by_offer ('1')
+EXECUTE full_by_filter ('')
+EXECUTE full_by_filter ('1')
