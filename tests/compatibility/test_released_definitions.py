@@ -128,6 +128,19 @@ def test_invalid_views_do_not_prevent_a_dump(restore_backup):
     cluster.open_connection().execute("DROP VIEW repeated_window, unused_window")
 
 
+def test_ddl_on_an_invalid_view_does_not_change_other_definitions(restore_backup):
+    cluster = restore_backup()
+    for statement in (
+        "CREATE SCHEMA retired",
+        "ALTER VIEW repeated_window SET SCHEMA retired",
+        "ALTER VIEW retired.repeated_window RENAME TO invalid",
+        "DROP SCHEMA retired CASCADE",
+    ):
+        connection = cluster.open_connection()
+        connection.execute(statement)
+        assert query_value(connection, "SELECT value::text FROM clock") == "10:30:00.5", statement
+
+
 def check_stored_results(connection, name):
     """Compare the view `name` with the rows that the release computed for it."""
     expected, actual = (

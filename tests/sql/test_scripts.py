@@ -18,6 +18,27 @@ def test_script_matches_postgres(empty_servers, path):
     assert not servers.differences, "\n".join(servers.differences)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="date + smallint has no cast to int to keep")
+def test_type_change_keeps_the_cast_of_a_day_count(empty_servers):
+    for statement in (
+        "CREATE TABLE stays (days smallint CHECK (date '2020-01-01' + days > '2020-01-03'))",
+        "ALTER TABLE stays ALTER days TYPE bigint",
+    ):
+        empty_servers.compare_statement(statement, EXACT_ORDER)
+    assert not empty_servers.differences, "\n".join(empty_servers.differences)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="PostgreSQL stores an IN list as a typed array")
+def test_type_change_keeps_the_type_of_an_in_list(empty_servers):
+    for statement in (
+        "CREATE TABLE rates (rate numeric CHECK (rate NOT IN (0.1, 1)))",
+        "ALTER TABLE rates ALTER rate TYPE real",
+        "INSERT INTO rates VALUES (0.1)",
+    ):
+        empty_servers.compare_statement(statement, EXACT_ORDER)
+    assert not empty_servers.differences, "\n".join(empty_servers.differences)
+
+
 @pytest.mark.parametrize("value", [b"now", b"today", b"tomorrow"])
 def test_relative_time_parameter_uses_the_transaction_time(servers, value):
     statement = b"SELECT $1::timestamptz = '%s'::text::timestamptz" % value

@@ -19,7 +19,9 @@ class CastRecorder {
 
   // Returns a copy of `value` that stands for `node` alone: references to a column share a value.
   ExpressionPtr track_node(const ast::Expression& node, const Expression& value) {
-    return nodes_.emplace(std::make_shared<const Expression>(value), &node).first->first;
+    auto copy = std::make_shared<const Expression>(value);
+    values_.emplace(&node, copy);
+    return nodes_.emplace(std::move(copy), &node).first->first;
   }
   // Makes `substitute` stand for the same node as `value`.
   void track_substitute(const ExpressionPtr& value, const ExpressionPtr& substitute) {
@@ -34,6 +36,11 @@ class CastRecorder {
     const auto entry = conversions_.find(&node);
     return entry == conversions_.end() ? nullptr : &entry->second;
   }
+  // Returns the value of `node` before any conversion, or null if it was not bound by itself.
+  [[nodiscard]] const Expression* find_value(const ast::Expression& node) const {
+    const auto entry = values_.find(&node);
+    return entry == values_.end() ? nullptr : entry->second.get();
+  }
   [[nodiscard]] bool has_type(TypeId type) const {
     return std::ranges::any_of(nodes_,
                                [&](const auto& entry) { return entry.first->type_id == type; });
@@ -41,6 +48,7 @@ class CastRecorder {
 
  private:
   std::map<ExpressionPtr, const ast::Expression*> nodes_;
+  std::map<const ast::Expression*, ExpressionPtr> values_;
   std::map<const ast::Expression*, Conversion> conversions_;
 };
 

@@ -170,6 +170,10 @@ class DefinitionUpgrader {
 
 ReleaseTraces find_release_traces(const TableDefinition& table, DataAccess& access) {
   if (table.extension->text->upgrade->is_complete) return {};
+  // This program has changed the definition, so its extension is no trace of a release.
+  if (const auto entry =
+          access.read_entry(kCatalogTree, make_release_traces_key(table.id), ReadMode::kLatest))
+    return decode_value<ReleaseTraces>(entry->value);
   ReleaseTraces traces{.has_second_release =
                            table.extension.value != TableExtension{.text = table.extension->text}};
   // Only the second release gave a constraint an entry of its own.

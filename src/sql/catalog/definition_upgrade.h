@@ -16,7 +16,8 @@ struct ReleaseTraces {
 };
 
 // `table` is as it is stored. There are no traces once its upgrade is complete, so the change that
-// completes it must store them under make_release_traces_key().
+// completes it must store them under make_release_traces_key(). So must the first change of a view
+// that stays incomplete. The stored traces are then returned.
 ReleaseTraces find_release_traces(const TableDefinition& table, DataAccess& access);
 
 // A quick test that binds nothing.

@@ -141,8 +141,13 @@ StoredDefinition& CatalogEditor::edit_definition(ObjectId id, LockMode mode) {
 
 void CatalogEditor::store_release_traces(ObjectId id, EditedDefinition& edited) const {
   const ReleaseTraces traces = std::exchange(edited.unstored_traces, {});
-  if (traces.has_first_release || traces.has_second_release)
-    get_access().put_entry(kCatalogTree, make_release_traces_key(id), encode_value(traces));
+  const auto* table = std::get_if<TableDefinition>(&edited.definition);
+  // An invalid view stays incomplete, so even the lack of traces is stored before it changes.
+  const bool is_incomplete = table != nullptr && !table->extension->text->upgrade->is_complete;
+  if (!traces.has_first_release && !traces.has_second_release && !is_incomplete) return;
+  const std::string key = make_release_traces_key(id);
+  if (!get_access().read_entry(kCatalogTree, key, ReadMode::kLatest))
+    get_access().put_entry(kCatalogTree, key, encode_value(traces));
 }
 
 TableDefinition& CatalogEditor::edit_table(ObjectId id, LockMode mode) {

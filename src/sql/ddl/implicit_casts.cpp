@@ -49,10 +49,47 @@ bool has_cross_type_operator(const ast::Expression& parent, CastRecorder::Conver
          source.category != TypeCategory::kString;
 }
 
-// Formats `expression`, with the conversions of its descendants as casts.
+// PostgreSQL resolves a call such as AT TIME ZONE or SUBSTRING ... FROM again for the new types.
+bool is_special_syntax_call(const ast::Expression& parent) {
+  const auto* call = std::get_if<ast::FunctionCall>(&parent.node);
+  return call != nullptr && call->has_special_syntax;
+}
+
+// Returns whether `cast` converts nothing itself. PostgreSQL does not store such a cast, so it must
+// not start to convert when the type of its operand changes.
+bool is_redundant_cast(const ast::Cast& cast, const CastRecorder& recorder,
+                       CatalogReader& catalog) {
+  const Expression* operand = recorder.find_value(*cast.operand);
+  if (operand == nullptr) {
+    // The cast of an ARRAY constructor is recorded as a conversion of each element.
+    const auto* array = std::get_if<ast::ArrayConstructor>(&cast.operand->node);
+    return array != nullptr && !array->elements.empty() && cast.type.modifiers.empty();
+  }
+  if (operand->type_id == TypeId::kUnknown ||
+      get_type_info(operand->type_id).category == TypeCategory::kPseudo)
+    return false;
+  const ResolvedType target = resolve_type_name(cast.type, catalog);
+  return target.type_id == operand->type_id && target.type_modifier == operand->type_modifier;
+}
+
+bool has_redundant_cast(const ast::Expression& expression, const CastRecorder& recorder,
+                        CatalogReader& catalog) {
+  bool is_found = false;
+  format_expression(expression, [&](const ast::Expression& node) -> std::optional<std::string> {
+    const auto* cast = std::get_if<ast::Cast>(&node.node);
+    is_found |= cast != nullptr && is_redundant_cast(*cast, recorder, catalog);
+    return std::nullopt;
+  });
+  return is_found;
+}
+
+// Formats `expression`, with the conversions of its descendants as casts, and no redundant cast.
 std::string format_with_casts(const ast::Expression& expression, const CastRecorder& recorder,
                               const std::function<bool(const ast::Expression&)>& becomes_unpadded,
                               CatalogReader& catalog) {
+  if (const auto* cast = std::get_if<ast::Cast>(&expression.node);
+      cast != nullptr && is_redundant_cast(*cast, recorder, catalog))
+    return format_with_casts(*cast->operand, recorder, becomes_unpadded, catalog);
   return format_expression(
       expression, [&](const ast::Expression& node) -> std::optional<std::string> {
         if (&node == &expression) return std::nullopt;
@@ -66,7 +103,8 @@ std::string format_with_casts(const ast::Expression& expression, const CastRecor
         if (conversion == nullptr || &node == find_unconverted_operand(expression) ||
             get_type_info(conversion->target_type).category == TypeCategory::kPseudo ||
             (conversion->source_type != TypeId::kUnknown &&
-             has_cross_type_operator(expression, *conversion))) {
+             (is_special_syntax_call(expression) ||
+              has_cross_type_operator(expression, *conversion)))) {
           return text;
         }
         const ast::Expression cast{
@@ -87,14 +125,20 @@ void add_casts(CatalogEditor& editor, const TableDefinition& table,
       *expression, {.construct = "stored expressions", .table = &table, .cast_recorder = &recorder},
       editor.open_binding_context());
   // Text and varchar have the same operators, unless the other operand is a char(n).
-  const bool has_padded_operand = recorder.has_type(TypeId::kBpchar);
+  const bool has_padded_operand =
+      recorder.has_type(TypeId::kBpchar) || recorder.has_type(TypeId::kBpcharArray);
   const auto is_plain_string = [](TypeId type) {
     return type == TypeId::kText || type == TypeId::kVarchar;
   };
-  const auto changes_operators = [&](ColumnNumber number) {
-    return new_types.contains(number) &&
-           (has_padded_operand || !is_plain_string(new_types.at(number)) ||
-            !is_plain_string(table.get_column(number).type_id));
+  CatalogReader& catalog = editor.open_reader();
+  const auto needs_rewrite = [&](ColumnNumber number) {
+    if (!new_types.contains(number)) return false;
+    const TypeId old_type = table.get_column(number).type_id;
+    const TypeId new_type = new_types.at(number);
+    const bool changes_operators =
+        old_type != new_type &&
+        (has_padded_operand || !is_plain_string(new_type) || !is_plain_string(old_type));
+    return changes_operators || has_redundant_cast(*expression, recorder, catalog);
   };
   const auto becomes_unpadded = [&](const ast::Expression& node) {
     const auto* reference = std::get_if<ast::ColumnReference>(&node.node);
@@ -103,8 +147,8 @@ void add_casts(CatalogEditor& editor, const TableDefinition& table,
     return column.type_id == TypeId::kBpchar && new_types.contains(column.number) &&
            new_types.at(column.number) == TypeId::kVarchar;
   };
-  if (std::ranges::any_of(bound.referenced_columns, changes_operators)) {
-    stored_text = format_with_casts(*expression, recorder, becomes_unpadded, editor.open_reader());
+  if (std::ranges::any_of(bound.referenced_columns, needs_rewrite)) {
+    stored_text = format_with_casts(*expression, recorder, becomes_unpadded, catalog);
   }
 }
 

@@ -240,7 +240,7 @@ class ActionRunner {
     const ColumnDefinition& column = old_table_.get_column(action.column_name);
     const ResolvedType type = resolve_type_name(action.type, editor_.open_reader());
     check_column_type(column.name, type.type_id);
-    if (type.type_id != column.type_id) new_types_[column.number] = type.type_id;
+    new_types_[column.number] = type.type_id;
     conversions_.push_back({column.number, bind_conversion(action, column, type)});
   }
 

@@ -33,5 +33,7 @@ CREATE VIEW days AS SELECT DISTINCT NULLIF(day, cancelled_at) AS day FROM journe
 CREATE VIEW totals AS WITH RECURSIVE route AS (
   SELECT 10::numeric(7,2) AS fare UNION ALL SELECT fare + 5 FROM route WHERE fare < 15) SELECT * FROM route;
 
-CREATE VIEW repeated_window AS SELECT rank() OVER w FROM laps WINDOW w AS (), w AS (ORDER BY id);
+CREATE VIEW repeated_window AS SELECT 'A1' AS code, rank() OVER w FROM laps
+  WINDOW w AS (), w AS (ORDER BY id);
+CREATE VIEW clock AS SELECT time '10:30.5' AS value;
 CREATE VIEW unused_window AS SELECT id FROM laps WINDOW w AS (ORDER BY 'x'::int);
