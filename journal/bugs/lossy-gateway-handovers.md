@@ -35,7 +35,7 @@ cut then took 6.3 s. So marks count only while every follower with clients has s
 and 10% outbound. It had one with 50%.
 
 **Cost.** A node makes one system call for each of its first 512 clients every 300 ms. A gateway that loses packets and is then cut
-off from the primary waits 1.75 s for its handover. It waits 6 s beside a second lossy gateway, or if that handover would undo an earlier one of this kind.
+off from the primary waits 1.75 s for its handover. It waits 6 s beside a second lossy gateway, or if that handover would undo an earlier one of this kind, [unless the primary hears no client](lossy-gateway-cut-off.md).
 
 **Tests.** The tests of `SwitchoverTest` with `Loss` in their names, `EachOfSeveralCutsFromThePrimaryCausesAPromptHandover` for the opposite,
 `test_lossy_gateway_causes_at_most_one_handover` and `test_lossy_gateway_delays_no_handover_for_another_gateway`.

@@ -28,8 +28,8 @@
 4. If both members ask for the spare, it leaves a source that reports that it does not hear the spare.
 5. A primary that loses a client's connection sends padded statuses. Two of about 2,200 seeds of `degraded` had a primary whose link dropped only
    large replies. Their clients reconnected at once, so they were still heard, and commits took up to 4.1 s.
-6. Without a spare, a tester of the fix (a model) saw a lossy standby replace a healthy primary in 11 of 36 trials. Such a pair has no third
-   link, so the members compare [the losses on their clients' connections](lossy-gateway-handovers.md). None of 36 trials did afterwards.
+
+A pair without a spare has no third link, so a lossy standby can still replace a healthy primary. [An attempt to fix that](wait-without-a-spare.md) was undone.
 
 | other option | why not |
 |---|---|

@@ -25,13 +25,7 @@ bool is_delay_more_recent(Duration time_since_delay, Duration other_time_since_d
 }  // namespace
 
 LinkRating rate_own_link(const NodeContext& context, const PeerMonitor& peers,
-                         bool has_lossy_clients, const std::string& partner_name) {
-  if (context.options.peers.size() == 1) {
-    const PeerStatus* partner = peers.find_last_status(partner_name);
-    const bool is_worse = has_lossy_clients && partner != nullptr &&
-                          partner->heard_client_count > 0 && partner->lossy_client_ids.empty();
-    return is_worse ? LinkRating::kWorse : LinkRating::kGood;
-  }
+                         const std::string& partner_name) {
   Duration own_time{};
   Duration partner_time{};
   for (const PeerAddress& peer : context.options.peers) {

@@ -2,8 +2,7 @@
 
 // Which of two members has the worse network (journal/bugs/lossy-member-wins.md). A lossy link
 // passes any single probe now and then, so the members compare when each last had a delay on its
-// link to the spare. Both use the spare's measurements, and so agree. In a pair without a spare,
-// they compare the losses on their clients' connections.
+// link to the spare. Both use the spare's measurements, and so agree.
 
 #include <string>
 
@@ -13,7 +12,7 @@
 namespace holdfast {
 
 LinkRating rate_own_link(const NodeContext& context, const PeerMonitor& peers,
-                         bool has_lossy_clients, const std::string& partner_name);
+                         const std::string& partner_name);
 
 // Returns whether a spare that has the sessions reports that the partner's link is worse.
 bool has_better_link(const NodeContext& context, const PeerMonitor& peers,

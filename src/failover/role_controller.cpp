@@ -169,9 +169,7 @@ PartnerLoss RoleController::observe_loss() const {
           .hears_client = count_clients(context_.options.failure_timeout / 2) > count_clients({}),
           .has_pool = !context_.options.pool_addresses.empty(),
           .is_repeated = context_.loop.get_time() < suspicion_end_time_,
-          .link_rating = rate_own_link(context_, peers_,
-                                       !resources_.get_clients().list_lossy_clients().empty(),
-                                       probe_->get_partner().node_name)};
+          .link_rating = rate_own_link(context_, peers_, probe_->get_partner().node_name)};
 }
 
 void RoleController::update_probe() {

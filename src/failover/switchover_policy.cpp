@@ -111,13 +111,29 @@ void SwitchoverPolicy::track_lossy_clients(const PeerStatus& self, const PeerSta
       count_heard_clients_(standby->lossy_client_ids) < count_heard_clients_({})) {
     lossy_client_heard_time_ = now;
   }
+  if (!self.is_primary || self.heard_client_count > 0) client_heard_time_ = now;
   if (has_handed_over_for_loss() && !self.lossy_client_ids.empty()) {
     handover_memory_end_time_ = now + kHandoverMemoryTime;
   }
 }
 
+// Loss alone rarely silences several connections for that long. And a handover interrupts no other
+// client, because this node has none.
+bool SwitchoverPolicy::has_lost_all_clients(const PeerStatus& peer) const {
+  return peer.lossy_client_ids.size() > 1 &&
+         context_.clock.get_time_since(client_heard_time_) >= kMaxReconnectionSpread;
+}
+
+// A lossy client that this node has lost is silent at `peer` too, now and then.
+bool SwitchoverPolicy::is_gap_in_lead(const PeerStatus* peer, bool has_gained_client,
+                                      TimePoint last_lead_time) const {
+  return peer != nullptr && !peer->lossy_client_ids.empty() && !has_gained_client &&
+         context_.clock.get_time_since(last_lead_time) < kMaxDeficitGap;
+}
+
 // Returns how long the standby must hear more clients, if only lossy ones make the difference.
 Duration SwitchoverPolicy::get_lossy_deficit_time(const PeerStatus& standby) const {
+  if (has_lost_all_clients(standby)) return kMaxReconnectionSpread;
   const bool is_cut =
       context_.clock.get_time_since(lossy_client_heard_time_) >= kMaxReconnectionSpread;
   return is_cut && !standby.has_handed_over_for_loss ? kMaxReconnectionSpread
@@ -146,27 +162,39 @@ void SwitchoverPolicy::track_spare_clients(const Configuration& configuration,
   const auto is_ahead = [&](const PeerStatus* peer) {
     return self.is_primary && peer != nullptr && hears_more_clients(*peer, self);
   };
-  if (const PeerStatus* leader =
-          spare_lead_ ? find_live_member(live_peers, spare_lead_->member) : nullptr;
-      is_ahead(leader)) {
-    spare_lead_->is_reliable = hears_more_reliable_clients(*leader, self);
-    return;
+  const TimePoint now = context_.loop.get_time();
+  if (spare_lead_ && self.is_primary) {
+    const PeerStatus* leader = find_live_member(live_peers, spare_lead_->member);
+    if (is_ahead(leader)) {
+      const bool is_reliable =
+          hears_more_reliable_clients(*leader, self) || has_lost_all_clients(*leader);
+      spare_lead_->min_duration = is_reliable ? kMaxReconnectionSpread : kUnreliableDeficitTime;
+      spare_lead_->last_time = now;
+      return;
+    }
+    if (is_gap_in_lead(leader, self.heard_client_count > previous_client_count_,
+                       spare_lead_->last_time)) {
+      return;
+    }
   }
   spare_lead_.reset();
   for (const PeerStatus& peer : live_peers) {
     if (!configuration.has_member(peer.member.node_name) && peer.has_volatile_state &&
         is_ahead(&peer)) {
-      spare_lead_ = {peer.member, context_.loop.get_time()};
+      spare_lead_ = {peer.member, now, now, kUnreliableDeficitTime};
     }
   }
 }
 
 bool SwitchoverPolicy::is_closer_to_clients(const Member& spare) const {
-  return spare_lead_ && spare_lead_->member == spare && !client_deficit_time_ &&
+  // If both members lose a lossy client, the standby may lead briefly, and its gap then lasts.
+  const bool is_standby_ahead =
+      client_deficit_time_ &&
+      context_.clock.get_time_since(last_deficit_time_) < kMaxReconnectionSpread;
+  return spare_lead_ && spare_lead_->member == spare && !is_standby_ahead &&
          context_.loop.get_time() >= backoff_end_time_ &&
-         context_.clock.get_time_since(spare_lead_->start_time) >
-             std::max(spare_lead_->is_reliable ? kMaxReconnectionSpread : kUnreliableDeficitTime,
-                      context_.options.failure_timeout);
+         spare_lead_->last_time - spare_lead_->start_time >
+             std::max(spare_lead_->min_duration, context_.options.failure_timeout);
 }
 
 // The counts differ briefly whenever a client starts or stops, so the difference must last.
@@ -177,10 +205,8 @@ std::optional<std::string> SwitchoverPolicy::compare_client_counts(const PeerSta
   const bool has_lost_client = self.heard_client_count < previous_count;
   const TimePoint now = context_.loop.get_time();
   if (standby == nullptr || !hears_more_clients(*standby, self)) {
-    // A lossy client that this node has lost is silent at the standby too, now and then.
-    const bool is_gap = standby != nullptr && !standby->lossy_client_ids.empty() &&
-                        self.heard_client_count <= previous_count &&
-                        now - last_deficit_time_ < kMaxDeficitGap;
+    const bool is_gap =
+        is_gap_in_lead(standby, self.heard_client_count > previous_count, last_deficit_time_);
     if (!is_gap) client_deficit_time_.reset();
     return std::nullopt;
   }

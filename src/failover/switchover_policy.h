@@ -17,7 +17,7 @@ namespace holdfast {
 // under lasting cuts it does not repeat; one that fails backs off. Packet loss changes the numbers
 // all the time, so clients that lose packets on their way to the standby too are left out of both.
 // A difference that only they make must last longer, and much longer if it would undo such a
-// handover.
+// handover while the primary still hears a client.
 class SwitchoverPolicy {
  public:
   // Counts the clients that this node hears, except those in the argument.
@@ -67,13 +67,17 @@ class SwitchoverPolicy {
  private:
   struct SpareLead {
     Member member;
-    TimePoint start_time;      // Since when it hears more clients than this node.
-    bool is_reliable = false;  // The lead holds without its lossy clients.
+    TimePoint start_time;   // Since when it hears more clients than this node, apart from gaps.
+    TimePoint last_time;    // When it last did.
+    Duration min_duration;  // Longer if only lossy clients make the lead.
   };
 
   [[nodiscard]] bool hears_more_reliable_clients(const PeerStatus& peer,
                                                  const PeerStatus& self) const;
   [[nodiscard]] bool hears_more_clients(const PeerStatus& peer, const PeerStatus& self) const;
+  [[nodiscard]] bool has_lost_all_clients(const PeerStatus& peer) const;
+  [[nodiscard]] bool is_gap_in_lead(const PeerStatus* peer, bool has_gained_client,
+                                    TimePoint last_lead_time) const;
   [[nodiscard]] Duration get_lossy_deficit_time(const PeerStatus& standby) const;
   void track_lossy_clients(const PeerStatus& self, const PeerStatus* standby,
                            const std::vector<PeerStatus>& live_peers);
@@ -99,6 +103,7 @@ class SwitchoverPolicy {
   // Every other node that has clients reports lossy ones. Otherwise the fault is in a node's link.
   bool is_loss_at_clients_ = false;
   TimePoint lossy_client_heard_time_;  // When this node last heard one that the standby reports.
+  TimePoint client_heard_time_;  // When this node last heard any client, or was not the primary.
   TimePoint handover_memory_end_time_;
   std::uint32_t previous_client_count_ = 0;
   std::optional<SpareLead> spare_lead_;

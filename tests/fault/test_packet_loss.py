@@ -109,3 +109,21 @@ def test_lossy_gateway_delays_no_handover_for_another_gateway(networked_cluster)
         links = list_two_way_links([GATEWAYS[0]], [cluster.find_node("primary").name])
         cluster.network.set_dropped_links(links, conditions)
         assert max(measure_inserts(connection, duration_s=0.1)) <= STALL_BOUND_S
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the spare must lead for 6 s")
+def test_one_of_two_gateways_that_is_lossy_and_loses_both_members_stalls_briefly(networked_cluster):
+    cluster = networked_cluster
+    connection = cluster.open_connection(GATEWAYS[0])
+    connection.execute("CREATE TABLE notes (body text)")
+    cluster.wait_until_all_nodes_follow()
+    conditions = list_loss_conditions(
+        cluster, cluster.list_isolating_links(GATEWAYS[0]), percent=15
+    )
+    cluster.network.set_dropped_links([], conditions)
+    time.sleep(5)
+    member_names = [cluster.find_node(role).name for role in ("primary", "standby")]
+    cluster.network.set_dropped_links(list_two_way_links([GATEWAYS[0]], member_names), conditions)
+    duration_s = max(measure_inserts(connection, duration_s=0.1))
+    cluster.network.set_dropped_links([])
+    assert duration_s <= STALL_BOUND_S

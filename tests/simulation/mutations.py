@@ -158,8 +158,8 @@ MUTATIONS = {
     "a primary that loses a client sends large packets to its peers": [
         ("failover/replica.cpp", "if (!is_connected) probe_with_large_packets();", "")
     ],
-    "without a spare, the member with lossy clients gives way": [
-        ("failover/link_comparison.cpp", "= has_lossy_clients &&", "= false &&")
+    "a primary that hears no client hands over early": [
+        ("failover/switchover_policy.cpp", "peer.lossy_client_ids.size() > 1", "false")
     ],
     "a requested switchover checks etcd twice": [
         ("failover/role_controller_handover.cpp", "switchover_.is_requested()", "false")

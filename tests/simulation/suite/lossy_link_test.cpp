@@ -27,6 +27,29 @@ class LossyLinkTest : public SalesFixture {
     run_monitored(milliseconds(500));
   }
 
+  void remove_spare() {
+    spare->kill_process();
+    for (const auto& [node, partner] : {std::pair(primary, standby), std::pair(standby, primary)}) {
+      node->set_peers({{partner->get_name(), partner->get_name() + ":2"}});
+    }
+  }
+
+  // Afterwards the link works again, but `member` still reports lossy clients.
+  void cause_packet_loss(const SimulatedNode& member) {
+    cluster.world.etcd.faults.is_dropping_writes = true;  // The roles stay during the loss.
+    network.set_link_faults(member.get_name(), {.loss_probability = 0.15});
+    run_monitored(seconds(4));
+    network.set_link_faults(member.get_name(), {});
+    run_monitored(seconds(2));
+    cluster.world.etcd.faults.is_dropping_writes = false;
+  }
+
+  void expect_read_within(Duration limit) {
+    const TimePoint start_time = cluster.world.clock.get_time();
+    EXPECT_EQ(client->run_query("SELECT 1").command_tag, "SELECT 1");
+    EXPECT_LE(cluster.world.clock.get_time() - start_time, limit);
+  }
+
   void expect_commit_within(Duration limit) {
     const TimePoint start_time = cluster.world.clock.get_time();
     EXPECT_EQ(client->run_query("COMMIT").command_tag, "COMMIT");
@@ -145,20 +168,30 @@ TEST_P(LossyLinkTest, ClientThatDropsLargeRepliesChangesNoRole) {
   EXPECT_EQ(get_configuration().epoch, epoch);
 }
 
-TEST_P(LossyLinkTest, StandbyWithLossyClientsLosesInAPairWithoutASpare) {
-  spare->kill_process();
-  for (const auto& [node, partner] : {std::pair(primary, standby), std::pair(standby, primary)}) {
-    node->set_peers({{partner->get_name(), partner->get_name() + ":2"}});
-  }
-  cluster.world.etcd.faults.is_dropping_writes = true;  // The roles stay during the loss.
-  network.set_link_faults(standby->get_name(), {.loss_probability = 0.15});
-  run_monitored(seconds(4));
-  network.set_link_faults(standby->get_name(), {});
-  run_monitored(seconds(2));
-  cluster.world.etcd.faults.is_dropping_writes = false;
-  network.cut_one_way(primary->get_name(), standby->get_name());
+TEST_P(LossyLinkTest, PrimaryWithLossyClientsEvictsACutOffStandbyInAPairWithoutASpare) {
+  remove_spare();
+  cause_packet_loss(*primary);
+  network.cut_two_way(standby->get_name(), primary->get_name());
+  network.cut_two_way(standby->get_name(), "agent");
   run_monitored(seconds(1));
   EXPECT_EQ(get_configuration().primary.node_name, primary->get_name());
+}
+
+TEST_P(LossyLinkTest, PrimaryWithLossyClientsSoonEvictsASilentStandbyInAPairWithoutASpare) {
+  remove_spare();
+  cause_packet_loss(*primary);
+  standby->set_paused(true);
+  expect_read_within(seconds(1));
+}
+
+TEST_P(LossyLinkTest, StandbyWithLossyClientsTakesOverSoonAfterAnElectionInAPairWithoutASpare) {
+  remove_spare();
+  cause_packet_loss(*standby);
+  primary->set_paused(true);
+  cluster.world.etcd.faults.unreachable_hosts = {standby->get_name()};
+  run_monitored(seconds(2));
+  cluster.world.etcd.faults.unreachable_hosts.clear();
+  expect_read_within(seconds(1));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LossyLinkTest, ::testing::Range<std::uint64_t>(1, 5));

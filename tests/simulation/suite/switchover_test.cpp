@@ -224,6 +224,46 @@ TEST_F(SwitchoverTest, ClientWithPacketLossThatLosesThePrimaryGetsAPromptHandove
   expect_commit_within(seconds(3));
 }
 
+TEST_F(SwitchoverTest, OnlyGatewayWithPacketLossGetsAPromptHandoverAfterEachCut) {
+  std::list<BlockingClient> other_threads;
+  for (int count = 0; count < 3; ++count) other_threads.emplace_back(cluster, "app");
+  cluster.world.clock.run_for(seconds(1));
+  cluster.world.network.set_link_faults("app", {.loss_probability = 0.1});
+  for (int count = 0; count < 3; ++count) {
+    cluster.world.network.heal_all();
+    cluster.world.clock.run_for(seconds(10));
+    SimulatedNode* successor = cluster.pair.find_node(Role::kStandby);
+    cut_link("app", cluster.pair.find_node(Role::kPrimary)->get_name());
+    cluster.world.clock.run_for(milliseconds(2500));
+    EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), successor);
+  }
+}
+
+TEST_F(SwitchoverTest, OnlyGatewayWithPacketLossThatLosesBothMembersGetsAPromptHandover) {
+  std::list<BlockingClient> other_threads;
+  for (int count = 0; count < 3; ++count) other_threads.emplace_back(cluster, "app");
+  cluster.world.clock.run_for(seconds(1));
+  cluster.world.network.set_link_faults("app", {.loss_probability = 0.1});
+  cluster.world.clock.run_for(seconds(10));
+  for (const SimulatedNode* member : {primary, standby}) cut_link("app", member->get_name());
+  cluster.world.clock.run_for(milliseconds(2500));
+  EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), spare);
+  expect_commit_within(seconds(2));
+}
+
+TEST_F(SwitchoverTest, ClientWithPacketLossThatLosesBothMembersKeepsItsSession) {
+  cluster.world.network.set_link_faults("app", {.loss_probability = 0.1});
+  for (int count = 0; count < 6; ++count) {
+    cluster.world.network.heal_all();
+    cluster.world.clock.run_for(seconds(20));
+    for (const Role role : {Role::kPrimary, Role::kStandby}) {
+      cut_link("app", cluster.pair.find_node(role)->get_name());
+    }
+    ASSERT_EQ(client.run_query("SELECT 1").command_tag, "SELECT 1");
+  }
+  expect_commit_within(seconds(9));
+}
+
 TEST_F(SwitchoverTest, EarlierLossAtOneFollowerDelaysNoHandover) {
   const BlockingClient other_client(cluster, "other");
   cluster.world.clock.run_for(seconds(1));
