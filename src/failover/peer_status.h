@@ -39,8 +39,9 @@ struct AdmissionBackoff {
 struct PeerStatus {
   Member member;
   std::optional<VersionedConfiguration> configuration;  // The newest that it knows.
-  Epoch forced_epoch{};        // Of the last forced promotion that it has heard of.
-  Duration remaining_lease{};  // See PromotionFence.
+  Epoch forced_epoch{};          // Of the last forced promotion that it has heard of.
+  Duration remaining_lease{};    // See PromotionFence.
+  bool may_be_promoted = false;  // See PromotionFence::record_inspection().
   bool is_primary = false;
   std::uint32_t heard_client_count = 0;     // Within failure_timeout.
   std::vector<ClientId> lossy_client_ids;   // See ClientServer::list_lossy_clients().

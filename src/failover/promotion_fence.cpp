@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "failover/recovery.h"
 #include "replication/notice_signature.h"
 
 namespace holdfast {
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
 constexpr Duration kReplyPeriod = std::chrono::milliseconds(2500);
 constexpr Duration kPromotionDelay = std::chrono::seconds(3);
+// From the inspection of a node until `promote` has written the record, or has given up.
+constexpr Duration kMaxPromotionTime = std::chrono::minutes(2);
 // Each request of a check may go to another member of the store.
 constexpr int kRequestsPerCheck = 4;
 
@@ -41,6 +44,10 @@ void PromotionFence::handle_tick(const PeerMonitor& peers) {
       sign_promotion_notice(context_.notice_key, tracker_.get_data_id(), forced_epoch));
 }
 
+void PromotionFence::record_inspection() {
+  promotion_deadline_ = context_.loop.get_time() + kMaxPromotionTime;
+}
+
 bool PromotionFence::is_pending() const {
   return announced_epoch_ != tracker_.get_forced_epoch() ||
          context_.loop.get_time() < pending_end_time_;
@@ -55,16 +62,20 @@ Duration PromotionFence::get_remaining_lease() const {
 void PromotionFence::renew_lease(const PeerMonitor& peers) {
   if (!tracker_.get_latest() || is_replaced_primary()) return;
   const Configuration& record = tracker_.get_latest()->configuration;
+  const std::vector<PeerStatus> live_peers = peers.get_live_statuses();
   std::optional<TimePoint> spare_end_time;
   for (const PeerAddress& peer : context_.options.peers) {
     if (record.has_member(peer.node_name)) continue;
     const std::optional<TimePoint> echo_time = peers.get_echo_time(peer.node_name);
-    const TimePoint end_time = echo_time ? *echo_time + kReplyPeriod : TimePoint{};
+    const PeerStatus* spare = find_node(live_peers, peer.node_name);
+    const TimePoint end_time = echo_time && spare != nullptr && !spare->may_be_promoted
+                                   ? *echo_time + kReplyPeriod
+                                   : TimePoint{};
     spare_end_time = std::min(spare_end_time.value_or(end_time), end_time);
   }
   own_lease_end_time_ = std::max(own_lease_end_time_, spare_end_time.value_or(TimePoint{}));
   if (resources_.get_primary() != nullptr) {
-    for (const PeerStatus& peer : peers.get_live_statuses()) {
+    for (const PeerStatus& peer : live_peers) {
       const std::optional<TimePoint> echo_time = peers.get_echo_time(peer.member.node_name);
       if (peer.member != record.get_mirror() || !echo_time || peer.remaining_lease == Duration{})
         continue;
@@ -114,6 +125,8 @@ void PromotionFence::check_periodically() {
     std::optional<TimePoint> request_time = read_record();
     // After a pause of the process, the first answer may be that of a request from before it.
     if (request_time && start_time >= attempt_deadline_) request_time = read_record();
+    if (request_time && promotion_deadline_ && *request_time >= *promotion_deadline_)
+      promotion_deadline_.reset();
     if (!is_replaced_primary()) {
       attempt_deadline_ = start_time + kReplyPeriod;
       if (request_time) {

@@ -26,6 +26,11 @@ class PromotionFence {
   // Returns whether a primary that the last forced promotion replaced may not have stopped yet.
   [[nodiscard]] bool is_pending() const;
 
+  // `promote` writes only to the store, so a node that it has inspected may be promoted without
+  // hearing of it. Its echoes renew no lease until it has read the store after the command's end.
+  void record_inspection();
+  [[nodiscard]] bool may_be_promoted() const { return promotion_deadline_.has_value(); }
+
  private:
   void check_periodically();
   std::optional<TimePoint> read_record();
@@ -44,6 +49,7 @@ class PromotionFence {
   TimePoint own_lease_end_time_;
   TimePoint relayed_lease_end_time_;
   bool is_lease_expired_ = false;
+  std::optional<TimePoint> promotion_deadline_;
   Task task_;
   Task majority_task_;
 };

@@ -177,6 +177,7 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .configuration = tracker_.get_latest(),
       .forced_epoch = tracker_.get_forced_epoch(),
       .remaining_lease = fence_.get_remaining_lease(),
+      .may_be_promoted = fence_.may_be_promoted(),
       .is_primary = resources_.get_primary() != nullptr,
       .heard_client_count = heard_client_count_,
       .lossy_client_ids = lossy_client_ids_,
@@ -253,18 +254,20 @@ void Replica::Implementation::handle_peer_request(const PeerRequest& request,
 
 // Runs in a task. The controller may be replaced whenever it suspends.
 AdminReply Replica::Implementation::handle_admin_request(const AdminRequest& request) {
-  return std::visit(
-      Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); },
-                 [&](const SwitchoverRequest&) { return run_switchover(); },
-                 [&](const InspectionRequest&) -> AdminReply { return inspect_node(); },
-                 [&](const BackupRequest& backup) -> AdminReply {
-                   try {
-                     return resources_.wait_for_backup_piece(backup);
-                   } catch (const std::runtime_error& error) {
-                     return AdminError{error.what()};
-                   }
-                 }},
-      request);
+  return std::visit(Overloaded{[&](const StatusRequest&) -> AdminReply { return get_status(); },
+                               [&](const SwitchoverRequest&) { return run_switchover(); },
+                               [&](const InspectionRequest&) -> AdminReply {
+                                 if (!hears_primary()) fence_.record_inspection();
+                                 return inspect_node();
+                               },
+                               [&](const BackupRequest& backup) -> AdminReply {
+                                 try {
+                                   return resources_.wait_for_backup_piece(backup);
+                                 } catch (const std::runtime_error& error) {
+                                   return AdminError{error.what()};
+                                 }
+                               }},
+                    request);
 }
 
 NodeInspection Replica::Implementation::inspect_node() const {

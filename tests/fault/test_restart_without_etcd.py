@@ -1,4 +1,4 @@
-"""A spare that restarts while etcd does not answer cannot know whether it has been promoted."""
+"""A spare that cannot reach etcd does not know whether it has been promoted."""
 
 import select
 import subprocess
@@ -38,14 +38,14 @@ def test_pair_serves_while_its_spare_restarts_without_etcd(networked_cluster):
 
 
 def inspect_nodes(cluster):
-    """A spare that dies after this cannot know whether the command has written a promotion."""
+    """A spare that then loses etcd cannot know whether the command has written a promotion."""
     command = [HOLDFAST_PROGRAM, "promote", *cluster.list_common_options("administrator-local")]
     with cluster.network.enter_host(GATEWAYS[0]):
         subprocess.run(command, cwd=cluster.directory, check=True, timeout=30)
 
 
-@pytest.mark.parametrize("has_served", [False, True])
-def test_promoted_spare_that_restarts_without_etcd_renews_no_lease(networked_cluster, has_served):
+@pytest.mark.parametrize("has_served, restarts", [(False, False), (False, True), (True, True)])
+def test_promoted_spare_without_etcd_renews_no_lease(networked_cluster, has_served, restarts):
     cluster = networked_cluster
     primary, standby, spare = (
         cluster.find_node(role).name for role in ("primary", "standby", "spare")
@@ -53,9 +53,11 @@ def test_promoted_spare_that_restarts_without_etcd_renews_no_lease(networked_clu
     connection = cluster.open_connection(GATEWAYS[1])
     cut_off_hosts = [primary, standby, GATEWAYS[1]]
 
-    def cut_off_hosts_from_others():
+    def cut_off_hosts_from_others(extra_links=()):
         other_hosts = set(cluster.hosts) - set(cut_off_hosts)
-        cluster.network.set_dropped_links(list_two_way_links(cut_off_hosts, other_hosts))
+        cluster.network.set_dropped_links(
+            [*list_two_way_links(cut_off_hosts, other_hosts), *extra_links]
+        )
 
     cut_off_hosts_from_others()
     wait_until(lambda: cluster.fetch_node_status(spare)["activity"] == "waiting for a primary")
@@ -63,10 +65,14 @@ def test_promoted_spare_that_restarts_without_etcd_renews_no_lease(networked_clu
         cluster.force_promotion()
     else:
         inspect_nodes(cluster)
-    cluster.kill_processes(spare)
     cut_off_hosts.append(spare)
-    cut_off_hosts_from_others()
-    cluster.start_process(spare)
+    if restarts:
+        cluster.kill_processes(spare)
+        cut_off_hosts_from_others()
+        cluster.start_process(spare)
+    else:
+        # The standby relays its lease to the primary.
+        cut_off_hosts_from_others(list_two_way_links([spare], [primary]))
     wait_until(lambda: cluster.fetch_node_status(spare))
     time.sleep(LEASE_EXPIRY_S)
     assert not has_reply(connection, timeout_s=OBSERVATION_S + 1)
