@@ -181,10 +181,12 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A locking SELECT omitted the rows that its own WITH query wrote](bugs/locking-select-omits-rows-of-own-write.md)
 - [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
 - [Four slow expressions blocked every larger statement of other sessions](bugs/long-jobs-block-other-sessions.md)
+- [A lossy gateway waited 6 s or more, although the primary heard no client](bugs/lossy-gateway-cut-off.md)
 - [One gateway host with packet loss caused a handover every few seconds](bugs/lossy-gateway-handovers.md)
 - [A member with packet loss kept its role, or became the only member](bugs/lossy-member-wins.md)
 - [`11:59:59.9999999 PM` was stored as noon](bugs/meridiem-after-rounding.md)
 - [Most of PostgreSQL's zone abbreviations were invalid input](bugs/missing-zone-abbreviations.md)
+- [Moving an invalid view of 0.1.0 to a schema changed the defaults and views of other tables](bugs/moved-invalid-view-changes-definitions.md)
 - [The nodes' corrections of the directory renamed healthy pairs](bugs/name-claims-rename-healthy-pairs.md)
 - [After a restore of a snapshot that an earlier release wrote, a name served its former database](bugs/names-in-earlier-snapshots.md)
 - [A cascade deleted rows that a NO ACTION key protects](bugs/no-action-after-cascades.md)
@@ -200,6 +202,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [pgjdbc's ROLLBACK was refused for lack of memory](bugs/prepared-rollback-refused.md)
 - [A primary that had lost the gateways and etcd kept its role](bugs/primary-without-gateways-and-etcd.md)
 - [Locks and ON CONFLICT needed other privileges than in PostgreSQL](bugs/privileges-of-locks-and-upserts.md)
+- [A promoted spare that could not reach etcd renewed the lease of the pair that it replaced](bugs/promoted-spare-renews-lease.md)
 - [A forced promotion dropped or revived the last commits of a log, and reported no loss](bugs/promotion-misjudges-last-commits.md)
 - [After the loss of etcd's data, `promote` missed an earlier promotion and reported no loss](bugs/promotion-misses-earlier-promotion.md)
 - [After a restore of etcd, promoting one member published a refused commit](bugs/promotion-trusts-restored-record.md)
@@ -229,11 +232,13 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A backup that was restored into a retired node could not become a pair](bugs/restore-into-retired-node.md)
 - [A resumed commit turned a complete reply into a partial one](bugs/resumed-commit-partial-reply.md)
 - [The code for a definite rollback was also pgjdbc's code for a closed socket](bugs/rollback-code-shared-with-drivers.md)
+- [The rollback of very many writing statements stalled every session of the pair](bugs/rollback-of-many-statements.md)
 - [On low disks, one ROLLBACK made all nodes reload their data, and every session ended](bugs/rollback-reloads-all-nodes.md)
 - [A request that had committed was answered with "rolled back"](bugs/rollback-reported-for-committed-request.md)
 - [A default that rounded past the last timestamp made its table unreadable](bugs/rounded-default-blocks-table.md)
 - [A row's identity was only its primary key](bugs/row-identity.md)
 - [A stored value whose text exceeded 64 MiB could not be read or dumped](bugs/row-text-over-value-limit.md)
+- [A second ALTER COLUMN TYPE kept the cast that the first one wrote](bugs/second-type-change-keeps-cast.md)
 - [DDL on a sequence did not wait for callers of nextval, and the wrong readers locked it](bugs/sequence-functions-take-no-lock.md)
 - [ORDER BY did not decide the order of a serializable query's row locks](bugs/serializable-locks-in-scan-order.md)
 - [Allowing lost sessions turned off checks that do not depend on them](bugs/session-loss-allowance-too-wide.md)
@@ -278,5 +283,8 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [VALUES had no column limit](bugs/values-without-column-limit.md)
 - [A lookup through a join view or EXCEPT scanned and locked whole tables](bugs/view-condition-scans.md)
 - [A view outlived the schema or the index in its literal, and every dump failed](bugs/view-literal-without-dependency.md)
+- [A cursor with `random()` and a small LIMIT stored a whole hash table](bugs/volatile-cursor-stores-hash-table.md)
+- [A sorted cursor with a volatile output took its stable outputs from later settings](bugs/volatile-cursor-uses-later-settings.md)
 - [Volatile calls in window keys and group keys ran once for each mention](bugs/volatile-keys.md)
 - [Volatile outputs ran for unfetched rows, and not for those that OFFSET skips](bugs/volatile-outputs-of-unfetched-rows.md)
+- [Without a spare, a healthy primary waited 1.75 s, and could lose its role to a cut-off standby](bugs/wait-without-a-spare.md)
