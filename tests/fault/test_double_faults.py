@@ -1,10 +1,11 @@
 """Combinations of two faults that still cost service or a commit."""
 
 import select
+import time
 
 import pytest
 from network_namespaces import list_two_way_links
-from networked_cluster import ETCD_MEMBERS, GATEWAYS
+from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
 
 REPLY_TIMEOUT_S = 5
 
@@ -47,3 +48,16 @@ def test_replies_resume_when_a_member_restarts_while_etcd_is_down(networked_clus
     cluster.kill_processes(*ETCD_MEMBERS, standby)
     cluster.start_process(standby)
     expect_reply(connection)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the first write to etcd wins")
+def test_standby_without_clients_does_not_replace_a_healthy_primary(create_networked_cluster):
+    """The standby's machine also has the member of etcd that the primary uses first."""
+    cluster = create_networked_cluster(spares=0)
+    primary, standby = (cluster.find_node(role).name for role in ("primary", "standby"))
+    connection = cluster.open_connection()
+    links = list_two_way_links([standby], [primary, *GATEWAYS])
+    links += list_two_way_links([primary], ETCD_MEMBERS[:1])
+    with cluster.network.drop_links(links):
+        time.sleep(OBSERVATION_S)
+        expect_reply(connection)
