@@ -10,7 +10,11 @@ reached the standby again, which relayed its lease to the primary. The 20 commit
 **Fix.** A node that hears no primary when `promote` inspects it says so in its statuses, and its echoes then renew no lease. That ends with a read of
 etcd that starts 2 minutes later.
 
-**What remains.** The mark is in memory. A spare that restarts after the inspection, reads etcd before the command's write and then loses etcd has none.
+**What remains.** A tester of this fix (a model) lost 20 commits in 3 of 3 runs with one more fault: the spare misses the inspection for 2.4 s, and the command
+then takes its log from the status address, which marks nothing. Refusing to promote a running replica that has not answered the inspection should fix that, and has
+not been tried. One case of the test is expected to fail.
+
+The mark is also only in memory. A spare that restarts after the inspection, reads etcd before the command's write and then loses etcd has none.
 Neither has one after a command that was paused for over 2 minutes. I have not reproduced either.
 
 **Cost.** For 2 minutes after `promote`, even without `--force`, such a pair needs etcd for its lease.

@@ -17,4 +17,7 @@ An array of `char(n)` counts as a `char(n)` operand. And the arguments of AT TIM
 **Still open.** `date + days` does not keep the cast of a `smallint` operand to `int`, so a change of `days` to `bigint` fails with 42883.
 PostgreSQL stores an IN list as an array of one type, so `NOT IN (0.1, 1)` differs after a change to `real`, as does a list of strings after `char(n)` went to `text` and back.
 
+**Also open.** A tester of this fix (a model) found that a redundant cast of an `ARRAY` constructor is kept if it has a modifier, as in
+`ARRAY[amount]::numeric(6,1)[]`, and then rounds. `test_known_differences.py` has it as an expected failure; no fix has been tried.
+
 **Test.** `tests/sql/scripts/repeated_type_changes.sql`.

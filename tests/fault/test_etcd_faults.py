@@ -207,10 +207,10 @@ def test_pair_with_a_long_failure_timeout_serves_without_etcd(create_cluster):
 def test_primary_without_a_lease_is_not_in_sync(networked_cluster):
     cluster = networked_cluster
     primary, spare = (cluster.find_node(role).name for role in ("primary", "spare"))
-    cluster.kill_processes(*ETCD_MEMBERS, spare)
-    wait_until(lambda: not cluster.fetch_node_status(primary)["in_sync"], timeout_s=10)
-    assert "holds all replies" in cluster.fetch_node_status(primary)["activity"]
-    cluster.start_process(spare)
+    cluster.kill_processes(*ETCD_MEMBERS)
+    with cluster.pause_processes(spare):
+        wait_until(lambda: not cluster.fetch_node_status(primary)["in_sync"], timeout_s=10)
+        assert "holds all replies" in cluster.fetch_node_status(primary)["activity"]
     wait_until(lambda: cluster.fetch_node_status(primary)["in_sync"])
 
 

@@ -8,6 +8,7 @@ import pytest
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
 from network_namespaces import list_two_way_links
 from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
+from postgres_tools import start_call
 
 # A lease lasts 2.5 s.
 LEASE_EXPIRY_S = 4
@@ -44,8 +45,22 @@ def inspect_nodes(cluster):
         subprocess.run(command, cwd=cluster.directory, check=True, timeout=30)
 
 
-@pytest.mark.parametrize("has_served, restarts", [(False, False), (False, True), (True, True)])
-def test_promoted_spare_without_etcd_renews_no_lease(networked_cluster, has_served, restarts):
+@pytest.mark.parametrize(
+    "step, restarts",
+    [
+        ("inspection", False),
+        ("inspection", True),
+        ("promotion", True),
+        pytest.param(
+            "missed inspection",
+            False,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=False, reason="a status request marks no node"
+            ),
+        ),
+    ],
+)
+def test_promoted_spare_without_etcd_renews_no_lease(networked_cluster, step, restarts):
     cluster = networked_cluster
     primary, standby, spare = (
         cluster.find_node(role).name for role in ("primary", "standby", "spare")
@@ -61,10 +76,17 @@ def test_promoted_spare_without_etcd_renews_no_lease(networked_cluster, has_serv
 
     cut_off_hosts_from_others()
     wait_until(lambda: cluster.fetch_node_status(spare)["activity"] == "waiting for a primary")
-    if has_served:
+    if step == "promotion":
         cluster.force_promotion()
-    else:
+    elif step == "inspection":
         inspect_nodes(cluster)
+    else:
+        # The request times out after 2 s, and the command then uses the status address.
+        cut_off_hosts_from_others(list_two_way_links([spare], GATEWAYS[:1]))
+        inspection = start_call(inspect_nodes, cluster)
+        time.sleep(2.4)
+        cut_off_hosts_from_others()
+        inspection.result()
     cut_off_hosts.append(spare)
     if restarts:
         cluster.kill_processes(spare)
