@@ -82,4 +82,25 @@ A further 60 s run with large values used commit 01b184e, a 16 MB buffer pool, a
 but 523 requests took over 3 s, small ones included, and the longest took 7.38 s. The two that I looked at ran while a node with an old disk
 rejoined, without any role change. Its catch-up from the WAL started 47 times in 16 s.
 
-**The times over 3 s are not explained or fixed.** The catch-up of a follower is not paced, and all three nodes shared one disk.
+The catch-up of a follower was not paced, and all three nodes shared one disk.
+
+### After the catch-up was paced
+
+The scripts of those runs were not kept, so these repeat them from the description above. Commit 587bc63 ran the check's load and faults of one node at a time,
+with a 16 MB buffer pool and 16 simulators. Four more sessions wrote and read values of 1 to 20 MB, with pauses of up to 0.6 s. Every third fault was a return to an old disk.
+Other work also ran on the 32 cores, at a load average of 28 to 35.
+
+| run of 60 s, with 12 faults | commits | longest stall of the check's requests | catch-ups from the WAL | large requests | over 3 s | longest |
+|---|---|---|---|---|---|---|
+| 1 | 115,762 | 0.32 s | 8 | 152 | 17 | 4.87 s |
+| 2 | 101,293 | 0.41 s | 7 | 131 | 17 | 5.12 s |
+| 3 | 105,060 | 1.59 s | 6 | 152 | 21 | 5.03 s |
+
+All 15 checks passed in each, so small requests no longer stall beside large ones. **The large requests themselves still take over 3 s**, and also do without a fault.
+Four such writers share 30 to 40 MB/s. I suspected the pacing of fragments, whose view of the standby's progress is late, but counters showed 0.6 s of such waits in 12 s.
+A tmpfs changed nothing. The profile is led by the kernel's clearing of fresh pages, which is slow in these virtual machines; that is a likely cause and no proven one.
+On an idle machine, in three alternating runs without faults, c5539ba reached 50, 42 and 41 MB/s and 09d7538 reached 39, 30 and 31. So the corrections cost such writers a quarter of their rate.
+
+The same commit ran the peak for 90 s beside other work, with two rounds of a 4 s pause of the primary and a kill of its successor 20 s later. It had no abort, refusal or error
+in 395,282 commits, where c5539ba had refused about 20,000, and each killed node was back in 7 s. But the pair was saturated: new transactions waited 1.4 s at the median, and up to 4.9 s.
+Statements of open transactions took at most 1.05 s, apart from lock waits. **The bound of 3 s does not hold for a saturated primary.**
