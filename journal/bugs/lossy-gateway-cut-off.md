@@ -22,5 +22,8 @@ alone could move the role back and forth.
 
 **Cost.** If the only gateway has so much loss that all its connections to the primary are silent for 2 s, each such silence can cause a handover.
 
+**Also open, without a test.** A tester of this fix (a model) saw a stall of 7.8 s without packet loss, when a gateway was cut off from both members for a second time. By reading, the
+standby that was evicted for the first handover gets the admission backoff of a slow node. No fix has been tried.
+
 **Tests.** The tests of `SwitchoverTest` whose names start with `OnlyGateway`, and `ClientWithPacketLossThatLosesBothMembersKeepsItsSession`.
 `test_one_of_two_gateways_that_is_lossy_and_loses_both_members_stalls_briefly` is expected to fail.

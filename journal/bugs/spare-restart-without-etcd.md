@@ -20,4 +20,4 @@ before it writes, and to refuse without one.
 
 **Tests.** In `tests/fault/test_restart_without_etcd.py`, `test_pair_serves_while_its_spare_restarts_without_etcd` is expected to fail, and
 `test_promoted_spare_without_etcd_renews_no_lease` guards against that loss. `test_primary_without_a_lease_is_not_in_sync` relied on the reverted fix to
-get its lease back, and now pauses the spare instead of restarting it.
+get its lease back, so that case is an expected failure too. Two new cases get it back from etcd, and from a spare that was only paused.

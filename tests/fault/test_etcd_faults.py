@@ -204,13 +204,40 @@ def test_pair_with_a_long_failure_timeout_serves_without_etcd(create_cluster):
     assert is_readable
 
 
-def test_primary_without_a_lease_is_not_in_sync(networked_cluster):
+def wait_for_lease_expiry(cluster, primary):
+    wait_until(lambda: not cluster.fetch_node_status(primary)["in_sync"], timeout_s=10)
+    assert "holds all replies" in cluster.fetch_node_status(primary)["activity"]
+
+
+def test_primary_is_not_in_sync_while_a_paused_spare_renews_no_lease(networked_cluster):
     cluster = networked_cluster
     primary, spare = (cluster.find_node(role).name for role in ("primary", "spare"))
     cluster.kill_processes(*ETCD_MEMBERS)
     with cluster.pause_processes(spare):
-        wait_until(lambda: not cluster.fetch_node_status(primary)["in_sync"], timeout_s=10)
-        assert "holds all replies" in cluster.fetch_node_status(primary)["activity"]
+        wait_for_lease_expiry(cluster, primary)
+    wait_until(lambda: cluster.fetch_node_status(primary)["in_sync"])
+
+
+@pytest.mark.parametrize(
+    "does_etcd_return",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                raises=TimeoutError, reason="a node learns its pair only from etcd"
+            ),
+        ),
+    ],
+)
+def test_primary_without_a_lease_is_not_in_sync(networked_cluster, does_etcd_return):
+    cluster = networked_cluster
+    primary, spare = (cluster.find_node(role).name for role in ("primary", "spare"))
+    cluster.kill_processes(*ETCD_MEMBERS, spare)
+    wait_for_lease_expiry(cluster, primary)
+    cluster.start_process(spare)
+    if does_etcd_return:
+        cluster.start_processes()
     wait_until(lambda: cluster.fetch_node_status(primary)["in_sync"])
 
 
