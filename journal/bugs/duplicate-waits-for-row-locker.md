@@ -10,10 +10,17 @@ end in a 40P01 that PostgreSQL lacks. A plain INSERT waited likewise for its 235
 **Fix.** An insert that will not lock the duplicate, and finds that the writer only updates an existing entry, waits for that transaction outside the queue.
 It does so once for a key. If it then meets another writer, it queues as before, because on a hot row it would otherwise never get a turn.
 
-**What remains.** The insert still waits behind a row locker if the writer has inserted or deleted the key, since the order of the queue then decides who gets it, and
-after that second writer. At `SERIALIZABLE` it has to lock the duplicate. Waking a queued insert at the end of every writer would cover these cases, but makes
-the work for a queue on one key quadratic.
+**Second fix.** The insert still waited behind a row locker if the writer had inserted or deleted the key, and after a second writer.
+Waking a queued insert at the end of every writer would have covered that, but makes the work for a queue on one key quadratic. Instead:
 
-**Cost.** If the writer deletes the row after such a wait began, an insert that queues later can get the key first.
+- The insert also waits outside the queue if a request for a lock is in it. A queue of only inserts and upserts works as before.
+- If it then has to queue, it does so with the ticket of that wait, so a later upsert or locker does not pass it.
+- If it meets a second writer with a locker behind it, and the key has a committed version, that version is its duplicate. In PostgreSQL the insert races with that writer.
+- A writer's rollback to an unrelated savepoint wakes the insert, which had counted that as its one wait. It now compares the transactions.
 
-**Tests.** `tests/unit/sql/scripts/duplicate_of_updated_row.txt`, and `tests/fault/test_duplicate_waits.py`, which has an expected failure for a deleted key.
+**What remains.** The insert can wait for a locker that is behind 64 queued inserts, or that is behind a second writer of a key without a committed version. At
+`SERIALIZABLE` it has to lock the duplicate.
+
+**Cost.** A later request can pass the insert if it is granted between the writer's end and the insert's next step. An insert that meets a writer visits up to 64 waiters.
+
+**Tests.** `tests/unit/sql/scripts/duplicate_of_updated_row.txt` and `tests/fault/test_duplicate_waits.py`.

@@ -158,6 +158,9 @@ bool DataAccess::find_entry(TreeLookup& lookup, TreeId tree_id, ReadMode mode, E
     if (resolution.kind == Resolution::Kind::kAbsent) return false;
     if (resolution.kind == Resolution::Kind::kPaused) continue;
     if (mode == ReadMode::kCurrent) {
+      if (find_committed_duplicate(tree_id, *stored_entry, *resolution.blocking_write_set, use,
+                                   entry))
+        return true;
       wait_for_writer(tree_id, key, *stored_entry, *resolution.blocking_write_set, use);
     } else {
       wait_for_transaction(resolution.blocking_write_set->transaction_id, mode);
@@ -246,6 +249,9 @@ InsertResult DataAccess::write_entry(WriteKind kind, TreeId tree_id, std::string
     const Resolution resolution =
         resolve_version(tree_id, stored_entry, ReadMode::kCurrent, entry, position);
     if (resolution.kind == Resolution::Kind::kBlocked) {
+      if (find_committed_duplicate(tree_id, stored_entry, *resolution.blocking_write_set, use,
+                                   entry))
+        return InsertResult::kDuplicate;
       wait_for_writer(tree_id, key, stored_entry, *resolution.blocking_write_set, use);
       continue;
     }
@@ -319,7 +325,8 @@ bool DataAccess::holds_key_lock(TreeId tree_id, std::string_view key) const {
 
 void DataAccess::wait_for_turn(TreeId tree_id, std::string_view key) {
   manager_.locks.release_turn(session_id_);
-  acquire_lock(make_turn(tree_id, key), WaitPolicy::kWait);
+  acquire_lock(make_turn(tree_id, key), WaitPolicy::kWait,
+               has_skipped_queue(tree_id, key) ? unqueued_wait_->ticket : std::nullopt);
 }
 
 // Returns whether the key exists however its writer ends now.
@@ -332,18 +339,71 @@ bool DataAccess::is_updated(TreeId tree_id, std::string_view key,
              Resolution::Kind::kVisible;
 }
 
+bool DataAccess::has_skipped_queue(TreeId tree_id, std::string_view key) const {
+  return unqueued_wait_ && unqueued_wait_->tree_id == tree_id && unqueued_wait_->key == key;
+}
+
+// Returns whether another writer of `key` than that of `write_set` was awaited outside the queue.
+bool DataAccess::has_awaited_other_writer(TreeId tree_id, std::string_view key,
+                                          const WriteSet& write_set) const {
+  return has_skipped_queue(tree_id, key) &&
+         unqueued_wait_->transaction_id != write_set.transaction_id;
+}
+
+// Returns whether the turn of `key` would follow a queued request for a lock, which unlike a turn
+// lasts as long as its transaction. The search is bounded, because the queue may consist of turns.
+bool DataAccess::has_queued_locker(TreeId tree_id, std::string_view key) const {
+  constexpr std::size_t kMaxVisitCount = 64;
+  const LockState& locks = manager_.locks.get_state();
+  WaiterFilter filter;
+  // After a takeover, the session may be in the queue already.
+  if (const Waiter* waiter = locks.find_waiter(session_id_)) filter.end_ticket = waiter->ticket;
+  bool is_found = false;
+  std::size_t visit_count = 0;
+  locks.find_conflicting_waiters(session_id_, make_turn(tree_id, key), filter, [&](SessionId id) {
+    is_found = locks.find_waiter(id)->request.scope == LockScope::kTransaction;
+    return is_found || ++visit_count == kMaxVisitCount;
+  });
+  return is_found;
+}
+
+// An insert that has waited for one writer need not wait for the next one and the lockers behind
+// it: the committed version, which completes `entry`, is a duplicate now.
+bool DataAccess::find_committed_duplicate(TreeId tree_id, std::string_view stored_entry,
+                                          const WriteSet& write_set, ConflictUse use,
+                                          Entry& entry) const {
+  std::unique_ptr<ChainPosition> position;
+  return use == ConflictUse::kTest && has_awaited_other_writer(tree_id, entry.key, write_set) &&
+         has_queued_locker(tree_id, entry.key) &&
+         resolve_version(tree_id, stored_entry, ReadMode::kLatest, entry, position).kind ==
+             Resolution::Kind::kVisible;
+}
+
+void DataAccess::wait_outside_queue(TreeId tree_id, std::string_view key, WriteId transaction_id) {
+  if (has_skipped_queue(tree_id, key))
+    return wait_for_transaction(transaction_id, ReadMode::kCurrent);
+  const LockState& locks = manager_.locks.get_state();
+  const Waiter* inherited_waiter = locks.find_waiter(session_id_);
+  const Ticket ticket =
+      inherited_waiter != nullptr ? inherited_waiter->ticket : locks.get_next_ticket();
+  wait_for_transaction(transaction_id, ReadMode::kCurrent);
+  // A request that is granted at once takes no ticket.
+  unqueued_wait_ = std::make_unique<UnqueuedWait>(
+      tree_id, std::string(key), transaction_id,
+      ticket < locks.get_next_ticket() ? std::optional(ticket) : std::nullopt);
+}
+
 // All waiters for a transaction wake at once, so only the first in the key's queue waits for it.
 void DataAccess::wait_for_writer(TreeId tree_id, std::string_view key,
                                  std::string_view stored_entry, const WriteSet& write_set,
                                  ConflictUse use) {
   const bool skips_queue =
-      use == ConflictUse::kTest &&
-      !(unqueued_key_ && unqueued_key_->first == tree_id && unqueued_key_->second == key) &&
-      is_updated(tree_id, key, stored_entry);
-  if (skips_queue) unqueued_key_ = std::make_unique<std::pair<TreeId, std::string>>(tree_id, key);
+      use == ConflictUse::kTest && !has_awaited_other_writer(tree_id, key, write_set) &&
+      (is_updated(tree_id, key, stored_entry) || has_queued_locker(tree_id, key));
   if (skips_queue || holds_key_lock(tree_id, key)) {
     if (!manager_.locks.get_state().is_held(session_id_, make_turn(tree_id, key)))
       manager_.locks.release_turn(session_id_);
+    if (skips_queue) return wait_outside_queue(tree_id, key, write_set.transaction_id);
     wait_for_transaction(write_set.transaction_id, ReadMode::kCurrent);
     return;
   }
@@ -492,9 +552,10 @@ void DataAccess::make_lock_explicit(TreeId tree_id, const TreeCursor& cursor,
   }
 }
 
-bool DataAccess::acquire_lock(const LockRequest& request, WaitPolicy policy) {
-  const LockResult result =
-      manager_.locks.acquire_lock(session_id_, request, policy, thread_.interrupts->get_signal());
+bool DataAccess::acquire_lock(const LockRequest& request, WaitPolicy policy,
+                              std::optional<Ticket> earlier_ticket) {
+  const LockResult result = manager_.locks.acquire_lock(
+      session_id_, request, policy, thread_.interrupts->get_signal(), earlier_ticket);
   if (result == LockResult::kQueued) ++lock_wait_count_;
   if (result == LockResult::kQueued &&
       !wait_for_grant(lock_timeout_ == Duration::zero() ? std::nullopt

@@ -42,8 +42,8 @@ enum class InsertResult : std::uint8_t {
 // What an insert does with an entry that has its key.
 enum class ConflictUse : std::uint8_t {
   kLock,
-  // It only reports or skips the duplicate. So it waits for a transaction that updates the entry
-  // outside the key's queue, where it would also wait for the next holder of the row's lock.
+  // It only reports or skips the duplicate. So it waits for the entry's writer outside the key's
+  // queue, if that writer only updates the entry or a request for the row's lock is in the queue.
   kTest,
 };
 
@@ -357,12 +357,21 @@ class DataAccess {
                        const WriteSet& write_set, ConflictUse use);
   [[nodiscard]] bool is_updated(TreeId tree_id, std::string_view key,
                                 std::string_view stored_entry) const;
+  [[nodiscard]] bool has_skipped_queue(TreeId tree_id, std::string_view key) const;
+  void wait_outside_queue(TreeId tree_id, std::string_view key, WriteId transaction_id);
+  [[nodiscard]] bool has_awaited_other_writer(TreeId tree_id, std::string_view key,
+                                              const WriteSet& write_set) const;
+  [[nodiscard]] bool has_queued_locker(TreeId tree_id, std::string_view key) const;
+  [[nodiscard]] bool find_committed_duplicate(TreeId tree_id, std::string_view stored_entry,
+                                              const WriteSet& write_set, ConflictUse use,
+                                              Entry& entry) const;
   void wait_for_transaction(WriteId transaction_id, ReadMode mode);
   [[nodiscard]] bool can_meet_implicit_locks(const LockRequest& request, WaitPolicy policy) const;
   void make_lock_explicit(TreeId tree_id, const TreeCursor& cursor,
                           std::set<SessionId>& writer_ids);
   bool has_inserted_key(TreeId tree_id, std::string_view key);
-  bool acquire_lock(const LockRequest& request, WaitPolicy policy);
+  bool acquire_lock(const LockRequest& request, WaitPolicy policy,
+                    std::optional<Ticket> earlier_ticket = {});
   // Throws 53200 if the node cannot keep the statement during a wait that a client controls.
   void check_long_wait() const;
   [[nodiscard]] bool wait_for_grant(std::optional<Duration> timeout);
@@ -385,8 +394,14 @@ class DataAccess {
   std::optional<WriteId> current_write_id_;
   std::optional<WriteId> second_write_id_;  // See WriteKind::kEraseKeepingVersion.
   std::uint64_t lock_wait_count_ = 0;
-  // The last key that was awaited outside its queue. Doing that again could starve the statement.
-  std::unique_ptr<std::pair<TreeId, std::string>> unqueued_key_;
+  // The last wait outside a key's queue. One for each later writer could starve the statement.
+  struct UnqueuedWait {
+    TreeId tree_id;
+    std::string key;
+    WriteId transaction_id;
+    std::optional<Ticket> ticket;  // Of the first such wait. It is the key's position in the queue.
+  };
+  std::unique_ptr<UnqueuedWait> unqueued_wait_;
   std::size_t unchecked_record_size_ = 0;
   // One of these owns the bytes of the last read_entry() result.
   EntryBuffer point_buffer_;

@@ -30,7 +30,8 @@ LockTable::LockTable(Scheduler& scheduler)
           scheduler.start_task([this, &scheduler] { defer_waiters_after_cleanups(scheduler); })) {}
 
 LockResult LockTable::acquire_lock(SessionId session_id, const LockRequest& request,
-                                   WaitPolicy policy, Signal& grant_signal) {
+                                   WaitPolicy policy, Signal& grant_signal,
+                                   std::optional<Ticket> earlier_ticket) {
   if (state_.is_held(session_id, request)) return LockResult::kGranted;
 
   if (!is_queued(session_id, request)) {
@@ -41,7 +42,7 @@ LockResult LockTable::acquire_lock(SessionId session_id, const LockRequest& requ
     if (policy == WaitPolicy::kNoWait && !can_pass_queue(session_id, request)) {
       return LockResult::kUnavailable;
     }
-    enqueue_request(session_id, request);
+    enqueue_request(session_id, request, earlier_ticket.value_or(state_.get_next_ticket()));
   } else if (policy == WaitPolicy::kNoWait && find_blocker(*state_.find_waiter(session_id))) {
     // The restarted statement will wait for this lock later, and keeps its ticket until then.
     return LockResult::kUnavailable;
@@ -73,15 +74,16 @@ bool LockTable::can_pass_queue(SessionId session_id, const LockRequest& request)
          may_be_awaited(state_, session_id);
 }
 
-void LockTable::enqueue_request(SessionId session_id, const LockRequest& request) {
+void LockTable::enqueue_request(SessionId session_id, const LockRequest& request,
+                                Ticket new_ticket) {
   const Waiter* inherited_waiter = state_.find_waiter(session_id);
   if (inherited_waiter == nullptr) {
-    emit_record({session_id, EnqueueRecord{request, state_.get_next_ticket()}});
+    emit_record({session_id, EnqueueRecord{request, new_ticket}});
     return;
   }
   // A repeated statement may need another mode for the key that it queued for.
-  const Ticket ticket = is_same_key(inherited_waiter->request, request) ? inherited_waiter->ticket
-                                                                        : state_.get_next_ticket();
+  const Ticket ticket =
+      is_same_key(inherited_waiter->request, request) ? inherited_waiter->ticket : new_ticket;
   emit_removal({session_id, EnqueueRecord{request, ticket}});
 }
 
@@ -121,7 +123,8 @@ void LockTable::release_unrelated_turn(SessionId session_id) {
 }
 
 void LockTable::reserve_queue_position(SessionId session_id, const LockRequest& request) {
-  if (state_.find_waiter(session_id) == nullptr) enqueue_request(session_id, request);
+  if (state_.find_waiter(session_id) == nullptr)
+    enqueue_request(session_id, request, state_.get_next_ticket());
 }
 
 bool LockTable::grant_implicit_lock(SessionId writer_id, const LockRequest& request) {

@@ -38,8 +38,10 @@ class LockTable {
   // that repeats its queued request after a takeover keeps its position. Throws 40P01 instead of
   // queuing a request that would deadlock. If the search for that takes more than one step, kWait
   // suspends on `grant_signal` until it has ended, and kNoWait does not pass the queue.
+  // A request that has to queue gets `earlier_ticket`, which an ended wait of the session has had.
   [[nodiscard]] LockResult acquire_lock(SessionId session_id, const LockRequest& request,
-                                        WaitPolicy policy, Signal& grant_signal);
+                                        WaitPolicy policy, Signal& grant_signal,
+                                        std::optional<Ticket> earlier_ticket = {});
   // Returns whether another session holds or awaits a lock that conflicts with `request`.
   [[nodiscard]] bool is_contended(SessionId session_id, const LockRequest& request) const;
 
@@ -84,7 +86,7 @@ class LockTable {
   // Returns whether a grant of `request` may make a waiter wait for `writer_id`, who waits for it.
   [[nodiscard]] bool may_close_cycle(SessionId writer_id, const LockRequest& request) const;
   // Adds an inactive waiter, which replaces the session's inherited one.
-  void enqueue_request(SessionId session_id, const LockRequest& request);
+  void enqueue_request(SessionId session_id, const LockRequest& request, Ticket new_ticket);
   // Grants the queued request if it can. Throws 40P01.
   void activate_waiter(SessionId session_id, WaitPolicy policy, Signal& grant_signal);
   // Releases the session's turn if the session waits for another key.
