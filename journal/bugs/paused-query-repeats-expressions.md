@@ -10,7 +10,7 @@
 | So did `current_setting` above a sort | Outputs were evaluated after the sort | Stable outputs of a locking query are evaluated before it |
 | A second tester saw a materialized `WITH` query lose rows as `statement_timestamp()` advanced | It was computed again too | That function counts like a setting, and a pause keeps a complete result of up to 64 KiB |
 
-**Still different from PostgreSQL.** A hash table, or a large or partly read subquery or `WITH` query, that a fetch computes again uses the `TimeZone` and `DateStyle` of that fetch.
+[cursor-recomputes-with-later-settings.md](cursor-recomputes-with-later-settings.md) covers the settings of what a fetch computes again.
 
 **Cost.** A locking query with a sort evaluates its stable outputs for all sorted rows. Not timed.
 

@@ -11,7 +11,8 @@
 
 **Cost.** As in the releases, such a cursor computes its rows, and so reads the clock, at its first fetch.
 
-**Still open.** A cursor with row locks or a side effect, such as `nextval`, stores the table even if few rows remain. Building it again in each
-fetch would save the memory, but would take that fetch's settings and repeat the work, so that was not done.
+**Cursors with row locks or a side effect** still stored the table. Once a table that is built again [kept its settings](cursor-recomputes-with-later-settings.md),
+storing it only saved time. So a fetch now stores it only while at most a quarter of `total_memory_limit` is used, and otherwise each fetch builds it again.
+That was measured earlier at [100 to 270 ms for 200,000 rows](cursor-locked-rows-below-joins.md).
 
-**Test.** `tests/fault/test_cursor_memory.py`, with an expected failure for `nextval`.
+**Test.** `tests/fault/test_cursor_memory.py`.

@@ -10,7 +10,6 @@
 
 **Cost.** With a `LIMIT`, such a query evaluates them for all sorted rows. Not timed.
 
-**Still open.** A small hash table or a large subquery result that a later fetch computes again uses that fetch's settings.
-`tests/sql/test_known_differences.py` has the expected failures.
+[cursor-recomputes-with-later-settings.md](cursor-recomputes-with-later-settings.md) covers what a later fetch computes again.
 
 **Test.** `tests/sql/scripts/volatile_cursors.sql`.

@@ -114,8 +114,8 @@ struct ExecutionContext {
   SessionServices& session;
   Authorizer& authorizer;
   Random& random;
-  EventLoop& loop;  // For clock_timestamp() only.
-  const FormatSettings& format_settings;
+  EventLoop& loop;                  // For clock_timestamp() only.
+  FormatSettings& format_settings;  // executor/buffer_settings.h replaces them temporarily.
   ConcurrencyMode concurrency_mode;
   bool is_read_only;  // A statement that writes or locks rows fails with 25006.
   // Whether a plain query takes table locks. Without them it reads the definitions of its snapshot.
@@ -142,7 +142,7 @@ struct ExecutionContext {
   const FormatSettings* literal_settings = nullptr;
 
   [[nodiscard]] const FormatSettings& get_literal_settings() const {
-    return literal_settings != nullptr ? *literal_settings : format_settings;
+    return *(literal_settings != nullptr ? literal_settings : &format_settings);
   }
 };
 

@@ -5,15 +5,9 @@ from contextlib import ExitStack
 import psycopg
 import pytest
 
-STORES_HASH_TABLE = pytest.mark.xfail(
-    raises=AssertionError, reason="a paused hash join stores its whole table, whatever the LIMIT"
-)
 
-
-@pytest.mark.parametrize(
-    "output", ["gen_random_uuid()", pytest.param("nextval('calls')", marks=STORES_HASH_TABLE)]
-)
-def test_limited_cursors_do_not_store_a_hash_table(cluster, output):
+@pytest.mark.parametrize("output", ["gen_random_uuid()", "nextval('calls')"])
+def test_hash_tables_of_open_cursors_fit_the_memory_limit(cluster, output):
     cluster.restart_with_node_options(total_memory_limit="64MB")
     cluster.open_connection().execute(
         """CREATE SEQUENCE calls;

@@ -3,26 +3,7 @@
 import pytest
 from sql_oracle.comparison import EXACT_ORDER
 
-
-def make_cursor_script(query):
-    return [
-        "CREATE TABLE cabin AS SELECT generate_series(1, 3) AS id",
-        "CREATE TABLE trip AS SELECT id, to_timestamp(0) AS time FROM generate_series(1, 3) id",
-        f"BEGIN; SET LOCAL TimeZone = 'UTC'; DECLARE cabins CURSOR FOR {query}; FETCH cabins",
-        "SET LOCAL TimeZone = 'Asia/Tokyo'; FETCH ALL cabins",
-        "ROLLBACK; DROP TABLE IF EXISTS cabin, trip",
-    ]
-
-
 SCRIPTS_BY_CAUSE = {
-    "a later fetch builds a small hash table again": make_cursor_script(
-        "SELECT id, label FROM (TABLE cabin FOR UPDATE) locked"
-        " LEFT JOIN (SELECT id, time::text AS label FROM trip OFFSET 0) labels USING (id)"
-    ),
-    "a later fetch computes a large subquery result again": make_cursor_script(
-        "SELECT id, right((SELECT repeat('x', 300000) || max(time)::text FROM trip), id + 20)"
-        " FROM cabin FOR UPDATE"
-    ),
     "a zero-based array sorts after the one-based array of its elements": [
         "SELECT '7 8'::int2vector::int2[] < '{7,8}'::int2[]",
     ],

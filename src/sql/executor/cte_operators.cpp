@@ -94,7 +94,10 @@ class ResetCtesOperator final : public NodeOperator<ResetCtesNode> {
       : NodeOperator(node, executor), input_(executor.build_operator(*node.input)) {}
 
   void start_rows() override {
-    for (const std::uint32_t index : node_.cte_indexes) executor_.get_cte(index).clear();
+    for (const std::uint32_t index : node_.cte_indexes) {
+      executor_.get_cte(index).clear();
+      executor_.get_buffer_settings().erase_settings({BufferId::Kind::kCte, index});
+    }
     input_.start_rows();
   }
 

@@ -131,6 +131,7 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
 
   void start_rows() override {
     if (!node_.is_inner_reusable || is_partitioned_) finish_execution();
+    if (!node_.is_inner_reusable) executor_.get_buffer_settings().erase_settings(get_buffer_id());
     ++start_number_;
     unmatched_row_index_.reset();
     start_outer_rows();
@@ -155,12 +156,13 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
   }
 
   // A large table that a second fetch has built is stored in partitions by key, so that each later
-  // fetch loads only those that it probes.
+  // fetch loads only those that it probes. If memory is scarce, each fetch builds it again instead.
   bool save_state(PausedState& state) override {
     constexpr std::size_t kMinPartitionedRowCount = 4096;
     const bool has_partitions =
-        is_partitioned_ || (is_built_ && executor_.is_resuming() &&
-                            first_rows_.size() + other_rows_.size() >= kMinPartitionedRowCount);
+        is_partitioned_ ||
+        (is_built_ && executor_.is_resuming() &&
+         first_rows_.size() + other_rows_.size() >= kMinPartitionedRowCount && has_spare_memory());
     append_encoded(state.bytes, has_partitions);
     if (has_partitions)
       state.spool_writes.emplace_back(
@@ -238,6 +240,12 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     return XXH3_64bits(key.data(), key.size()) % kPartitionCount;
   }
 
+  // The used size includes this table, so storing it fills at most half of the budget.
+  [[nodiscard]] bool has_spare_memory() const {
+    const MemoryBudget& budget = runtime_.get_access().get_memory_budget();
+    return budget.get_used_size() <= budget.get_limit() / 4;
+  }
+
   void write_partitions() {
     // For each key, the next one of its partition. Index 0 ends a list, so all are offset by 1.
     ChunkedVector<std::size_t> next_key_numbers(runtime_);
@@ -304,7 +312,17 @@ class HashJoinOperator final : public JoinOperator<HashJoinNode, HashJoinOperato
     return false;
   }
 
+  [[nodiscard]] BufferId get_buffer_id() const {
+    return {BufferId::Kind::kHashTable, node_.hash_table_index};
+  }
+
   void build_table() {
+    node_.is_inner_repeatable
+        ? executor_.compute_buffer(get_buffer_id(), [this] { insert_inner_rows(); })
+        : insert_inner_rows();
+  }
+
+  void insert_inner_rows() {
     clear_table();  // An error may have ended an earlier attempt.
     inner_.start_rows();
     while (inner_.read_next()) {

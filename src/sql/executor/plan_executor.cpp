@@ -16,8 +16,12 @@ using SavedCtes = std::vector<std::optional<std::vector<std::string_view>>>;
 
 }  // namespace
 
-CteBuffer::CteBuffer(const RowSource& source, PlanExecutor& executor)
-    : source_(source), executor_(executor), rows_(executor.get_runtime()) {}
+CteBuffer::CteBuffer(std::uint32_t index, PlanExecutor& executor)
+    : buffer_id_{BufferId::Kind::kCte, index},
+      source_(executor.get_plan().ctes[index].source),
+      is_repeatable_(executor.get_plan().ctes[index].is_repeatable),
+      executor_(executor),
+      rows_(executor.get_runtime()) {}
 
 bool CteBuffer::advance_source() {
   if (is_finished_) return false;
@@ -32,13 +36,20 @@ bool CteBuffer::advance_source() {
 
 std::optional<std::string_view> CteBuffer::read_row(std::size_t index) {
   if (index == rows_.get_row_count()) {
-    if (!advance_source()) return std::nullopt;
-    row_.clear();
-    call_unless_failed(
-        failure_, [&] { executor_.get_evaluator().append_stored_values(row_, source_.outputs); });
-    rows_.append_row(row_);
+    if (is_finished_) return std::nullopt;
+    is_repeatable_ ? executor_.compute_buffer(buffer_id_, [this] { compute_row(); })
+                   : compute_row();
+    if (is_finished_) return std::nullopt;
   }
   return rows_.get_row(index);
+}
+
+void CteBuffer::compute_row() {
+  if (!advance_source()) return;
+  row_.clear();
+  call_unless_failed(
+      failure_, [&] { executor_.get_evaluator().append_stored_values(row_, source_.outputs); });
+  rows_.append_row(row_);
 }
 
 void CteBuffer::drain_source() {
@@ -85,8 +96,8 @@ PlanExecutor::PlanExecutor(StatementPlanPtr plan, ExecutionContext& context)
       has_nested_write_(std::ranges::any_of(plan_->ctes, &CtePlan::is_data_modifying)) {
   ctes_.reserve(plan_->ctes.size());
   work_tables_.reserve(plan_->ctes.size());
-  for (const CtePlan& cte : plan_->ctes) {
-    ctes_.emplace_back(cte.source, *this);
+  for (std::uint32_t index = 0; index < plan_->ctes.size(); ++index) {
+    ctes_.emplace_back(index, *this);
     work_tables_.emplace_back(runtime_);
   }
   const ExpressionList& outputs = plan_->root.outputs;
@@ -157,6 +168,7 @@ bool PlanExecutor::prepare_pause(RowSink& sink, std::optional<ResumePosition>* p
   if (plan_->resumable_scan != nullptr) return true;
 
   deferring_sink_ = dynamic_cast<DeferringRowSink*>(&sink);
+  buffer_settings_.clear();
   if (is_resuming_ &&
       (deferring_sink_ == nullptr || position_.plan_hash != plan_->pausable_plan_hash)) {
     throw_sql_error(sqlstate::kObjectNotInPrerequisiteState,
@@ -200,14 +212,15 @@ bool PlanExecutor::save_operator_state() {
   }
   SavedCtes cte_rows;
   for (const CteBuffer& cte : ctes_) cte_rows.push_back(cte.list_rows_to_save());
-  for (const std::string& part :
-       {encode_value(results), encode_value(cte_rows), slots, state.bytes})
+  for (const std::string& part : {buffer_settings_.encode_settings(), encode_value(results),
+                                  encode_value(cte_rows), slots, state.bytes})
     deferring_sink_->append_spooled_row(kStateSpoolId, part);
   return true;
 }
 
 void PlanExecutor::resume_operators() {
   const auto read_part = [this] { return *deferring_sink_->read_spooled_row(kStateSpoolId); };
+  buffer_settings_.restore_settings(read_part());
   for (const auto& [index, result] :
        decode_value<std::map<std::size_t, std::string_view>>(read_part())) {
     get_subquery_runner(index).restore_result(result);
@@ -311,8 +324,21 @@ SubqueryRunner& PlanExecutor::get_subquery_runner(std::size_t index) {
   return *runner;
 }
 
+void PlanExecutor::compute_buffer(BufferId buffer_id, absl::FunctionRef<void()> compute) {
+  if (deferring_sink_ == nullptr) return compute();
+  buffer_settings_.compute_buffer(buffer_id, runtime_.get_context().format_settings, compute);
+}
+
 Value PlanExecutor::evaluate_subquery(const Expression& expression) {
-  return get_subquery_runner(expression.index).compute_result(expression.arguments);
+  SubqueryRunner& runner = get_subquery_runner(expression.index);
+  runner.assign_operands(expression.arguments);
+  if (runner.needs_buffer()) {
+    const auto fill_buffer = [&] { runner.fill_buffer(); };
+    plan_->subqueries[expression.index].is_repeatable
+        ? compute_buffer({BufferId::Kind::kSubquery, expression.index}, fill_buffer)
+        : fill_buffer();
+  }
+  return runner.compute_result();
 }
 
 std::uint64_t run_plan(const StatementPlanPtr& plan, ExecutionContext& context, RowSink& sink) {

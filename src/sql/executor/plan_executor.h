@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/executor/buffer_settings.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/locked_rows.h"
@@ -30,7 +31,7 @@ struct ResumePosition {
 // The rows of a CTE, computed on demand.
 class CteBuffer {
  public:
-  CteBuffer(const RowSource& source, PlanExecutor& executor);
+  CteBuffer(std::uint32_t index, PlanExecutor& executor);
 
   // Returns nothing past the last row.
   std::optional<std::string_view> read_row(std::size_t index);
@@ -43,8 +44,11 @@ class CteBuffer {
 
  private:
   bool advance_source();
+  void compute_row();
 
+  const BufferId buffer_id_;
   const RowSource& source_;
+  const bool is_repeatable_;
   PlanExecutor& executor_;
   Operator* input_ = nullptr;
   bool is_started_ = false;
@@ -104,6 +108,9 @@ class PlanExecutor final : private SubqueryEvaluator {
   }
   // Precondition: the execution pauses, or has resumed, by the state of its operators.
   [[nodiscard]] DeferringRowSink& get_spools() const { return *deferring_sink_; }
+  // Calls `compute`, which adds rows to a buffer that a later execution may compute again.
+  void compute_buffer(BufferId buffer_id, absl::FunctionRef<void()> compute);
+  [[nodiscard]] BufferSettings& get_buffer_settings() { return buffer_settings_; }
   // A LIMIT calls this from append_locked_rows(), if it counts locked rows.
   void report_limit(bool is_reached) {
     is_limit_reached_ = is_reached || is_limit_reached_ == true;
@@ -150,6 +157,7 @@ class PlanExecutor final : private SubqueryEvaluator {
   Operator* root_ = nullptr;
   LockCollector* lock_collector_ = nullptr;
   SpoolId last_spool_id_ = 0;
+  BufferSettings buffer_settings_;              // Empty without `deferring_sink_`.
   DeferringRowSink* deferring_sink_ = nullptr;  // Set if the operators may save their state.
   SavepointNumber cursor_savepoint_number_{};   // Of the locks that precede their row's fetch.
 };

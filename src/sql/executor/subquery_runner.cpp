@@ -14,19 +14,21 @@ SubqueryRunner::SubqueryRunner(const SubqueryPlan& plan, Operator& input, Evalua
       rows_with_null_(runtime_),
       keys_(runtime_) {}
 
-Value SubqueryRunner::compute_result(const ExpressionList& operands) {
-  if (plan_.kind != SubqueryKind::kAny) {
-    if (plan_.is_correlated) return run_without_operands();
-    if (!cached_result_)
-      call_unless_failed(failure_, [this] { cached_result_ = run_without_operands(); });
-    return *cached_result_;
-  }
-  for (std::size_t index = 0; index < operands.size(); ++index) {
-    evaluator_.get_slots()[plan_.operand_slots[index]] =
-        evaluator_.evaluate_expression(*operands[index]);
-  }
+void SubqueryRunner::assign_operands(const ExpressionList& operands) {
+  if (plan_.kind == SubqueryKind::kAny) evaluator_.assign_slots(plan_.operand_slots, operands);
+}
+
+void SubqueryRunner::fill_buffer() {
+  call_unless_failed(failure_, [this] {
+    if (plan_.kind == SubqueryKind::kAny) return buffer_rows();
+    cached_result_ = run_without_operands();
+  });
+}
+
+Value SubqueryRunner::compute_result() {
+  if (plan_.kind != SubqueryKind::kAny)
+    return plan_.is_correlated ? run_without_operands() : *cached_result_;
   if (plan_.is_correlated) return test_streamed_rows();
-  if (!is_buffered_) call_unless_failed(failure_, [this] { buffer_rows(); });
   return plan_.is_hashable ? test_hashed_rows() : test_buffered_rows(rows_);
 }
 

@@ -30,7 +30,13 @@ class SubqueryRunner {
  public:
   SubqueryRunner(const SubqueryPlan& plan, Operator& input, Evaluator& evaluator);
 
-  Value compute_result(const ExpressionList& operands);
+  // An evaluation calls these in order, and fill_buffer() only if needs_buffer().
+  void assign_operands(const ExpressionList& operands);
+  [[nodiscard]] bool needs_buffer() const {
+    return !plan_.is_correlated && !cached_result_ && !is_buffered_;
+  }
+  void fill_buffer();
+  Value compute_result();
   // Called at the end of an execution. May suspend.
   void clear_results();
 

@@ -196,6 +196,8 @@ struct HashJoinNode {
   // kInner only. This many outer rows each read `inner` again before it is buffered, so that a few
   // probes of a large input need no memory.
   std::uint32_t unbuffered_probe_count = 0;
+  bool is_inner_repeatable = true;     // See SubqueryPlan::is_repeatable.
+  std::uint32_t hash_table_index = 0;  // Unique in the statement.
 };
 
 // Produces one row for each group, in the slots of `group_keys` and `calls`, which no input node
@@ -414,6 +416,7 @@ struct CtePlan {
   RowSource source;  // The plan is null if the CTE is unused or was inlined.
   // It runs to its end exactly once, at the latest after the root has ended.
   bool is_data_modifying = false;
+  bool is_repeatable = true;  // As in SubqueryPlan.
 };
 
 struct TableLock {

@@ -54,7 +54,8 @@ class Finalizer {
     const Effects effects = finalize_nested_source(source, *cte.query);
     has_unrepeatable_buffer_ |= !effects.is_repeatable();
     is_in_write_ = was_in_write;
-    plan_.ctes[cte.index] = {cte.name, std::move(source), cte.query->has_write()};
+    plan_.ctes[cte.index] = {cte.name, std::move(source), cte.query->has_write(),
+                             effects.is_repeatable()};
     if (!cte.is_correlated) discard_accesses(start);
   }
 
@@ -254,7 +255,7 @@ class Finalizer {
     context.is_pausable = can_save_state(*plan);
     const Effects effects = finalize_in_context(context, [&] { finalize_operation(plan); });
     // A resumed hash join builds its table again, which only a side effect or a LIMIT justifies.
-    if (context.is_pausable && is_hashed_input_repeatable_ &&
+    if (context.is_pausable && std::get<HashJoinNode>(plan->operation).is_inner_repeatable &&
         (context.is_limited || effects.has_deferred_effects || effects.is_volatile)) {
       return;
     }
@@ -390,6 +391,7 @@ class Finalizer {
   }
 
   void finalize_node(HashJoinNode& node) {
+    node.hash_table_index = hash_table_count_++;
     finalize_expression(node.condition);
     const Position consumer = get_position();
     const bool is_restarted = context_.is_restarted || node.unbuffered_probe_count > 0;
@@ -403,9 +405,8 @@ class Finalizer {
     for (ExpressionPtr& key : node.outer_keys) finalize_expression(key);
     finalize_input(node.outer);
     node.outer_slots = get_kept_slots(outer_start, consumer);
-    is_hashed_input_repeatable_ = inner_effects.is_repeatable();
-    has_unrepeatable_buffer_ |=
-        is_restarted && node.is_inner_reusable && !is_hashed_input_repeatable_;
+    node.is_inner_repeatable = inner_effects.is_repeatable();
+    has_unrepeatable_buffer_ |= is_restarted && node.is_inner_reusable && !node.is_inner_repeatable;
   }
 
   void finalize_node(AggregateNode& node) {
@@ -556,13 +557,13 @@ class Finalizer {
   PlannerState& state_;
   StatementPlan& plan_;
   bool has_scan_or_loop_ = false;
+  std::uint32_t hash_table_count_ = 0;
   std::map<Slot, std::size_t> need_order_;  // Numbers the slots in the order of their first read.
   std::vector<Slot> reads_;
   std::vector<Slot> writes_;
   Context context_{.is_pausable = state_.is_pausable_select};
   Effects effects_;  // Since the innermost finalize_in_context() began.
   std::map<std::uint32_t, Effects> subquery_effects_;
-  bool is_hashed_input_repeatable_ = true;  // Of the hash join that was finalized last.
   // A resumed execution would compute other rows for a CTE or a hash table that is read again.
   bool has_unrepeatable_buffer_ = false;
   Digest digest_;
