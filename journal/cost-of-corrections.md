@@ -18,13 +18,21 @@ serializable and prepared, so it omits the costs of Parse and of READ COMMITTED.
 
 With 400 services and 512 sessions for 8 s, 09d7538 reached 202, 222 and 182 thousand statements/s, and ae3f4c7 reached 212, 194 and 180, in alternation.
 
-**At the peak there is a regression whose cause I have not found.** These are plain builds in `bench/peak --duration-s 54 --fault kill pause cut`, which uses TLS, in this order:
+### A regression at the peak that was none
 
-| commit | statements/s | median of BEGIN | longest stall |
-|---|--:|--:|--:|
-| ae3f4c7 | 56,262 | 803 ms | 6.6 s |
-| c5539ba | 59,542 | 2.5 ms | 0.8 s |
-| ae3f4c7 | 53,568 | 3,588 ms | 8.0 s |
-| 09d7538 | 59,752 | 1.1 ms | 1.0 s |
+In `bench/peak --duration-s 54 --fault kill pause cut`, which uses TLS, a plain build of ae3f4c7 twice fell behind, with stalls of 6.6 and 8.0 s, while c5539ba and 09d7538 each ran once
+and stalled for at most 1 s. I took that for a regression, and listed suspects. Later 09d7538 fell behind too, by 3.2 s, and the profiles of its main thread and of ae3f4c7's were alike.
 
-No run had an abort, a refusal or a wrong answer. The next step is to bisect between 09d7538 and ae3f4c7.
+Then c5539ba and 7477e8a, which has the source of ae3f4c7, ran alternately on a virtual machine that ran nothing else. Its host measured how long the 32 virtual CPUs waited for real ones:
+
+| commit | wait for the host's CPUs, summed | statements/s | median of BEGIN | longest stall |
+|---|--:|--:|--:|--:|
+| c5539ba | 209 s | 40,480 | 11 s | 22.7 s |
+| 7477e8a | 165 s | 39,646 | 12 s | 23.4 s |
+| c5539ba | 81 s | 45,161 | 8.5 s | 17.2 s |
+| 7477e8a | 46 s | 49,332 | 7.9 s | 12.0 s |
+| c5539ba | 1 s | 58,817 | 3.8 ms | 1.39 s |
+| 7477e8a | 2 s | 59,721 | 2.7 ms | 0.58 s |
+
+The rate follows the host, and not the commit. With TLS the primary's main thread has little headroom at the peak, so the offered load exceeds it as soon as the host withholds CPU time.
+No run had an abort, a refusal or a wrong answer. My mistake was to compare single runs on a machine whose speed I had not measured.

@@ -102,5 +102,5 @@ A tmpfs changed nothing. The profile is led by the kernel's clearing of fresh pa
 On an idle machine, in three alternating runs without faults, c5539ba reached 50, 42 and 41 MB/s and 09d7538 reached 39, 30 and 31. So the corrections cost such writers a quarter of their rate.
 
 The same commit ran the peak for 90 s beside other work, with two rounds of a 4 s pause of the primary and a kill of its successor 20 s later. It had no abort, refusal or error
-in 395,282 commits, where c5539ba had refused about 20,000, and each killed node was back in 7 s. But the pair was saturated, perhaps by [a regression](cost-of-corrections.md#the-later-corrections): new transactions waited 1.4 s at the median, and up to 4.9 s.
+in 395,282 commits, where c5539ba had refused about 20,000, and each killed node was back in 7 s. But the pair was saturated, because [the peak leaves little headroom](cost-of-corrections.md#a-regression-at-the-peak-that-was-none): new transactions waited 1.4 s at the median, and up to 4.9 s.
 Statements of open transactions took at most 1.05 s, apart from lock waits. **The bound of 3 s does not hold for a saturated primary.**
