@@ -1,12 +1,15 @@
-# Open: one name in `etcd_endpoints` that does not resolve stops every start and every command
+# One name in `etcd_endpoints` that did not resolve stopped every start and every command
 
 **Found by** an independent tester of the operator's tools (a model), by reading.
 
-**Cause.** Names are resolved once, while the options are parsed, and a failure is an invalid option. Running processes are unaffected.
+**Cause.** Names were resolved once, while the options were parsed, and a failure was an invalid option. Running processes were unaffected.
 
-**Why it is not fixed.** Dropping the endpoint would shrink the majority that renews a lease, and a node that starts during an outage of DNS would never use that member.
-A fix has to resolve names when it connects, and check there that a plaintext address is a loopback address. It was not attempted.
+**Fix.** Such an endpoint keeps its name, with a warning, and counts as a member that is down. A request to it starts a lookup on another thread and fails at once, so the
+client moves to the next endpoint. Failed lookups are repeated at most once a second. A plaintext connection still needs a loopback address. If no endpoint resolves, the option is invalid as before.
 
-**To avoid it,** list addresses, or remove a name from the configuration before removing it from DNS.
+**Rejected.** Dropping the endpoint would shrink the majority that renews a lease, and a node that starts during an outage of DNS would never use that member.
+Asio's resolver joins its thread at exit, so a silent DNS server would delay every command.
 
-**Test.** `test_command_works_although_one_etcd_endpoint_does_not_resolve` is expected to fail.
+**Cost.** None was measured. A name that has resolved keeps its address until the process restarts.
+
+**Tests.** `tests/fault/test_etcd_names.py`. The earlier expected failure gave the command no TLS credentials, so it could not have passed.

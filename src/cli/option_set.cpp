@@ -136,6 +136,7 @@ void apply_options(const std::vector<OptionDefinition>& definitions, const FlagV
       try {
         if (value.text.empty()) throw std::invalid_argument("the value is empty");
         definition.apply_value(value.text);
+        if (&value == &values.back() && definition.check_values) definition.check_values();
       } catch (const std::exception& error) {
         throw std::runtime_error(fmt::format("{}: {}", value.origin, error.what()));
       }

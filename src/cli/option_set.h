@@ -24,6 +24,8 @@ struct OptionDefinition {
   bool is_required = false;
   // Called for each value. Throws a std::exception that describes an invalid one.
   std::function<void(const std::string&)> apply_value;
+  // Optional. Called after the last value, and throws if the values are invalid together.
+  std::function<void()> check_values;
 
   [[nodiscard]] std::string get_flag() const;
 };

@@ -8,6 +8,7 @@
 #include "cli/option_builders.h"
 #include "cli/option_values.h"
 #include "cli/tls_options.h"
+#include "io/host_names.h"
 #include "io/socket_address.h"
 
 namespace holdfast::cli {
@@ -28,8 +29,9 @@ OptionDefinition define_address(const std::string& key, const std::string& descr
 OptionDefinition define_node_address(const std::string& key, const std::string& description,
                                      std::string& target, const NodeOptions& node) {
   const auto parse_published_address = [&node](const std::string& text) {
+    // An endpoint of etcd that has not been resolved is no evidence of another machine.
     const auto is_loopback = [](const std::string& address) {
-      return SocketAddress(address).is_loopback();
+      return has_host_name(address) || SocketAddress(address).is_loopback();
     };
     std::string address = parse_address(text, node.tls_directory);
     if (SocketAddress(address).is_wildcard() ||
@@ -64,9 +66,16 @@ OptionDefinition define_cluster_secret(std::string& target) {
 }
 
 OptionDefinition define_etcd_endpoints(EtcdOptions& etcd) {
-  return mark_required(define_list(
+  OptionDefinition definition = mark_required(define_list(
       "etcd_endpoints", "HOST:PORT", "Client address of each etcd member", etcd.endpoints,
       [&](const std::string& text) { return parse_etcd_endpoint(text, etcd.tls_directory); }));
+  definition.check_values = [&etcd] {
+    if (std::ranges::all_of(etcd.endpoints, has_host_name)) {
+      throw std::invalid_argument(
+          fmt::format("cannot resolve any endpoint: {}", fmt::join(etcd.endpoints, ", ")));
+    }
+  };
+  return definition;
 }
 
 spdlog::level::level_enum parse_log_level(const std::string& text) {

@@ -20,12 +20,11 @@ OptionDefinition define_tls_directory(CertificateRole role, std::filesystem::pat
 OptionDefinition define_etcd_tls_directory(std::filesystem::path& directory);
 OptionDefinition define_application_tls_directory(std::filesystem::path& directory);
 
-// Returns the numeric form of "HOST:PORT"; a host name is resolved now, which blocks. Throws
-// std::invalid_argument if that fails.
-std::string resolve_address(const std::string& text);
-// Also throws if the address is not a loopback address and `tls_directory` is empty.
+// Like resolve_address(), but also throws if the address is not a loopback address and
+// `tls_directory` is empty.
 std::string parse_address(const std::string& text, const std::filesystem::path& tls_directory);
-// The same, with an optional scheme, which must agree with `tls_directory`.
+// The same, with an optional scheme, which must agree with `tls_directory`. A name that does not
+// resolve is kept, with a warning on stderr.
 std::string parse_etcd_endpoint(const std::string& text,
                                 const std::filesystem::path& tls_directory);
 

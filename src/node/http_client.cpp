@@ -7,7 +7,9 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <thread>
 
+#include "io/host_names.h"
 #include "io/socket_address.h"
 #include "node/asio_thread.h"
 #include "node/http_stream.h"
@@ -30,6 +32,17 @@ http::request<http::string_body> build_message(const HttpRequest& request) {
   for (const auto& [name, value] : request.headers) message.set(name, value);
   message.prepare_payload();
   return message;
+}
+
+// The thread is detached, because a lookup cannot be cancelled and must not delay an exit.
+std::shared_future<std::string> start_lookup(const std::string& address, Duration delay) {
+  std::packaged_task<std::string()> task([address, delay] {
+    std::this_thread::sleep_for(delay);
+    return resolve_address(address);
+  });
+  std::shared_future<std::string> result = task.get_future();
+  std::thread(std::move(task)).detach();
+  return result;
 }
 
 // Requests in progress and idle connections. They advance while one thread runs get_context().
@@ -72,8 +85,31 @@ class ConnectionPool {
     }
   }
 
+  // Throws until a lookup in the background has succeeded, so that no request waits for DNS.
+  std::string get_numeric_address(const std::string& address) {
+    constexpr Duration kLookupRetryDelay = std::chrono::seconds(1);
+    if (!has_host_name(address)) return address;
+    std::shared_future<std::string>& lookup = lookups_by_address_[address];
+    if (!lookup.valid()) lookup = start_lookup(address, {});
+    if (lookup.wait_for(Duration{}) != std::future_status::ready) {
+      throw std::runtime_error("the host name has not been resolved");
+    }
+    std::string numeric_address;
+    try {
+      numeric_address = lookup.get();
+    } catch (const UnresolvedHostError&) {
+      lookup = start_lookup(address, kLookupRetryDelay);
+      throw;
+    }
+    if (!tls_context_ && !SocketAddress(numeric_address).is_loopback()) {
+      throw std::runtime_error(
+          fmt::format("{} is not a loopback address, so it requires TLS", numeric_address));
+    }
+    return numeric_address;
+  }
+
   asio::awaitable<void> connect_stream(HttpStream& stream, std::string address_text) {
-    const SocketAddress address(address_text);
+    const SocketAddress address(get_numeric_address(address_text));
     const asio::ip::tcp::endpoint endpoint(asio::ip::make_address(address.get_host()),
                                            address.get_port());
     co_await stream.get_tcp_stream().async_connect(endpoint, asio::use_awaitable);
@@ -103,6 +139,7 @@ class ConnectionPool {
   const std::optional<TlsContext>& tls_context_;
   asio::io_context context_;
   std::multimap<std::string, std::unique_ptr<HttpStream>> idle_streams_;
+  std::map<std::string, std::shared_future<std::string>> lookups_by_address_;
 };
 
 }  // namespace

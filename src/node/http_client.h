@@ -13,7 +13,8 @@
 namespace holdfast {
 
 struct HttpRequest {
-  std::string address;  // As SocketAddress accepts it.
+  // As resolve_address() accepts it. A request to a host name fails until that has been resolved.
+  std::string address;
   std::string path;
   std::string json_body;  // The method is GET if this is empty, and POST otherwise.
   std::map<std::string, std::string> headers;

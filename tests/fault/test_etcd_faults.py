@@ -5,13 +5,12 @@ import select
 import signal
 import subprocess
 import time
-import tomllib
 from contextlib import ExitStack
 
 import pytest
 from etcd_proxy import run_etcd_proxy
 from history_checker import Allowances
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, run_holdfast, wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
 from network_namespaces import list_two_way_links
 from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
 from postgres_tools import start_call
@@ -241,14 +240,21 @@ def test_primary_without_a_lease_is_not_in_sync(networked_cluster, does_etcd_ret
     wait_until(lambda: cluster.fetch_node_status(primary)["in_sync"])
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="names are resolved once, with the options")
-def test_command_works_although_one_etcd_endpoint_does_not_resolve(cluster):
-    config = tomllib.loads((cluster.directory / "config/pair1-node1.toml").read_text())
-    # The resolver refuses a label of this length without a query.
-    endpoints = [*config["etcd_endpoints"], f"{'x' * 64}:2379"]
-    result = run_holdfast(
-        "status",
-        f"--cluster-secret-file={cluster.directory / 'config' / config['cluster_secret_file']}",
-        *[f"--etcd-endpoints={endpoint}" for endpoint in endpoints],
+@pytest.mark.xfail(raises=AssertionError, reason="a forced cluster looks like a restart of etcd")
+def test_member_that_keeps_running_does_not_continue_from_an_outdated_record(networked_cluster):
+    cluster = networked_cluster
+    standby = cluster.find_node("standby").name
+    survivors = [standby, ETCD_MEMBERS[0]]
+    other_hosts = set(cluster.hosts) - set(survivors)
+    cluster.network.set_dropped_links(list_two_way_links(survivors, other_hosts))
+    wait_until(
+        lambda: cluster.find_node("standby").name != standby and cluster.fetch_pair().in_sync
     )
-    assert result.returncode == 0, result.stderr
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TABLE sales (sale_id int)")
+    cluster.kill_processes(ETCD_MEMBERS[0], *other_hosts)
+    cluster.start_process(ETCD_MEMBERS[0], "--force-new-cluster")
+    end_time = time.monotonic() + 30
+    while time.monotonic() < end_time:
+        assert cluster.fetch_node_status(standby).get("role") != "primary"
+        time.sleep(0.1)
