@@ -31,6 +31,8 @@ The old data has no stable secret from which to derive a key. So a node that has
 (`test_gateway_is_a_witness_after_a_return_to_a_record_without_a_key`).
 
 **Limits.** A false notice works in those 10 minutes, which also follow the upgrade. After them, a gateway with an earlier key is no witness.
+Those 10 minutes cannot be closed. The old data, the old record and an old gateway's notice contain no secret that a gateway lacks, so a node that starts from them cannot tell a true notice from
+a false one. It must either stop for both or lose the commit of the true one. One case of the test is expected to fail.
 A holder of these credentials can still withhold a true notice, or crowd it out while a starting node waits for its record.
 
 **Cost.** One HMAC on the write thread for each publication. Its effect on throughput was not measured. The record has an optional field.

@@ -10,13 +10,22 @@ reached the standby again, which relayed its lease to the primary. The 20 commit
 **Fix.** A node that hears no primary when `promote` inspects it says so in its statuses, and its echoes then renew no lease. That ends with a read of
 etcd that starts 2 minutes later.
 
-**What remains.** A tester of this fix (a model) lost 20 commits in 3 of 3 runs with one more fault: the spare misses the inspection for 2.4 s, and the command
-then takes its log from the status address, which marks nothing. Refusing to promote a running replica that has not answered the inspection should fix that, and has
-not been tried. One case of the test is expected to fail.
+**The first fix was incomplete.** A tester of it (a model) lost 20 commits in 3 of 3 runs with one more fault: the spare missed the inspection for 2.4 s, and the command
+then took its log from the status address, which marks nothing. The mark was also only in memory, so a spare that restarted between the inspection and the write had none.
 
-The mark is also only in memory. A spare that restarts after the inspection, reads etcd before the command's write and then loses etcd has none.
-Neither has one after a command that was paused for over 2 minutes. I have not reproduced either.
+| option | outcome |
+|---|---|
+| Refuse a running replica that has not answered the inspection | Not enough for the restart, or for a command that is paused for 2 minutes. |
+| Mark every node at its start | Rejected. A pair would stall if etcd failed soon after a start of its spare. |
+| Store the mark in the data directory | Rejected. A failed write ends the node, which may be the last one with the data. |
+| **Announce the promotion in the record** | Chosen. |
 
-**Cost.** For 2 minutes after `promote`, even without `--force`, such a pair needs etcd for its lease.
+**Second fix.** `promote --force` writes the node's name into the record, inspects that node again, and then replaces exactly that revision. A replica that was running
+has answered the inspection. One that starts later renews no lease before it has read a record, and that record has the announcement or the promotion. If the announcement
+is gone, so is the revision that the command expects. The second inspection also refuses a node that now hears a primary, or whose log has changed.
 
-**Test.** `test_promoted_spare_without_etcd_renews_no_lease` in `tests/fault/test_restart_without_etcd.py`.
+**Cost.** For 2 minutes after `promote`, even without `--force`, such a pair needs etcd for its lease. The record has the optional field `promotion_node_name`, which a
+serving primary clears after a failed command. A node of the pair whose `peer_address` the command cannot reach is no longer promoted.
+
+**Tests.** The tests with `renews_no_lease` in `tests/fault/test_restart_without_etcd.py`. The expected failure for the missed inspection ran the command
+without `--force`; the test that replaces it writes the promotion.

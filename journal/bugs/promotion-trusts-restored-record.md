@@ -23,10 +23,20 @@ A tester of the fix (a model) found that a deposed primary, which was stopped on
 recorded its exit. A node that may have missed an epoch now leaves that time alone (`OutdatedRecordTest.ExitOfADeposedPrimaryKeepsTheWriteTime`). A member that keeps running
 can also evict or take over on the outdated record, if every witness of the later epochs is lost. So the manual's commands now stop the nodes first.
 
-**Limits.** The comparison uses two machines' clocks, and each time has an error of 1 s. It does not notice an earlier record that is put into a running etcd,
-or an etcd that resumes from a snapshot of its memory. The report names that reliance.
+**That case stays open.** Compare two histories, as the standby sees them. In one, the primary's machine and all of etcd lose power, and etcd returns; the standby must take over.
+In the other, the standby is cut off and evicted, the others commit and are lost, and etcd returns from a copy of its disks from the time of the cut. The standby receives the same messages
+in both, so every rule that refuses the second refuses the first too, and a power failure would end all sessions and need an operator.
+`test_member_that_keeps_running_does_not_continue_from_an_outdated_record` is expected to fail.
 
-**Cost.** After a power failure that also restarts etcd and destroys a member, the operator may need one more option. So may one whose etcd does not serve `/metrics`.
+**An earlier record in a running etcd** passed for current at first, and the report said that no commit is lost. The command now also reads the key's earlier versions, back to the first with
+another epoch or position. If that is a later one, the record counts as restored. If there is none, after a compaction or a deletion of the key, it counts as after a restart of etcd.
+A counter of versions in the record would survive a compaction, but every writer, including those of earlier releases, would have to keep it.
 
-**Tests.** `test_member_publishes_no_commit_that_a_lost_epoch_refused`, `test_one_member_keeps_its_last_commit`, and
+**Limits.** The comparison uses two machines' clocks, and each time has an error of 1 s. It does not notice an etcd that resumes from a snapshot of its memory,
+or several earlier records that are put back in their original order. The report names that reliance.
+
+**Cost.** After a power failure that also restarts etcd and destroys a member, the operator may need one more option. So may one whose etcd does not serve `/metrics`,
+or who promotes over an hour after the record's last write, when etcd has compacted its history.
+
+**Tests.** `test_member_publishes_no_commit_that_a_lost_epoch_refused`, `test_one_member_keeps_its_last_commit`, `test_earlier_record_in_a_running_etcd_is_not_trusted`, and
 `ForcedPromotionTest.LastCommitsOfOneMemberAreUndecidedAfterARestartOfEtcd`.

@@ -109,25 +109,23 @@ std::string describe_loss(const PromotionPlan& plan) {
 std::string describe_undecided_commits(const PromotionPlan& plan) {
   return fmt::format(
       "the log's commits after {} were acknowledged if etcd has the latest record, and may have "
-      "been "
-      "refused otherwise. No member of etcd shows that it has been running since that record was "
-      "written. Start the other member. Or add --intact-etcd, which keeps those commits, if etcd "
-      "has "
-      "only restarted; or --restored-etcd, which rolls them back, if it was restored from a "
-      "snapshot or forced into a new cluster",
+      "been refused otherwise. etcd has restarted since that record was written, or no longer has "
+      "the one before it. Start the other member. Or add --intact-etcd, which keeps those commits, "
+      "if etcd has kept every write; or --restored-etcd, which rolls them back, if it was restored "
+      "from a snapshot, forced into a new cluster or given an earlier record",
       format_position(*plan.undecided_position));
 }
 
 void print_assumptions(const PromotionPlan& plan, RecordRecency recency) {
   if (plan.assumes_current_record && recency == RecordRecency::kLatest) {
     fmt::print(
-        "This relies on etcd having the latest record. If an earlier one was put back, even while "
-        "etcd kept running, add --restored-etcd.\n");
+        "This relies on etcd having the latest record. If it does not, add --restored-etcd.\n");
   }
   if (plan.unexamined_node_names && recency == RecordRecency::kUnknown) {
     fmt::print(
-        "etcd may have restarted since it stored the record. If it was neither restored nor forced "
-        "into a new cluster, add --intact-etcd for an exact report.\n");
+        "etcd may have restarted since it stored the record, or no longer has the one before it. "
+        "If "
+        "it has kept every write, add --intact-etcd for an exact report.\n");
   }
   if (plan.assumes_no_later_promotion) {
     fmt::print(
@@ -229,6 +227,52 @@ void check_data_name(FleetClient& fleet, const std::string& node_name,
   }
 }
 
+[[noreturn]] void throw_record_changed() {
+  throw std::runtime_error(
+      "the pair's record changed meanwhile; repeat the command to see the new state");
+}
+
+// Sets the record's promotion_node_name, and returns the new revision.
+std::int64_t announce_promotion(FleetClient& fleet, const std::string& pair_name,
+                                VersionedConfiguration record, const std::string& node_name) {
+  record.configuration.promotion_node_name = node_name;
+  if (!fleet.write_record(pair_name, record.revision, record.configuration)) throw_record_changed();
+  const std::optional<VersionedConfiguration> current = fleet.fetch_record(pair_name);
+  if (!current || current->configuration != record.configuration) throw_record_changed();
+  return current->revision;
+}
+
+// Returns once the node of `record` renews no lease of the members that it replaces: its replica
+// has answered an inspection, or it runs none. A replica that starts later reads the announcement.
+void stop_lease_renewal(AdminClient& client, FleetClient& fleet, const std::string& pair_name,
+                        const Configuration& record) {
+  const DirectoryNode node = fleet.get_directory().get_node(record.primary.node_name);
+  const auto deadline = std::chrono::steady_clock::now() + kAssignmentTimeout;
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    const AdminReply reply =
+        client.send_request({pair_name, node.peer_address, InspectionRequest{}}, kRequestTimeout);
+    if (const auto* inspection = std::get_if<NodeInspection>(&reply)) {
+      const LogDescription& log = inspection->status.log;
+      if (inspection->status.is_primary || inspection->hears_primary) {
+        throw std::runtime_error(
+            fmt::format("cannot promote: node {} is or hears from a running primary", node.name));
+      }
+      if (log.condition != DataCondition::kClosed && log.end_position != record.start_position) {
+        throw std::runtime_error(fmt::format(
+            "cannot promote: the log of node {} has changed; repeat the command", node.name));
+      }
+      return;
+    }
+    const nlohmann::json status = fleet.fetch_statuses({node}).front();
+    if (status.is_object() && status.value("pair", pair_name) != pair_name) return;
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw std::runtime_error(
+          fmt::format("cannot promote: node {} does not answer at its peer_address: {}", node.name,
+                      std::get<AdminError>(reply).message));
+    }
+  }
+}
+
 void wait_until_primary(AdminClient& client, const AdminCall& call) {
   const auto start_time = std::chrono::steady_clock::now();
   const auto assignment_deadline = start_time + kAssignmentTimeout;
@@ -257,10 +301,13 @@ void wait_until_primary(AdminClient& client, const AdminCall& call) {
 RecordRecency determine_recency(const FleetClient& fleet, const PromoteCommand& command,
                                 const std::optional<VersionedConfiguration>& record) {
   if (!record || command.is_etcd_restored) return RecordRecency::kRestored;
-  return command.is_etcd_intact ||
-                 has_etcd_run_since_write(fleet.get_etcd_options(), command.pair_name, *record)
-             ? RecordRecency::kLatest
-             : RecordRecency::kUnknown;
+  if (command.is_etcd_intact) return RecordRecency::kLatest;
+  const RecordRecency recency =
+      fetch_record_recency(fleet.get_etcd_options(), command.pair_name, *record);
+  if (recency == RecordRecency::kRestored) {
+    fmt::print("The record has overwritten a later one in etcd, so it counts as outdated.\n");
+  }
+  return recency;
 }
 
 void run_promotion(const AdminOptions& options, PromoteCommand command) {
@@ -304,6 +351,9 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
     return;
   }
   std::fflush(stdout);
+  const std::int64_t revision =
+      stored ? announce_promotion(fleet, command.pair_name, *stored, node_name) : 0;
+  stop_lease_renewal(client, fleet, command.pair_name, plan.record);
   fleet.update_directory([&](FleetDirectory& changed_directory) {
     const DirectoryNode node = changed_directory.get_node(node_name);
     reinstate_node(changed_directory, node, command.pair_name);
@@ -311,10 +361,7 @@ void run_promotion(const AdminOptions& options, PromoteCommand command) {
   });
   plan.record.write_time =
       std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-  if (!fleet.write_record(command.pair_name, stored ? stored->revision : 0, plan.record)) {
-    throw std::runtime_error(
-        "the pair's record changed meanwhile; repeat the command to see the new state");
-  }
+  if (!fleet.write_record(command.pair_name, revision, plan.record)) throw_record_changed();
   wait_until_primary(
       client, {command.pair_name, directory.get_node(node_name).peer_address, StatusRequest{}});
   fmt::print("Node {} is the primary. Commits resume once it has admitted a standby.\n", node_name);
@@ -335,7 +382,7 @@ void add_promote_command(CLI::App& parent) {
       "etcd was restored or forced into a new cluster, so its record may be outdated");
   subcommand
       .add_flag("--intact-etcd", command->is_etcd_intact,
-                "etcd has only restarted, so its record is the latest")
+                "etcd has kept every write, so its record is the latest")
       ->excludes(restored_option);
   subcommand.add_flag("--force", command->is_forced,
                       "Promote the node, and accept the stated loss");

@@ -55,6 +55,8 @@ std::string format_configuration(const Configuration& configuration) {
   if (configuration.candidate) json["candidate"] = format_member(*configuration.candidate);
   if (!configuration.node_names.empty()) json["node_names"] = configuration.node_names;
   if (!configuration.notice_key.empty()) json["notice_key"] = configuration.notice_key;
+  if (!configuration.promotion_node_name.empty())
+    json["promotion_node_name"] = configuration.promotion_node_name;
   return json.dump();
 }
 
@@ -80,7 +82,8 @@ Configuration parse_configuration(std::string_view text) {
             .voided_epoch = json.value("voided_epoch", Epoch{}),
             .write_time = WallTime(std::chrono::seconds(json.at("write_time").get<std::int64_t>())),
             .node_names = json.value("node_names", std::vector<std::string>{}),
-            .notice_key = json.value("notice_key", "")};
+            .notice_key = json.value("notice_key", ""),
+            .promotion_node_name = json.value("promotion_node_name", "")};
   } catch (const Json::exception& error) {
     throw std::runtime_error(
         fmt::format("the pair's configuration record is invalid: {}", error.what()));

@@ -53,6 +53,9 @@ struct Configuration {
   std::vector<std::string> node_names;
   // A secret of the nodes; see replication/notice_signature.h. The first write by a node sets it.
   std::string notice_key;
+  // The node that `promote --force` is about to promote, or empty. It renews no lease. A serving
+  // primary clears the name, and any write of the record makes that promotion fail.
+  std::string promotion_node_name;
 
   friend bool operator==(const Configuration&, const Configuration&) = default;
 };

@@ -29,7 +29,7 @@ struct NodeInspection {
 // What is known about the record in etcd, apart from what the nodes show.
 enum class RecordRecency : std::uint8_t {
   kLatest,    // etcd has kept every write.
-  kUnknown,   // etcd has restarted since it stored the record, perhaps from a snapshot.
+  kUnknown,   // etcd has restarted since it stored the record, or lacks its history.
   kRestored,  // The record counts only as much as the copy in a data directory.
 };
 

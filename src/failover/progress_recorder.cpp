@@ -71,6 +71,7 @@ std::optional<Configuration> ProgressRecorder::make_current_record() const {
                                          resources_.get_data()->get_state()->get_published_lsn());
   }
   tracker_.add_node_names(record);
+  record.promotion_node_name.clear();
   return record;
 }
 

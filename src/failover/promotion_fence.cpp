@@ -48,6 +48,12 @@ void PromotionFence::record_inspection() {
   promotion_deadline_ = context_.loop.get_time() + kMaxPromotionTime;
 }
 
+bool PromotionFence::may_be_promoted() const {
+  const std::optional<VersionedConfiguration>& latest = tracker_.get_latest();
+  return promotion_deadline_ || !latest ||
+         latest->configuration.promotion_node_name == context_.self.node_name;
+}
+
 bool PromotionFence::is_pending() const {
   return announced_epoch_ != tracker_.get_forced_epoch() ||
          context_.loop.get_time() < pending_end_time_;

@@ -29,7 +29,9 @@ class PromotionFence {
   // `promote` writes only to the store, so a node that it has inspected may be promoted without
   // hearing of it. Its echoes renew no lease until it has read the store after the command's end.
   void record_inspection();
-  [[nodiscard]] bool may_be_promoted() const { return promotion_deadline_.has_value(); }
+  // Also true until the node has read a record, and while that names it as promotion_node_name,
+  // because a restart loses the inspection.
+  [[nodiscard]] bool may_be_promoted() const;
 
  private:
   void check_periodically();

@@ -33,18 +33,6 @@ void check_result(const HttpResult& result) {
 // The gateway encodes 64-bit integers as strings.
 std::int64_t parse_integer(const json& field) { return std::stoll(field.get<std::string>()); }
 
-// The gateway omits fields that have their default value: `kvs` for an absent key, and `value` if
-// it is empty.
-StoredValue parse_range_response(const json& response) {
-  if (!response.contains("kvs")) return {};
-  const json& entry = response.at("kvs").at(0);
-  StoredValue stored{.revision = parse_integer(entry.at("mod_revision"))};
-  if (!absl::Base64Unescape(entry.value("value", ""), &stored.value)) {
-    throw std::runtime_error("the value is not valid base64");
-  }
-  return stored;
-}
-
 // etcd ignores unknown fields, so a misspelled comparison would write unconditionally.
 json make_revision_comparison(const std::string& key, std::int64_t revision) {
   return {{"key", absl::Base64Escape(key)},
@@ -70,6 +58,18 @@ void add_key_move(json& transaction, const KeyMove& move) {
 }
 
 }  // namespace
+
+// The gateway omits fields that have their default value: `kvs` for an absent key, and `value` if
+// it is empty.
+StoredValue parse_range_response(const json& response) {
+  if (!response.contains("kvs")) return {};
+  const json& entry = response.at("kvs").at(0);
+  StoredValue stored{.revision = parse_integer(entry.at("mod_revision"))};
+  if (!absl::Base64Unescape(entry.value("value", ""), &stored.value)) {
+    throw std::runtime_error("the value is not valid base64");
+  }
+  return stored;
+}
 
 EtcdClient::EtcdClient(SystemEventLoop& loop, Scheduler& scheduler, EtcdOptions options)
     : loop_(loop),

@@ -28,6 +28,9 @@ struct KeyMove {
   std::string target_key;  // The move happens only if it is absent.
 };
 
+// Parses etcd's answer to a read of one key. Throws a std::exception if it is malformed.
+StoredValue parse_range_response(const nlohmann::json& response);
+
 // A client of etcd's v3 JSON gateway. Requests go to one endpoint until it fails, and then to the
 // next, within the same timeout if any of it remains.
 //

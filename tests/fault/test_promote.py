@@ -1,5 +1,6 @@
 """`holdfast promote` after a double failure or the loss of etcd's data."""
 
+import os
 import shutil
 import signal
 import subprocess
@@ -31,6 +32,7 @@ from recovery_tools import (
     wait_for_last_commit,
     wait_for_promotion,
 )
+from released_data import PAIR_KEY, call_etcd, read_etcd_value, write_etcd_value
 
 
 def promote_after_etcd_loss(cluster):
@@ -207,6 +209,28 @@ def test_report_names_its_trust_in_the_record(cluster):
         assert "No acknowledged commit is lost" in report and "add --restored-etcd" in report
         report = run_command(cluster, "promote", "--restored-etcd")
         assert "No acknowledged commit is lost" not in report and "MAY BE LOST" in report
+
+
+@pytest.mark.parametrize("is_key_deleted", [False, True])
+def test_earlier_record_in_a_running_etcd_is_not_trusted(cluster, is_key_deleted):
+    commit_sale(cluster, 1)
+    primary, standby, spare = find_nodes(cluster)
+    earlier_record = read_etcd_value(cluster, PAIR_KEY)
+    kill_nodes(cluster, [standby])
+    commit_sale(cluster, 2)
+    # The gateway would be a witness.
+    os.kill(cluster.fetch_status()["gateways"][0]["pid"], signal.SIGKILL)
+    kill_nodes(cluster, [primary, spare])
+    if is_key_deleted:
+        call_etcd(cluster, "deleterange", key=PAIR_KEY)
+    for _ in range(2):
+        write_etcd_value(cluster, PAIR_KEY, earlier_record)
+
+    with run_nodes(cluster, [standby]):
+        wait_for_activity(standby, "to continue alone")
+        result = run_promote(cluster)
+    assert "MAY BE LOST" in result.stdout or "may have been refused" in result.stderr
+    assert is_key_deleted or "has overwritten a later one" in result.stdout
 
 
 @pytest.mark.parametrize("role", ["primary", "standby"])

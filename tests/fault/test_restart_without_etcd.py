@@ -1,17 +1,24 @@
 """A spare that cannot reach etcd does not know whether it has been promoted."""
 
+import base64
+import json
 import select
 import subprocess
+import threading
 import time
+from collections import namedtuple
+from contextlib import contextmanager
 
 import pytest
+from etcd_proxy import run_etcd_proxy
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
 from network_namespaces import list_two_way_links
 from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
-from postgres_tools import start_call
 
 # A lease lasts 2.5 s.
 LEASE_EXPIRY_S = 4
+
+Roles = namedtuple("Roles", ["primary", "standby", "spare"])
 
 
 def has_reply(connection, timeout_s):
@@ -45,56 +52,109 @@ def inspect_nodes(cluster):
         subprocess.run(command, cwd=cluster.directory, check=True, timeout=30)
 
 
+def cut_off_members(cluster, roles, other_hosts=(), extra_links=()):
+    """Separate the members, the second gateway and `other_hosts` from the rest."""
+    hosts = {roles.primary, roles.standby, GATEWAYS[1], *other_hosts}
+    links = list_two_way_links(hosts, set(cluster.hosts) - hosts)
+    cluster.network.set_dropped_links([*links, *extra_links])
+
+
+def start_partition(cluster):
+    """Cut off the members. Return the nodes' names and a connection through their gateway."""
+    roles = Roles(*(cluster.find_node(role).name for role in Roles._fields))
+    connection = cluster.open_connection(GATEWAYS[1])
+    cut_off_members(cluster, roles)
+    wait_until(
+        lambda: cluster.fetch_node_status(roles.spare)["activity"] == "waiting for a primary"
+    )
+    return roles, connection
+
+
+def reconnect_spare_to_standby(cluster, roles):
+    """The spare loses etcd, and the standby relays its lease to the primary."""
+    cut_off_members(
+        cluster, roles, [roles.spare], list_two_way_links([roles.spare], [roles.primary])
+    )
+
+
+def check_lease_expires(connection):
+    time.sleep(LEASE_EXPIRY_S)
+    assert not has_reply(connection, timeout_s=OBSERVATION_S + 1)
+
+
+@contextmanager
+def start_promotion(cluster):
+    command = [HOLDFAST_PROGRAM, "promote", "--force"]
+    command += cluster.list_common_options("administrator-local")
+    with cluster.network.enter_host(GATEWAYS[0]):
+        process = subprocess.Popen(command, cwd=cluster.directory)
+    with process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
 @pytest.mark.parametrize(
-    "step, restarts",
-    [
-        ("inspection", False),
-        ("inspection", True),
-        ("promotion", True),
-        pytest.param(
-            "missed inspection",
-            False,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=False, reason="a status request marks no node"
-            ),
-        ),
-    ],
+    "step, restarts", [("inspection", False), ("inspection", True), ("promotion", True)]
 )
 def test_promoted_spare_without_etcd_renews_no_lease(networked_cluster, step, restarts):
     cluster = networked_cluster
-    primary, standby, spare = (
-        cluster.find_node(role).name for role in ("primary", "standby", "spare")
-    )
-    connection = cluster.open_connection(GATEWAYS[1])
-    cut_off_hosts = [primary, standby, GATEWAYS[1]]
-
-    def cut_off_hosts_from_others(extra_links=()):
-        other_hosts = set(cluster.hosts) - set(cut_off_hosts)
-        cluster.network.set_dropped_links(
-            [*list_two_way_links(cut_off_hosts, other_hosts), *extra_links]
-        )
-
-    cut_off_hosts_from_others()
-    wait_until(lambda: cluster.fetch_node_status(spare)["activity"] == "waiting for a primary")
+    roles, connection = start_partition(cluster)
     if step == "promotion":
         cluster.force_promotion()
-    elif step == "inspection":
+    else:
         inspect_nodes(cluster)
-    else:
-        # The request times out after 2 s, and the command then uses the status address.
-        cut_off_hosts_from_others(list_two_way_links([spare], GATEWAYS[:1]))
-        inspection = start_call(inspect_nodes, cluster)
-        time.sleep(2.4)
-        cut_off_hosts_from_others()
-        inspection.result()
-    cut_off_hosts.append(spare)
     if restarts:
-        cluster.kill_processes(spare)
-        cut_off_hosts_from_others()
-        cluster.start_process(spare)
+        cluster.kill_processes(roles.spare)
+        cut_off_members(cluster, roles, [roles.spare])
+        cluster.start_process(roles.spare)
     else:
-        # The standby relays its lease to the primary.
-        cut_off_hosts_from_others(list_two_way_links([spare], [primary]))
-    wait_until(lambda: cluster.fetch_node_status(spare))
-    time.sleep(LEASE_EXPIRY_S)
-    assert not has_reply(connection, timeout_s=OBSERVATION_S + 1)
+        reconnect_spare_to_standby(cluster, roles)
+    wait_until(lambda: cluster.fetch_node_status(roles.spare))
+    check_lease_expires(connection)
+
+
+def test_promoted_spare_that_missed_the_first_inspection_renews_no_lease(networked_cluster):
+    cluster = networked_cluster
+    roles, connection = start_partition(cluster)
+    epoch = cluster.fetch_etcd_epoch(ETCD_MEMBERS[0])
+    cut_off_members(
+        cluster, roles, [], list_two_way_links([roles.spare], [*ETCD_MEMBERS, GATEWAYS[0]])
+    )
+    with start_promotion(cluster):
+        # The request times out after 2 s, and the command then uses the status address.
+        time.sleep(2.4)
+        cut_off_members(cluster, roles, [], list_two_way_links([roles.spare], ETCD_MEMBERS))
+        wait_until(lambda: cluster.fetch_etcd_epoch(ETCD_MEMBERS[0]) != epoch)
+        reconnect_spare_to_standby(cluster, roles)
+        check_lease_expires(connection)
+
+
+def test_spare_that_restarts_before_the_write_of_its_promotion_renews_no_lease(networked_cluster):
+    cluster = networked_cluster
+    roles, connection = start_partition(cluster)
+    epoch = cluster.fetch_etcd_epoch(ETCD_MEMBERS[0])
+    write_received, write_released = threading.Event(), threading.Event()
+
+    def delay_promotion(body):
+        for request in body.get("success", []):
+            if json.loads(base64.b64decode(request["request_put"]["value"]))["epoch"] != epoch:
+                write_received.set()
+                write_released.wait(30)
+
+    endpoints = list(cluster.etcd_endpoints)
+    with run_etcd_proxy(cluster, ETCD_MEMBERS[0]) as proxy:
+        proxy.handle_request_body = delay_promotion
+        del cluster.etcd_endpoints[1:]
+        with start_promotion(cluster):
+            cluster.etcd_endpoints = endpoints
+            assert write_received.wait(30)
+            cluster.kill_processes(roles.spare)
+            cluster.start_process(roles.spare)
+            wait_until(lambda: cluster.fetch_node_status(roles.spare).get("epoch") == epoch)
+            cut_off_members(cluster, roles, [], list_two_way_links([roles.spare], ETCD_MEMBERS))
+            write_released.set()
+            wait_until(lambda: cluster.fetch_etcd_epoch(ETCD_MEMBERS[0]) != epoch)
+    reconnect_spare_to_standby(cluster, roles)
+    check_lease_expires(connection)

@@ -19,8 +19,10 @@ from holdfast_tools.cluster import (
     wait_until,
 )
 from holdfast_tools.ports import reserve_ports
+from node_tools import kill_nodes
 from postgres_tools import query_value
 from psycopg.conninfo import conninfo_to_dict
+from released_data import PAIR_KEY, read_etcd_value, write_etcd_value
 from session_client import SessionClient, encode_uint
 
 TIMEOUT_S = 20
@@ -247,8 +249,27 @@ def test_certificates_are_private_valid_and_never_overwritten(tmp_path):
         subprocess.run(verify_command + arguments, cwd=tmp_path, check=True)
 
 
-@pytest.mark.parametrize("is_promotion", [False, True])
-def test_gateway_credentials_cannot_stop_the_pair_with_a_false_notice(cluster, is_promotion):
+@pytest.mark.parametrize(
+    "is_promotion, is_upgraded",
+    [
+        (False, False),
+        (True, False),
+        pytest.param(
+            False,
+            True,
+            marks=pytest.mark.xfail(raises=AssertionError, reason="old notices have no signature"),
+        ),
+    ],
+)
+def test_gateway_credentials_cannot_stop_the_pair_with_a_false_notice(
+    cluster, is_promotion, is_upgraded
+):
+    if is_upgraded:
+        kill_nodes(cluster, cluster.fetch_pair().nodes)
+        record = json.loads(read_etcd_value(cluster, PAIR_KEY))
+        del record["notice_key"]
+        write_etcd_value(cluster, PAIR_KEY, json.dumps(record))
+        cluster.start_processes()
     primary = cluster.find_node("primary")
     status = wait_until(lambda: (status := primary.fetch_status())["log"]["record"] and status)
     assert "notice_key" not in status["log"]["record"]
@@ -258,10 +279,11 @@ def test_gateway_credentials_cannot_stop_the_pair_with_a_false_notice(cluster, i
     tag, *fields = (
         (b"\4", data_id, epoch + 1000) if is_promotion else (b"\3", data_id, epoch, 10**9)
     )
-    with cluster.open_connection() as connection:
+    with closing(cluster.open_connection()) as connection:
         connection.execute("BEGIN; CREATE TABLE seats (seat int)")
         client.send_message(tag, *map(encode_uint, fields))
         time.sleep(1)
         client.close_connection()
+        assert primary.fetch_status()["role"] == "primary"
         connection.execute("ROLLBACK")
     assert primary.fetch_status()["role"] == "primary"

@@ -23,6 +23,7 @@ class RequestHandler(BaseHTTPRequestHandler):
         if is_stale_read:
             body["serializable"], headers = True, {}
         time.sleep(proxy.delay_s)
+        proxy.handle_request_body(body)
         upstream = create_http_connection(
             proxy.upstream_address, proxy.tls_directory, UPSTREAM_TIMEOUT_S
         )
@@ -55,6 +56,9 @@ class EtcdProxy(ThreadingHTTPServer):
         self.tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         self.tls_context.load_cert_chain(tls_directory / "tls.crt", tls_directory / "tls.key")
 
+    def handle_request_body(self, body):
+        """A test may replace this, to hold a request back."""
+
     def finish_request(self, request, client_address):
         """Runs on the connection's own thread, so that a handshake delays no other connection."""
         with suppress(OSError), self.tls_context.wrap_socket(request, server_side=True) as stream:
@@ -67,7 +71,7 @@ class EtcdProxy(ThreadingHTTPServer):
 
 @contextmanager
 def run_etcd_proxy(cluster, member):
-    """Precondition: no node has started."""
+    """Only the processes that start later use the proxy."""
     host = cluster.network.get_address(member)
     with cluster.network.enter_host(member):
         tls_directory = cluster.directory / f"secrets/tls/etcd-{member}"
