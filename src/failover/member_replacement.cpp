@@ -17,14 +17,18 @@ LatencyRange find_round_trip(const PeerStatus& node, const PeerStatus& peer) {
   return entry != node.peer_latencies.end() ? entry->round_trip : LatencyRange{};
 }
 
+LatencyRange combine_latencies(const LatencyRange& first, const LatencyRange& second) {
+  return {std::max(first.low, second.low), std::max(first.high, second.high)};
+}
+
 // A node does not count its own pauses, so the round trip is taken from both ends.
+LatencyRange estimate_round_trip(const PeerStatus& first, const PeerStatus& second) {
+  return combine_latencies(find_round_trip(first, second), find_round_trip(second, first));
+}
+
 LatencyRange estimate_pair_latency(const PeerStatus& first, const PeerStatus& second) {
-  LatencyRange latency = first.sync_latency;
-  for (const LatencyRange& part :
-       {second.sync_latency, find_round_trip(first, second), find_round_trip(second, first)}) {
-    latency = {std::max(latency.low, part.low), std::max(latency.high, part.high)};
-  }
-  return latency;
+  return combine_latencies(combine_latencies(first.sync_latency, second.sync_latency),
+                           estimate_round_trip(first, second));
 }
 
 bool resigns_to(const PeerStatus& member, const PeerStatus& spare) {
@@ -42,7 +46,13 @@ std::optional<MemberReplacement> examine_member(const PeerStatus& member, const 
       (next.low < slow_latency || next.low / kMaxSlowdown <= current.low)) {
     return MemberReplacement{member.member, spare.member, fmt::format("node {} resigns", name)};
   }
-  if (current.low < slow_latency || next.high > current.low / kMinSpeedup) {
+  const Duration round_trip = estimate_round_trip(member, partner).low;
+  // The syncs of disks that are all busy must not hide a member that is mostly paused.
+  const bool has_slow_round_trip =
+      estimate_round_trip(partner, spare).high <= round_trip / kMinSpeedup &&
+      next.high < round_trip / kMaxSlowdown;
+  if (current.low < slow_latency ||
+      (next.high > current.low / kMinSpeedup && !has_slow_round_trip)) {
     return std::nullopt;
   }
   constexpr Duration kMillisecond = std::chrono::milliseconds(1);

@@ -70,14 +70,15 @@ void PrimaryStream::start_epoch(Epoch epoch, EpochKind kind, Lsn published_lsn,
 const FollowerFeed* PrimaryStream::find_candidate(
     const std::function<bool(const Member&)>& is_eligible) const {
   const FrameBuffer& frames = log_.get_frames();
-  const TimePoint now = context_.loop.get_time();
   const Duration max_delay = context_.options.failure_timeout / 2;
   for (const auto& [node_name, feed] : source_.get_feeds()) {
     const Acknowledgement& progress = feed->get_progress();
     // The epoch start may discard the volatile state, so the report must be from after it.
     const bool has_state = progress.has_volatile_state && progress.applied_lsn >= epoch_start_.lsn;
-    const bool is_responsive = now - progress.echoed_send_time < max_delay &&
-                               progress.disk_wait_time < context_.options.disk_timeout / 2;
+    // A primary that is mostly paused must still find the spare that replaces it.
+    const bool is_responsive =
+        context_.clock.get_time_since(progress.echoed_send_time) < max_delay &&
+        progress.disk_wait_time < context_.options.disk_timeout / 2;
     if (feed->is_live() && has_state && is_responsive && !progress.is_congested &&
         progress.received_lsn >= frames.get_base_lsn() &&
         frames.get_size_after(progress.received_lsn) <= kMaxCandidateLagSize &&

@@ -29,6 +29,17 @@ class MemberReplacementTest : public SalesFixture {
     return max_latency;
   }
 
+  Task start_pauses(SimulatedNode& node, Duration pause_time, Duration run_time) {
+    return cluster.world.scheduler.start_task([this, &node, pause_time, run_time] {
+      while (true) {
+        node.set_paused(true);
+        cluster.world.scheduler.sleep_for(pause_time);
+        node.set_paused(false);
+        cluster.world.scheduler.sleep_for(run_time);
+      }
+    });
+  }
+
   SimulatedNode* resigning_node = nullptr;  // Behaves like a node on a spare host.
 };
 
@@ -73,6 +84,24 @@ TEST_P(MemberReplacementTest, StandbyThatIsPausedHalfOfTheTimeLeavesThePair) {
   });
   run_commits(seconds(4));
   EXPECT_EQ(cluster.pair.find_node(Role::kSpare), standby);
+}
+
+TEST_P(MemberReplacementTest, StandbyThatIsMostlyPausedLeavesThePairWhileAllDisksAreBusy) {
+  for (const auto& node : cluster.pair.nodes) {
+    node->set_disk_faults({.min_latency = milliseconds(14), .max_latency = milliseconds(15)});
+  }
+  const Task task = start_pauses(*standby, milliseconds(95), milliseconds(5));
+  run_commits(seconds(5));
+  EXPECT_EQ(cluster.pair.find_node(Role::kSpare), standby);
+}
+
+// The period of the pauses exceeds the age up to which the spare's last acknowledgement counts as
+// recent.
+TEST_P(MemberReplacementTest, PrimaryThatIsAlmostAlwaysPausedLeavesThePair) {
+  run_commits(seconds(4));
+  const Task task = start_pauses(*primary, milliseconds(120), milliseconds(6));
+  cluster.world.clock.run_for(milliseconds(3200));
+  EXPECT_FALSE(get_configuration().has_member(primary->get_name()));
 }
 
 TEST_P(MemberReplacementTest, NoRoleChangesWhenEveryDiskIsSlow) {
