@@ -39,9 +39,10 @@ struct AdmissionBackoff {
 struct PeerStatus {
   Member member;
   std::optional<VersionedConfiguration> configuration;  // The newest that it knows.
-  Epoch forced_epoch{};          // Of the last forced promotion that it has heard of.
-  Duration remaining_lease{};    // See PromotionFence.
-  bool may_be_promoted = false;  // See PromotionFence::record_inspection().
+  Epoch forced_epoch{};           // Of the last forced promotion that it has heard of.
+  Duration remaining_lease{};     // See PromotionFence.
+  bool may_be_promoted = false;   // See PromotionFence::record_inspection().
+  bool is_lease_expired = false;  // The node is a primary that holds all replies.
   bool is_primary = false;
   std::uint32_t heard_client_count = 0;     // Within failure_timeout.
   std::vector<ClientId> lossy_client_ids;   // See ClientServer::list_lossy_clients().

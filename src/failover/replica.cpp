@@ -178,6 +178,7 @@ PeerStatus Replica::Implementation::make_peer_status() const {
       .forced_epoch = tracker_.get_forced_epoch(),
       .remaining_lease = fence_.get_remaining_lease(),
       .may_be_promoted = fence_.may_be_promoted(),
+      .is_lease_expired = fence_.is_lease_expired(),
       .is_primary = resources_.get_primary() != nullptr,
       .heard_client_count = heard_client_count_,
       .lossy_client_ids = lossy_client_ids_,
@@ -625,8 +626,12 @@ ReplicaStatus Replica::Implementation::get_status() const {
   if (is_disk_stalled) status.activity += ", but the disk does not answer";
   const bool is_lease_expired = status.role == Role::kPrimary && fence_.is_lease_expired();
   if (is_lease_expired) status.activity += ", but holds all replies without etcd and a spare";
-  status.is_in_sync = status.role != Role::kSpare && controller_->is_in_sync() &&
-                      !is_disk_stalled && !is_lease_expired;
+  status.is_in_sync =
+      status.role != Role::kSpare && controller_->is_in_sync() && !is_disk_stalled &&
+      !is_lease_expired &&
+      std::ranges::none_of(peers_->get_live_statuses(), [&](const PeerStatus& peer) {
+        return peer.is_lease_expired && peer.member.node_name == status.primary_name;
+      });
   if (const LocalData* data = resources_.get_data()) {
     const LogDescription& log = data->get_log().get_description();
     status.has_volatile_state = status.role == Role::kPrimary || data->has_volatile_state();

@@ -166,6 +166,15 @@ TEST_P(PromotionFenceTest, PrimaryWithoutALeaseReportsThatItIsStalled) {
   EXPECT_EQ(report_count, 1);
 }
 
+TEST_P(PromotionFenceTest, StandbyIsNotInSyncWhileThePrimaryHasNoLease) {
+  cut_members_from_etcd();
+  cluster.world.clock.run_for(seconds(5));
+  EXPECT_FALSE(standby->get_status()->is_in_sync);
+  cluster.world.etcd.faults.unreachable_hosts.clear();
+  cluster.world.clock.run_for(seconds(1));
+  EXPECT_TRUE(standby->get_status()->is_in_sync);
+}
+
 TEST_P(PromotionFenceTest, PairResumesWhenEtcdReturns) {
   cut_members_from_etcd();
   cluster.world.clock.run_for(seconds(5));
