@@ -17,13 +17,9 @@ gap that followed blocked the spare for 3 s. It now does for 1.5 s.
 **Measured.** With 12% and 20% loss, 8 handovers to the spare took 1.7 to 2.2 s, and no statement took over 2.8 s. With 20%, four successive cuts from
 the primary each had a handover after 1.8 s. One statement then still took 3.3 s.
 
-**What remains.** The wait is still 6 s for a gateway with one thread, or if the primary hears another gateway. Without the first limit, loss
-alone could move the role back and forth.
+**What remained.** The wait was still 6 s if the primary heard another gateway. [A later fix](second-gateway-cut.md) shortens most of those waits, and
+corrects the backoff that delayed a second cut.
 
 **Cost.** If the only gateway has so much loss that all its connections to the primary are silent for 2 s, each such silence can cause a handover.
 
-**Also open, without a test.** A tester of this fix (a model) saw a stall of 7.8 s without packet loss, when a gateway was cut off from both members for a second time. By reading, the
-standby that was evicted for the first handover gets the admission backoff of a slow node. No fix has been tried.
-
 **Tests.** The tests of `SwitchoverTest` whose names start with `OnlyGateway`, and `ClientWithPacketLossThatLosesBothMembersKeepsItsSession`.
-`test_one_of_two_gateways_that_is_lossy_and_loses_both_members_stalls_briefly` is expected to fail.

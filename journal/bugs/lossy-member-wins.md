@@ -29,7 +29,7 @@
 5. A primary that loses a client's connection sends padded statuses. Two of about 2,200 seeds of `degraded` had a primary whose link dropped only
    large replies. Their clients reconnected at once, so they were still heard, and commits took up to 4.1 s.
 
-A pair without a spare has no third link, so a lossy standby can still replace a healthy primary. [An attempt to fix that](wait-without-a-spare.md) was undone.
+A pair without a spare has no third link, so its members [compare their clients](standby-without-clients-wins.md) instead.
 
 | other option | why not |
 |---|---|

@@ -20,9 +20,6 @@ partner's last status dates from before the fault. A spare reports on the partne
 | Count the wait from the loss, so that it overlaps an election, and wait 0.5 s on a primary | It fixed the first case, with reads of 0.8 to 1.1 s in 8 trials. But the cut-off standby still won in the simulator. |
 | Let only a standby wait | Not tried. One retransmission on the standby would let a primary that has lost its clients win in the same way. |
 
-**What remains.** In a pair without a spare, a lossy standby can replace a healthy primary. So can one that has lost the primary and the gateways, if the
-primary's first endpoint of etcd is on the standby's machine: it waits only one more `failure_timeout`, and the primary's request times out later. I have not tried
-a longer wait. A spare avoids both.
+**What remained.** A lossy or cut-off standby could replace a healthy primary, until [a later fix](standby-without-clients-wins.md).
 
 **Tests.** The tests of `LossyLinkTest` whose names end in `InAPairWithoutASpare`.
-`test_standby_without_clients_does_not_replace_a_healthy_primary` is expected to fail.

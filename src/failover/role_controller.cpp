@@ -163,10 +163,12 @@ PartnerLoss RoleController::observe_loss() const {
       return context_.clock.get_time_since(receive_time) < max_silence;
     });
   };
+  const PeerStatus* partner = peers_.find_last_status(probe_->get_partner().node_name);
   return {.duration = probe_->get_duration(),
           .has_reached_spare = probe_->has_reached_spare(),
           .has_synced_disk = probe_->has_synced_disk(),
           .hears_client = count_clients(context_.options.failure_timeout / 2) > count_clients({}),
+          .partner_client_count = partner != nullptr ? partner->heard_client_count : 0,
           .has_pool = !context_.options.pool_addresses.empty(),
           .is_repeated = context_.loop.get_time() < suspicion_end_time_,
           .link_rating = rate_own_link(context_, peers_, probe_->get_partner().node_name)};
@@ -215,9 +217,9 @@ std::optional<MemberReplacement> RoleController::find_replacement(
   if (standby == nullptr) return std::nullopt;
   for (const PeerStatus& spare : live_peers) {
     const auto is_spare = [&](const Member& follower) { return follower == spare.member; };
-    if (&spare == standby || !admission_.is_suitable(spare) ||
-        primary->find_candidate(is_spare) == nullptr)
+    if (&spare == standby || spare.is_stopping || primary->find_candidate(is_spare) == nullptr)
       continue;
+    // The spare's backoff does not apply, because it can outlast the sessions of those clients.
     if (switchover_.is_closer_to_clients(spare.member)) {
       if (member != standby->member) return std::nullopt;
       // The backoff keeps a spare host from resigning to the former standby before its handover.
@@ -225,6 +227,7 @@ std::optional<MemberReplacement> RoleController::find_replacement(
                                fmt::format("node {} hears more clients", spare.member.node_name),
                                true};
     }
+    if (!admission_.is_suitable(spare)) continue;
     if (auto replacement = select_replacement(make_status_(), *standby, spare,
                                               context_.options.failure_timeout / 10)) {
       return replacement->member == member ? replacement : std::nullopt;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "failover/recovery.h"
 #include "failover/transitions.h"
 #include "protocol/session_envelopes.h"
 
@@ -64,7 +65,7 @@ void SwitchoverPolicy::observe_pair(const Configuration& configuration, const Pe
   const PeerStatus* standby = self.is_primary && configuration.standby
                                   ? find_live_member(live_peers, *configuration.standby)
                                   : nullptr;
-  track_lossy_clients(self, standby, live_peers);
+  track_lossy_clients(self, live_peers);
   track_spare_clients(configuration, self, live_peers);
   cause_ = compare_client_counts(self, standby);
   is_due_for_clients_ = cause_.has_value();
@@ -101,15 +102,26 @@ void SwitchoverPolicy::resign_if_short_of_space(const Configuration& configurati
   start_resigning();
 }
 
-void SwitchoverPolicy::track_lossy_clients(const PeerStatus& self, const PeerStatus* standby,
+void SwitchoverPolicy::track_lossy_clients(const PeerStatus& self,
                                            const std::vector<PeerStatus>& live_peers) {
   const TimePoint now = context_.loop.get_time();
   is_loss_at_clients_ = std::ranges::none_of(live_peers, [](const PeerStatus& peer) {
     return peer.heard_client_count > 0 && peer.lossy_client_ids.empty();
   });
-  if (standby == nullptr || standby->lossy_client_ids.empty() ||
-      count_heard_clients_(standby->lossy_client_ids) < count_heard_clients_({})) {
-    lossy_client_heard_time_ = now;
+  std::erase_if(lossy_client_heard_times_,
+                [&](const auto& entry) { return find_node(live_peers, entry.first) == nullptr; });
+  for (const PeerStatus& peer : live_peers) {
+    TimePoint& heard_time =
+        lossy_client_heard_times_.try_emplace(peer.member.node_name, now).first->second;
+    if (peer.lossy_client_ids.empty() ||
+        count_heard_clients_(peer.lossy_client_ids) < count_heard_clients_({})) {
+      heard_time = now;
+    }
+    // The handover would have happened without the shorter wait too.
+    if (peer.is_primary && peer.heard_client_count > self.heard_client_count &&
+        context_.clock.get_time_since(heard_time) >= kUnreliableDeficitTime) {
+      handover_memory_end_time_ = {};
+    }
   }
   if (!self.is_primary || self.heard_client_count > 0) client_heard_time_ = now;
   if (has_handed_over_for_loss() && !self.lossy_client_ids.empty()) {
@@ -131,13 +143,12 @@ bool SwitchoverPolicy::is_gap_in_lead(const PeerStatus* peer, bool has_gained_cl
          context_.clock.get_time_since(last_lead_time) < kMaxDeficitGap;
 }
 
-// Returns how long the standby must hear more clients, if only lossy ones make the difference.
-Duration SwitchoverPolicy::get_lossy_deficit_time(const PeerStatus& standby) const {
-  if (has_lost_all_clients(standby)) return kMaxReconnectionSpread;
-  const bool is_cut =
-      context_.clock.get_time_since(lossy_client_heard_time_) >= kMaxReconnectionSpread;
-  return is_cut && !standby.has_handed_over_for_loss ? kMaxReconnectionSpread
-                                                     : kUnreliableDeficitTime;
+// Returns how long a live peer must hear more clients, if only lossy ones make the difference.
+Duration SwitchoverPolicy::get_lossy_deficit_time(const PeerStatus& peer) const {
+  if (has_lost_all_clients(peer)) return kMaxReconnectionSpread;
+  const TimePoint heard_time = lossy_client_heard_times_.at(peer.member.node_name);
+  const bool is_cut = context_.clock.get_time_since(heard_time) >= kMaxReconnectionSpread;
+  return is_cut && !peer.has_handed_over_for_loss ? kMaxReconnectionSpread : kUnreliableDeficitTime;
 }
 
 bool SwitchoverPolicy::hears_more_reliable_clients(const PeerStatus& peer,
@@ -166,9 +177,9 @@ void SwitchoverPolicy::track_spare_clients(const Configuration& configuration,
   if (spare_lead_ && self.is_primary) {
     const PeerStatus* leader = find_live_member(live_peers, spare_lead_->member);
     if (is_ahead(leader)) {
-      const bool is_reliable =
-          hears_more_reliable_clients(*leader, self) || has_lost_all_clients(*leader);
-      spare_lead_->min_duration = is_reliable ? kMaxReconnectionSpread : kUnreliableDeficitTime;
+      spare_lead_->min_duration = hears_more_reliable_clients(*leader, self)
+                                      ? kMaxReconnectionSpread
+                                      : get_lossy_deficit_time(*leader);
       spare_lead_->last_time = now;
       return;
     }

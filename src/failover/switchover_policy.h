@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -55,7 +56,7 @@ class SwitchoverPolicy {
   // standby it hears more clients than this node.
   [[nodiscard]] bool is_closer_to_clients(const Member& spare) const;
   // Returns whether this node has handed over toward lossy clients, and has had some within 10
-  // minutes.
+  // minutes. A handover does not count if their cut from this node then lasted.
   [[nodiscard]] bool has_handed_over_for_loss() const {
     return context_.loop.get_time() < handover_memory_end_time_;
   }
@@ -78,9 +79,8 @@ class SwitchoverPolicy {
   [[nodiscard]] bool has_lost_all_clients(const PeerStatus& peer) const;
   [[nodiscard]] bool is_gap_in_lead(const PeerStatus* peer, bool has_gained_client,
                                     TimePoint last_lead_time) const;
-  [[nodiscard]] Duration get_lossy_deficit_time(const PeerStatus& standby) const;
-  void track_lossy_clients(const PeerStatus& self, const PeerStatus* standby,
-                           const std::vector<PeerStatus>& live_peers);
+  [[nodiscard]] Duration get_lossy_deficit_time(const PeerStatus& peer) const;
+  void track_lossy_clients(const PeerStatus& self, const std::vector<PeerStatus>& live_peers);
   void track_spare_clients(const Configuration& configuration, const PeerStatus& self,
                            const std::vector<PeerStatus>& live_peers);
   std::optional<std::string> compare_client_counts(const PeerStatus& self,
@@ -102,7 +102,8 @@ class SwitchoverPolicy {
   TimePoint last_deficit_time_;
   // Every other node that has clients reports lossy ones. Otherwise the fault is in a node's link.
   bool is_loss_at_clients_ = false;
-  TimePoint lossy_client_heard_time_;  // When this node last heard one that the standby reports.
+  // For each live peer, when this node last heard a client that the peer reports as lossy.
+  std::map<std::string, TimePoint> lossy_client_heard_times_;
   TimePoint client_heard_time_;  // When this node last heard any client, or was not the primary.
   TimePoint handover_memory_end_time_;
   std::uint32_t previous_client_count_ = 0;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "failover/recovery.h"
+#include "protocol/session_envelopes.h"
 
 namespace holdfast {
 namespace {
@@ -13,9 +14,34 @@ namespace {
 using namespace transition;
 
 constexpr int kLossySearchTimeoutCount = 7;
+// Each leaves time for requests to several members of the store, and the first also for an
+// election.
+constexpr int kNoClientTimeoutCount = 12;
+constexpr int kFewerClientsTimeoutCount = 4;
 
 std::int64_t to_milliseconds(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
+}
+
+// Returns for how many failure timeouts this member gives way to a silent partner that may serve
+// the clients better. Without a candidate, a wrong winner may never be able to hand over.
+int count_timeouts_for_clients(const Observation& observation) {
+  if (observation.partner.is_known_dead || observation.loss.partner_client_count == 0 ||
+      has_possible_candidate(observation))
+    return 0;
+  const PeerStatus& self = observation.self;
+  // This wait delays no statement, because it ends when a client is heard.
+  if (self.heard_client_count == 0) return kNoClientTimeoutCount;
+  // With a spare, the links are compared, and this wait would add to that of the search.
+  if (observation.configured_peer_count > 1) return 0;
+  // Among many clients, some are always starting or stopping.
+  const bool has_fewer_clients =
+      self.heard_client_count <
+      std::min<std::size_t>(observation.loss.partner_client_count, kMaxFastClientCount);
+  // A primary's traffic loses packets on any network, but a standby's heartbeats do not.
+  const bool is_lossy = !self.is_primary && !self.lossy_client_ids.empty();
+  if (has_fewer_clients || is_lossy) return kFewerClientsTimeoutCount;
+  return observation.loss.hears_client ? 0 : 1;
 }
 
 // Returns why `partner` must be replaced now.
@@ -174,6 +200,9 @@ bool may_replace_partner(const Observation& observation, const Timeouts& timeout
   const PartnerHealth& health = observation.partner;
   const PartnerLoss& loss = observation.loss;
   if (health.has_restarted) return true;
+  if (loss.duration < count_timeouts_for_clients(observation) * timeouts.failure_timeout) {
+    return false;
+  }
   // A node that loses one partner after another is the likely cause. So is one whose link has had
   // delays, because a lossy link passes the probe now and then.
   const bool is_suspect = loss.link_rating == LinkRating::kWorse ||

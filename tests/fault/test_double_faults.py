@@ -50,7 +50,6 @@ def test_replies_resume_when_a_member_restarts_while_etcd_is_down(networked_clus
     expect_reply(connection)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the first write to etcd wins")
 def test_standby_without_clients_does_not_replace_a_healthy_primary(create_networked_cluster):
     """The standby's machine also has the member of etcd that the primary uses first."""
     cluster = create_networked_cluster(spares=0)

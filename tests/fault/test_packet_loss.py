@@ -111,7 +111,6 @@ def test_lossy_gateway_delays_no_handover_for_another_gateway(networked_cluster)
         assert max(measure_inserts(connection, duration_s=0.1)) <= STALL_BOUND_S
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the spare must lead for 6 s")
 def test_one_of_two_gateways_that_is_lossy_and_loses_both_members_stalls_briefly(networked_cluster):
     cluster = networked_cluster
     connection = cluster.open_connection(GATEWAYS[0])

@@ -161,6 +161,11 @@ MUTATIONS = {
     "a primary that hears no client hands over early": [
         ("failover/switchover_policy.cpp", "peer.lossy_client_ids.size() > 1", "false")
     ],
+    "a member without clients gives way": [
+        (TRANSITIONS, "return kNoClientTimeoutCount;", "return 1;")
+    ],
+    "a member with fewer clients gives way": [(TRANSITIONS, "has_fewer_clients ||", "")],
+    "a lossy standby without a spare gives way": [(TRANSITIONS, "|| is_lossy)", ")")],
     "a requested switchover checks etcd twice": [
         ("failover/role_controller_handover.cpp", "switchover_.is_requested()", "false")
     ],
@@ -180,7 +185,7 @@ MUTATIONS = {
         ("failover/switchover_policy.cpp", "return is_cut &&", "return false &&")
     ],
     "an early handover for lossy clients is not undone": [
-        ("failover/switchover_policy.cpp", "!standby.has_handed_over_for_loss", "true")
+        ("failover/switchover_policy.cpp", "!peer.has_handed_over_for_loss", "true")
     ],
     "loss that one node reports is not the fault of the clients": [
         ("failover/switchover_policy.cpp", "if (!is_loss_at_clients_)", "if (false)")

@@ -44,6 +44,15 @@ class LossyLinkTest : public SalesFixture {
     cluster.world.etcd.faults.is_dropping_writes = false;
   }
 
+  // The members lose each other, and `member` reaches etcd only after `delay`.
+  void cut_members_with_late_write(const SimulatedNode& member, Duration delay) {
+    network.cut_two_way(primary->get_name(), standby->get_name());
+    cluster.world.etcd.faults.unreachable_hosts = {member.get_name()};
+    run_monitored(delay);
+    cluster.world.etcd.faults.unreachable_hosts.clear();
+    run_monitored(seconds(2));
+  }
+
   void expect_read_within(Duration limit) {
     const TimePoint start_time = cluster.world.clock.get_time();
     EXPECT_EQ(client->run_query("SELECT 1").command_tag, "SELECT 1");
@@ -191,6 +200,38 @@ TEST_P(LossyLinkTest, StandbyWithLossyClientsTakesOverSoonAfterAnElectionInAPair
   cluster.world.etcd.faults.unreachable_hosts = {standby->get_name()};
   run_monitored(seconds(2));
   cluster.world.etcd.faults.unreachable_hosts.clear();
+  expect_read_within(seconds(1));
+}
+
+TEST_P(LossyLinkTest, MemberWithoutClientsLeavesTimeForAnElectionInAPairWithoutASpare) {
+  remove_spare();
+  network.cut_two_way(standby->get_name(), "agent");
+  cut_members_with_late_write(*primary, seconds(2));
+  EXPECT_EQ(get_configuration().primary.node_name, primary->get_name());
+}
+
+TEST_P(LossyLinkTest, MemberThatHasLostAClientGivesWayInAPairWithoutASpare) {
+  remove_spare();
+  const BlockingClient other_client(cluster, "other");
+  run_monitored(seconds(1));
+  network.cut_two_way(primary->get_name(), "agent");
+  cut_members_with_late_write(*standby, milliseconds(750));
+  EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
+}
+
+TEST_P(LossyLinkTest, StandbyWithLossyClientsGivesWayInAPairWithoutASpare) {
+  remove_spare();
+  cause_packet_loss(*standby);
+  cut_members_with_late_write(*primary, milliseconds(750));
+  EXPECT_EQ(get_configuration().primary.node_name, primary->get_name());
+}
+
+TEST_P(LossyLinkTest, StandbyWithoutClientsTakesOverWhenOneReturnsInAPairWithoutASpare) {
+  remove_spare();
+  primary->set_paused(true);
+  network.cut_two_way(standby->get_name(), "agent");
+  run_monitored(milliseconds(600));
+  network.heal_all();
   expect_read_within(seconds(1));
 }
 

@@ -251,6 +251,40 @@ TEST_F(SwitchoverTest, OnlyGatewayWithPacketLossThatLosesBothMembersGetsAPromptH
   expect_commit_within(seconds(2));
 }
 
+TEST_F(SwitchoverTest, OneOfTwoGatewaysWithPacketLossGetsAPromptHandoverAfterEachLongCut) {
+  const BlockingClient other_gateway(cluster, "other");
+  std::list<BlockingClient> other_threads;
+  for (int count = 0; count < 3; ++count) other_threads.emplace_back(cluster, "app");
+  cluster.world.clock.run_for(seconds(1));
+  cluster.world.network.set_link_faults("app", {.loss_probability = 0.1});
+  for (const bool loses_standby : {true, false, false, true}) {
+    cluster.world.network.heal_all();
+    cluster.world.clock.run_for(seconds(10));
+    SimulatedNode* successor =
+        cluster.pair.find_node(loses_standby ? Role::kSpare : Role::kStandby);
+    for (const auto& node : cluster.pair.nodes) {
+      if (node.get() != successor) cut_link("app", node->get_name());
+    }
+    cluster.world.clock.run_for(milliseconds(2500));
+    EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), successor);
+    cluster.world.clock.run_for(seconds(5));
+  }
+}
+
+TEST_F(SwitchoverTest, EachOfSeveralCutsFromBothMembersCausesAPromptHandover) {
+  for (int count = 0; count < 4; ++count) {
+    cluster.world.network.heal_all();
+    cluster.world.clock.run_for(seconds(2));
+    for (const Role role : {Role::kPrimary, Role::kStandby}) {
+      cut_link("app", cluster.pair.find_node(role)->get_name());
+    }
+    const TimePoint start_time = cluster.world.clock.get_time();
+    ASSERT_EQ(client.run_query("SELECT 1").command_tag, "SELECT 1");
+    EXPECT_LT(cluster.world.clock.get_time() - start_time, milliseconds(2500));
+  }
+  expect_commit_within(milliseconds(100));
+}
+
 TEST_F(SwitchoverTest, ClientWithPacketLossThatLosesBothMembersKeepsItsSession) {
   cluster.world.network.set_link_faults("app", {.loss_probability = 0.1});
   for (int count = 0; count < 6; ++count) {

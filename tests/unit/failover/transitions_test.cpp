@@ -77,6 +77,23 @@ TEST_F(TransitionsTest, MemberThatCannotFormAPairWaitsLonger) {
   }
 }
 
+TEST_F(TransitionsTest, MemberWithoutASpareWaitsIfItHearsFewerClientsThanItsPartnerDid) {
+  observation.self = make_status(make_member("b"));
+  observation.partner.silence = milliseconds(250);
+  observation.configured_peer_count = 1;
+  observation.loss = {.has_reached_spare = true,
+                      .has_synced_disk = true,
+                      .hears_client = true,
+                      .partner_client_count = 1001};
+  for (const auto& [client_count, delay_ms] : {std::pair(0, 3000), {1, 1000}, {1000, 0}}) {
+    observation.self.heard_client_count = client_count;
+    observation.loss.duration = milliseconds(delay_ms);
+    EXPECT_TRUE(select_step<TakeOver>());
+    observation.loss.duration -= milliseconds(1);
+    EXPECT_TRUE(delay_ms == 0 || select_step<Remain>());
+  }
+}
+
 TEST_F(TransitionsTest, StandbyAcceptsOnlyAHandoverOfTheCurrentEpoch) {
   observation.self = make_status(make_member("b"));
   observation.live_peers = {make_status(make_member("a"))};
