@@ -23,7 +23,7 @@ on resident memory with 250 MB of undo. Nothing moves while a capture exists, an
 | Let the new undo refer to the reserved one | The reserved set would have to outlive the commit, in checkpoints and images too, and small rows cost mostly their index entry. |
 | Drop only from the start of the log | One row that the restart skips would keep the rest. |
 
-**What remains.** Discarded records that wait for their turn, or for a checkpoint's capture, are no longer charged; only the bound on resident memory covers them. A restart that writes other rows
+**What remains.** Beyond [the first 64 KiB](discarded-undo-not-charged.md), discarded records that wait for their turn, or for a checkpoint's capture, are no longer charged; only the bound on resident memory covers them. A restart that writes other rows
 than its first attempt holds both.
 
 **Cost.** One lookup and one removal in the index for each row that a restart overwrites. This was not measured. No format changes.

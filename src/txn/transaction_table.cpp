@@ -340,27 +340,31 @@ void TransactionTable::discard_overwritten_undo(WriteId write_id, TreeId tree_id
     const std::string_view entry = write_set.find_previous_entry(tree_id, key);
     next = entry.empty() ? nullptr : find_write_set(decode_version(entry).write_id);
     if (write_set.state != WriteState::kReserved || entry.empty()) continue;
-    capture_write_set(write_set);
-    const std::lock_guard lock(index_.get_latch(write_set.id));
-    memory_size_ -= write_set.get_memory_size();
-    checkpoint_size_ -= write_set.get_checkpoint_size();
     // A capture keeps every chunk, so moving records would only multiply them.
-    write_set.discard_record(tree_id, key, /*may_move=*/capture_.expired());
-    memory_size_ += write_set.get_memory_size();
-    checkpoint_size_ += write_set.get_checkpoint_size();
-    if (write_set.dropped_chunk_size_ > 0) compacted_ids_.insert(write_set.id);
+    shrink_undo(write_set, [&] { write_set.discard_record(tree_id, key, /*may_move=*/capture_.expired()); });
+    if (write_set.dropped_chunk_size_ > 0 || write_set.can_rebuild_log()) compacted_ids_.insert(write_set.id);
   }
   free_discarded_undo();
 }
 
-// Readers find records through the index, which has none in those chunks.
 void TransactionTable::free_discarded_undo() {
   if (compacted_ids_.empty() || !capture_.expired()) return;
-  for (const WriteId write_id : std::exchange(compacted_ids_, {})) {
-    WriteSet* write_set = find_write_set(write_id);
+  // A checkpoint may have deferred very many, so each call takes only a part.
+  for (std::size_t count = 0; count < kMaxDiscardCount && !compacted_ids_.empty(); ++count) {
+    WriteSet* write_set = find_write_set(compacted_ids_.extract(compacted_ids_.begin()).value());
     if (write_set != nullptr && write_set->state == WriteState::kReserved)
-      write_set->undo_log_.free_chunks_before(write_set->uncleaned_cursor_);
+      shrink_undo(*write_set, [&] { write_set->free_discarded_records(); });
   }
+}
+
+void TransactionTable::shrink_undo(WriteSet& write_set, absl::FunctionRef<void()> shrink) {
+  capture_write_set(write_set);
+  const std::lock_guard lock(index_.get_latch(write_set.id));
+  memory_size_ -= write_set.get_memory_size();
+  checkpoint_size_ -= write_set.get_checkpoint_size();
+  shrink();
+  memory_size_ += write_set.get_memory_size();
+  checkpoint_size_ += write_set.get_checkpoint_size();
 }
 
 void TransactionTable::skip_cleaned_record(WriteSet& write_set) {

@@ -174,6 +174,8 @@ class TransactionTable {
   void erase_transaction(SessionId session_id);
   // Gives the open write sets from `first_write_id` on `state`, and moves them to the reservation.
   void undo_open_write_sets(SessionId session_id, WriteId first_write_id, WriteState state);
+  // Calls `shrink`, which removes undo of a reserved write set, and updates the totals.
+  void shrink_undo(WriteSet& write_set, absl::FunctionRef<void()> shrink);
   void add_to_reservation(std::shared_ptr<WriteSet> write_set);
   void set_state(Transaction& transaction, WriteState state, Lsn commit_lsn);
   void set_state(WriteSet& write_set, WriteState state, Lsn commit_lsn = {});

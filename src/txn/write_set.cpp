@@ -78,6 +78,23 @@ void WriteSet::discard_record(TreeId tree_id, std::string_view key, bool may_mov
   }
 }
 
+bool WriteSet::can_rebuild_log() const {
+  return discarded_size_ > 0 && previous_entries_.empty() &&
+         uncleaned_key_size_ + uncleaned_entry_size_ <= 2 * kMaxDiscardedSize;
+}
+
+// Readers find records through the index, which has none in the freed chunks.
+void WriteSet::free_discarded_records() {
+  if (!can_rebuild_log()) return undo_log_.free_chunks_before(uncleaned_cursor_);
+  const RecordLog<UndoRecord> old_log = std::exchange(undo_log_, {});
+  RecordLog<UndoRecord>::Cursor cursor = std::exchange(uncleaned_cursor_, {});
+  cleaned_record_count_ = uncleaned_key_size_ = uncleaned_entry_size_ = 0;
+  discarded_size_ = dropped_chunk_size_ = 0;
+  while (const auto record = old_log.read_record(cursor)) {
+    if (!is_discarded(*record)) add_undo_record(*record);
+  }
+}
+
 // The record of an insert is not in the index, and is never discarded.
 bool WriteSet::is_discarded(const UndoRecord& record) const {
   return !record.previous_entry.empty() &&
@@ -138,7 +155,9 @@ std::optional<WriteId> WriteSet::find_skip_pointer(TreeId tree_id, std::string_v
 }
 
 std::size_t WriteSet::get_memory_size() const {
-  return sizeof(WriteSet) + undo_log_.get_memory_size() - dropped_chunk_size_ - discarded_size_ +
+  // Later discards drop only the discarded records beyond kMaxDiscardedSize.
+  const std::size_t droppable_size = discarded_size_ - std::min(discarded_size_, kMaxDiscardedSize);
+  return sizeof(WriteSet) + undo_log_.get_memory_size() - dropped_chunk_size_ - droppable_size +
          previous_entries_.size() * kIndexEntrySize +
          (skip_pointers_ ? skip_pointers_->memory_size : 0);
 }

@@ -137,6 +137,11 @@ class WriteSet : public WriteSetHeader {
   // record, and drops discarded ones from the start of the log. Unless `may_move`, it stops at the
   // first other record.
   void discard_record(TreeId tree_id, std::string_view key, bool may_move);
+  // Returns whether the log is short, and has only discarded records and those of inserts.
+  [[nodiscard]] bool can_rebuild_log() const;
+  // Frees the memory of dropped records, or of all discarded ones if can_rebuild_log().
+  // Precondition: no capture reads the log.
+  void free_discarded_records();
   [[nodiscard]] bool is_discarded(const UndoRecord& record) const;
   // Moves the first uncleaned record to the end of the log, unless it is discarded. Returns the
   // number of bytes that it has moved.

@@ -379,6 +379,45 @@ TEST_F(DataAccessTest, FreesTheUndoOfReservedWritesThatAreRepeated) {
   }
 }
 
+TEST_F(DataAccessTest, FreesOrChargesTheDiscardedUndoOfSmallWriteSets) {
+  constexpr std::size_t kRowSize = 30'000;
+  constexpr int kAttemptCount = 100;
+  for (const bool keeps_record : {false, true}) {
+    run_task([&] {
+      start_statement(kFirst).put_entry(kTree, "large", std::string(kRowSize, 'x'));
+      for (int attempt = 0; attempt < kAttemptCount; ++attempt)
+        start_statement(kFirst).put_entry(kTree, fmt::format("old {}", attempt), "old");
+      commit_transaction(kFirst);
+      const Rows rows = scan_rows(start_statement(kSecond));
+      primary->compute_digest();  // Waits for the purge.
+      for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+        DataAccess access = start_statement(kFirst);
+        access.erase_entry(kTree, "large");
+        access.put_entry(kTree, fmt::format("{} {}", keeps_record ? "old" : "new", attempt), "");
+        get_versions().reserve_writes(kFirst, WriteId{});
+        seal_frame();
+      }
+      for (const Node* node : {&*primary, &*follower}) {
+        const TransactionTable& table = node->manager->versions.get_table();
+        std::size_t log_size = 0;
+        table.visit_write_sets(get_versions().get_next_write_id(), [&](const auto& write_set) {
+          log_size += write_set->get_undo_log().get_memory_size();
+        });
+        EXPECT_GE(table.get_memory_size(), log_size);
+        EXPECT_EQ(log_size >= kRowSize * kAttemptCount, keeps_record);
+      }
+      EXPECT_TRUE(scan_rows(start_statement(kSecond)) == rows);
+
+      restart_follower_from_checkpoint();
+      primary->manager->roll_back_transaction(kFirst);
+      seal_frame();
+      EXPECT_EQ(primary->compute_digest(), follower->compute_digest());
+      EXPECT_EQ(primary->pages->get_entry_count(kTree), rows.size());
+      EXPECT_EQ(get_versions().get_table().get_memory_size(), 0U);
+    });
+  }
+}
+
 TEST_F(DataAccessTest, PausedReadSurvivesTheEndOfUndoneVersions) {
   for (const bool is_overwritten : {false, true}) {
     run_task([&] {
