@@ -13,6 +13,6 @@
 
 A shared lock on the row would also keep its partial index entry, but two transactions that meet a row and then update it would deadlock.
 
-**Cost.** A serializable `DO NOTHING` that meets a secondary key holds one more lock.
+The lock on the entry first came in addition to that on the row, [which deadlocked](do-nothing-locks-row-and-entry.md).
 
 **Tests.** `tests/unit/sql/scripts/upsert_conflicts.txt`, `foreign_key_races.txt` and `KeyReuseTest`.

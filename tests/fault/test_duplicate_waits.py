@@ -77,6 +77,26 @@ def test_duplicate_does_not_wait_for_a_locker_behind_the_next_writer(cluster, wr
     check_duplicate_result(calls[-1][1], statement)
 
 
+@pytest.mark.parametrize("key", ["id", "code"])
+@pytest.mark.parametrize("predicate", ["", "WHERE code IS NOT NULL"])
+def test_serializable_do_nothing_does_not_deadlock_with_a_delete(cluster, key, predicate):
+    cluster.open_connection().execute(
+        "CREATE TABLE seats (id int PRIMARY KEY, code int); INSERT INTO seats VALUES (1, 1);"
+        f"CREATE UNIQUE INDEX ON seats (code) {predicate}"
+    )
+    holder, inserter, deleter = (begin_transaction(cluster, "SERIALIZABLE") for _ in range(3))
+    holder.execute(LOCK)
+    calls = []
+    for connection, statement in [
+        (inserter, "INSERT INTO seats VALUES (2, 1) ON CONFLICT DO NOTHING"),
+        (deleter, f"DELETE FROM seats WHERE {key} = 1"),
+    ]:
+        calls.append(start_call(connection.execute, f"{statement}; COMMIT"))
+        wait(calls[-1:], timeout=0.5)
+    holder.execute("COMMIT")
+    assert [call.result(timeout=5).rowcount for call in calls] == [0, 1]
+
+
 @pytest.mark.parametrize("changes_primary", [False, True])
 def test_insert_behind_a_locker_keeps_its_queue_position(cluster, writer, changes_primary):
     writer.execute(DELETE)

@@ -101,6 +101,10 @@ class InsertOperator final : public WriteOperator<InsertNode> {
   bool insert_or_resolve_conflict(std::span<Value> row, const ConflictAction& action) {
     while (const std::optional<TableWriter::Conflict> conflict = writer_.insert_row_unless_conflict(
                row, action.arbiter_indexes, get_conflict_use(action))) {
+      if (needs_entry_lock(*conflict, action)) {
+        if (runtime_.get_access().lock_key_if_present(conflict->tree_id, conflict->entry_key)) return false;
+        continue;
+      }
       const std::optional<Entry> existing_row = lock_conflicting_row(*conflict, action);
       if (!existing_row) continue;
       if (existing_row->is_newer_than_snapshot &&
@@ -110,6 +114,14 @@ class InsertOperator final : public WriteOperator<InsertNode> {
       return action.is_update && update_conflicting_row(*existing_row, row, action);
     }
     return true;
+  }
+
+  // A row's lock does not preserve its entry in a partial or an expression index, so a serializable
+  // DO NOTHING locks that instead. Locking both would deadlock with a lookup by one of the keys.
+  [[nodiscard]] bool needs_entry_lock(const TableWriter::Conflict& conflict, const ConflictAction& action) const {
+    return !action.is_update && conflict.tree_id != table_.tree_id &&
+           runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking &&
+           !std::ranges::find(table_.indexes, conflict.tree_id, &IndexDefinition::tree_id)->can_be_referenced();
   }
 
   // Returns nothing if the conflict has disappeared in the meantime.
@@ -125,11 +137,8 @@ class InsertOperator final : public WriteOperator<InsertNode> {
     if (action.is_update) {
       access.lock_key(table_.tree_id, conflict.row_key, action.lock_mode);
     } else if (runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking) {
-      // DO NOTHING depends on the conflict, which only two-phase locking must preserve. The row's
-      // lock does not preserve its entry in a partial or an expression index.
+      // DO NOTHING depends on the conflict, which only two-phase locking must preserve.
       access.lock_key_if_present(table_.tree_id, conflict.row_key);
-      if (is_secondary && !access.lock_key_if_present(conflict.tree_id, conflict.entry_key))
-        return std::nullopt;
     }
     if (is_secondary && !has_entry()) return std::nullopt;
     const std::uint64_t wait_count = access.get_lock_wait_count();
