@@ -341,8 +341,10 @@ void TransactionTable::discard_overwritten_undo(WriteId write_id, TreeId tree_id
     next = entry.empty() ? nullptr : find_write_set(decode_version(entry).write_id);
     if (write_set.state != WriteState::kReserved || entry.empty()) continue;
     // A capture keeps every chunk, so moving records would only multiply them.
-    shrink_undo(write_set, [&] { write_set.discard_record(tree_id, key, /*may_move=*/capture_.expired()); });
-    if (write_set.dropped_chunk_size_ > 0 || write_set.can_rebuild_log()) compacted_ids_.insert(write_set.id);
+    shrink_undo(write_set,
+                [&] { write_set.discard_record(tree_id, key, /*may_move=*/capture_.expired()); });
+    if (write_set.dropped_chunk_size_ > 0 || write_set.can_rebuild_log())
+      compacted_ids_.insert(write_set.id);
   }
   free_discarded_undo();
 }

@@ -102,7 +102,8 @@ class InsertOperator final : public WriteOperator<InsertNode> {
     while (const std::optional<TableWriter::Conflict> conflict = writer_.insert_row_unless_conflict(
                row, action.arbiter_indexes, get_conflict_use(action))) {
       if (needs_entry_lock(*conflict, action)) {
-        if (runtime_.get_access().lock_key_if_present(conflict->tree_id, conflict->entry_key)) return false;
+        if (runtime_.get_access().lock_key_if_present(conflict->tree_id, conflict->entry_key))
+          return false;
         continue;
       }
       const std::optional<Entry> existing_row = lock_conflicting_row(*conflict, action);
@@ -118,10 +119,12 @@ class InsertOperator final : public WriteOperator<InsertNode> {
 
   // A row's lock does not preserve its entry in a partial or an expression index, so a serializable
   // DO NOTHING locks that instead. Locking both would deadlock with a lookup by one of the keys.
-  [[nodiscard]] bool needs_entry_lock(const TableWriter::Conflict& conflict, const ConflictAction& action) const {
+  [[nodiscard]] bool needs_entry_lock(const TableWriter::Conflict& conflict,
+                                      const ConflictAction& action) const {
     return !action.is_update && conflict.tree_id != table_.tree_id &&
            runtime_.get_concurrency_mode() == ConcurrencyMode::kTwoPhaseLocking &&
-           !std::ranges::find(table_.indexes, conflict.tree_id, &IndexDefinition::tree_id)->can_be_referenced();
+           !std::ranges::find(table_.indexes, conflict.tree_id, &IndexDefinition::tree_id)
+                ->can_be_referenced();
   }
 
   // Returns nothing if the conflict has disappeared in the meantime.
