@@ -4,7 +4,7 @@ import shutil
 
 import psycopg
 import pytest
-from postgres_tools import query_value
+from postgres_tools import query_column, query_value
 
 READ_DEPARTURE = "SELECT timestamptz '2030-01-01 00:00+00'::text"
 
@@ -58,3 +58,77 @@ def test_index_is_rebuilt_by_a_primary_with_other_zone_rules(
         connection.execute("DELETE FROM seats WHERE seat = 8")
         assert query_value(connection, "SELECT holdfast_check_table('seats')") == 1999
         assert "by_date" in str(connection.execute(f"EXPLAIN {lookup}").fetchall())
+
+
+LOCAL_DATE = "((departure AT TIME ZONE zone)::date)"
+INSERT_TICKET = "INSERT INTO tickets VALUES ({}, '2030-01-01 12:00+00', 'Asia/Almaty')"
+
+
+@pytest.fixture
+def ticket_cluster(create_cluster, monkeypatch, tmp_path):
+    """Only the primary has loaded the zones. The date of some rows depends on that of Almaty."""
+    (tmp_path / "Asia").mkdir()
+    for name in ("Almaty", "Dubai"):
+        shutil.copy("/usr/share/zoneinfo/Etc/GMT-6", tmp_path / "Asia" / name)
+    monkeypatch.setenv("TZDIR", str(tmp_path))
+    cluster = create_cluster()
+    with cluster.open_connection() as connection:
+        connection.execute(
+            f"""CREATE TABLE tickets (seat int, departure timestamptz, zone text);
+            CREATE INDEX ON tickets ({LOCAL_DATE}, seat);
+            INSERT INTO tickets SELECT n, timestamptz '2030-01-01 00:30+00' + n * interval '1 hour',
+                'Asia/Almaty' FROM generate_series(1, 2000) n"""
+        )
+    return cluster
+
+
+def fail_over_to_new_rules(cluster, zone_path):
+    shutil.copy("/usr/share/zoneinfo/Etc/GMT-5", zone_path)
+    cluster.kill_node("primary")
+
+
+@pytest.mark.parametrize("changed_zone", ["Asia/Almaty", "Asia/Dubai"])
+def test_index_rebuild_respects_range_locks(ticket_cluster, tmp_path, changed_zone):
+    with ticket_cluster.open_connection() as reader, ticket_cluster.open_connection() as writer:
+        reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+        lookup = f"SELECT count(*) FROM tickets WHERE {LOCAL_DATE} = '2030-01-01' AND seat = 77"
+        assert query_value(reader, lookup) == 0
+        fail_over_to_new_rules(ticket_cluster, tmp_path / changed_zone)
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            writer.execute("SET LOCAL lock_timeout = '200ms';" + INSERT_TICKET.format(77))
+        if changed_zone == "Asia/Dubai":  # No entry changes, so only the range is locked.
+            writer.execute(INSERT_TICKET.format(78))
+            with pytest.raises(psycopg.errors.LockNotAvailable):
+                writer.execute("SET LOCAL lock_timeout = '200ms';" + INSERT_TICKET.format(77))
+        reader.execute("COMMIT")
+        writer.execute(INSERT_TICKET.format(77))
+        assert query_value(reader, lookup) == 1
+        reader.execute("SELECT holdfast_check_table('tickets')")
+
+
+@pytest.mark.parametrize("changed_zone", ["Asia/Almaty", "Asia/Dubai"])
+def test_cursor_continues_in_an_outdated_index(ticket_cluster, tmp_path, changed_zone):
+    with ticket_cluster.open_connection() as reader, ticket_cluster.open_connection() as writer:
+        reader.execute(
+            f"""BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE seats CURSOR FOR SELECT seat
+            FROM tickets WHERE {LOCAL_DATE} >= '2030-01-01' ORDER BY {LOCAL_DATE}, seat"""
+        )
+        seats = query_column(reader, "FETCH 10 seats")
+        fail_over_to_new_rules(ticket_cluster, tmp_path / changed_zone)
+        seats += query_column(reader, "FETCH 10 seats")
+        if changed_zone == "Asia/Dubai":  # Otherwise the rebuild waits for the reader.
+            writer.execute(INSERT_TICKET.format(5000))
+        seats += query_column(reader, "FETCH ALL seats")
+        assert seats == list(range(1, 2001))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a rebuild waits for the table's open writers")
+def test_open_writers_continue_with_an_outdated_index(ticket_cluster, tmp_path):
+    with ticket_cluster.open_connection() as first, ticket_cluster.open_connection() as second:
+        for seat, connection in enumerate((first, second), 5000):
+            connection.execute("BEGIN;" + INSERT_TICKET.format(seat))
+        fail_over_to_new_rules(ticket_cluster, tmp_path / "Asia/Dubai")
+        try:
+            first.execute("SET LOCAL lock_timeout = '1s';" + INSERT_TICKET.format(6000))
+        except psycopg.errors.LockNotAvailable as error:
+            raise AssertionError(error) from error

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "sql/catalog/expression_upgrade.h"
 #include "sql/catalog/index_versions.h"
 #include "sql/ddl/table_data.h"
@@ -24,11 +26,47 @@ TypeId get_expression_type(CatalogEditor& editor, const TableDefinition& table,
       .expression->type_id;
 }
 
+bool have_equal_entries(DataAccess& access, TreeId first_tree_id, TreeId second_tree_id) {
+  Scanner first(access, first_tree_id, {}, ScanDirection::kForward, ReadMode::kLatest);
+  Scanner second(access, second_tree_id, {}, ScanDirection::kForward, ReadMode::kLatest);
+  while (const Entry* entry = first.read_next()) {
+    // The next read may suspend, which invalidates `entry`.
+    const std::string key(entry->key);
+    const std::string value(entry->value);
+    entry = second.read_next();
+    if (entry == nullptr || entry->key != key || entry->value != value) return false;
+  }
+  return second.read_next() == nullptr;
+}
+
+// Gives `index` a new tree, and leaves the old one to the caller. After 23505 it keeps the old one.
+void build_index_tree(CatalogEditor& editor, const TableDefinition& table, IndexDefinition& index) {
+  const TreeId old_tree_id = std::exchange(index.tree_id, editor.get_access().allocate_id());
+  try {
+    build_index(editor, table, index.id);
+  } catch (const SqlException& exception) {
+    if (exception.get_error().sqlstate == sqlstate::kUniqueViolation)
+      editor.get_access().drop_id(std::exchange(index.tree_id, old_tree_id));
+    throw;
+  }
+}
+
+// If an earlier primary has used the index, open transactions may have range locks and cursors in
+// its tree. So that tree stays if its entries are right, and otherwise outlasts the readers.
 void replace_index_tree(CatalogEditor& editor, const TableDefinition& table,
                         IndexDefinition& index) {
-  editor.get_access().drop_id(index.tree_id);
-  index.tree_id = editor.get_access().allocate_id();
-  build_index(editor, table, index.id);
+  DataAccess& access = editor.get_access();
+  TreeId unused_tree_id = index.tree_id;
+  build_index_tree(editor, table, index);
+  if (editor.open_reader().find_index_version(index.id)) {
+    access.advance_command();
+    if (have_equal_entries(access, unused_tree_id, index.tree_id)) {
+      std::swap(unused_tree_id, index.tree_id);
+    } else {
+      lock_table(access, table.id, LockMode::kAccessExclusive);
+    }
+  }
+  access.drop_id(unused_tree_id);
 }
 
 void rebuild_index(CatalogEditor& editor, const TableDefinition& table, IndexDefinition& index) {

@@ -13,8 +13,9 @@ void store_index_version(CatalogEditor& editor, const IndexDefinition& index);
 void store_check_version(CatalogEditor& editor, const CheckDefinition& check);
 
 // Rebuilds the outdated indexes of the tables in the current transaction, which then blocks their
-// other writers. Needs no privilege. A unique index whose keys are no longer distinct keeps its
-// meaning through COLLATE "C", with a warning, and so does a CHECK that rows no longer pass.
+// other writers, and their readers if entries of a versioned index change. Needs no privilege. A
+// unique index whose keys are no longer distinct keeps its meaning through COLLATE "C", with a
+// warning, and so does a CHECK that rows no longer pass.
 void rebuild_outdated_indexes(std::span<const ObjectId> table_ids, ExecutionContext& context);
 
 }  // namespace holdfast::sql

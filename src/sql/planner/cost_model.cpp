@@ -49,7 +49,8 @@ bool is_index_usable(const PlannerState& state, const TableRelation& table,
                      const BoundIndex& index) {
   const auto statistics =
       std::ranges::find(state.table_statistics, table.table->tree_id, &TableStatistics::tree_id);
-  return !index.is_outdated &&
+  // A resumed query keeps the indexes with which it began, also if they are outdated here.
+  return state.resumed_tree_id == index.definition->tree_id ||
          std::ranges::count(statistics->index_ids, index.definition->tree_id) > 0;
 }
 
