@@ -225,6 +225,19 @@ std::vector<std::string_view> StatementScope::list_setting_names() const {
   return names;
 }
 
+std::vector<sql::CursorInfo> StatementScope::list_cursors() const {
+  std::vector<sql::CursorInfo> cursors;
+  for (const std::string& name : session_.portals.get_sorted_keys()) {
+    if (name.empty()) continue;
+    const Portal& portal = *session_.portals.find(name);
+    // The formats of a protocol portal do not make it a binary cursor.
+    const bool is_binary = portal.source->is_inner && !portal.result_formats.empty() &&
+                           portal.result_formats.front() == postgres::Format::kBinary;
+    cursors.push_back({name, portal.source->text, portal.is_held, is_binary});
+  }
+  return cursors;
+}
+
 void StatementScope::set_setting(std::string_view name, std::optional<std::string> value,
                                  bool is_local) {
   check_setting_privilege(name, [&] { return sql::is_administrator(context_); });

@@ -40,6 +40,14 @@ struct CheckedSetting {
   bool needs_administrator = false;
 };
 
+// A cursor or a named portal of the session.
+struct CursorInfo {
+  std::string name;
+  std::string statement_text;
+  bool is_held;
+  bool is_binary;
+};
+
 struct SequencePosition {
   std::int64_t value;
   bool is_called;  // Whether nextval has already returned `value`.
@@ -67,6 +75,8 @@ class SessionServices {
       std::string_view name, const std::optional<std::string>& value) const {
     return {std::string(name), value};
   }
+
+  [[nodiscard]] virtual std::vector<CursorInfo> list_cursors() const { return {}; }
 
   // For currval and lastval.
   [[nodiscard]] virtual std::optional<std::int64_t> get_sequence_value(

@@ -265,3 +265,10 @@ def test_copy_survives_takeover(connection, takeover):
     takeover.check_commit()
     notes = query_column(connection, "SELECT note::int FROM bookings ORDER BY booking_id")
     assert notes == list(range(10_001))
+
+
+def test_server_side_cursor_closes_without_a_query(connection):
+    cursor = connection.cursor("unused")
+    connection.execute("SELECT 1")
+    cursor.close()
+    assert query_column(connection, "SELECT 1") == [1]

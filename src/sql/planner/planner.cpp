@@ -103,6 +103,9 @@ bool is_plan_repeatable(const StatementPlan& plan) {
 StatementPlanPtr plan_bound_statement(BinderState& binder, const PlanOptions& options) {
   BoundStatement& statement = binder.statement;
   BoundQuery& query = *statement.query;
+  const auto is_data_modifying = [](const auto& cte) { return cte->query->has_write(); };
+  if (options.is_for_cursor && std::ranges::any_of(statement.ctes, is_data_modifying))
+    throw_unsupported("a data-modifying statement in the WITH clause of DECLARE CURSOR");
   const bool has_saved_state = options.resumed_tree_id == kSavedOperatorState;
   PlannerState state{
       .statement = statement,

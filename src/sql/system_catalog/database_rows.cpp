@@ -121,10 +121,21 @@ void generate_pg_settings(VirtualScan& scan) {
   }
 }
 
+void generate_pg_cursors(VirtualScan& scan) {
+  for (const CursorInfo& cursor : scan.context.session.list_cursors()) {
+    scan.emit_row({{"name", cursor.name},
+                   {"statement", cursor.statement_text},
+                   {"is_holdable", cursor.is_held},
+                   {"is_binary", cursor.is_binary}});
+  }
+}
+
 }  // namespace
 
 VirtualTableSources get_database_sources() {
   static constexpr auto kSources = std::to_array<VirtualTableSource>({
+      {12009, "pg_cursors", generate_pg_cursors,
+       "name:text statement:text is_holdable:bool is_binary:bool is_scrollable:bool"},
       {1262, "pg_database", generate_pg_database,
        "oid:oid datname:name datdba:oid encoding:int4 datlocprovider:char datistemplate:bool "
        "datallowconn:bool datconnlimit:int4 dattablespace:oid datcollate:text datctype:text "
