@@ -8,7 +8,7 @@
 
 **Fix.** They are applied to the hour as written.
 
-The seeded comparison also showed that PostgreSQL reads `10:30 PM-05` as the morning in a zone named `PM-05`. Holdfast keeps the evident
-meaning, and the generator omits that form.
+The seeded comparison also showed that PostgreSQL reads `10:30 PM-05` as the morning in a zone named `PM-05`. Holdfast
+[now does so too](meridiem-before-offset.md).
 
 **Tests.** `tests/sql/scripts/time_input.sql` and `test_accepted_times_match_postgres`.

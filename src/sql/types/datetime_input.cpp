@@ -213,7 +213,12 @@ class DateTimeParser {
     if (word == "bc") {
       is_before_common_era_ = true;
     } else if (word == "am" || word == "pm") {
-      apply_meridiem(word == "pm");
+      if (rules_ != InputRules::kCurrent || !input_.starts_with('-'))
+        return apply_meridiem(word == "pm");
+      // PM-05:30 is one word, and names a POSIX zone.
+      require_syntax(type_ == TypeId::kTime || is_date_complete());
+      input_ = start;
+      parse_zone_name();
     } else if (const auto index = find_name_index(kMonthNames, word == "sept" ? "sep" : word)) {
       require_syntax(!month_ && !is_date_complete());
       month_ = *index + 1;

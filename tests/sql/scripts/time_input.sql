@@ -19,3 +19,6 @@ SELECT timestamptz '2024-07-01 10:00', current_setting('TimeZone')
 SET TIME ZONE INTERVAL(0) '05:30:00.6'
 SELECT timestamptz '2024-07-01 10:00', current_setting('TimeZone')
 SET TIME ZONE INTERVAL 'east' HOUR
+-- A hyphen joins AM or PM to the offset, and the whole names a POSIX zone.
+SELECT timestamptz '2024-05-01 10:00 PM-05:30', timestamptz '2024-05-01 10:00 PM -05:30', timestamptz '2024-05-01 10:00 PM+05:30', time '10:00 PM-05'
+SELECT timestamptz '10:00 PM-05 2024-05-01'
