@@ -14,8 +14,6 @@ too if the expression has a `char(n)` operand.
 **Measured.** 1,500 random combinations of a CHECK, its column types and a change were compared with PostgreSQL 15. The first version differed in 8, all with `char(n)`,
 which led to the rule for `text` and `varchar`. Casting every `char(n)` operand of IN to `bpchar` was wrong too: PostgreSQL has that effect only for a change to `varchar`.
 
-**Still open.** The operand of IN or BETWEEN gets the cast of its first comparison for all of them, which differs from PostgreSQL if the list mixes `char(n)` and other strings.
-After a change from `timestamp` to `date`, `ON CONFLICT … WHERE day > '2020-01-01'` fails with 42P10, because the index's literal is still a timestamp and a proof
-compares values of one type only. That has an expected failure in `tests/sql/test_scripts.py`.
+IN, BETWEEN and CASE were [corrected later](altered-type-keeps-shorthands.md), as was [the conflict target](conflict-target-misses-partial-index.md).
 
 **Test.** `tests/sql/scripts/altered_operand_types.sql`.

@@ -40,7 +40,6 @@ Listing `pg_attribute` over those 1,162 views took 0.24 to 0.43 s instead of 0.0
 - A database of 4c65a43 without any key or CHECK constraint has no such evidence, and reads the first two rows as PostgreSQL does.
 - If c5539ba ran on a database of 4c65a43 and created no constraint, it may have left no trace, and its own text is then read as 4c65a43's. The
   catalog is the same as after a direct upgrade, which is the likelier case.
-- A literal that is cast through `text`, as in `'02:30.0'::text::interval`, has PostgreSQL's value.
-- A pattern that is computed, or is part of SIMILAR TO, is not translated, nor is that quantifier.
+- A pattern that is computed from more than [literals](constant-text-read-by-new-rules.md), or is part of SIMILAR TO, is not translated, nor is that quantifier.
 
 **Tests.** `tests/compatibility/test_released_definitions.py`, on backups that hold each release's own results.

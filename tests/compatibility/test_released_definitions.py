@@ -232,7 +232,6 @@ def test_re2_patterns_of_views_and_defaults(restore_backup):
     assert query_value(connection, "INSERT INTO codes DEFAULT VALUES RETURNING code") == "ab"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only a literal operand is upgraded")
 @pytest.mark.parametrize("name", ["computed_pattern", "computed_interval"])
 def test_computed_input_keeps_its_meaning(restore_backup, name):
     connection = restore_backup("4c65a43").open_connection()

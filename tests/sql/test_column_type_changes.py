@@ -47,3 +47,11 @@ def change_column_type(uri, old_type, new_type, literal):
 def test_type_change_matches_postgres(server_uris, old_type, new_type, literal):
     expected, actual = (change_column_type(uri, old_type, new_type, literal) for uri in server_uris)
     assert actual == expected
+
+
+def test_type_change_limits_the_repetition_of_nested_operands(server_uris):
+    condition = "(" * 30 + "(value > 0)" + " BETWEEN false AND true)" * 30
+    with psycopg.connect(server_uris[1]) as connection, connection.transaction(force_rollback=True):
+        connection.execute(f"CREATE TABLE fares (value int CHECK {condition})")
+        with pytest.raises(psycopg.errors.StatementTooComplex):
+            connection.execute("ALTER TABLE fares ALTER value TYPE bigint")

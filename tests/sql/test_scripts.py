@@ -18,27 +18,6 @@ def test_script_matches_postgres(empty_servers, path):
     assert not servers.differences, "\n".join(servers.differences)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="date + smallint has no cast to int to keep")
-def test_type_change_keeps_the_cast_of_a_day_count(empty_servers):
-    for statement in (
-        "CREATE TABLE stays (days smallint CHECK (date '2020-01-01' + days > '2020-01-03'))",
-        "ALTER TABLE stays ALTER days TYPE bigint",
-    ):
-        empty_servers.compare_statement(statement, EXACT_ORDER)
-    assert not empty_servers.differences, "\n".join(empty_servers.differences)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="PostgreSQL stores an IN list as a typed array")
-def test_type_change_keeps_the_type_of_an_in_list(empty_servers):
-    for statement in (
-        "CREATE TABLE rates (rate numeric CHECK (rate NOT IN (0.1, 1)))",
-        "ALTER TABLE rates ALTER rate TYPE real",
-        "INSERT INTO rates VALUES (0.1)",
-    ):
-        empty_servers.compare_statement(statement, EXACT_ORDER)
-    assert not empty_servers.differences, "\n".join(empty_servers.differences)
-
-
 @pytest.mark.parametrize("value", [b"now", b"today", b"tomorrow"])
 def test_relative_time_parameter_uses_the_transaction_time(servers, value):
     statement = b"SELECT $1::timestamptz = '%s'::text::timestamptz" % value
@@ -151,15 +130,3 @@ def test_parameters_of_a_table_creation_and_of_type_void(empty_servers, statemen
     )
     empty_servers.compare_statement("SELECT * FROM copied ORDER BY 1", EXACT_ORDER)
     assert not empty_servers.differences, "\n".join(empty_servers.differences)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="no comparison of dates implies one of timestamps")
-def test_conflict_target_matches_a_predicate_on_a_former_timestamp(empty_servers):
-    for statement in [
-        "CREATE TABLE trips (id int, day timestamp)",
-        "CREATE UNIQUE INDEX ON trips (id) WHERE day > '2020-01-01'",
-        "ALTER TABLE trips ALTER day TYPE date",
-        "INSERT INTO trips VALUES (1) ON CONFLICT (id) WHERE day > '2020-01-01' DO NOTHING",
-    ]:
-        empty_servers.compare_statement(statement, EXACT_ORDER)
-    assert not empty_servers.differences

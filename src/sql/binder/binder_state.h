@@ -41,6 +41,8 @@ struct BinderState {
   bool is_describing_view = false;      // The query will not run, so a cycle of views is no error.
   // For an index or a generated column: a float's cast to text ignores extra_float_digits.
   bool has_exact_float_text = false;
+  // For a conflict target: a literal that depends on the session's settings becomes a constant.
+  bool folds_session_literals = false;
   CastRecorder* cast_recorder = nullptr;
   TextUpgrader* text_upgrader = nullptr;  // Set while the text that a release stored is upgraded.
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <optional>
 
 #include "sql/binder/expression.h"
 #include "sql/parser/ast_expression.h"
@@ -32,6 +33,14 @@ class CastRecorder {
     if (const auto entry = nodes_.find(value); entry != nodes_.end())
       conversions_.emplace(entry->second, Conversion{value->type_id, target_type});
   }
+  // The elements of `list` that read no column form an array of `element_type`.
+  void record_list_type(const ast::InList& list, TypeId element_type) {
+    list_types_.emplace(&list, element_type);
+  }
+  [[nodiscard]] std::optional<TypeId> find_list_type(const ast::InList& list) const {
+    const auto entry = list_types_.find(&list);
+    return entry == list_types_.end() ? std::nullopt : std::optional(entry->second);
+  }
   [[nodiscard]] const Conversion* find_conversion(const ast::Expression& node) const {
     const auto entry = conversions_.find(&node);
     return entry == conversions_.end() ? nullptr : &entry->second;
@@ -41,15 +50,37 @@ class CastRecorder {
     const auto entry = values_.find(&node);
     return entry == values_.end() ? nullptr : entry->second.get();
   }
+  // Precondition: `node` was bound by itself.
+  [[nodiscard]] bool has_exact_type(const ast::Expression& node, TypeId type,
+                                    TypeModifier modifier) const {
+    return values_.at(&node)->type_id == type && get_type_modifier(node) == modifier;
+  }
   [[nodiscard]] bool has_type(TypeId type) const {
     return std::ranges::any_of(nodes_,
                                [&](const auto& entry) { return entry.first->type_id == type; });
   }
 
  private:
+  // Unlike the binder, PostgreSQL passes a modifier from elements to their array and back.
+  [[nodiscard]] TypeModifier get_type_modifier(const ast::Expression& node) const {
+    const Expression* value = find_value(node);
+    if (value == nullptr) return kNoTypeModifier;
+    if (const auto* subscript = std::get_if<ast::Subscript>(&node.node))
+      return get_type_modifier(*subscript->operand);
+    const auto* array = std::get_if<ast::ArrayConstructor>(&node.node);
+    if (array == nullptr) return value->type_modifier;
+    const TypeModifier modifier = get_type_modifier(*array->elements.front());
+    const auto has_modifier = [&](const ast::ExpressionPtr& element) {
+      return !conversions_.contains(element.get()) &&
+             (element == array->elements.front() || get_type_modifier(*element) == modifier);
+    };
+    return std::ranges::all_of(array->elements, has_modifier) ? modifier : kNoTypeModifier;
+  }
+
   std::map<ExpressionPtr, const ast::Expression*> nodes_;
   std::map<const ast::Expression*, ExpressionPtr> values_;
   std::map<const ast::Expression*, Conversion> conversions_;
+  std::map<const ast::InList*, TypeId> list_types_;
 };
 
 }  // namespace holdfast::sql

@@ -160,6 +160,10 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
     record->resolved_literals[literal->location] = format_text_value(target, value, {});
   }
   if (record != nullptr && is_catalog_name) record_object_names(state, *literal, target, value);
+  if (state.folds_session_literals && !is_catalog_name) {
+    state.context.catalog.record_literal_settings(state.context.execution);
+    return make_constant(std::move(value), target);
+  }
   return make_expression(std::move(call));
 }
 

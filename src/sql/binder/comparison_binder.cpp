@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/binder/cast_recorder.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/expression_builder.h"
@@ -368,6 +369,8 @@ ExpressionPtr bind_in_list(Scope& scope, const ast::InList& node, ast::Location 
   } else {
     ExpressionList elements = bind_expressions(scope, node.elements);
     if (ExpressionPtr array = extract_in_list_array(state, *operand[0], elements)) {
+      if (state.cast_recorder != nullptr)
+        state.cast_recorder->record_list_type(node, get_element_type(array->type_id));
       tests.push_back(make_array_comparison(state, name, node.is_negated, operand[0],
                                             std::move(array), location));
     }

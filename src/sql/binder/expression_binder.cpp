@@ -135,6 +135,8 @@ class NodeBinder {
     }
     const ResolvedType target = resolve_type_name(node.type, state_.context.catalog);
     check_value_type(target.type_id);
+    if (state_.text_upgrader != nullptr)
+      state_.text_upgrader->upgrade_text_operand(*node.operand, target.type_id);
     if (state_.context.record != nullptr && is_user_type(target.type_id)) {
       state_.context.record->user_types[node.type.location] =
           node.type.is_array ? get_element_type(target.type_id) : target.type_id;
@@ -144,11 +146,15 @@ class NodeBinder {
       return coerce_explicitly(state_, bind_expression(scope_, *node.operand), target, location_);
     }
     ExpressionList elements = bind_array_elements(*array);
+    const TypeId element_type = get_element_type(target.type_id);
     for (ExpressionPtr& element : elements) {
-      element = coerce_explicitly(state_, element, {get_element_type(target.type_id)}, location_);
+      if (element->type_id != element_type)
+        element = coerce_explicitly(state_, element, {element_type}, location_);
+      // With the modifier on each element, the tree equals that of ddl/shorthand_expansion.h.
+      element = coerce_explicitly(state_, element, {element_type, target.type_modifier}, location_);
     }
-    return coerce_explicitly(state_, make_array(target.type_id, std::move(elements)), target,
-                             location_);
+    return relabel_expression(make_array(target.type_id, std::move(elements)), target.type_id,
+                              target.type_modifier);
   }
 
   ExpressionPtr operator()(const ast::Collate& node) {

@@ -6,6 +6,8 @@
 #include "sql/binder/expression_analysis.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/types/comparison.h"
+#include "sql/types/datetime.h"
+#include "sql/types/numeric.h"
 
 namespace holdfast::sql {
 namespace {
@@ -41,25 +43,85 @@ bool has_constant_value(const KeyComparison& comparison) {
          !comparison.value->constant.is_null();
 }
 
-std::span<const Value> get_constant_values(const KeyComparison& comparison) {
-  const Value& value = comparison.value->constant;
-  return comparison.is_any ? value.get_elements() : std::span(&value, 1);
+// Compares `operand` with each of `values`, and holds if one result is true, or with `is_all` each.
+struct ConstantComparison {
+  ComparisonKind kind;
+  ExpressionPtr operand;
+  TypeId value_type;
+  std::span<const Value> values;
+  bool is_all;
+};
+
+// The cast of a date to a timestamp keeps the order, so its comparison is one of the date.
+ExpressionPtr remove_date_cast(const ExpressionPtr& operand) {
+  const bool is_date_cast =
+      operand->kind == ExpressionKind::kCall && operand->type_id == TypeId::kTimestamp &&
+      operand->function->name == "cast" && operand->arguments[0]->type_id == TypeId::kDate;
+  return is_date_cast ? operand->arguments[0] : operand;
 }
 
-bool is_comparison_implied(const KeyComparison& known, const KeyComparison& required) {
-  if (!has_constant_value(known) || !has_constant_value(required) ||
-      !have_same_family(known.operand_type, required.operand_type) ||
+std::vector<ConstantComparison> get_constant_comparisons(const Expression& condition) {
+  const bool is_all = condition.kind == ExpressionKind::kAll;
+  const auto get_any_comparisons = [&] {
+    Expression any_condition = condition;
+    any_condition.kind = ExpressionKind::kAny;
+    return get_key_comparisons(any_condition);
+  };
+  std::vector<ConstantComparison> comparisons;
+  for (const KeyComparison& comparison :
+       is_all ? get_any_comparisons() : get_key_comparisons(condition)) {
+    if (!has_constant_value(comparison)) continue;
+    const Value& value = comparison.value->constant;
+    comparisons.push_back(
+        {comparison.kind, remove_date_cast(comparison.operand), comparison.operand_type,
+         comparison.is_any ? value.get_elements() : std::span(&value, 1), is_all});
+  }
+  return comparisons;
+}
+
+int compare_date_with_timestamp(std::int64_t date, std::int64_t timestamp) {
+  if (!is_finite_timestamp(timestamp)) {
+    if (!is_finite_date(date) && (date < 0) == (timestamp < 0)) return 0;
+    return timestamp < 0 ? 1 : -1;
+  }
+  const Int128 difference = Int128{date} * kMicrosecondsPerDay - timestamp;
+  return static_cast<int>(difference > 0) - static_cast<int>(difference < 0);
+}
+
+int compare_constants(TypeId left_type, const Value& left, TypeId right_type, const Value& right) {
+  if (left_type == TypeId::kDate && right_type == TypeId::kTimestamp)
+    return compare_date_with_timestamp(left.get_integer(), right.get_integer());
+  if (left_type == TypeId::kTimestamp && right_type == TypeId::kDate)
+    return -compare_date_with_timestamp(right.get_integer(), left.get_integer());
+  return compare_values(left_type, left, right);
+}
+
+bool is_comparison_implied(const ConstantComparison& known, const ConstantComparison& required) {
+  if (!have_same_family(known.value_type, required.value_type) ||
       !are_expressions_equal(known.operand, required.operand)) {
     return false;
   }
-  return std::ranges::all_of(get_constant_values(known), [&](const Value& known_value) {
+  const auto is_pair_implied = [&](const Value& known_value, const Value& required_value) {
+    if (known_value.is_null() || required_value.is_null()) return known_value.is_null();
+    const int order =
+        compare_constants(known.value_type, known_value, required.value_type, required_value);
+    return is_comparison_implied(known.kind, order, required.kind);
+  };
+  if (known.is_all) {
+    const auto is_value_implied = [&](const Value& required_value) {
+      return std::ranges::any_of(
+          known.values, [&](const Value& value) { return is_pair_implied(value, required_value); });
+    };
+    return required.is_all ? std::ranges::all_of(required.values, is_value_implied)
+                           : std::ranges::any_of(required.values, is_value_implied);
+  }
+  return std::ranges::all_of(known.values, [&](const Value& known_value) {
+    const auto is_value_implied = [&](const Value& value) {
+      return is_pair_implied(known_value, value);
+    };
     return known_value.is_null() ||
-           std::ranges::any_of(get_constant_values(required), [&](const Value& required_value) {
-             return !required_value.is_null() &&
-                    is_comparison_implied(
-                        known.kind, compare_values(known.operand_type, known_value, required_value),
-                        required.kind);
-           });
+           (required.is_all ? std::ranges::all_of(required.values, is_value_implied)
+                            : std::ranges::any_of(required.values, is_value_implied));
   });
 }
 
@@ -85,8 +147,8 @@ bool is_atom_implied(const ExpressionPtr& condition, const ExpressionPtr& predic
     const Expression& operand = *predicate->arguments[0]->arguments[0];
     return operand.kind == ExpressionKind::kSlot && rejects_null_slots(*condition, {operand.index});
   }
-  for (const KeyComparison& known : get_key_comparisons(*condition)) {
-    for (const KeyComparison& required : get_key_comparisons(*predicate)) {
+  for (const ConstantComparison& known : get_constant_comparisons(*condition)) {
+    for (const ConstantComparison& required : get_constant_comparisons(*predicate)) {
       if (is_comparison_implied(known, required)) return true;
     }
   }
@@ -101,7 +163,7 @@ constexpr std::int64_t kMaxProofStepCount = 2'000'000;
 
 std::int64_t count_values(const Expression& expression) {
   auto count = static_cast<std::int64_t>(expression.node_count);
-  if (expression.kind == ExpressionKind::kAny &&
+  if ((expression.kind == ExpressionKind::kAny || expression.kind == ExpressionKind::kAll) &&
       expression.arguments[1]->kind == ExpressionKind::kConstant &&
       !expression.arguments[1]->constant.is_null()) {
     count += std::ssize(expression.arguments[1]->constant.get_elements());

@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+#include <vector>
+
+#include "common/fiber.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/catalog/expression_upgrade.h"
 #include "sql/parser/sql_text.h"
@@ -51,6 +55,33 @@ bool has_ignore_case_flag(const ast::FunctionCall& call) {
   return literal != nullptr && literal->text.find('i') != std::string::npos;
 }
 
+// Text that is made of string literals alone, through || and casts that change no character.
+struct ConstantText {
+  std::vector<const ast::Expression*> literals;
+  std::string text;
+
+  // Returns false if `expression` is anything else.
+  bool append_expression(const ast::Expression& expression) {
+    check_stack_depth();
+    if (const auto* cast = std::get_if<ast::Cast>(&expression.node)) {
+      return (cast->type.name == "text" || cast->type.name == "varchar") &&
+             cast->type.modifiers.empty() && !cast->type.is_array &&
+             append_expression(*cast->operand);
+    }
+    if (const auto* call = std::get_if<ast::OperatorCall>(&expression.node)) {
+      return call->name == "||" && call->left != nullptr && append_expression(*call->left) &&
+             append_expression(*call->right);
+    }
+    const auto* literal = std::get_if<ast::Literal>(&expression.node);
+    if (literal == nullptr || literal->kind != ast::Literal::Kind::kString ||
+        expression.location == ast::kNoLocation)
+      return false;
+    literals.push_back(&expression);
+    text += literal->text;
+    return true;
+  }
+};
+
 }  // namespace
 
 ExpressionPtr TextUpgrader::upgrade_literal(const Expression& expression, ResolvedType target) {
@@ -73,6 +104,22 @@ ExpressionPtr TextUpgrader::upgrade_literal(const Expression& expression, Resolv
   if (!text || text == normalize(InputRules::kCurrent)) return nullptr;
   literals_[expression.location] = *text;
   return make_constant(Value::from_string(*text), TypeId::kUnknown);
+}
+
+void TextUpgrader::upgrade_text_operand(const ast::Expression& operand, TypeId target) {
+  ConstantText constant;
+  if (std::holds_alternative<ast::Literal>(operand.node) || !constant.append_expression(operand))
+    return;
+  const Expression literal{.constant = Value::from_string(constant.text),
+                           .location = constant.literals.front()->location};
+  if (const ExpressionPtr result = upgrade_literal(literal, {target}))
+    replace_literals(constant.literals, std::string(result->constant.get_string()));
+}
+
+void TextUpgrader::replace_literals(std::span<const ast::Expression* const> literals,
+                                    std::string text) {
+  for (const ast::Expression* literal : literals)
+    literals_[literal->location] = std::exchange(text, {});
 }
 
 bool TextUpgrader::upgrade_null_if(ast::Location location, TypeId value_type,
@@ -102,14 +149,13 @@ void TextUpgrader::upgrade_pattern(const ast::Expression& operand, bool ignores_
   } else if (const auto* array = std::get_if<ast::ArrayConstructor>(&operand.node)) {
     for (const ast::ExpressionPtr& element : array->elements)
       upgrade_pattern(*element, ignores_case);
-  } else if (const auto* literal = std::get_if<ast::Literal>(&operand.node);
-             literal != nullptr && operand.location != ast::kNoLocation) {
-    if (regex::is_valid_pattern(literal->text) &&
-        (!regex::has_other_meaning_in_re2(literal->text) ||
+  } else if (ConstantText constant; constant.append_expression(operand)) {
+    if (regex::is_valid_pattern(constant.text) &&
+        (!regex::has_other_meaning_in_re2(constant.text) ||
          find_rules_() != InputRules::kFirstRelease))
       return;
-    if (auto pattern = regex::translate_re2_pattern(literal->text, ignores_case))
-      literals_[operand.location] = std::move(*pattern);
+    if (auto pattern = regex::translate_re2_pattern(constant.text, ignores_case))
+      replace_literals(constant.literals, std::move(*pattern));
   }
 }
 

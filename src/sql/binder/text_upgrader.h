@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -20,6 +21,8 @@ class TextUpgrader {
 
   // Returns null, or the untyped literal that now has the value that `expression` had as `target`.
   ExpressionPtr upgrade_literal(const Expression& expression, ResolvedType target);
+  // Upgrades the operand of a cast to `target`, if it is constant text, as in '1:30.5'::text.
+  void upgrade_text_operand(const ast::Expression& operand, TypeId target);
   // Returns whether the NULLIF at `location` must convert its first argument to `compared_type`.
   bool upgrade_null_if(ast::Location location, TypeId value_type, TypeId compared_type);
   // Translates the literals that `expression` takes as regular expressions.
@@ -32,6 +35,8 @@ class TextUpgrader {
 
  private:
   void upgrade_pattern(const ast::Expression& operand, bool ignores_case);
+  // Makes the concatenation of `literals` yield `text`.
+  void replace_literals(std::span<const ast::Expression* const> literals, std::string text);
 
   std::function<InputRules()> find_rules_;
   std::map<ast::Location, std::string> literals_;

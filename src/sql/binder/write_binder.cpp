@@ -348,6 +348,7 @@ class InsertBinder {
   std::vector<std::size_t> find_matching_indexes(const ast::OnConflict& node, Slot first_slot) {
     const ScopedAssignment guard(scope_.clause, {"index expressions"});
     const ScopedAssignment float_guard(state_.has_exact_float_text, true);
+    const ScopedAssignment literal_guard(state_.folds_session_literals, true);
     const ExpressionList keys = bind_expressions(scope_, node.index_keys);
     // Only with folded constants does a key have the shape of the stored expression.
     for (const ExpressionPtr& key : keys) require_constant_literals(*key);

@@ -17,6 +17,7 @@
 
 #include "sql/catalog/definitions.h"
 #include "sql/execution_context.h"
+#include "sql/types/format_settings.h"
 
 namespace holdfast::sql {
 
@@ -34,10 +35,12 @@ class CatalogReadSet {
   // of the last successful call, it reads nothing. Otherwise it may suspend.
   [[nodiscard]] bool is_current(DataAccess& access, ReadMode mode) const;
 
-  // Returns whether the lookups would search the same schemas for the statement of `context`.
+  // Returns whether the lookups would search the same schemas for the statement of `context`, and
+  // the literals that chose an index would have the same values.
   [[nodiscard]] bool matches_session(const ExecutionContext& context) const {
     return (!search_path_ || *search_path_ == context.search_path) &&
-           (!role_id_ || *role_id_ == context.role_id);
+           (!role_id_ || *role_id_ == context.role_id) &&
+           (!literal_settings_ || *literal_settings_ == get_literal_settings(context));
   }
   // Adds the entries of `other` whose keys this set lacks.
   void merge_entries(const CatalogReadSet& other);
@@ -46,11 +49,17 @@ class CatalogReadSet {
  private:
   friend class CatalogReader;
 
+  using LiteralSettings = std::pair<absl::TimeZone, bool>;
+  static LiteralSettings get_literal_settings(const ExecutionContext& context) {
+    return {context.get_literal_settings().time_zone, context.get_literal_settings().is_day_first};
+  }
+
   CatalogEntries values_by_key_;
 
   // Each is absent if no lookup depended on it.
   std::optional<std::string> search_path_;
   std::optional<RoleId> role_id_;
+  std::optional<LiteralSettings> literal_settings_;
   static constexpr std::uint64_t kNoVersion = ~std::uint64_t{0};
   // Shared by a worker and the write thread.
   mutable std::uint64_t validated_version_ = kNoVersion;
@@ -119,6 +128,10 @@ class CatalogReader {
   std::vector<RoleDefinition> list_roles();
   RoleId get_schema_owner_id();
 
+  // Restricts the read set to statements that read dates and times as that of `context` does.
+  void record_literal_settings(const ExecutionContext& context) {
+    read_set_.literal_settings_ = CatalogReadSet::get_literal_settings(context);
+  }
   [[nodiscard]] const CatalogReadSet& get_read_set() const { return read_set_; }
   // The results of find_table() so far.
   [[nodiscard]] const std::map<ObjectId, TablePtr>& get_found_tables() const {

@@ -1,9 +1,9 @@
 #include "sql/ddl/implicit_casts.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "sql/binder/cast_recorder.h"
+#include "sql/ddl/shorthand_expansion.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/sql_text.h"
 #include "sql/system_catalog/definition_text.h"
@@ -30,8 +30,6 @@ bool has_cross_type_operator(const ast::Expression& parent, CastRecorder::Conver
       operation != nullptr
           ? operation->name.find_first_not_of("<=>") == std::string::npos
           : std::holds_alternative<ast::DistinctTest>(parent.node) ||
-                std::holds_alternative<ast::BetweenTest>(parent.node) ||
-                std::holds_alternative<ast::InList>(parent.node) ||
                 std::holds_alternative<ast::ArrayComparison>(parent.node) ||
                 std::holds_alternative<ast::RowConstructor>(parent.node) ||
                 (function != nullptr && function->kind == ast::ConditionalFunction::Kind::kNullIf);
@@ -44,13 +42,21 @@ bool has_cross_type_operator(const ast::Expression& parent, CastRecorder::Conver
   if (source.category == TypeCategory::kDateTime)
     return is_comparison && target.category == TypeCategory::kDateTime;
   if (source.category == TypeCategory::kNumeric && source.family == target.family)
-    return is_comparison || operation->name.find_first_not_of("+-*/") == std::string::npos;
+    return is_comparison;
   return !is_comparison && operation->name == "||" && conversion.target_type == TypeId::kText &&
          source.category != TypeCategory::kString;
 }
 
-// PostgreSQL resolves a call such as AT TIME ZONE or SUBSTRING ... FROM again for the new types.
-bool is_special_syntax_call(const ast::Expression& parent) {
+// Returns whether PostgreSQL resolves the use of `child` again for the new types, as in AT TIME
+// ZONE, SUBSTRING ... FROM and the comparisons of a CASE with an operand.
+bool is_resolved_again(const ast::Expression& parent, const ast::Expression& child) {
+  if (const auto* selection = std::get_if<ast::Case>(&parent.node)) {
+    const auto is_condition = [&](const ast::CaseBranch& branch) {
+      return branch.condition.get() == &child;
+    };
+    return selection->operand.get() == &child ||
+           std::ranges::any_of(selection->branches, is_condition);
+  }
   const auto* call = std::get_if<ast::FunctionCall>(&parent.node);
   return call != nullptr && call->has_special_syntax;
 }
@@ -69,7 +75,7 @@ bool is_redundant_cast(const ast::Cast& cast, const CastRecorder& recorder,
       get_type_info(operand->type_id).category == TypeCategory::kPseudo)
     return false;
   const ResolvedType target = resolve_type_name(cast.type, catalog);
-  return target.type_id == operand->type_id && target.type_modifier == operand->type_modifier;
+  return recorder.has_exact_type(*cast.operand, target.type_id, target.type_modifier);
 }
 
 bool has_redundant_cast(const ast::Expression& expression, const CastRecorder& recorder,
@@ -85,25 +91,19 @@ bool has_redundant_cast(const ast::Expression& expression, const CastRecorder& r
 
 // Formats `expression`, with the conversions of its descendants as casts, and no redundant cast.
 std::string format_with_casts(const ast::Expression& expression, const CastRecorder& recorder,
-                              const std::function<bool(const ast::Expression&)>& becomes_unpadded,
                               CatalogReader& catalog) {
   if (const auto* cast = std::get_if<ast::Cast>(&expression.node);
       cast != nullptr && is_redundant_cast(*cast, recorder, catalog))
-    return format_with_casts(*cast->operand, recorder, becomes_unpadded, catalog);
+    return format_with_casts(*cast->operand, recorder, catalog);
   return format_expression(
       expression, [&](const ast::Expression& node) -> std::optional<std::string> {
         if (&node == &expression) return std::nullopt;
-        std::string text = format_with_casts(node, recorder, becomes_unpadded, catalog);
-        // The literals get the type bpchar, which a varchar operand of IN would turn into text.
-        const auto* list = std::get_if<ast::InList>(&expression.node);
-        if (list != nullptr && list->operand.get() == &node && !recorder.find_conversion(node) &&
-            becomes_unpadded(node))
-          return text + "::bpchar";
+        std::string text = format_with_casts(node, recorder, catalog);
         const CastRecorder::Conversion* conversion = recorder.find_conversion(node);
         if (conversion == nullptr || &node == find_unconverted_operand(expression) ||
             get_type_info(conversion->target_type).category == TypeCategory::kPseudo ||
             (conversion->source_type != TypeId::kUnknown &&
-             (is_special_syntax_call(expression) ||
+             (is_resolved_again(expression, node) ||
               has_cross_type_operator(expression, *conversion)))) {
           return text;
         }
@@ -119,11 +119,20 @@ std::string format_with_casts(const ast::Expression& expression, const CastRecor
 void add_casts(CatalogEditor& editor, const TableDefinition& table,
                const std::map<ColumnNumber, TypeId>& new_types, std::string& stored_text) {
   if (stored_text.empty()) return;
-  const ast::ExpressionPtr expression = parse_expression(stored_text);
+  ast::ExpressionPtr expression;
   CastRecorder recorder;
-  const StandaloneExpression bound = bind_standalone_expression(
-      *expression, {.construct = "stored expressions", .table = &table, .cast_recorder = &recorder},
-      editor.open_binding_context());
+  const auto bind_text = [&](const std::string& text) {
+    expression = parse_expression(text);
+    recorder = {};
+    return bind_standalone_expression(
+        *expression,
+        {.construct = "stored expressions", .table = &table, .cast_recorder = &recorder},
+        editor.open_binding_context());
+  };
+  const StandaloneExpression bound = bind_text(stored_text);
+  const auto is_changed = [&](ColumnNumber number) { return new_types.contains(number); };
+  if (std::ranges::none_of(bound.referenced_columns, is_changed)) return;
+  bind_text(expand_shorthands(*expression, recorder, editor.open_reader()));
   // Text and varchar have the same operators, unless the other operand is a char(n).
   const bool has_padded_operand =
       recorder.has_type(TypeId::kBpchar) || recorder.has_type(TypeId::kBpcharArray);
@@ -132,7 +141,7 @@ void add_casts(CatalogEditor& editor, const TableDefinition& table,
   };
   CatalogReader& catalog = editor.open_reader();
   const auto needs_rewrite = [&](ColumnNumber number) {
-    if (!new_types.contains(number)) return false;
+    if (!is_changed(number)) return false;
     const TypeId old_type = table.get_column(number).type_id;
     const TypeId new_type = new_types.at(number);
     const bool changes_operators =
@@ -140,16 +149,8 @@ void add_casts(CatalogEditor& editor, const TableDefinition& table,
         (has_padded_operand || !is_plain_string(new_type) || !is_plain_string(old_type));
     return changes_operators || has_redundant_cast(*expression, recorder, catalog);
   };
-  const auto becomes_unpadded = [&](const ast::Expression& node) {
-    const auto* reference = std::get_if<ast::ColumnReference>(&node.node);
-    if (reference == nullptr) return false;
-    const ColumnDefinition& column = table.get_column(reference->names.back());
-    return column.type_id == TypeId::kBpchar && new_types.contains(column.number) &&
-           new_types.at(column.number) == TypeId::kVarchar;
-  };
-  if (std::ranges::any_of(bound.referenced_columns, needs_rewrite)) {
-    stored_text = format_with_casts(*expression, recorder, becomes_unpadded, catalog);
-  }
+  if (std::ranges::any_of(bound.referenced_columns, needs_rewrite))
+    stored_text = format_with_casts(*expression, recorder, catalog);
 }
 
 }  // namespace

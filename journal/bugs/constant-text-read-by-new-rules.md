@@ -1,0 +1,12 @@
+# A released literal changed its meaning if it was cast through text or concatenated
+
+**Found by** an independent tester of the fixes (a model).
+
+**How it showed.** After the upgrade, a view's `'02:30.0'::text::interval` was 60 times shorter, and `body ~ ('^' || '\pL')` failed with 2201B.
+
+**Cause.** [The upgrade of definitions](stored-text-read-by-new-rules.md) edited only a literal that was itself the operand.
+
+**Fix.** It evaluates an operand that consists of string literals, `||` and casts to `text` or `varchar`. If the result needs another spelling, the first literal
+gets it, and the others become empty. Text that comes from a column or a function is still read by the current rules.
+
+**Test.** `test_computed_input_keeps_its_meaning`.
