@@ -10,9 +10,12 @@
 etcd's gives its pair, and the holder of its claimed name, the earliest time. The usual corrections follow. Only a primary sets a missing time to the present,
 because a spare that has been down since the snapshot cannot see the restore.
 
-**Limit.** A pair whose nodes have all been down since the snapshot keeps its name, like [one that was deleted meanwhile](outdated-directory-names.md), unless the
-snapshot has the name's new holder as a pair.
+An independent tester of the operator's tools (a model) found a gap: the earlier release had deleted the pair and created its successor, so neither had a later epoch of a
+pair in the snapshot, and the deleted data accepted commits. Now the successor's nodes also give the holder the earliest time, if it has other data and the directory lacks a release of the
+name that they have counted. The claim of a deleted pair does not count, because 0.1.0 drops the counts of a current directory.
+
+**Limit.** A pair whose nodes have no claim keeps its name if it serves before its successor starts, like [one that was deleted while down](outdated-directory-names.md).
 
 **Cost.** After an upgrade, a pair has no name time until its primary next reads the directory, within 10 s.
 
-**Tests.** The two tests `…_after_a_snapshot_of_an_earlier_release` in `tests/fault/test_outdated_directory.py`.
+**Tests.** The tests `…_a_snapshot_of_an_earlier_release` in `tests/fault/test_outdated_directory.py`.

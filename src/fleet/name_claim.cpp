@@ -90,8 +90,17 @@ std::optional<NameClaim> update_name_claim(const FleetDirectory& directory,
 // The counts start again after the loss of etcd's data, and the times come from different clocks,
 // so both must agree.
 bool has_outdated_holder(const FleetDirectory& directory, const NameClaim& claim) {
-  return is_claim_later(directory, claim.pair_name, claim) &&
-         claim.release_count > get_release_count(directory, claim.pair_name);
+  return is_claim_later(directory, claim.pair_name, claim) && lacks_release(directory, claim);
+}
+
+bool lacks_release(const FleetDirectory& directory, const NameClaim& claim) {
+  return claim.release_count > get_release_count(directory, claim.pair_name);
+}
+
+bool is_deleted_under_later_name(const FleetDirectory& directory, const std::string& pair_name,
+                                 const NameClaim& claim) {
+  return claim.is_deleted && pair_name != claim.pair_name &&
+         is_claim_later(directory, pair_name, claim) && lacks_release(directory, claim);
 }
 
 std::string make_outdated_name(const FleetDirectory& directory, const std::string& pair_name) {

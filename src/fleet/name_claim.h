@@ -49,7 +49,12 @@ std::optional<NameClaim> update_name_claim(const FleetDirectory& directory,
 
 // Returns whether the directory's pair with the claimed name had lost that name before `claim`.
 bool has_outdated_holder(const FleetDirectory& directory, const NameClaim& claim);
-// Returns an unused name for such a pair, which may have been deleted or renamed.
+// Returns whether the directory lacks a deletion or rename of the claimed name that `claim` counts.
+bool lacks_release(const FleetDirectory& directory, const NameClaim& claim);
+// Returns whether the pair `pair_name`, if it has the claim's data, was later renamed and deleted.
+bool is_deleted_under_later_name(const FleetDirectory& directory, const std::string& pair_name,
+                                 const NameClaim& claim);
+// Returns an unused name for a pair that may have been deleted or renamed.
 std::string make_outdated_name(const FleetDirectory& directory, const std::string& pair_name);
 
 // Returns whether the pair `pair_name` got the claimed name later, and that name is free.

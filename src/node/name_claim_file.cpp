@@ -58,9 +58,11 @@ void NameClaimFile::correct_directory(bool is_primary) {
   read_files();
   set_missing_name_time(is_primary);
   if (!claim_) return;
+  set_missing_holder_time();
   // Other nodes make their corrections at the same time.
   for (std::int64_t revision = -1; revision != fleet_.get_directory_revision();) {
     revision = fleet_.get_directory_revision();
+    rename_deleted_pair();
     rename_outdated_holder();
     retire_from_left_pair();
     restore_own_name();
@@ -104,6 +106,37 @@ void NameClaimFile::set_missing_name_time(bool is_primary) {
       set_name_time(directory, pair_name, time);
     }
   });
+}
+
+// A snapshot of an earlier release may lack this node's pair, and give its name to the predecessor.
+// A deleted pair's claim is no evidence, because 0.1.0 drops the counts of a current directory.
+void NameClaimFile::set_missing_holder_time() {
+  const auto is_due = [&](const FleetDirectory& directory) {
+    return !claim_->is_deleted && lacks_name_time(directory, claim_->pair_name) &&
+           lacks_release(directory, *claim_);
+  };
+  if (!is_due(fleet_.get_directory())) return;
+  fleet_.update_directory([&](FleetDirectory& directory) {
+    if (is_due(directory) && has_other_data(claim_->pair_name)) {
+      directory.pairs.at(claim_->pair_name).name_time = kEarliestNameTime;
+    }
+  });
+}
+
+void NameClaimFile::rename_deleted_pair() {
+  const std::string pair_name = fleet_.get_directory().get_node(node_name_).pair_name;
+  if (!is_deleted_under_later_name(fleet_.get_directory(), pair_name, *claim_)) return;
+  const RecordMove move{pair_name, make_outdated_name(fleet_.get_directory(), pair_name)};
+  const auto rename_own_pair = [&](FleetDirectory& directory) {
+    if (!is_deleted_under_later_name(directory, pair_name, *claim_) || !has_own_data(pair_name))
+      return;
+    spdlog::warn("renaming pair {} to {}, because it was deleted before etcd was restored",
+                 pair_name, move.new_name);
+    rename_pair(directory, pair_name, move.new_name);
+    // The claim must not count as later again, even if this machine's clock is behind.
+    set_name_time(directory, move.new_name, std::max(get_unix_time(), claim_->name_time));
+  };
+  fleet_.update_directory(rename_own_pair, move);
 }
 
 void NameClaimFile::rename_outdated_holder() {

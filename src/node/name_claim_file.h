@@ -32,11 +32,13 @@ class NameClaimFile {
   bool has_own_data(const std::string& pair_name);
   bool has_other_data(const std::string& pair_name);
   void rename_outdated_holder();
+  void rename_deleted_pair();
   void retire_from_left_pair();
   void restore_own_name();
   void restore_own_name_time();
   bool has_later_record(const std::string& pair_name);
   void set_missing_name_time(bool is_primary);
+  void set_missing_holder_time();
 
   FleetClient& fleet_;
   std::string node_name_;

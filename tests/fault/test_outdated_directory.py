@@ -261,3 +261,42 @@ def test_swap_of_names_is_repeated_after_a_snapshot_of_an_earlier_release(create
         for name in "pair1", "pair2":
             promote_pair(cluster, name)
             assert list_labels(cluster, name) == [name]
+
+
+def test_successor_renames_a_deleted_pair_in_a_snapshot_of_an_earlier_release(create_cluster):
+    cluster = create_cluster(spares=0, pool_nodes=2, buffer_pool="16MB")
+    old_nodes = cluster.fetch_pair().nodes
+    kill_nodes(cluster, old_nodes)
+    write_directory_in_first_format(cluster)
+    take_etcd_snapshot(cluster)
+    run_command(cluster, "pair", "delete", "pair1", "--force")
+    run_command(cluster, "pair", "create", "pair1", "--nodes", "pool-node1", "pool-node2")
+    new_nodes = cluster.fetch_pair().nodes
+    wait_for_stored_name(new_nodes, "pair1")
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+    # The successor starts first.
+    for node in old_nodes:
+        shutil.rmtree(node.data_directory)
+
+    with start_without_waiting(cluster):
+        wait_for_pairs(cluster, {"pair1_outdated1": "pair1-node1"})
+
+
+def test_pair_that_was_renamed_and_deleted_does_not_get_its_first_name_back(create_cluster):
+    cluster = create_cluster(spares=0)
+    add_label(cluster, "pair1", "deleted")
+    take_etcd_snapshot(cluster)
+    rename_pairs(cluster, ("pair1", "sales"))
+    nodes = cluster.fetch_pair().nodes
+    wait_for_stored_name(nodes, "sales")
+    run_command(cluster, "pair", "delete", "sales", "--force")
+    claim_paths = [Path(node.data_directory) / "name" for node in nodes]
+    wait_until(lambda: all(json.loads(path.read_text())["deleted"] for path in claim_paths))
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+
+    with start_without_waiting(cluster):
+        wait_for_pairs(cluster, {"pair1_outdated1": "pair1-node1"})
+        promote_pair(cluster, "pair1_outdated1")
+        assert list_labels(cluster, "pair1_outdated1") == ["deleted"]
