@@ -14,6 +14,9 @@ longer rounds is caught in the first 30 s of one.
 Counting all the time in which a node is not ready was rejected, because it would replace a node whose copy takes longer than
 `replacement_delay`, and then its replacement too.
 
+A later tester (a model) repaired such a node and returned it to the pool. When the pair took it again, its old starts still counted, and it was retired at once.
+A node's history now ends when it leaves the pair.
+
 **Cost.** An operator who restarts a node four times within seconds, in a pair that has no standby meanwhile, gets it replaced.
 
-**Tests.** `test_pool_replaces_a_node_that_keeps_restarting` in `tests/fault/test_stalled_nodes.py`, and `RestartTrackerTest`.
+**Tests.** `test_pool_replaces_a_node_that_keeps_restarting` and `test_repaired_node_stays_in_the_pair_that_its_restarts_made_it_leave` in `tests/fault/test_stalled_nodes.py`, and `RestartTrackerTest`.

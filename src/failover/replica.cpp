@@ -589,6 +589,9 @@ void Replica::Implementation::stop_node(const std::string& message) {
 }
 
 void Replica::Implementation::set_peers(std::vector<PeerAddress> peers) {
+  for (const PeerAddress& peer : options_.peers) {
+    if (std::ranges::count(peers, peer) == 0) restarts_.forget_node(peer.node_name);
+  }
   options_.peers = std::move(peers);
   if (peers_) peers_->update_peers();
 }

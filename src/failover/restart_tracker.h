@@ -12,6 +12,8 @@ namespace holdfast {
 class RestartTracker {
  public:
   void record_status(const PeerStatus& status, TimePoint now);
+  // Call when the node leaves the pair, to which it may return repaired.
+  void forget_node(const std::string& node_name) { histories_.erase(node_name); }
 
   // Returns for how long the node has been of no use, or zero unless it is restarting repeatedly.
   [[nodiscard]] Duration get_loop_duration(const std::string& node_name, TimePoint now) const;

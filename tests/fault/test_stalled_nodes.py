@@ -1,8 +1,11 @@
 """What the commands and the fleet do about a node that answers although its disk does not work."""
 
 import errno
+import shutil
+import signal
 import subprocess
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,7 +14,14 @@ import pytest
 from disk_faults import STALL, Operation, inject_disk_fault, preload_injector
 from holdfast_tools.cluster import run_holdfast, wait_until
 from postgres_tools import start_call
-from recovery_tools import commit_sale, find_nodes, list_sales, run_command
+from recovery_tools import (
+    commit_sale,
+    find_nodes,
+    list_sales,
+    run_command,
+    run_nodes,
+    wait_for_activity,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -80,3 +90,25 @@ def test_pool_replaces_a_node_that_keeps_restarting(create_cluster, error_number
             stop_event.set()
             manager.result()
     assert list_sales(cluster) == [1, 2]
+
+
+def test_repaired_node_stays_in_the_pair_that_its_restarts_made_it_leave(create_cluster):
+    cluster = create_cluster(pool_nodes=2, buffer_pool="16MB")
+    cluster.restart_with_node_options(replacement_delay="4s")
+    spare = cluster.kill_node("spare")
+    for _ in range(4):
+        with run_nodes(cluster, [spare]):
+            wait_for_activity(spare, "following", "retired")
+            time.sleep(0.3)
+
+    def list_node_names():
+        return {node.name for node in cluster.fetch_pair().nodes}
+
+    wait_until(lambda: spare.name not in list_node_names())
+    shutil.rmtree(spare.data_directory)
+    with run_nodes(cluster, [spare]):
+        wait_for_activity(spare, "waiting in the pool")
+        wait_until(lambda: cluster.find_node("spare")).send_signal(signal.SIGKILL)
+        wait_for_activity(spare, "following")
+        time.sleep(3)
+        assert spare.name in list_node_names()
