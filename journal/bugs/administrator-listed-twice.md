@@ -8,4 +8,7 @@
 
 **Fix.** The listing hides it too. The stored role stays, and returns when `user` changes.
 
+That fix broke `pg_dump`, as another tester (a model) found: if the hidden role owned the schema, the catalogs still gave its OID as the owner. They now
+name the administrator, and `pg_db_role_setting` omits the hidden role's settings, which apply to nobody.
+
 **Test.** `test_administrator_hides_a_stored_role_with_its_name` in `tests/fault/test_backup.py`.

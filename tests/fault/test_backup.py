@@ -198,13 +198,21 @@ def test_deposed_primary_sends_no_backup(networked_cluster, tmp_path):
 
 
 def test_administrator_hides_a_stored_role_with_its_name(cluster):
-    cluster.open_connection().execute("CREATE USER dba PASSWORD 'secret'")
+    cluster.open_connection().execute(
+        """CREATE USER dba PASSWORD 'secret'; ALTER SCHEMA public OWNER TO dba;
+        ALTER ROLE dba SET lock_timeout = '1s'; ALTER ROLE ALL SET lock_timeout = '2s';
+        CREATE TYPE state AS ENUM ('held'); CREATE TABLE seats (seat_state state)"""
+    )
     cluster.stop_processes()
     for path in cluster.directory.glob("config/pair1-node?.toml"):
         path.write_text(path.read_text().replace('user = "holdfast"', 'user = "dba"'))
     cluster.start_processes()
     with cluster.open_connection(user="dba") as connection:
         assert query_column(connection, "SELECT rolname FROM pg_roles") == ["dba"]
+        role_ids = """SELECT nspowner FROM pg_namespace UNION SELECT relowner FROM pg_class
+            UNION SELECT typowner FROM pg_type UNION SELECT setrole FROM pg_db_role_setting"""
+        expected_ids = {0, *query_column(connection, "SELECT oid FROM pg_roles")}
+        assert set(query_column(connection, role_ids)) == expected_ids
 
 
 def test_backup_is_restored_into_a_retired_node(create_cluster, tmp_path):

@@ -43,7 +43,12 @@ std::map<RoleId, Value> read_role_settings(const VirtualScan& scan) {
 }
 
 void generate_pg_db_role_setting(VirtualScan& scan) {
+  const std::vector<RoleDefinition> roles = scan.context.authorizer.list_roles(scan.catalog);
   for (const SessionDefaults& defaults : list_visible_defaults(scan)) {
+    if (defaults.role_id != kAllRoles &&
+        std::ranges::count(roles, defaults.role_id, &RoleDefinition::id) == 0) {
+      continue;
+    }
     scan.emit_row({{"setdatabase", defaults.is_in_database ? kDatabaseOid : 0},
                    {"setrole", defaults.role_id},
                    {"setconfig", make_option_array(defaults.values)}});
@@ -84,7 +89,7 @@ void generate_pg_namespace(VirtualScan& scan) {
     const bool is_system = schema.id < kFirstUserTree && schema.name != kPublicSchema;
     scan.emit_row({{"oid", schema.id},
                    {"nspname", schema.name},
-                   {"nspowner", is_system ? kInitialRoleId : scan.catalog.get_schema_owner_id()},
+                   {"nspowner", is_system ? kInitialRoleId : scan.get_owner().id},
                    {"nspacl", is_system ? Value() : scan.make_object_acl("n", schema.id)}});
   }
 }

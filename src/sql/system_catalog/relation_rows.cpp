@@ -77,7 +77,7 @@ void emit_class(VirtualScan& scan, const RelationEntry& entry, const TableDefini
       {{"oid", entry.id},
        {"relname", entry.name},
        {"relnamespace", scan.get_schema_id(entry.get_schema_name())},
-       {"relowner", is_virtual ? kInitialRoleId : scan.catalog.get_schema_owner_id()},
+       {"relowner", is_virtual ? kInitialRoleId : scan.get_owner().id},
        {"relam", is_table                             ? kHeapAccessMethodOid
                  : entry.kind == RelationKind::kIndex ? index_method_oid
                                                       : 0},

@@ -54,8 +54,7 @@ void emit_enum_types(VirtualScan& scan, const EnumDefinition& definition) {
     type.name = name;
     type.array_type = find_array_type(id);
     type.element_type = get_element_type(id);
-    emit_type(scan, type, scan.get_schema_id(definition.schema),
-              scan.catalog.get_schema_owner_id());
+    emit_type(scan, type, scan.get_schema_id(definition.schema), scan.get_owner().id);
   }
 }
 

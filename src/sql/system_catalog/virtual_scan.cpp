@@ -65,14 +65,18 @@ ObjectId VirtualScan::get_schema_id(std::string_view name) {
   return schema ? schema->id : kNoObject;
 }
 
+const RoleDefinition& VirtualScan::get_owner() {
+  if (!owner_) owner_ = context.authorizer.get_schema_owner(catalog);
+  return *owner_;
+}
+
 Value VirtualScan::make_object_acl(std::string_view kind_code, ObjectId id) {
   if (grantees_.empty()) {
-    owner_name_ = context.authorizer.get_schema_owner(catalog).name;
     grantees_ = catalog.list_roles();
     grantees_.push_back({.name = std::string(kPublicRoleName),
                          .privileges = {{ObjectId{kPublicSchemaOid}, kUsagePrivilege}}});
   }
-  return make_acl(kind_code, owner_name_, id, grantees_);
+  return make_acl(kind_code, get_owner().name, id, grantees_);
 }
 
 Value make_nullable_text(std::string_view text) {

@@ -52,6 +52,8 @@ class VirtualScan {
   ObjectId get_schema_id(std::string_view name);
   // `kind_code` is that of acldefault().
   Value make_object_acl(std::string_view kind_code, ObjectId id);
+  // Returns the owner of the schema, or the initial role if that hides it.
+  const RoleDefinition& get_owner();
 
   ExecutionContext& context;
   CatalogReader catalog;
@@ -61,8 +63,8 @@ class VirtualScan {
   std::span<const ColumnNumber> used_columns_;
   const std::function<void(std::span<const Value>)>& consume_row_;
   std::vector<Value> default_row_;
+  std::optional<RoleDefinition> owner_;
   // Read by the first call of make_object_acl().
-  std::string owner_name_;
   std::vector<RoleDefinition> grantees_;
 };
 
