@@ -4,7 +4,9 @@ import shutil
 
 import psycopg
 import pytest
+from holdfast_tools.cluster import wait_until
 from postgres_tools import query_column, query_value
+from recovery_tools import run_command
 
 READ_DEPARTURE = "SELECT timestamptz '2030-01-01 00:00+00'::text"
 
@@ -132,3 +134,61 @@ def test_open_writers_continue_with_an_outdated_index(ticket_cluster, tmp_path):
             first.execute("SET LOCAL lock_timeout = '1s';" + INSERT_TICKET.format(6000))
         except psycopg.errors.LockNotAvailable as error:
             raise AssertionError(error) from error
+
+
+def test_stored_literal_keeps_its_instant_when_its_zone_changes(ticket_cluster, tmp_path):
+    bound = "'2030-01-02 00:00 Asia/Almaty'"
+    with ticket_cluster.open_connection() as connection:
+        connection.execute(
+            f"""CREATE UNIQUE INDEX ON tickets (seat) WHERE departure < {bound};
+            CREATE VIEW early_tickets AS SELECT * FROM tickets WHERE departure < {bound};
+            CREATE TABLE bounds (bound timestamptz DEFAULT {bound}
+                CHECK (bound = ANY ('{{"2030-01-02 00:00 Asia/Almaty"}}')))"""
+        )
+        fail_over_to_new_rules(ticket_cluster, tmp_path / "Asia/Almaty")
+        assert query_value(connection, "SELECT count(*) FROM early_tickets") == 17
+        insertion = "INSERT INTO bounds DEFAULT VALUES RETURNING bound = '2030-01-01 18:00+00'"
+        assert query_value(connection, insertion)
+        assert query_value(connection, "SELECT holdfast_check_table('tickets')") == 2000
+
+
+def switch_primary(cluster):
+    run_command(cluster, "switchover", "--all")
+    cluster.wait_until_in_sync()
+
+
+def check_tickets_on_first_primary(cluster, connection):
+    switch_primary(cluster)
+    connection.execute("DELETE FROM tickets WHERE false")
+    connection.execute("SELECT holdfast_check_table('tickets')")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER TABLE tickets ALTER seat TYPE bigint",
+        "CREATE TABLE sold AS WITH deleted AS (DELETE FROM tickets WHERE seat < 50 RETURNING seat) "
+        "SELECT * FROM deleted",
+    ],
+)
+def test_ddl_under_other_zone_rules_outdates_the_index(ticket_cluster, tmp_path, statement):
+    shutil.copy("/usr/share/zoneinfo/Etc/GMT-5", tmp_path / "Asia/Almaty")
+    switch_primary(ticket_cluster)
+    with ticket_cluster.open_connection() as connection:
+        connection.execute(statement)
+        check_tickets_on_first_primary(ticket_cluster, connection)
+
+
+def test_copy_that_continues_under_other_zone_rules_outdates_the_index(ticket_cluster, tmp_path):
+    shutil.copy("/usr/share/zoneinfo/Etc/GMT-5", tmp_path / "Asia/Almaty")
+    lines = "5000\t2030-01-01 18:30+00\tAsia/Almaty\n" * 30000
+    with ticket_cluster.open_connection() as connection:
+        with connection.cursor().copy("COPY tickets FROM STDIN") as copy:
+            primary = ticket_cluster.find_node("primary")
+            byte_count = primary.fetch_status()["stream"]["byte_count"]
+            copy.write(lines)
+            wait_until(lambda: primary.fetch_status()["stream"]["byte_count"] > byte_count + 500000)
+            switch_primary(ticket_cluster)
+            copy.write(lines)
+        check_tickets_on_first_primary(ticket_cluster, connection)
+        assert query_value(connection, "SELECT count(*) FROM tickets") == 62000

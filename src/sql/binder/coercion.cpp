@@ -147,6 +147,13 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
                            target);
     }
     if (std::optional<Value> value = parse_in_any_session(target, text)) {
+      // A stored definition must keep the instant when the rules of the named zone change.
+      if (state.context.record != nullptr && literal->location != ast::kNoLocation &&
+          (target == TypeId::kTimestampTz || target == TypeId::kTimestampTzArray) &&
+          !list_installed_zones(text).empty()) {
+        state.context.record->resolved_literals[literal->location] =
+            format_text_value(target, *value, {});
+      }
       return make_constant(std::move(*value), target);
     }
   }

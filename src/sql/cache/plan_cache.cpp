@@ -53,14 +53,6 @@ const ast::Query& get_query(const ast::Statement& syntax) {
                      syntax.node);
 }
 
-std::vector<ObjectId> list_written_tables(const StatementPlan& plan) {
-  std::vector<ObjectId> table_ids;
-  for (const TableLock& lock : plan.table_locks) {
-    if (lock.mode == LockMode::kRowExclusive) table_ids.push_back(lock.table_id);
-  }
-  return table_ids;
-}
-
 // Covers the plan, the table definitions that it holds and its idle executors.
 std::size_t estimate_plan_size(const StatementData& statement, const StatementPlan& plan) {
   return (std::size_t{16} << 10) * (1 + plan.table_locks.size()) + 64 * statement.text.size() +

@@ -71,15 +71,25 @@ const ast::Expression* find_zone_argument(const ast::Expression& expression) {
   return argument;
 }
 
+std::string format_zone_versions(std::string_view text) {
+  std::string versions;
+  for (const absl::TimeZone zone : list_installed_zones(text))
+    versions += fmt::format(", {} {:x}", zone.name(), hash_zone_rules(zone));
+  return versions;
+}
+
 // Returns an empty string if `expression` reads no installed time zone.
 std::string format_zone_version(const ast::Expression& expression) {
+  // Earlier releases stored a timestamp as it was written, with the name of its zone.
+  if (const auto* literal = std::get_if<ast::Literal>(&expression.node)) {
+    const bool has_digit = std::ranges::any_of(literal->text, absl::ascii_isdigit);
+    return has_digit ? format_zone_versions(literal->text) : "";
+  }
   const ast::Expression* argument = find_zone_argument(expression);
   if (argument == nullptr) return "";
   const auto* literal = std::get_if<ast::Literal>(&argument->node);
   if (literal == nullptr) return fmt::format(", all zones {:x}", hash_all_zone_rules());
-  const auto zone = find_time_zone_or_abbreviation(literal->text, INT64_MAX);
-  if (!zone || *zone == absl::UTCTimeZone() || !find_iana_zone(zone->name())) return "";
-  return fmt::format(", {} {:x}", zone->name(), hash_zone_rules(*zone));
+  return format_zone_versions(literal->text);
 }
 
 bool has_upgraded_text(const TableDefinition& table, ObjectId object_id) {
@@ -105,7 +115,7 @@ std::optional<std::string> find_function_version(const IndexDefinition& index) {
   };
   add_expression(index.predicate);
   for (const IndexKey& key : index.keys) add_expression(key.expression);
-  if (revision == 0) return std::nullopt;
+  if (revision == 0 && zone_versions.empty()) return std::nullopt;
   return fmt::format("{}, Unicode {}{}", revision, get_unicode_version(), zone_versions);
 }
 

@@ -331,13 +331,11 @@ CopyFormat describe_copy_from(const ast::CopyFrom& statement, ExecutionContext& 
 std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::string_view data,
                               bool is_last, ExecutionContext& context) {
   CopyState copy_state = state.empty() ? CopyState{} : decode_value<CopyState>(state);
-  if (!state.empty()) {
-    statement.table.schema = copy_state.schema;
-  } else {
-    CatalogReader catalog(context);
-    const ObjectId table_id = resolve_table(statement, catalog, context)->id;
-    rebuild_outdated_indexes(find_outdated_tables({table_id}, catalog), context);
-  }
+  if (!state.empty()) statement.table.schema = copy_state.schema;
+  // Each piece may run on another primary, for which other indexes are outdated.
+  CatalogReader catalog(context);
+  const ObjectId table_id = resolve_table(statement, catalog, context)->id;
+  rebuild_outdated_indexes(find_outdated_tables({table_id}, catalog), context);
   StatementRuntime runtime(context);
   ForeignKeyEnforcer foreign_keys(runtime);
   foreign_keys.defer_self_references();

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "sql/catalog/index_versions.h"
+#include "sql/ddl/index_rebuild.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/run_plan.h"
@@ -305,7 +307,13 @@ void rewrite_table(CatalogEditor& editor, const TableDefinition& old_table, Tabl
   }
   feed.flush_entries();
   for (const IndexDefinition& index : table.indexes) {
-    if (!index.is_primary) build_index(editor, table, index.id);
+    if (index.is_primary) continue;
+    build_index(editor, table, index.id);
+    // The stored version no longer describes the entries, so no primary may take it for its own.
+    if (editor.open_reader().find_index_version(index.id) &&
+        is_index_outdated(table, index, editor.open_reader())) {
+      editor.get_access().erase_entry(kCatalogTree, make_index_version_key(index.id));
+    }
   }
 }
 
@@ -364,14 +372,27 @@ std::uint64_t insert_query_rows(CatalogEditor& editor, const TableDefinition& ta
   insert.body = ast::Insert{.table = {table.extension->schema, table.name},
                             .source = std::make_shared<const ast::Query>(std::move(source))};
   StatementPlanPtr plan;
-  editor.bind_under_locks([&](const BindingContext& context) {
+  std::vector<ObjectId> outdated_ids;
+  bool is_rebuilt = false;
+  const auto bind_and_lock = [&](const BindingContext& context) {
     // The new table must not hide one of the same name in a later schema of the search path.
     context.catalog.exclude_from_search(table.id);
     plan = plan_statement(insert, {}, context);
+    if (!is_rebuilt) {
+      outdated_ids = find_outdated_tables(list_written_tables(*plan), context.catalog);
+      // The rebuild needs a stronger lock first.
+      if (!outdated_ids.empty()) return;
+    }
     for (const TableLock& lock : plan->table_locks) {
       lock_table(editor.get_access(), lock.table_id, lock.mode);
     }
-  });
+  };
+  editor.bind_under_locks(bind_and_lock);
+  if (!outdated_ids.empty()) {
+    rebuild_outdated_indexes(outdated_ids, editor.get_context());
+    is_rebuilt = true;
+    editor.bind_under_locks(bind_and_lock);
+  }
   DiscardingSink sink;
   return run_plan(plan, editor.get_context(), sink);
 }

@@ -189,6 +189,14 @@ QueryDescription describe_query(const ast::Query& query, const BindingContext& c
   return description;
 }
 
+std::vector<ObjectId> list_written_tables(const StatementPlan& plan) {
+  std::vector<ObjectId> table_ids;
+  for (const TableLock& lock : plan.table_locks) {
+    if (lock.mode == LockMode::kRowExclusive) table_ids.push_back(lock.table_id);
+  }
+  return table_ids;
+}
+
 bool is_plan_outdated(const StatementPlan& plan, const DataAccess& access) {
   return std::ranges::any_of(plan.table_statistics, [&](const TableStatistics& table) {
     const double ratio = get_assumed_row_count(access.estimate_entry_count(table.tree_id)) /

@@ -49,6 +49,8 @@ bool is_immutable(const ExpressionPtr& expression);
 // Returns whether a table has grown or shrunk so much that `plan` should be replaced.
 bool is_plan_outdated(const StatementPlan& plan, const DataAccess& access);
 
+std::vector<ObjectId> list_written_tables(const StatementPlan& plan);
+
 // Returns the lines of EXPLAIN. Precondition: `plan` was made with is_for_explain.
 std::vector<std::string> explain_plan(const StatementPlan& plan, const ast::Explain& options);
 

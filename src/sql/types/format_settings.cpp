@@ -100,6 +100,23 @@ std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view na
   return zone ? std::optional(zone->time_zone) : std::nullopt;
 }
 
+std::vector<absl::TimeZone> list_installed_zones(std::string_view text) {
+  const auto is_in_name = [](char next) {
+    return ascii::is_letter(next) || ascii::is_digit(next) ||
+           std::string_view("/_+-").find(next) != std::string_view::npos;
+  };
+  std::vector<absl::TimeZone> zones;
+  while (!text.empty()) {
+    ascii::consume_while(text, [](char next) { return !ascii::is_letter(next); });
+    const std::string_view name = ascii::consume_while(text, is_in_name);
+    if (name.empty()) break;
+    const auto zone = find_time_zone_or_abbreviation(name, INT64_MAX);
+    if (zone && *zone != absl::UTCTimeZone() && find_iana_zone(zone->name()))
+      zones.push_back(*zone);
+  }
+  return zones;
+}
+
 absl::TimeZone get_time_zone_or_abbreviation(std::string_view name, std::int64_t timestamp) {
   if (const auto zone = find_time_zone_or_abbreviation(name, timestamp)) return *zone;
   throw_formatted_error(sqlstate::kInvalidParameterValue, "time zone {} not recognized",

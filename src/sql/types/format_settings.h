@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/event_loop.h"
 #include "sql/types/input_rules.h"
@@ -46,6 +47,8 @@ std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view na
                                                              std::int64_t timestamp);
 // Like find_time_zone_or_abbreviation, but throws 22023.
 absl::TimeZone get_time_zone_or_abbreviation(std::string_view name, std::int64_t timestamp);
+// Returns the zones that the words of `text` name, if their rules come from this machine's files.
+std::vector<absl::TimeZone> list_installed_zones(std::string_view text);
 // Throws 22023 for an offset of a day or more.
 absl::TimeZone make_fixed_time_zone(std::int64_t seconds_east);
 

@@ -66,6 +66,16 @@ TEST(IndexVersionTest, IsThatOfTheLatestChangeToAPartOfTheIndex) {
   }
 }
 
+TEST(IndexVersionTest, HasTheRulesOfAZoneInATimestampLiteral) {
+  for (const char* predicate : {"departure < '2030-01-01 00:00 Asia/Almaty'",
+                                "departure = ANY ('{\"2030-01-01T00:00asia/almaty\"}')"}) {
+    const std::string version = find_function_version({.predicate = predicate}).value_or("");
+    EXPECT_NE(version.find("Asia/Almaty"), std::string::npos) << predicate;
+  }
+  EXPECT_FALSE(find_function_version({.predicate = "departure < '2030-01-01T00:00Z'"}));
+  EXPECT_FALSE(find_function_version({.predicate = "zone = 'Asia/Almaty'"}));
+}
+
 TEST_F(IndexRebuildTest, CascadeRebuildsTheIndex) {
   create_outdated_index("('MÜLLER')");
   set_up_database("DELETE FROM agencies");
