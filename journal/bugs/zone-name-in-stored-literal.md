@@ -9,7 +9,8 @@
 **Fix.** A `timestamptz` literal, or an array of them, that names an installed zone is stored in UTC, as PostgreSQL stores the instant. For the definitions of earlier releases, which keep the name,
 an index's version has the rules of each zone that a literal with a digit names.
 
-**Limit.** Defaults, checks and views of earlier releases still follow the zone's rules. The rules under which they were created are not recorded.
+**Limit.** Defaults, checks and views of earlier releases still follow the zone's rules. The rules under which they were created are not recorded,
+so the instant cannot be recovered. `test_default_keeps_its_instant_when_its_zone_changes` is expected to fail.
 
 **Cost.** Existing indexes with such a literal are rebuilt once.
 

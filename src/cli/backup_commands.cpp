@@ -85,9 +85,11 @@ std::vector<std::string> rank_source_nodes(const ReplicaStatus& primary) {
 }
 
 // A deposed primary that is cut off keeps its role, so etcd must confirm the epoch. No later one
-// can then have acknowledged a commit before this call.
+// can then have acknowledged a commit before this call. Sets `node_errors` to the failed requests.
 std::optional<ReplicaStatus> find_current_primary(FleetClient& fleet, AdminClient& client,
-                                                  const std::string& pair_name) {
+                                                  const std::string& pair_name,
+                                                  std::string& node_errors) {
+  node_errors.clear();
   const std::optional<VersionedConfiguration> record = fleet.fetch_record(pair_name);
   if (!record) return std::nullopt;
   std::vector<AdminCall> calls;
@@ -97,6 +99,7 @@ std::optional<ReplicaStatus> find_current_primary(FleetClient& fleet, AdminClien
   std::optional<ReplicaStatus> primary;
   Epoch last_epoch = record->configuration.epoch;
   for (const AdminReply& reply : client.send_requests(calls, kStatusTimeout)) {
+    if (const auto* error = std::get_if<AdminError>(&reply)) node_errors += "\n  " + error->message;
     const auto* status = std::get_if<ReplicaStatus>(&reply);
     if (status == nullptr || status->log.data_id != record->configuration.data_id) continue;
     last_epoch = std::max(last_epoch, status->epoch);
@@ -110,18 +113,20 @@ std::optional<ReplicaStatus> find_current_primary(FleetClient& fleet, AdminClien
 // Returns the nodes to read from, in order of preference.
 std::vector<BackupOrigin> list_origins(FleetClient& fleet, AdminClient& client,
                                        const BackupCommand& command) {
-  std::optional<ReplicaStatus> primary = find_current_primary(fleet, client, command.pair_name);
+  std::string node_errors;
+  std::optional<ReplicaStatus> primary =
+      find_current_primary(fleet, client, command.pair_name, node_errors);
   // The time for a role change starts now, because a silent node has held up that attempt.
   const auto deadline = std::chrono::steady_clock::now() + kStatusTimeout;
   while (!primary) {
     if (std::chrono::steady_clock::now() > deadline) {
       throw std::runtime_error(fmt::format(
           "no primary of pair {} answers in the current epoch, so its last commit is unknown; see "
-          "`holdfast status`",
-          command.pair_name));
+          "`holdfast status`{}",
+          command.pair_name, node_errors));
     }
     std::this_thread::sleep_for(kStatusTimeout / 20);
-    primary = find_current_primary(fleet, client, command.pair_name);
+    primary = find_current_primary(fleet, client, command.pair_name, node_errors);
   }
   if (!command.node_name.empty() && command.node_name != primary->primary_name &&
       std::ranges::count(primary->followers, command.node_name, &FollowerStatus::node_name) == 0) {

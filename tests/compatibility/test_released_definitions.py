@@ -1,6 +1,7 @@
 """The expressions that the releases stored (create_definition_fixture.py) keep their meaning."""
 
 import lzma
+import shutil
 
 import psycopg
 import pytest
@@ -237,3 +238,15 @@ def test_computed_input_keeps_its_meaning(restore_backup, name):
     connection = restore_backup("4c65a43").open_connection()
     assert get_outcome(connection, f"SELECT * FROM {name}").startswith("SELECT")
     check_stored_results(connection, name)
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="the release stored the zone's name, not its rules"
+)
+def test_default_keeps_its_instant_when_its_zone_changes(restore_backup, monkeypatch, tmp_path):
+    (tmp_path / "Europe").mkdir()
+    shutil.copy("/usr/share/zoneinfo/Etc/GMT-5", tmp_path / "Europe/Moscow")
+    monkeypatch.setenv("TZDIR", str(tmp_path))
+    with restore_backup("c5539ba").open_connection() as connection:
+        connection.execute("INSERT INTO defaults DEFAULT VALUES")
+        assert query_value(connection, "SELECT count(DISTINCT moscow) FROM defaults") == 1

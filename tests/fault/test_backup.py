@@ -195,6 +195,7 @@ def test_deposed_primary_sends_no_backup(networked_cluster, tmp_path):
     with cluster.pause_processes(*other_names), cluster.network.enter_host(GATEWAYS[1]):
         result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True)
     assert result.returncode == 1 and "in the current epoch" in result.stderr
+    assert "no reply from" in result.stderr
 
 
 def test_administrator_hides_a_stored_role_with_its_name(cluster):
