@@ -4,6 +4,12 @@ import pytest
 from sql_oracle.comparison import EXACT_ORDER
 
 SCRIPTS_BY_CAUSE = {
+    "libpg_query refuses LIMIT and OFFSET on two sides of a parenthesis": [
+        "(SELECT generate_series(1, 9) ORDER BY 1 LIMIT 2) OFFSET 1",
+    ],
+    "a date is cast to timestamp for a comparison, also beyond the range of that type": [
+        "SELECT date '2202020-10-05' > timestamp '2020-10-05'",
+    ],
     "a zero-based array sorts after the one-based array of its elements": [
         "SELECT '7 8'::int2vector::int2[] < '{7,8}'::int2[]",
     ],

@@ -120,7 +120,11 @@ Value get_constraint_definition(Arguments arguments, const CallContext& context)
 
 Value get_view_definition(Arguments arguments, const CallContext& context) {
   CatalogReader catalog(*context.execution);
-  const TablePtr view = catalog.find_table(get_object_id(arguments[0]));
+  const TablePtr view = catalog.find_table(context.argument_types[0] == TypeId::kText
+                                               ? parse_regclass(arguments[0].get_string(), catalog,
+                                                                NameOrigin::kSession,
+                                                                context.execution->database_name)
+                                               : get_object_id(arguments[0]));
   if (!view || view->kind != RelationKind::kView) return {};
   return Value::from_string(" " + format_view_query(*view, catalog, *context.execution) + ";");
 }
@@ -227,6 +231,8 @@ FunctionTable make_catalog_functions() {
               {"pg_get_constraintdef", {kOid, kBool}, kText, get_constraint_definition, kStable},
               {"pg_get_viewdef", {kOid}, kText, get_view_definition, kStable},
               {"pg_get_viewdef", {kOid, kBool}, kText, get_view_definition, kStable},
+              {"pg_get_viewdef", {kText}, kText, get_view_definition, kStable},
+              {"pg_get_viewdef", {kText, kBool}, kText, get_view_definition, kStable},
               {"obj_description", {kOid}, kText, get_object_comment, kStable},
               {"obj_description", {kOid, kName}, kText, get_object_comment, kStable},
               {"col_description", {kOid, kInt4}, kText, get_column_comment, kStable},

@@ -49,7 +49,8 @@ VirtualTableSources get_empty_sources() {
        "polqual:pg_node_tree? polwithcheck:pg_node_tree?"},
       {1255, "pg_proc", nullptr,
        "oid:oid proname:name pronamespace:oid proowner:oid prokind:char prolang:oid pronargs:int2 "
-       "proargtypes:oidvector prorettype:oid proacl:_aclitem?"},
+       "proargtypes:oidvector prorettype:oid proacl:_aclitem? proallargtypes:_oid? "
+       "proargmodes:_char? proargnames:_text?"},
       {6104, "pg_publication", nullptr,
        "oid:oid pubname:name pubowner:oid puballtables:bool pubinsert:bool pubupdate:bool "
        "pubdelete:bool pubtruncate:bool pubviaroot:bool"},

@@ -189,7 +189,8 @@ ast::ExpressionPtr Converter::convert_expression(const void* node) {
     case T_TypeCast: {
       const auto& cast = cast_node<TypeCast>(node);
       // Unlike PostgreSQL's grammar, that of libpg_query accepts INTERVAL $1 MINUTE and DATE $1.
-      if (cast.location < 0 && cast.arg->type == T_ParamRef) {
+      // A type without a location is the grammar's own, as in SUBSTRING(text FOR $1).
+      if (cast.location < 0 && cast.typeName->location >= 0 && cast.arg->type == T_ParamRef) {
         const auto& parameter = cast_node<ParamRef>(cast.arg);
         throw_error_at(parameter.location, sqlstate::kSyntaxError,
                        "syntax error at or near \"$" + std::to_string(parameter.number) + "\"");

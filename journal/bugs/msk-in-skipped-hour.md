@@ -1,0 +1,11 @@
+# A time in MSK was an hour late in the hour that Moscow skipped in 2011
+
+**Found by** an independent tester of clients (a model).
+
+**How it showed.** `2011-03-27 02:30 MSK` was 23:30 UTC, and 22:30 UTC in PostgreSQL.
+
+**Cause.** Since 2011 the abbreviation stands for the zone Europe/Moscow, in which a skipped time takes the earlier offset. PostgreSQL takes the abbreviation's meaning after the change.
+
+**Fix.** In that hour, MSK is +04.
+
+**Test.** `tests/sql/scripts/time_input.sql`.

@@ -1,0 +1,9 @@
+PREPARE prefix(int) AS SELECT substring('abcdef' FOR $1)
+EXECUTE prefix(3)
+PREPARE minutes AS SELECT INTERVAL $1 MINUTE
+PREPARE day AS SELECT DATE $1
+PREPARE number AS SELECT INTEGER $1
+CREATE VIEW one_row AS SELECT 1 AS n
+SELECT pg_get_viewdef('one_row') = pg_get_viewdef('one_row'::regclass), pg_get_viewdef('public.one_row', true) LIKE '%SELECT%', pg_get_viewdef('pg_class'), pg_get_viewdef(0)
+SELECT pg_get_viewdef('absent')
+SELECT proargnames, proargmodes, proallargtypes FROM pg_proc WHERE proname = 'absent'
