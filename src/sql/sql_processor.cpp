@@ -10,6 +10,7 @@
 #include "sql/cache/plan_cache.h"
 #include "sql/cache/statement_cache.h"
 #include "sql/catalog/authorizer.h"
+#include "sql/catalog/harmless_changes.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/copy/copy_from.h"
 #include "sql/copy/copy_to.h"
@@ -183,7 +184,15 @@ bool lock_tables(const PreparedPlan& plan, const ast::Statement& syntax, bool is
   if (plan.get_read_set().is_current(access, get_catalog_read_mode(context.concurrency_mode))) {
     if (!syntax.has_write_or_lock && context.concurrency_mode != ConcurrencyMode::kTwoPhaseLocking)
       return true;
-    throw_concurrent_definition_change();
+    const auto is_written = [&](ObjectId table_id) {
+      return std::ranges::any_of(plan.get_plan().table_locks, [&](const TableLock& lock) {
+        return lock.table_id == table_id && lock.mode != LockMode::kAccessShare;
+      });
+    };
+    if (!has_only_harmless_changes(plan.get_read_set(), context, is_written))
+      throw_concurrent_definition_change();
+    check_all_privileges(context, plan.get_plan().required_privileges);
+    return true;
   }
   return false;
 }

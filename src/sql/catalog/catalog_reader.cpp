@@ -6,6 +6,7 @@
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_scan.h"
 #include "sql/catalog/definition_upgrade.h"
+#include "sql/catalog/harmless_changes.h"
 #include "sql/catalog/virtual_tables.h"
 #include "sql/parser/name_text.h"
 #include "txn/table_lock_key.h"
@@ -76,8 +77,11 @@ bool CatalogReader::has_schema_usage(const SchemaDefinition& schema) {
   if (context_ == nullptr || schema.id < kFirstUserTree) return true;
   read_set_.role_id_ = context_->role_id;
   const auto role = context_->authorizer.find_role(*this, context_->user_name);
-  return role && role->id == context_->role_id &&
-         (read_authorization(*this, *role).get_privileges(schema.id) & kUsagePrivilege) != 0;
+  const bool has_usage =
+      role && role->id == context_->role_id &&
+      (read_authorization(*this, *role).get_privileges(schema.id) & kUsagePrivilege) != 0;
+  if (has_usage) read_set_.used_schema_ids_.insert(schema.id);
+  return has_usage;
 }
 
 void CatalogReader::check_schema_exists(std::string_view name) {
@@ -285,6 +289,8 @@ void read_catalog_under_locks(ExecutionContext& context,
     context.access.refresh_snapshot();
     if (catalog.get_read_set().is_current(context.access, ReadMode::kLatest)) return;
     if (context.concurrency_mode == ConcurrencyMode::kTransactionSnapshot) {
+      if (has_only_harmless_changes(catalog.get_read_set(), context, [](ObjectId) { return true; }))
+        return;
       throw_concurrent_change("a table definition");
     }
   }

@@ -5,12 +5,13 @@
 // A statement reads the catalog in its own view (get_catalog_read_mode), so that an old snapshot
 // never uses a newer index. After it has its table locks, a statement that writes or locks rows
 // checks its read set against ReadMode::kLatest. If that differs, it refreshes its snapshot and
-// plans again, or fails with 40001 under a transaction snapshot.
+// plans again, or fails with 40001 under a transaction snapshot (but see harmless_changes.h).
 
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -45,6 +46,8 @@ class CatalogReadSet {
   // Adds the entries of `other` whose keys this set lacks.
   void merge_entries(const CatalogReadSet& other);
   [[nodiscard]] const CatalogEntries& get_entries() const { return values_by_key_; }
+  // The schemas on which the lookups found that the role has USAGE.
+  [[nodiscard]] const std::set<ObjectId>& get_used_schema_ids() const { return used_schema_ids_; }
 
  private:
   friend class CatalogReader;
@@ -55,6 +58,7 @@ class CatalogReadSet {
   }
 
   CatalogEntries values_by_key_;
+  std::set<ObjectId> used_schema_ids_;
 
   // Each is absent if no lookup depended on it.
   std::optional<std::string> search_path_;

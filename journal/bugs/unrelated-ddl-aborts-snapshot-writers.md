@@ -1,0 +1,18 @@
+# A GRANT or DDL on another object aborted REPEATABLE READ transactions
+
+**Found by** an independent tester of clients (a model).
+
+**How it showed.** The next write of an open transaction failed with 40001 after any change of its role's record, if its search path had a schema other than `public`. So it did
+after a new index on a table that it only references, a comment, a new view or a new enum label.
+
+**Cause.** Such a transaction plans with the catalog of its snapshot, and a write required every entry that the plan had read to be the latest.
+
+**Fix.** The changed entries are compared. Comments, dependent views, new labels and additions to a table that the statement neither writes nor locks rows of are harmless.
+So is a change of a role that has kept USAGE on the schemas that the plan used. Any other difference still gives 40001. Planning with the latest catalog was not tried,
+because an old snapshot cannot read a newer index or a rewritten table.
+
+**Cost.** Each write of such a transaction repeats the comparison.
+
+**Still open.** COPY and DDL treat every table as written. A cascade into a table with any newer definition gives 40001.
+
+**Test.** `tests/sql/test_concurrent_definitions.py`.

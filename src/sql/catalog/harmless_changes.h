@@ -1,0 +1,18 @@
+#pragma once
+
+// A statement with a transaction snapshot plans with the catalog of that snapshot. It may write
+// only if no later change of the catalog could affect what it writes, checks or may access.
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/catalog/catalog_reader.h"
+
+namespace holdfast::sql {
+
+// Returns whether the latest catalog differs from `read_set` only in comments, dependent views,
+// new enum labels, roles that have kept their schemas, and additions to tables for which
+// `is_written` is false. The caller checks the privileges on relations. May suspend.
+bool has_only_harmless_changes(const CatalogReadSet& read_set, const ExecutionContext& context,
+                               absl::FunctionRef<bool(ObjectId)> is_written);
+
+}  // namespace holdfast::sql

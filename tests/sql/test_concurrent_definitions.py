@@ -1,0 +1,84 @@
+"""Which DDL after its snapshot fails the next write of a REPEATABLE READ transaction."""
+
+import psycopg
+import pytest
+from holdfast_tools.cluster import run_cluster
+from postgres_tools import query_value
+
+SCHEMA = """CREATE SCHEMA rail; GRANT USAGE ON SCHEMA rail TO app;
+    CREATE TYPE rail.class AS ENUM ('first', 'second');
+    CREATE TABLE rail.trips (id int PRIMARY KEY, origin text);
+    CREATE TABLE rail.bookings (seat int, trip_id int REFERENCES rail.trips, class rail.class);
+    CREATE TABLE rail.reports (id int);
+    GRANT INSERT ON rail.bookings TO app;
+    INSERT INTO rail.trips VALUES (1)"""
+INSERT_BOOKING = "INSERT INTO bookings VALUES (7, 1, 'first')"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("cluster"), spares=0) as cluster:
+        with cluster.open_connection() as admin:
+            admin.execute("CREATE USER app PASSWORD 'app'")
+        yield cluster
+
+
+@pytest.fixture
+def sessions(cluster):
+    """The administrator's session, and that of a role whose transaction has its snapshot."""
+    with cluster.open_connection() as admin:
+        admin.execute(SCHEMA)
+        with cluster.open_connection(user="app", password="app") as app:
+            app.execute("SET search_path = rail; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            yield admin, app
+            app.execute("ROLLBACK")
+        admin.execute("DROP SCHEMA rail CASCADE")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "GRANT DELETE ON rail.reports TO app",
+        "GRANT SELECT ON rail.reports TO PUBLIC",
+        "CREATE INDEX CONCURRENTLY ON rail.trips (origin)",
+        "ALTER TABLE rail.trips ADD destination text DEFAULT 'Bern' CHECK (destination <> '')",
+        "ALTER TABLE rail.reports ADD FOREIGN KEY (id) REFERENCES rail.trips",
+        "ALTER TYPE rail.class ADD VALUE 'sleeper' BEFORE 'second'",
+        "COMMENT ON TABLE rail.bookings IS 'sold seats'",
+        "CREATE VIEW rail.seats AS SELECT seat FROM rail.bookings",
+    ],
+)
+def test_write_succeeds_after_unrelated_ddl(sessions, statement):
+    admin, app = sessions
+    admin.execute(statement)
+    app.execute(INSERT_BOOKING)
+    app.execute("SAVEPOINT booked")
+    with pytest.raises(psycopg.errors.ForeignKeyViolation):
+        app.execute("INSERT INTO bookings VALUES (8, 2)")
+    app.execute("ROLLBACK TO booked; COMMIT")
+    assert query_value(admin, "SELECT holdfast_check_table('rail.bookings')") == 1
+
+
+def test_copy_succeeds_after_an_unrelated_grant(sessions):
+    admin, app = sessions
+    admin.execute("GRANT DELETE ON rail.reports TO app")
+    with app.cursor().copy("COPY bookings (seat) FROM STDIN") as copy:
+        copy.write("7\n")
+
+
+@pytest.mark.parametrize(
+    "statement, sqlstate",
+    [
+        ("CREATE INDEX ON rail.bookings (seat)", "40001"),
+        ("ALTER TABLE rail.bookings ADD CHECK (seat > 7)", "40001"),
+        ("ALTER TABLE rail.trips ALTER id TYPE bigint", "40001"),
+        ("REVOKE USAGE ON SCHEMA rail FROM app", "40001"),
+        ("REVOKE INSERT ON rail.bookings FROM app", "42501"),
+    ],
+)
+def test_write_fails_after_ddl_that_concerns_it(sessions, statement, sqlstate):
+    admin, app = sessions
+    admin.execute(statement)
+    with pytest.raises(psycopg.Error) as failure:
+        app.execute(INSERT_BOOKING)
+    assert failure.value.sqlstate == sqlstate
