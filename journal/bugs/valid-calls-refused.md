@@ -1,4 +1,4 @@
-# SUBSTRING FOR a parameter and two catalog queries were refused
+# SUBSTRING FOR a parameter and three catalog queries were refused
 
 **Found by** an independent tester of clients (a model).
 
@@ -7,8 +7,11 @@
 | `substring(text FOR $1)` | 42601 | [The refusal of `INTERVAL $1 MINUTE`](interval-parameter-loses-unit.md) took every cast without a location for that form. The grammar also adds one here. | The type name must have a location. |
 | `pg_get_viewdef('name')` | 22P02 | Only the overload for an OID existed. | One for `text`. |
 | pgjdbc's query for the columns of procedures | 42703 | The empty `pg_proc` lacked three columns. | They exist. |
+| `has_table_privilege('public', …)` | 42704 | PUBLIC is no role. | The name stands for a role without privileges of its own. |
+
+A tester of limits and privileges (a model) found the last one, and that `pg_get_serial_sequence` answered without USAGE on the schema. It now checks that.
 
 **Still open.** The grammar of libpg_query refuses `(… LIMIT 2) OFFSET 1`. A date beyond the range of `timestamp` gives 22008 when it is compared with one.
 Both are expected failures in `tests/sql/test_known_differences.py`.
 
-**Test.** `tests/sql/scripts/client_calls.sql`.
+**Tests.** `tests/sql/scripts/client_calls.sql` and `test_name_of_a_serial_sequence_needs_usage_on_the_schema`.

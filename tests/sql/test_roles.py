@@ -321,3 +321,8 @@ def test_lastval_needs_a_privilege_on_the_sequence(admin, app):
     app.execute("SELECT nextval('ticket_numbers')")
     with pytest.raises(InsufficientPrivilege):
         app.execute("SELECT lastval()")
+
+
+def test_name_of_a_serial_sequence_needs_usage_on_the_schema(admin, app):
+    admin.execute("CREATE SCHEMA hidden; CREATE TABLE hidden.tickets (id serial)")
+    assert not is_permitted(app, "SELECT pg_get_serial_sequence('hidden.tickets', 'id')")

@@ -66,7 +66,9 @@ Value evaluate_setval(Arguments arguments, const CallContext& context) {
 
 Value get_serial_sequence(Arguments arguments, const CallContext& context) {
   CatalogReader catalog(*context.execution);
-  const TablePtr table = catalog.get_table(parse_relation_name(arguments[0].get_string()));
+  const ast::RelationName name = parse_relation_name(arguments[0].get_string());
+  catalog.check_schema_usage(name.schema);
+  const TablePtr table = catalog.get_table(name);
   const ColumnNumber number = table->get_column(arguments[1].get_string()).number;
   for (const ObjectId id : table->owned_sequence_ids) {
     const SequencePtr sequence = catalog.find_sequence(id);

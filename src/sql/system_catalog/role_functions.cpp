@@ -59,7 +59,10 @@ Value evaluate_has_privilege(Arguments arguments, const CallContext& context) {
   if (arguments.size() == 2) {
     return Value::from_bool(has_any_privilege(execution, relation_id, privileges));
   }
-  const RoleDefinition role = execution.authorizer.get_role(catalog, arguments[0].get_string());
+  const std::string_view name = arguments[0].get_string();
+  // No role has the id of this one, so it gets the privileges of PUBLIC alone.
+  const RoleDefinition role =
+      name == kPublicRoleName ? RoleDefinition{} : execution.authorizer.get_role(catalog, name);
   return Value::from_bool(
       (read_authorization(catalog, role).get_privileges(relation_id) & privileges) != 0);
 }

@@ -7,3 +7,5 @@ CREATE VIEW one_row AS SELECT 1 AS n
 SELECT pg_get_viewdef('one_row') = pg_get_viewdef('one_row'::regclass), pg_get_viewdef('public.one_row', true) LIKE '%SELECT%', pg_get_viewdef('pg_class'), pg_get_viewdef(0)
 SELECT pg_get_viewdef('absent')
 SELECT proargnames, proargmodes, proallargtypes FROM pg_proc WHERE proname = 'absent'
+GRANT SELECT ON one_row TO PUBLIC
+SELECT has_table_privilege('public', 'one_row', 'select'), has_table_privilege('public', 'one_row', 'insert')
