@@ -42,4 +42,5 @@ Listing `pg_attribute` over those 1,162 views took 0.24 to 0.43 s instead of 0.0
   catalog is the same as after a direct upgrade, which is the likelier case.
 - A pattern that is computed from more than [literals](constant-text-read-by-new-rules.md), or is part of SIMILAR TO, is not translated, nor is that quantifier.
 
-**Tests.** `tests/compatibility/test_released_definitions.py`, on backups that hold each release's own results.
+**Tests.** `tests/compatibility/test_released_definitions.py`, on backups that hold each release's own results. `test_ambiguous_input_keeps_its_meaning` is an
+expected failure for the first and the last of the open cases.

@@ -2,8 +2,8 @@
 
 Usage, with PYTHONPATH=python:tests/support: create_definition_fixture.py DIRECTORY NAME...
 
-definitions/ is from 4c65a43 with `definitions`, definitions/4c65a43 with `literals patterns`, and
-definitions/c5539ba with `literals`.
+definitions/ is from 4c65a43 with `definitions`, definitions/4c65a43 with `literals patterns`,
+definitions/ambiguous with `ambiguous`, and definitions/c5539ba from that release with `literals`.
 """
 
 import sys

@@ -250,3 +250,11 @@ def test_default_keeps_its_instant_when_its_zone_changes(restore_backup, monkeyp
     with restore_backup("c5539ba").open_connection() as connection:
         connection.execute("INSERT INTO defaults DEFAULT VALUES")
         assert query_value(connection, "SELECT count(DISTINCT moscow) FROM defaults") == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="neither the release nor the pattern is known")
+@pytest.mark.parametrize("name", ["clock", "stored_pattern"])
+def test_ambiguous_input_keeps_its_meaning(restore_backup, name):
+    connection = restore_backup("ambiguous").open_connection()
+    assert get_outcome(connection, f"SELECT * FROM {name}").startswith("SELECT")
+    check_stored_results(connection, name)
