@@ -2,6 +2,7 @@
 
 import socket
 import struct
+import time
 from contextlib import ExitStack
 
 import psycopg
@@ -202,3 +203,86 @@ def test_client_that_stops_reading_holds_no_memory_and_blocks_nobody(stable_clus
             received_size += len(data)
             tail = (tail + data)[-64:]
         assert received_size > 100_000_000
+
+
+def measure_longest_stall(connection, future):
+    """Return the longest time in seconds that `SELECT 1` takes until `future` is done."""
+    stall_s = 0
+    while not future.done():
+        start_time = time.monotonic()
+        connection.execute("SELECT 1")
+        stall_s = max(stall_s, time.monotonic() - start_time)
+        time.sleep(0.02)
+    return stall_s
+
+
+SLOW_STATEMENTS = {
+    "calls in one row": f"SELECT ARRAY[{join_numbered('power(rate, 0.3)', 30_000)}] FROM fares",
+    "patterns in one row": "SELECT ARRAY["
+    + join_numbered("rate::text ~ '(a{{255}}){{255}}{}'", 10_000)
+    + "] FROM fares",
+}
+
+
+@pytest.mark.parametrize("statement", SLOW_STATEMENTS.values(), ids=SLOW_STATEMENTS)
+def test_slow_work_within_one_row_yields_and_times_out(stable_cluster, statement):
+    cluster = stable_cluster(workers=1)
+    connection, other_connection = cluster.open_connection(), cluster.open_connection()
+    connection.execute("CREATE TABLE fares AS SELECT 1.2345::numeric(200, 140) AS rate")
+    connection.execute("SET statement_timeout = '1s'")
+    future = start_call(get_error, connection, statement)
+    assert measure_longest_stall(other_connection, future) < 3 * SLOWDOWN_FACTOR
+    assert future.result().sqlstate == "57014"
+
+
+def test_cast_of_a_large_array_yields(stable_cluster):
+    cluster = stable_cluster(workers=1)
+    connection, other_connection = cluster.open_connection(), cluster.open_connection()
+    times = "string_to_array(repeat('2020-01-01 10:00 Europe/Berlin,', 1000000), ',', '')"
+    start_time = time.monotonic()
+    future = start_call(query_value, connection, f"SELECT cardinality({times}::timestamptz[])")
+    stall_s = measure_longest_stall(other_connection, future)
+    assert stall_s < (time.monotonic() - start_time) / 2
+    assert future.result() == 1_000_001
+
+
+EMPTY_GROUPS = "(?:(?:(?:" + "(?:)" * 100 + "){255}){255}){255}"
+STAR_ERROR = (OUT_OF_MEMORY, "stars and whole rows")
+SCANNER_ERROR = ("54001", "adjacent operators or comments")
+EXPANDING_STATEMENTS = {
+    "empty groups": (f"SELECT 'a' ~ '{EMPTY_GROUPS}'", "54000", "repetitions expanded"),
+    "stars in a row": (f"SELECT ROW({join_numbered('wide.*', 200)}) FROM wide", *STAR_ERROR),
+    "whole rows": (f"SELECT ARRAY[{join_numbered('wide IS NULL', 200)}] FROM wide", *STAR_ERROR),
+    "nested comments": ("SELECT 1 " + "/*" * 20_000 + "*/" * 20_000, *SCANNER_ERROR),
+    "adjacent comments": ("SELECT 1 " + "/**/" * 20_000, *SCANNER_ERROR),
+    "adjacent operators": ("SELECT 1 " + "+-" * 20_000 + "1", *SCANNER_ERROR),
+}
+
+
+@pytest.mark.parametrize("case", EXPANDING_STATEMENTS.values(), ids=EXPANDING_STATEMENTS)
+def test_input_whose_cost_outgrows_its_size_is_refused(stable_cluster, case):
+    statement, sqlstate, cause = case
+    connection = stable_cluster(statement_memory_limit="64MB").open_connection()
+    connection.execute(f"CREATE TABLE wide ({join_numbered('c{} int', 1600)})")
+    error = get_error(connection, statement)
+    assert error.sqlstate == sqlstate and cause in str(error)
+
+
+def test_long_runs_that_cost_linear_time_are_accepted(stable_cluster):
+    connection = stable_cluster().open_connection()
+    operators = "+-/*" * 50_000
+    comments = f"/*{'*' * 200_000}*/ {'/* x */' * 20_000} --{operators}\n"
+    literals = f"'{operators}' = $${operators}$$ AND E'\\'{operators}' <> ''"
+    assert query_value(connection, f"SELECT {comments} {literals}")
+
+
+def test_many_equal_constraints_make_one_index(stable_cluster):
+    connection = stable_cluster().open_connection()
+    connection.execute(f"CREATE TABLE t (a int, {join_numbered('UNIQUE (a)', 150_000)})")
+    assert query_value(connection, "SELECT count(*) FROM pg_indexes WHERE tablename = 't'") == 1
+
+
+def test_nested_record_is_refused_at_the_value_limit(stable_cluster):
+    record = "ROW(" * 31 + "repeat(chr(34), 1900)" + ")" * 31
+    error = get_error(stable_cluster().open_connection(), f"SELECT length({record}::text)")
+    assert error.sqlstate == "54000" and str(64 * MEBIBYTE) in str(error)

@@ -5,20 +5,29 @@
 #include <utility>
 
 namespace holdfast::sql {
+namespace {
 
-void count_relation(BinderState& state) {
+void check_column_count(const BinderState& state, std::size_t count, std::string_view source) {
   // An item may have 1,600 columns, and the binder and the planner describe each.
-  constexpr std::size_t kMemorySizePerSlot = 512;
-  constexpr std::size_t kUncheckedSlotCount = 32'768;
+  constexpr std::size_t kMemorySizePerColumn = 512;
+  constexpr std::size_t kUncheckedColumnCount = 32'768;
   const ExecutionContext& execution = state.context.execution;
   execution.access.check_interrupts();
-  if (state.statement.slots.size() >
-      std::max(execution.memory_limit / kMemorySizePerSlot, kUncheckedSlotCount)) {
-    throw_sql_error(sqlstate::kOutOfMemory,
-                    fmt::format("the {} columns of the statement's FROM items exceed "
-                                "statement_memory_limit, which is {} bytes",
-                                state.statement.slots.size(), execution.memory_limit));
-  }
+  if (count <= std::max(execution.memory_limit / kMemorySizePerColumn, kUncheckedColumnCount))
+    return;
+  throw_sql_error(sqlstate::kOutOfMemory, fmt::format("the {} columns of the statement's {} exceed "
+                                                      "statement_memory_limit, which is {} bytes",
+                                                      count, source, execution.memory_limit));
+}
+
+}  // namespace
+
+void count_expanded_columns(BinderState& state, std::size_t count) {
+  check_column_count(state, state.expanded_column_count += count, "stars and whole rows");
+}
+
+void count_relation(BinderState& state) {
+  check_column_count(state, state.statement.slots.size(), "FROM items");
   if (++state.relation_count <= kMaxRelationCount) return;
   throw_sql_error(
       sqlstate::kStatementTooComplex,

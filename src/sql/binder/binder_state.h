@@ -32,6 +32,7 @@ struct BinderState {
   BoundStatement statement;
   std::size_t volatile_call_count = 0;
   std::size_t relation_count = 0;
+  std::size_t expanded_column_count = 0;
   SubqueryNames subquery_names;
   bool has_regclass_constant = false;  // The statement does not lock the relation that it names.
   // Set once an expression can yield records with different field types (record_fields.h).
@@ -52,6 +53,8 @@ inline constexpr std::size_t kMaxRelationCount = 10'000;
 
 // Counts one FROM item. Throws 54001 past kMaxRelationCount.
 void count_relation(BinderState& state);
+// Counts the columns of a `*` or a whole row. Throws 53200 past statement_memory_limit.
+void count_expanded_columns(BinderState& state, std::size_t count);
 
 [[noreturn]] void throw_error_at(ast::Location location, SqlState sqlstate, std::string message,
                                  std::string hint = {});

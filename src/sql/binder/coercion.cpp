@@ -44,6 +44,7 @@ Value evaluate_call(const BinderState& state, const Expression& call) {
     if (argument->constant.is_null() && call.function->is_strict) return {};
     values.push_back(argument->constant);
   }
+  state.context.execution.access.check_interrupts();
   return call_scalar_function(*call.function, values,
                               {call.argument_types, call.type_id, &state.context.execution});
 }

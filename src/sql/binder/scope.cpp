@@ -106,6 +106,7 @@ ExpressionPtr import_column(Scope& scope, const Scope& owner, const ExpressionPt
 
 std::vector<ScopeColumn> import_columns(Scope& scope, const Scope& owner,
                                         const ScopeRelation& relation, ast::Location location) {
+  count_expanded_columns(scope.state, relation.columns.size() + relation.newer_columns.size());
   std::vector<ScopeColumn> columns = relation.columns;
   for (ScopeColumn& column : columns) {
     column.value = import_column(scope, owner, column.value, location);

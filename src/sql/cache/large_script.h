@@ -34,8 +34,4 @@ class LargeScript {
   std::vector<ParsedStatement> statements_;
 };
 
-// Returns about the number of words, literals and operator characters in `script`, which are what
-// becomes a syntax node.
-std::size_t estimate_token_count(std::string_view script);
-
 }  // namespace holdfast::sql

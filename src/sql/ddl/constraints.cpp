@@ -182,11 +182,13 @@ void add_constraints(CatalogEditor& editor, TableDefinition& table,
 
   std::vector<std::vector<std::string>> added_keys;
   for (const auto& [rank, constraint] : constraints_by_rank) {
+    editor.get_access().check_interrupts();
     check_constraint_name_unused(table, constraint->name);
     if (const auto* key = std::get_if<ast::KeyConstraint>(&constraint->node)) {
       const bool is_redundant = !key->is_primary && constraint->name.empty() &&
                                 std::ranges::count(added_keys, key->column_names) != 0;
-      if (!is_redundant) add_key_constraint(editor, table, constraint->name, *key);
+      if (is_redundant) continue;
+      add_key_constraint(editor, table, constraint->name, *key);
       added_keys.push_back(key->column_names);
     } else if (std::holds_alternative<ast::CheckConstraint>(constraint->node)) {
       add_check(editor, table, *constraint);

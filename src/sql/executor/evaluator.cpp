@@ -138,6 +138,8 @@ Value Evaluator::evaluate_operation(const Expression& expression) {
 }
 
 inline Value Evaluator::compute_result(const Expression& call, Arguments arguments) {
+  // One row can have any number of calls, and only a comparison is sure to be fast.
+  if (call.function->comparison_kind == ComparisonKind::kNone) runtime_.check_interrupts();
   Value result = call_scalar_function(*call.function, arguments, make_call_context(call));
   runtime_.charge_value(result);
   return result;

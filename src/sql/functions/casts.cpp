@@ -237,6 +237,7 @@ Value cast_array_elements(Arguments arguments, const CallContext& context) {
   std::vector<Value> elements;
   std::size_t heap_size = 0;
   for (const Value& element : arguments[0].get_elements()) {
+    context.check_interrupts();
     elements.push_back(element.is_null() || cast == nullptr
                            ? element
                            : cast->evaluate({&element, 1}, element_context));

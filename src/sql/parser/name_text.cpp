@@ -7,6 +7,9 @@
 namespace holdfast::sql {
 namespace {
 
+// More than a setting can hold.
+constexpr std::size_t kMaxIdentifierCount = 32'768;
+
 // Removes one identifier from the front of `text`.
 std::optional<std::string> read_identifier(std::string_view& text, char separator) {
   if (!text.starts_with('"')) {
@@ -33,7 +36,7 @@ std::optional<std::vector<std::string>> parse_identifier_list(std::string_view t
   std::vector<std::string> names;
   for (text = ascii::trim_spaces(text); !text.empty(); text = ascii::trim_spaces(text)) {
     if (!names.empty()) {
-      if (!text.starts_with(separator)) return std::nullopt;
+      if (!text.starts_with(separator) || names.size() == kMaxIdentifierCount) return std::nullopt;
       text = ascii::trim_spaces(text.substr(1));
     }
     const std::optional<std::string> name = read_identifier(text, separator);

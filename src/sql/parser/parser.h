@@ -2,7 +2,8 @@
 
 // Parses SQL with PostgreSQL 15's grammar. The functions never suspend. Input must be valid UTF-8.
 // They throw SqlException: 42601 for a syntax error, 0A000 for an unsupported feature and 54001
-// past kMaxSyntaxDepth. An error position refers to the whole input.
+// past kMaxSyntaxDepth or the limit of check_operator_runs(). An error position refers to the whole
+// input.
 
 #include <cstddef>
 #include <map>

@@ -12,6 +12,8 @@ using Kind = Node::Kind;
 
 constexpr std::size_t kMaxPatternSize = 64 << 10;
 constexpr std::size_t kMaxStateCount = 1 << 17;
+// A group or an empty branch adds no state, but is built again in each iteration of a repetition.
+constexpr std::size_t kMaxNodeCount = 1 << 20;
 
 // Returns how many leading `nodes` divide a match as one unit, and stores that unit's preference.
 // A unit is one node, or several that have neither captures nor conflicting preferences.
@@ -57,6 +59,12 @@ class AutomatonBuilder {
 
   Subexpression add_node(const Node& node, StateId begin) {
     check_stack_depth();
+    if (++node_count_ > kMaxNodeCount) {
+      throw_formatted_error(sqlstate::kProgramLimitExceeded,
+                            "regular expression exceeds the maximum of {} items with its "
+                            "repetitions expanded",
+                            kMaxNodeCount);
+    }
     Subexpression result{node.kind, {begin, begin}};
     StateId& end = result.fragment.end;
     switch (node.kind) {
@@ -164,6 +172,7 @@ class AutomatonBuilder {
   }
 
   Automaton& automaton_;
+  std::size_t node_count_ = 0;
 };
 
 std::bitset<256> find_start_bytes(const Automaton& automaton) {

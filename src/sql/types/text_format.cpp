@@ -164,19 +164,25 @@ Value parse_vector(TypeId element_type, std::string_view text) {
 }
 
 // An array escapes a quote with a backslash; a record doubles it.
-void append_list_item(std::string& output, std::string_view item, bool is_record) {
+void append_list_item(std::string& output, TypeId item_type, std::string_view item,
+                      bool is_record) {
   const std::string_view special = is_record ? "\"\\(), \t\n\r\v\f" : "\"\\{}, \t\n\r\v\f";
   if (!item.empty() && item.find_first_of(special) == std::string_view::npos &&
       (is_record || !ascii::equals_ignoring_case(item, "null"))) {
     output.append(item);
     return;
   }
-  output.push_back('"');
+  const auto needs_escape = [](char character) { return character == '"' || character == '\\'; };
+  const std::size_t size =
+      item.size() + static_cast<std::size_t>(std::ranges::count_if(item, needs_escape)) + 2;
+  // The escapes double at each level of a nested record, which no stored value contains.
+  if (item_type == kRecord) check_value_size(size);
+  output.append(size, '"');
+  char* cursor = output.data() + output.size() - size + 1;
   for (const char character : item) {
-    if (character == '"' || character == '\\') output.push_back(is_record ? character : '\\');
-    output.push_back(character);
+    if (needs_escape(character)) *cursor++ = is_record ? character : '\\';
+    *cursor++ = character;
   }
-  output.push_back('"');
 }
 
 void append_list(std::string& output, TypeId type, const Value& list,
@@ -194,7 +200,8 @@ void append_list(std::string& output, TypeId type, const Value& list,
       continue;
     }
     const TypeId item_type = is_record ? list.get_field_types()[index] : get_element_type(type);
-    append_list_item(output, format_text_value(item_type, elements[index], settings), is_record);
+    append_list_item(output, item_type, format_text_value(item_type, elements[index], settings),
+                     is_record);
     check_row_text_size(output.size() - offset);
   }
   if (!is_vector) output.push_back(is_record ? ')' : '}');

@@ -1,5 +1,6 @@
 #include "sql/catalog/standard_functions.h"
 #include "sql/functions/large_values.h"
+#include "sql/parser/name_text.h"
 #include "sql/types/numeric.h"
 #include "sql/types/wire_format.h"
 #include "sql_fixture.h"
@@ -66,6 +67,13 @@ TEST_F(FunctionLimitsTest, NestedJsonbKeysSortByMemberCountThenContent) {
                                  ('[{"z": ["a:"]}]'), ('[[1, null, 2]]'))");
   EXPECT_EQ(run_sql("SELECT string_agg(body::text, ' ') FROM documents"),
             R"([[9, true]] [[1, null, 2]] [{"z": ["a:"]}] [{"z": [[], {}]}] [{"a": 1, "b": "]"}])");
+}
+
+TEST_F(FunctionLimitsTest, NameWithTooManyPartsIsMalformed) {
+  std::string name = "a";
+  for (int count = 1; count < 32'768; ++count) name += ".a";
+  EXPECT_TRUE(parse_identifier_list(name, '.').has_value());
+  EXPECT_FALSE(parse_identifier_list(name + ".a", '.').has_value());
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
-#include "sql/cache/large_script.h"
-
 #include <gtest/gtest.h>
+
+#include "sql/parser/script_cost.h"
 
 namespace holdfast::sql {
 namespace {

@@ -8,6 +8,7 @@
 #include "common/check.h"
 #include "common/fiber.h"
 #include "sql/parser/converter/converter.h"
+#include "sql/parser/script_cost.h"
 
 namespace holdfast::sql {
 namespace {
@@ -105,6 +106,7 @@ std::vector<ParsedStatement> parse_statements(std::string_view script) {
   if (script.size() <= kMaxSizeForCallerStack) {
     parse_script();
   } else {
+    check_operator_runs(script);
     call_with_extra_stack(script.size() * kStackSizePerByte, parse_script);
   }
   return statements;
