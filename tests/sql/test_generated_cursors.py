@@ -42,15 +42,33 @@ def test_a_large_hash_table_keeps_its_rows_across_fetches_and_a_switchover(clust
     assert rows == [(n // 2, n, rows[0][2]) for n in range(2, 602)]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a window operator cannot save its state")
-def test_a_window_above_a_locking_subquery_locks_only_fetched_rows(cluster):
-    query = "SELECT id FROM berth FOR UPDATE SKIP LOCKED"
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id, lag(note) OVER () FROM ({}) free",
+        "WITH free AS ({}) TABLE free UNION ALL TABLE free",
+    ],
+)
+def test_a_buffer_that_outgrows_a_pause_keeps_its_rows(cluster, query):
+    query = query.format(
+        "SELECT id, repeat(id::text, 9000) AS note FROM berth ORDER BY id FOR UPDATE"
+    )
+    with cluster.open_connection() as reader, reader.transaction(force_rollback=True):
+        reader.execute("CREATE TABLE berth AS SELECT generate_series(1, 30) AS id")
+        reader.execute(f"DECLARE berths CURSOR FOR {query}")
+        rows = []
+        while batch := reader.execute("FETCH berths").fetchall():
+            rows += batch
+        assert rows == reader.execute(query).fetchall()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a pause saves at most 64 KiB of a buffer")
+def test_a_window_over_large_rows_locks_only_fetched_rows(cluster):
+    query = "SELECT id, repeat('x', 70000) AS note FROM bunk FOR UPDATE SKIP LOCKED"
     with cluster.open_connection() as reader, cluster.open_connection() as observer:
-        observer.execute("CREATE TABLE berth AS SELECT generate_series(1, 3) AS id")
+        observer.execute("CREATE TABLE bunk AS SELECT generate_series(1, 3) AS id")
         observer.commit()
         with reader.transaction():
-            reader.execute(
-                f"DECLARE berths CURSOR FOR SELECT row_number() OVER () FROM ({query}) q"
-            )
-            reader.execute("FETCH berths")
-            assert observer.execute(query).fetchall() == [(2,), (3,)]
+            reader.execute(f"DECLARE bunks CURSOR FOR SELECT lag(note) OVER () FROM ({query}) q")
+            reader.execute("FETCH bunks")
+            assert observer.execute(query).rowcount == 2

@@ -69,6 +69,12 @@ class CteScanOperator final : public NodeOperator<CteScanNode> {
   CteScanOperator(const CteScanNode& node, PlanExecutor& executor) : NodeOperator(node, executor) {}
 
   void start_rows() override { row_index_ = 0; }
+  void resume_rows(Decoder& state) override { row_index_ = state.read_varint(); }
+
+  bool save_state(PausedState& state) override {
+    append_varint(state.bytes, row_index_);
+    return true;
+  }
 
   bool read_next() override {
     runtime_.check_interrupts();

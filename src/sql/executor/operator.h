@@ -43,6 +43,8 @@ class Operator {
   // Appends what resume_rows() needs besides the slots, which it leaves unchanged. Returns false if
   // the query cannot pause, and then the iteration continues. Precondition: there is a current row.
   virtual bool save_state(PausedState& /*state*/) { return false; }
+  // Returns whether save_state() would append more than a pause should store.
+  [[nodiscard]] virtual bool is_state_large() const { return false; }
   // Returns whether the current row is known to be the last one.
   [[nodiscard]] virtual bool is_finished() const { return false; }
   // Replaces start_rows() in a later execution, after the slots are restored.

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <ranges>
+
 #include "common/fiber.h"
 #include "sql/executor/locked_rows.h"
 #include "sql/executor/run_plan.h"
@@ -12,78 +14,7 @@ namespace {
 
 constexpr SpoolId kStateSpoolId = 0;
 
-using SavedCtes = std::vector<std::optional<std::vector<std::string_view>>>;
-
 }  // namespace
-
-CteBuffer::CteBuffer(std::uint32_t index, PlanExecutor& executor)
-    : buffer_id_{BufferId::Kind::kCte, index},
-      source_(executor.get_plan().ctes[index].source),
-      is_repeatable_(executor.get_plan().ctes[index].is_repeatable),
-      executor_(executor),
-      rows_(executor.get_runtime()) {}
-
-bool CteBuffer::advance_source() {
-  if (is_finished_) return false;
-  check_stack_depth();
-  if (input_ == nullptr) input_ = &executor_.build_operator(*source_.plan);
-  call_unless_failed(failure_, [&] {
-    if (!std::exchange(is_started_, true)) input_->start_rows();
-    is_finished_ = !input_->read_next();
-  });
-  return !is_finished_;
-}
-
-std::optional<std::string_view> CteBuffer::read_row(std::size_t index) {
-  if (index == rows_.get_row_count()) {
-    if (is_finished_) return std::nullopt;
-    is_repeatable_ ? executor_.compute_buffer(buffer_id_, [this] { compute_row(); })
-                   : compute_row();
-    if (is_finished_) return std::nullopt;
-  }
-  return rows_.get_row(index);
-}
-
-void CteBuffer::compute_row() {
-  if (!advance_source()) return;
-  row_.clear();
-  call_unless_failed(
-      failure_, [&] { executor_.get_evaluator().append_stored_values(row_, source_.outputs); });
-  rows_.append_row(row_);
-}
-
-void CteBuffer::drain_source() {
-  while (advance_source()) {
-    executor_.get_runtime().check_interrupts();
-    // An output may fail or have a side effect.
-    for (const ExpressionPtr& output : source_.outputs) {
-      executor_.get_evaluator().evaluate_expression(*output);
-    }
-  }
-}
-
-void CteBuffer::clear() {
-  failure_ = nullptr;
-  is_started_ = false;
-  is_finished_ = false;
-  rows_.clear();
-  trim_scratch_string(row_);
-}
-
-std::optional<std::vector<std::string_view>> CteBuffer::list_rows_to_save() const {
-  if (!is_finished_) return std::nullopt;
-  std::vector<std::string_view> rows;
-  for (std::size_t size = 0; rows.size() < rows_.get_row_count();) {
-    size += 1 + rows.emplace_back(rows_.get_row(rows.size())).size();
-    if (size > kMaxSavedResultSize) return std::nullopt;
-  }
-  return rows;
-}
-
-void CteBuffer::restore_rows(const std::vector<std::string_view>& rows) {
-  for (const std::string_view row : rows) rows_.append_row(row);
-  is_finished_ = true;
-}
 
 PlanExecutor::PlanExecutor(StatementPlanPtr plan, ExecutionContext& context)
     : plan_(std::move(plan)),
@@ -111,6 +42,8 @@ PlanExecutor::PlanExecutor(StatementPlanPtr plan, ExecutionContext& context)
   output_row_ = {are_consecutive_slots ? output_leaves_.front() : output_values_.data(),
                  outputs.size()};
   root_ = &build_operator(*plan_->root.plan);
+  // The ids of spools follow the order in which operators are built.
+  for (const std::uint32_t index : plan_->pausable_cte_indexes) ctes_[index].build_source();
 }
 
 PlanExecutor::~PlanExecutor() = default;
@@ -199,10 +132,18 @@ bool PlanExecutor::save_operator_state() {
     return !subquery || subquery->can_save_result();
   };
   if (!std::ranges::all_of(subqueries_, can_save_result) || !root_->save_state(state)) return false;
+  const auto pausable_cte_indexes = std::views::reverse(plan_->pausable_cte_indexes);
+  if (!std::ranges::all_of(pausable_cte_indexes,
+                           [this](std::uint32_t index) { return ctes_[index].can_pause(); }))
+    return false;
+  for (CteBuffer& cte : ctes_) cte.copy_source_slots();
   std::string slots;
   for (const Value& value : std::span(evaluator_.get_slots(), plan_->slot_count))
     append_stored_value(slots, value);
   for (const std::function<void()>& write_spool : state.spool_writes) write_spool();
+  std::vector<std::string> cte_states(ctes_.size());
+  for (const std::uint32_t index : pausable_cte_indexes)
+    cte_states[index] = ctes_[index].save_state();
 
   // The spools may have run further subqueries.
   std::map<std::size_t, std::string> results;
@@ -210,10 +151,11 @@ bool PlanExecutor::save_operator_state() {
     if (subqueries_[index] && subqueries_[index]->has_result_to_save())
       results[index] = subqueries_[index]->encode_result();
   }
-  SavedCtes cte_rows;
-  for (const CteBuffer& cte : ctes_) cte_rows.push_back(cte.list_rows_to_save());
-  for (const std::string& part : {buffer_settings_.encode_settings(), encode_value(results),
-                                  encode_value(cte_rows), slots, state.bytes})
+  for (std::size_t index = 0; index < ctes_.size(); ++index) {
+    if (cte_states[index].empty()) cte_states[index] = ctes_[index].save_complete_rows();
+  }
+  for (const std::string& part : {buffer_settings_.encode_settings(), encode_value(results), slots,
+                                  encode_value(cte_states), state.bytes})
     deferring_sink_->append_spooled_row(kStateSpoolId, part);
   return true;
 }
@@ -225,13 +167,12 @@ void PlanExecutor::resume_operators() {
        decode_value<std::map<std::size_t, std::string_view>>(read_part())) {
     get_subquery_runner(index).restore_result(result);
   }
-  const auto cte_rows = decode_value<SavedCtes>(read_part());
-  for (std::size_t index = 0; index < ctes_.size(); ++index) {
-    if (cte_rows[index]) ctes_[index].restore_rows(*cte_rows[index]);
-  }
   std::string_view slots = read_part();
   for (Value& value : std::span(evaluator_.get_slots(), plan_->slot_count))
     read_stored_value(slots, value);
+  const auto cte_states = decode_value<std::vector<std::string_view>>(read_part());
+  for (std::size_t index = 0; index < ctes_.size(); ++index)
+    ctes_[index].restore_state(cte_states[index]);
   Decoder state(read_part());
   root_->resume_rows(state);
 }

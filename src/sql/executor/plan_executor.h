@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/executor/buffer_settings.h"
+#include "sql/executor/cte_buffer.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/foreign_key_enforcer.h"
 #include "sql/executor/locked_rows.h"
@@ -26,36 +27,6 @@ struct ResumePosition {
   // With kSavedOperatorState, those of the plan. The state itself is in a spool.
   std::vector<TableStatistics> table_statistics;
   std::uint64_t plan_hash = 0;
-};
-
-// The rows of a CTE, computed on demand.
-class CteBuffer {
- public:
-  CteBuffer(std::uint32_t index, PlanExecutor& executor);
-
-  // Returns nothing past the last row.
-  std::optional<std::string_view> read_row(std::size_t index);
-  // Runs the source to its end, without buffering the rows that remain.
-  void drain_source();
-  void clear();
-  // For a pause. Returns all rows if they are computed and small, and otherwise nothing.
-  [[nodiscard]] std::optional<std::vector<std::string_view>> list_rows_to_save() const;
-  void restore_rows(const std::vector<std::string_view>& rows);
-
- private:
-  bool advance_source();
-  void compute_row();
-
-  const BufferId buffer_id_;
-  const RowSource& source_;
-  const bool is_repeatable_;
-  PlanExecutor& executor_;
-  Operator* input_ = nullptr;
-  bool is_started_ = false;
-  bool is_finished_ = false;
-  std::exception_ptr failure_;
-  RowBuffer rows_;
-  std::string row_;
 };
 
 // The operators, slots and buffers that run one plan. It runs one execution at a time, and can be

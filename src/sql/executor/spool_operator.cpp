@@ -51,7 +51,7 @@ class SpoolOperator final : public NodeOperator<SpoolNode> {
 
   bool save_state(PausedState& state) override {
     const bool must_spool =
-        std::exchange(state.must_spool_input, false) ||
+        std::exchange(state.must_spool_input, false) || input_.is_state_large() ||
         (state.has_large_subquery_result && !node_.is_limited && !node_.has_side_effects);
     const bool resumes_input = !must_spool && node_.is_optional && !is_reading_spool_;
     append_encoded(state.bytes, resumes_input);
@@ -85,6 +85,7 @@ class SpoolOperator final : public NodeOperator<SpoolNode> {
   // Returns false if the input has too many rows, or fails. The query may never read that far.
   bool buffer_input() {
     constexpr std::size_t kMaxBufferedSize = std::size_t{1} << 20;
+    if (is_input_finished_) return true;
     const std::string current_row = encode_row();
     try {
       for (std::size_t size = 0; size <= kMaxBufferedSize;) {

@@ -9,9 +9,6 @@
 
 namespace holdfast::sql {
 
-// Each pause stores the results of subqueries and CTEs again, so it omits larger ones.
-inline constexpr std::size_t kMaxSavedResultSize = std::size_t{64} << 10;
-
 // Calls `function` and records its error in `failure`, or throws the recorded error again. An error
 // guard (planner/prefilters.h) continues after an error, and must not then read a partial result.
 template <typename Function>

@@ -14,6 +14,9 @@ struct RowRange {
   std::int64_t end = 0;
 };
 
+// The row count of a partition that is read lazily. The sum of two indexes does not overflow.
+constexpr std::int64_t kUnknownPartitionSize = std::int64_t{1} << 61;
+
 // A row and its neighbourhood in its partition.
 struct WindowPosition {
   std::int64_t row_index = 0;
@@ -25,13 +28,16 @@ struct WindowPosition {
 // Computes one call for the rows of a partition, in order.
 class WindowFunction {
  public:
-  // `load_row` puts the partition's row with the given index into the slots.
+  // `load_row` puts the partition's row with the given index into the slots. `count_rows` returns
+  // the partition's row count or its argument, whichever is less.
   WindowFunction(const WindowCall& call, Evaluator& evaluator,
-                 std::function<void(std::int64_t)> load_row)
+                 std::function<void(std::int64_t)> load_row,
+                 std::function<std::int64_t(std::int64_t)> count_rows)
       : call_(call),
         evaluator_(evaluator),
         runtime_(evaluator.get_runtime()),
         load_row_(std::move(load_row)),
+        count_rows_(std::move(count_rows)),
         argument_rows_(runtime_),
         arguments_(call.aggregate ? call.aggregate->arguments.size() : 0) {}
 
@@ -42,6 +48,29 @@ class WindowFunction {
 
   void store_result(const WindowPosition& position) {
     evaluator_.get_slots()[call_.result_slot] = compute_result(position);
+  }
+
+  [[nodiscard]] bool reads_rows() const {
+    return call_.kind != Kind::kRowNumber && call_.kind != Kind::kRank &&
+           call_.kind != Kind::kDenseRank;
+  }
+  [[nodiscard]] bool is_state_large() const { return argument_rows_.is_too_large_to_save(); }
+
+  // A later execution accumulates the saved arguments again.
+  void save_state(std::string& state) const {
+    std::string bucket_count;
+    if (bucket_count_) append_stored_value(bucket_count, *bucket_count_);
+    append_encoded(state, std::pair(start_offset_, end_offset_));
+    append_encoded(state, bucket_count);
+    argument_rows_.save_rows(state);
+  }
+
+  void restore_state(Decoder& state) {
+    std::tie(start_offset_, end_offset_) =
+        state.read_value<std::pair<std::int64_t, std::int64_t>>();
+    auto bucket_count = state.read_value<std::string_view>();
+    if (!bucket_count.empty()) bucket_count_ = read_stored_value(bucket_count);
+    argument_rows_.restore_rows(state);
   }
 
   void clear_partition() {
@@ -124,8 +153,13 @@ class WindowFunction {
 
   // Returns the first argument of the row, or NULL if the row is outside `range`.
   Value read_value(std::int64_t row_index, RowRange range) {
-    return row_index < range.begin || row_index >= range.end ? Value()
-                                                             : evaluate_argument(0, row_index);
+    return row_index >= range.begin && row_index < range.end && has_row(row_index)
+               ? evaluate_argument(0, row_index)
+               : Value();
+  }
+
+  bool has_row(std::int64_t row_index) {
+    return row_index >= 0 && count_rows_(row_index + 1) > row_index;
   }
 
   Value compute_result(const WindowPosition& position) {
@@ -136,7 +170,7 @@ class WindowFunction {
     const RowRange frame = locate_frame(position);
     switch (call_.kind) {
       case Kind::kAggregate:
-        return aggregate_frame(frame);
+        return aggregate_frame({count_rows_(frame.begin), count_rows_(frame.end)});
       case Kind::kRowNumber:
         return Value::from_integer(position.row_index + 1);
       case Kind::kRank:
@@ -144,9 +178,9 @@ class WindowFunction {
       case Kind::kDenseRank:
         return Value::from_integer(position.peer_group_number);
       case Kind::kPercentRank:
-        return divide(position.peers.begin, position.row_count - 1);
+        return divide(position.peers.begin, count_rows_(position.row_count) - 1);
       case Kind::kCumulativeDistribution:
-        return divide(position.peers.end, position.row_count);
+        return divide(count_rows_(position.peers.end), count_rows_(position.row_count));
       case Kind::kNtile:
         return compute_bucket(position);
       case Kind::kLag:
@@ -156,7 +190,7 @@ class WindowFunction {
       case Kind::kFirstValue:
         return read_value(frame.begin, frame);
       case Kind::kLastValue:
-        return read_value(frame.end - 1, frame);
+        return read_value(count_rows_(frame.end) - 1, frame);
       case Kind::kNthValue:
         return read_nth_value(position, frame);
     }
@@ -172,8 +206,9 @@ class WindowFunction {
                       "argument of ntile must be greater than zero");
     }
     // The first buckets hold one more row than the others.
-    const std::int64_t small_size = position.row_count / bucket_count;
-    const std::int64_t large_count = position.row_count % bucket_count;
+    const std::int64_t row_count = count_rows_(position.row_count);
+    const std::int64_t small_size = row_count / bucket_count;
+    const std::int64_t large_count = row_count % bucket_count;
     const std::int64_t index = position.row_index;
     return Value::from_integer(1 + (index < large_count * (small_size + 1)
                                         ? index / (small_size + 1)
@@ -184,8 +219,7 @@ class WindowFunction {
     const Value offset = evaluate_argument(1, position.row_index);
     if (offset.is_null()) return {};
     const std::int64_t index = position.row_index + sign * offset.get_integer();
-    return index < 0 || index >= position.row_count ? evaluate_argument(2, position.row_index)
-                                                    : evaluate_argument(0, index);
+    return has_row(index) ? evaluate_argument(0, index) : evaluate_argument(2, position.row_index);
   }
 
   Value read_nth_value(const WindowPosition& position, RowRange frame) {
@@ -226,6 +260,7 @@ class WindowFunction {
   Evaluator& evaluator_;
   StatementRuntime& runtime_;
   std::function<void(std::int64_t)> load_row_;
+  std::function<std::int64_t(std::int64_t)> count_rows_;
   std::optional<Value> bucket_count_;
   std::int64_t start_offset_ = 0;
   std::int64_t end_offset_ = 0;
@@ -247,7 +282,9 @@ class WindowOperator final : public NodeOperator<WindowNode> {
         peer_group_ends_(runtime_) {
     functions_.reserve(node.calls.size());
     for (const WindowCall& call : node.calls) {
-      functions_.emplace_back(call, evaluator_, [this](std::int64_t index) { load_row(index); });
+      functions_.emplace_back(
+          call, evaluator_, [this](std::int64_t index) { load_row(index); },
+          [this](std::int64_t max_count) { return count_rows(max_count); });
     }
   }
 
@@ -255,7 +292,41 @@ class WindowOperator final : public NodeOperator<WindowNode> {
     finish_execution();
     for (WindowFunction& function : functions_) function.evaluate_frame_offsets();
     input_.start_rows();
+    if (node_.is_lazy) return start_lazy_partition(-1);
     if (input_.read_next()) pending_row_ = encode_row();
+  }
+
+  [[nodiscard]] bool is_state_large() const override {
+    // Otherwise only the current row is buffered, which the slots have too.
+    return reads_rows() && (rows_.is_too_large_to_save() ||
+                            std::ranges::any_of(functions_, &WindowFunction::is_state_large));
+  }
+
+  // Precondition: WindowNode::is_lazy.
+  bool save_state(PausedState& state) override {
+    append_encoded(state.bytes, std::pair(position_.row_index, first_row_index_));
+    append_encoded(state.bytes, is_input_finished_);
+    rows_.save_rows(state.bytes);
+    for (const WindowFunction& function : functions_) function.save_state(state.bytes);
+    if (is_input_finished_) return true;
+    load_last_row();
+    const bool is_saved = input_.save_state(state);
+    reload_row(position_.row_index);
+    return is_saved;
+  }
+
+  void resume_rows(Decoder& state) override {
+    const auto [row_index, first_row_index] =
+        state.read_value<std::pair<std::int64_t, std::int64_t>>();
+    start_lazy_partition(row_index);
+    first_row_index_ = first_row_index;
+    is_input_finished_ = state.read_value<bool>();
+    rows_.restore_rows(state);
+    for (WindowFunction& function : functions_) function.restore_state(state);
+    if (is_input_finished_) return;
+    load_last_row();
+    input_.resume_rows(state);
+    reload_row(row_index);
   }
 
   bool read_next() override {
@@ -264,6 +335,7 @@ class WindowOperator final : public NodeOperator<WindowNode> {
       read_partition();
     }
     runtime_.check_interrupts();
+    if (node_.is_lazy && count_rows(position_.row_index + 1) == position_.row_index) return false;
     if (position_.row_index == position_.peers.end) {
       position_.peers = {position_.row_index,
                          peer_group_ends_[static_cast<std::size_t>(position_.peer_group_number++)]};
@@ -283,7 +355,48 @@ class WindowOperator final : public NodeOperator<WindowNode> {
  private:
   void load_row(std::int64_t index) {
     if (std::exchange(loaded_row_index_, index) == index) return;
-    restore_slots(rows_.get_row(static_cast<std::size_t>(index)), slots_, node_.kept_slots);
+    restore_slots(rows_.get_row(static_cast<std::size_t>(index - first_row_index_)), slots_,
+                  node_.kept_slots);
+  }
+
+  void reload_row(std::int64_t index) {
+    loaded_row_index_.reset();
+    load_row(index);
+  }
+
+  // The input continues from the slots of that row.
+  void load_last_row() {
+    if (rows_.get_row_count() > 0) reload_row(get_read_row_count() - 1);
+  }
+
+  [[nodiscard]] std::int64_t get_read_row_count() const {
+    return first_row_index_ + static_cast<std::int64_t>(rows_.get_row_count());
+  }
+
+  [[nodiscard]] bool reads_rows() const {
+    return std::ranges::any_of(functions_, &WindowFunction::reads_rows);
+  }
+
+  // Without keys, all rows are peers.
+  void start_lazy_partition(std::int64_t row_index) {
+    position_ = {row_index, kUnknownPartitionSize, {0, kUnknownPartitionSize}, 1};
+    is_input_finished_ = false;
+  }
+
+  // Reads the input until the partition has `max_count` rows. Returns how many of those exist.
+  std::int64_t count_rows(std::int64_t max_count) {
+    while (node_.is_lazy && !is_input_finished_ && get_read_row_count() < max_count) {
+      load_last_row();
+      loaded_row_index_.reset();
+      is_input_finished_ = !input_.read_next();
+      if (is_input_finished_) break;
+      if (!reads_rows()) {
+        first_row_index_ = get_read_row_count();
+        rows_.clear();
+      }
+      rows_.append_row(encode_row());
+    }
+    return std::min(max_count, get_read_row_count());
   }
 
   const std::string& encode_row() {
@@ -300,6 +413,7 @@ class WindowOperator final : public NodeOperator<WindowNode> {
 
   void clear_partition() {
     position_ = {};
+    first_row_index_ = 0;
     rows_.clear();
     peer_group_ends_.clear();
     for (WindowFunction& function : functions_) function.clear_partition();
@@ -329,6 +443,8 @@ class WindowOperator final : public NodeOperator<WindowNode> {
   Operator& input_;
   std::vector<WindowFunction> functions_;
   RowBuffer rows_;
+  std::int64_t first_row_index_ = 0;  // Of `rows_`. A lazy window drops rows that no call reads.
+  bool is_input_finished_ = false;    // For a lazy window.
   ChunkedVector<std::int64_t> peer_group_ends_;
   WindowPosition position_;
   std::optional<std::int64_t> loaded_row_index_;

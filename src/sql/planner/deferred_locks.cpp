@@ -86,8 +86,10 @@ bool can_save_state(const PlanNode& node) {
     return join->unbuffered_probe_count == 0 && join->kind != JoinKind::kRight &&
            join->kind != JoinKind::kFull && join->kind != JoinKind::kRightSemi;
   }
-  return is_any_node<ScanNode, ValuesNode, FilterNode, ProjectNode, NestedLoopNode, LimitNode,
-                     AppendNode, LockRowsNode>(node);
+  if (const auto* window = std::get_if<WindowNode>(&node.operation))
+    return window->partition_keys.empty() && window->order_keys.empty();
+  return is_any_node<CteScanNode, ScanNode, ValuesNode, FilterNode, ProjectNode, NestedLoopNode,
+                     LimitNode, AppendNode, LockRowsNode>(node);
 }
 
 bool is_blocking_node(const PlanNode& node) {

@@ -255,6 +255,8 @@ struct WindowNode {
   std::vector<TypedSlot> order_keys;
   std::vector<WindowCall> calls;
   std::vector<Slot> kept_slots;  // Includes the keys and the slots that the calls read.
+  // There are no keys, and an input row is read only once a result needs it.
+  bool is_lazy = false;
 };
 
 // A plan with the expressions that form each of its rows.
@@ -329,7 +331,8 @@ struct LockRowsNode {
 struct SpoolNode {
   PlanPtr input;
   std::vector<Slot> kept_slots;
-  // The input saves its own state, unless the LockRowsNode above asks for the rows.
+  // The input saves its own state, unless that is large or the LockRowsNode above asks for the
+  // rows.
   bool is_optional = false;
   // A LimitNode above may end the query long before the input has computed its last row.
   bool is_limited = false;
@@ -416,7 +419,8 @@ struct CtePlan {
   RowSource source;  // The plan is null if the CTE is unused or was inlined.
   // It runs to its end exactly once, at the latest after the root has ended.
   bool is_data_modifying = false;
-  bool is_repeatable = true;  // As in SubqueryPlan.
+  bool is_repeatable = true;       // As in SubqueryPlan.
+  std::vector<Slot> source_slots;  // Those that `source` writes. Empty if the CTE is correlated.
 };
 
 struct TableLock {
@@ -455,6 +459,8 @@ struct StatementPlan {
   std::optional<std::vector<ResultColumn>> columns;
   std::vector<SubqueryPlan> subqueries;  // An element that no expression uses has a null plan.
   std::vector<CtePlan> ctes;
+  // The CTEs whose rows and operators a pause saves, each after those that it reads.
+  std::vector<std::uint32_t> pausable_cte_indexes;
   Slot slot_count = 0;
   std::uint32_t cache_count = 0;
 

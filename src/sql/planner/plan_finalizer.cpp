@@ -33,6 +33,13 @@ bool is_index_only(const ScanNode& scan) {
   });
 }
 
+// Returns whether `node`, if it can save its state, might as well be under a spool.
+bool has_buffer(const PlanNode& node) {
+  return std::holds_alternative<HashJoinNode>(node.operation) ||
+         std::holds_alternative<WindowNode>(node.operation) ||
+         std::holds_alternative<CteScanNode>(node.operation);
+}
+
 // Visits consumers before producers, so that a producer knows which of its slots are read.
 class Finalizer {
  public:
@@ -51,12 +58,20 @@ class Finalizer {
     const Position start = get_position();
     RowSource source = plan_source(*cte.query, kAllRows);
     const bool was_in_write = std::exchange(is_in_write_, is_in_write_ || cte.query->has_write());
-    const Effects effects = finalize_nested_source(source, *cte.query);
-    has_unrepeatable_buffer_ |= !effects.is_repeatable();
+    // An uncorrelated CTE starts once, and any reader may stop early.
+    const bool is_pausable = state_.is_pausable_select && !cte.is_correlated;
+    const Effects effects = finalize_nested_source(
+        source, *cte.query,
+        {.is_pausable = is_pausable, .is_limited = is_pausable, .is_restarted = !is_pausable});
+    cte_effects_[cte.index] = effects;
+    if (is_pausable && !effects.is_repeatable()) plan_.pausable_cte_indexes.push_back(cte.index);
     is_in_write_ = was_in_write;
     plan_.ctes[cte.index] = {cte.name, std::move(source), cte.query->has_write(),
                              effects.is_repeatable()};
-    if (!cte.is_correlated) discard_accesses(start);
+    if (cte.is_correlated) return;
+    const SlotSet slots = get_writes(start);
+    plan_.ctes[cte.index].source_slots.assign(slots.begin(), slots.end());
+    discard_accesses(start);
   }
 
   [[nodiscard]] std::optional<std::uint64_t> compute_pausable_plan_hash() {
@@ -160,8 +175,8 @@ class Finalizer {
     return {std::move(plan), query.outputs};
   }
 
-  Effects finalize_nested_source(RowSource& source, const BoundQuery& query) {
-    return finalize_in_context({.is_restarted = true}, [&] {
+  Effects finalize_nested_source(RowSource& source, const BoundQuery& query, Context context) {
+    return finalize_in_context(context, [&] {
       effects_.is_volatile = query.is_volatile;
       finalize_source(source);
     });
@@ -176,7 +191,8 @@ class Finalizer {
       plan.source = plan_source(*subquery.query, is_exists ? 1 : kAllRows);
       if (is_exists) plan.source.outputs.clear();
       const bool was_caching = std::exchange(is_caching_, true);
-      const Effects effects = finalize_nested_source(plan.source, *subquery.query);
+      const Effects effects =
+          finalize_nested_source(plan.source, *subquery.query, {.is_restarted = true});
       subquery_effects_[call.index] = effects;
       plan.is_repeatable = effects.is_repeatable();
       is_caching_ = was_caching;
@@ -246,21 +262,38 @@ class Finalizer {
     }
     if (!context_.is_pausable) return finalize_operation(plan);
     plan = separate_generator_input(plan);
-    if (can_save_state(*plan) && !std::holds_alternative<HashJoinNode>(plan->operation))
-      return finalize_operation(plan);
+    if (can_save_state(*plan) && !has_buffer(*plan)) return finalize_operation(plan);
 
     const Position start = get_position();
     const bool had_deferred_effects = effects_.has_deferred_effects;
     Context context = context_;
     context.is_pausable = can_save_state(*plan);
     const Effects effects = finalize_in_context(context, [&] { finalize_operation(plan); });
-    // A resumed hash join builds its table again, which only a side effect or a LIMIT justifies.
-    if (context.is_pausable && std::get<HashJoinNode>(plan->operation).is_inner_repeatable &&
-        (context.is_limited || effects.has_deferred_effects || effects.is_volatile)) {
+    if (context.is_pausable && is_worth_resuming(*plan, effects)) {
+      // Its state may grow with each row.
+      if (std::holds_alternative<WindowNode>(plan->operation))
+        add_spool(plan, start, {.is_optional = true, .has_side_effects = true});
       return;
     }
     effects_.has_deferred_effects = had_deferred_effects;
-    add_spool(plan, start, {.has_side_effects = effects.has_side_effects()});
+    add_spool(plan, start, {.has_side_effects = has_later_side_effects(*plan, effects)});
+  }
+
+  // Returns whether the rows of `node` after its first one have side effects. It was finalized last.
+  [[nodiscard]] bool has_later_side_effects(const PlanNode& node, const Effects& effects) const {
+    if (std::holds_alternative<GenerateNode>(node.operation)) return false;
+    const auto* join = std::get_if<HashJoinNode>(&node.operation);
+    return join != nullptr && join->unbuffered_probe_count == 0 ? has_probe_side_effects_ : effects.has_side_effects();
+  }
+
+  // Precondition: has_buffer(node), and `effects` are those of its subtree.
+  [[nodiscard]] bool is_worth_resuming(const PlanNode& node, const Effects& effects) const {
+    // A resumed hash join builds its table again, which only a side effect or a LIMIT justifies.
+    if (const auto* join = std::get_if<HashJoinNode>(&node.operation))
+      return join->is_inner_repeatable &&
+             (context_.is_limited || effects.has_deferred_effects || effects.is_volatile);
+    const auto* window = std::get_if<WindowNode>(&node.operation);
+    return effects.has_deferred_effects && (window == nullptr || window->is_lazy);
   }
 
   // `plan` was finalized since `start`.
@@ -385,14 +418,16 @@ class Finalizer {
     const Position start = get_position();
     Context context = context_;
     context.is_restarted |= !node.has_single_outer_row;
-    finalize_in_context(context, [&] { finalize_input(node.inner); });
+    const Effects inner_effects = finalize_in_context(context, [&] { finalize_input(node.inner); });
+    // A spool stores only the rows of the current start.
+    effects_.has_deferred_effects |= inner_effects.has_side_effects() && !node.has_single_outer_row;
     node.inner_slots = get_kept_slots(start, consumer);
     finalize_input(node.outer);
   }
 
   void finalize_node(HashJoinNode& node) {
     node.hash_table_index = hash_table_count_++;
-    finalize_expression(node.condition);
+    const Effects condition_effects = finalize_in_context(context_, [&] { finalize_expression(node.condition); });
     const Position consumer = get_position();
     const bool is_restarted = context_.is_restarted || node.unbuffered_probe_count > 0;
     const Effects inner_effects = finalize_in_context({.is_restarted = is_restarted}, [&] {
@@ -402,8 +437,11 @@ class Finalizer {
     node.inner_slots = get_kept_slots(consumer, consumer);
     node.is_inner_reusable = !has_outer_reads(consumer);
     const Position outer_start = get_position();
+    const Effects outer_effects = finalize_in_context(context_, [&] {
     for (ExpressionPtr& key : node.outer_keys) finalize_expression(key);
     finalize_input(node.outer);
+    });
+    has_probe_side_effects_ = condition_effects.has_side_effects() || outer_effects.has_side_effects();
     node.outer_slots = get_kept_slots(outer_start, consumer);
     node.is_inner_repeatable = inner_effects.is_repeatable();
     has_unrepeatable_buffer_ |= is_restarted && node.is_inner_reusable && !node.is_inner_repeatable;
@@ -463,7 +501,9 @@ class Finalizer {
     SlotSet key_slots;
     for (const TypedSlot& key : node.partition_keys) key_slots.insert(key.slot);
     for (const TypedSlot& key : node.order_keys) key_slots.insert(key.slot);
-    node.kept_slots = finalize_buffered_input(node.input, key_slots);
+    const Effects effects = finalize_in_context(
+        context_, [&] { node.kept_slots = finalize_buffered_input(node.input, key_slots); });
+    node.is_lazy = state_.is_pausable_select && key_slots.empty() && effects.has_side_effects();
   }
 
   void finalize_node(AppendNode& node) {
@@ -474,7 +514,10 @@ class Finalizer {
       node.slots.erase(node.slots.begin() + offset);
       for (RowSource& input : node.inputs) input.outputs.erase(input.outputs.begin() + offset);
     }
-    for (RowSource& input : node.inputs) finalize_source(input);
+    for (RowSource& input : node.inputs) {
+      const Effects effects = finalize_in_context(context_, [&] { finalize_source(input); });
+      effects_.has_deferred_effects |= effects.has_side_effects() && &input != &node.inputs.front();
+    }
     record_writes(node.slots);
   }
 
@@ -497,6 +540,7 @@ class Finalizer {
       reads_.push_back(cte.dependency_slot);
     } else {
       finalize_cte(cte);
+      effects_.add_effects(cte_effects_[cte.index]);
     }
     record_writes(node.slots);
   }
@@ -564,7 +608,9 @@ class Finalizer {
   Context context_{.is_pausable = state_.is_pausable_select};
   Effects effects_;  // Since the innermost finalize_in_context() began.
   std::map<std::uint32_t, Effects> subquery_effects_;
-  // A resumed execution would compute other rows for a CTE or a hash table that is read again.
+  std::map<std::uint32_t, Effects> cte_effects_;
+  bool has_probe_side_effects_ = false;  // Of the hash join that was finalized last.
+  // A resumed execution would compute other rows for a hash table that is read again.
   bool has_unrepeatable_buffer_ = false;
   Digest digest_;
   bool is_caching_ = true;

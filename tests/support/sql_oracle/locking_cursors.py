@@ -57,7 +57,7 @@ def make_locking_query(random, locking_clause, conditions=CONDITIONS):
     )
 
 
-def make_query(random, locking_clause):
+def make_query(random, locking_clause, has_small_rows):
     query = make_locking_query(random, locking_clause)
     joins = f"{make_join(random, 'free', 1)} {make_join(random, 'free', 2)}"
     # The order of the calls in two inputs depends on the plan.
@@ -72,6 +72,9 @@ def make_query(random, locking_clause):
             f"SELECT * FROM ({query}) free UNION ALL SELECT * FROM ({second_query}) other",
             f"SELECT free.id, coach.id FROM coach, LATERAL ({coach_seats} LIMIT 3) free",
             f"SELECT ({coach_seats} LIMIT 1) FROM coach WHERE id < 3",
+            f"SELECT id, row_number() OVER () > 0 FROM ({query}) free",
+            # A pause saves only 64 KiB of the rows of a WITH query.
+            *[f"WITH free AS ({query}) TABLE free UNION ALL TABLE free"] * has_small_rows,
         ]
     )
 
@@ -85,9 +88,10 @@ def check_cursor(random, reader, observer, change_primary):
     isolation_level = random.choice(["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
     # Otherwise two-phase locking locks what the query scans, and excludes the observer's inserts.
     wait_action = "SKIP LOCKED" if isolation_level == "SERIALIZABLE" else ""
-    query = make_query(random, f"FOR UPDATE OF seat {wait_action}")
+    note_size = random.choice([1, 1, 1, 100_000])
+    query = make_query(random, f"FOR UPDATE OF seat {wait_action}", has_small_rows=note_size == 1)
     plan_changes = PLAN_CHANGES[isolation_level == "SERIALIZABLE" :]
-    observer.execute(SCHEMA.format(note_size=random.choice([1, 1, 1, 100_000])))
+    observer.execute(SCHEMA.format(note_size=note_size))
     expected_rows = observer.execute(query).fetchall()
     observer.execute("SELECT setval('calls', 1, false)")
     rows = []
