@@ -168,6 +168,7 @@ class DataAccess {
   // Like lock_key(), but stays in the queue only briefly at a time, so that later requests pass.
   // The attempts grow longer until they outlast the usual holder. The lock is provisional: the
   // caller releases it, after a lock_key() if it is to last. For the write thread.
+  // Precondition: the session has a lock on `key`.
   void lock_key_with_backoff(TreeId space, std::string_view key, LockMode mode,
                              absl::FunctionRef<void()> prepare_attempt);
   // Also removes a queue entry. A restarted statement may inherit either. For the write thread.

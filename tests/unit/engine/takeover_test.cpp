@@ -315,6 +315,24 @@ TEST_F(TakeoverTest, FailsOnlyARunningStepThatOutlastsSeveralSilentPrimaries) {
   EXPECT_EQ(read_owner(), make_owner_result("ab"));
 }
 
+TEST_F(TakeoverTest, CountsNoStallForConcurrentDdlThatWaitsForAWriter) {
+  for (const std::string statement :
+       {"CREATE INDEX CONCURRENTLY by_owner ON seats (owner)", "DROP INDEX CONCURRENTLY by_owner"}) {
+    first.run_query("BEGIN;" + make_update("a"));
+    EXPECT_EQ(second.run_query(statement), "(waiting)");
+    for (unsigned count = 0; count <= kMaxStallCount; ++count) {
+      pair.loop.run_for(1s);
+      pair.take_over(EpochKind::kTakeoverAfterSilence);
+      EXPECT_EQ(pair.get_primary().get_max_stall_count(), 0U) << statement;
+    }
+    EXPECT_EQ(reader.run_query("UPDATE seats SET owner = 'b' WHERE id = 2"), "C:UPDATE 1|Z:I");
+    first.run_query("COMMIT");
+    pair.loop.run_for(1s);
+    EXPECT_TRUE(second.wait_for_result().ends_with("INDEX|Z:I")) << statement;
+    EXPECT_TRUE(pair.are_digests_equal());
+  }
+}
+
 TEST_F(TakeoverTest, EndsAClosedSessionOnceItsCommitIsDecided) {
   pair.is_publication_enabled = false;
   EXPECT_EQ(first.run_query(make_update("a")), "(waiting)");
