@@ -13,6 +13,6 @@ because an old snapshot cannot read a newer index or a rewritten table.
 
 **Cost.** Each write of such a transaction repeats the comparison.
 
-**Still open.** COPY and DDL treat every table as written. A cascade into a table with any newer definition gives 40001.
+COPY and cascades make the same comparison. DDL treats every table as written.
 
 **Test.** `tests/sql/test_concurrent_definitions.py`.

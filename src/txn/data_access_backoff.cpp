@@ -55,7 +55,9 @@ void DataAccess::lock_key_with_backoff(TreeId space, std::string_view key, LockM
     if (lock_timeout_ != Duration::zero() && wait_time >= lock_timeout_) throw_lock_timeout();
     // Followers must know that the session waits. This inactive waiter delays only requests that
     // also conflict with the caller's lock.
-    manager_.locks.reserve_queue_position(session_id_, {space, LockMode::kAccessShare, LockScope::kTransaction, request.target, kProvisionalNumber});
+    manager_.locks.reserve_queue_position(
+        session_id_, {space, LockMode::kAccessShare, LockScope::kTransaction, request.target,
+                      kProvisionalNumber});
     sleep_for(kAttemptInterval);
     manager_.locks.cancel_wait(session_id_);
   }

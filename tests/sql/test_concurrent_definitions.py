@@ -8,9 +8,10 @@ from postgres_tools import query_value
 SCHEMA = """CREATE SCHEMA rail; GRANT USAGE ON SCHEMA rail TO app;
     CREATE TYPE rail.class AS ENUM ('first', 'second');
     CREATE TABLE rail.trips (id int PRIMARY KEY, origin text);
-    CREATE TABLE rail.bookings (seat int, trip_id int REFERENCES rail.trips, class rail.class);
+    CREATE TABLE rail.bookings (
+        seat int, trip_id int REFERENCES rail.trips ON DELETE CASCADE, class rail.class);
     CREATE TABLE rail.reports (id int);
-    GRANT INSERT ON rail.bookings TO app;
+    GRANT INSERT ON rail.bookings TO app; GRANT ALL ON rail.trips TO app;
     INSERT INTO rail.trips VALUES (1)"""
 INSERT_BOOKING = "INSERT INTO bookings VALUES (7, 1, 'first')"
 
@@ -59,9 +60,32 @@ def test_write_succeeds_after_unrelated_ddl(sessions, statement):
     assert query_value(admin, "SELECT holdfast_check_table('rail.bookings')") == 1
 
 
-def test_copy_succeeds_after_an_unrelated_grant(sessions):
+@pytest.mark.parametrize(
+    "statement, sqlstate",
+    [
+        ("COMMENT ON TABLE rail.bookings IS 'sold seats'", None),
+        ("ALTER TYPE rail.class ADD VALUE 'sleeper'", None),
+        ("CREATE INDEX ON rail.bookings (seat)", "40001"),
+    ],
+)
+def test_cascade_fails_only_after_ddl_that_concerns_it(sessions, statement, sqlstate):
     admin, app = sessions
-    admin.execute("GRANT DELETE ON rail.reports TO app")
+    app.execute(INSERT_BOOKING + "; COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    admin.execute(statement)
+    try:
+        app.execute("DELETE FROM trips")
+    except psycopg.Error as error:
+        assert error.sqlstate == sqlstate
+    else:
+        assert sqlstate is None
+
+
+@pytest.mark.parametrize(
+    "statement", ["GRANT DELETE ON rail.reports TO app", "CREATE INDEX ON rail.trips (origin)"]
+)
+def test_copy_succeeds_after_unrelated_ddl(sessions, statement):
+    admin, app = sessions
+    admin.execute(statement)
     with app.cursor().copy("COPY bookings (seat) FROM STDIN") as copy:
         copy.write("7\n")
 

@@ -282,15 +282,15 @@ void throw_concurrent_change(std::string_view description) {
 }
 
 void read_catalog_under_locks(ExecutionContext& context,
-                              const std::function<void(CatalogReader&)>& read_and_lock) {
+                              const std::function<void(CatalogReader&)>& read_and_lock,
+                              absl::FunctionRef<bool(ObjectId)> is_written) {
   while (true) {
     CatalogReader catalog(context);
     read_and_lock(catalog);
     context.access.refresh_snapshot();
     if (catalog.get_read_set().is_current(context.access, ReadMode::kLatest)) return;
     if (context.concurrency_mode == ConcurrencyMode::kTransactionSnapshot) {
-      if (has_only_harmless_changes(catalog.get_read_set(), context, [](ObjectId) { return true; }))
-        return;
+      if (has_only_harmless_changes(catalog.get_read_set(), context, is_written)) return;
       throw_concurrent_change("a table definition");
     }
   }

@@ -174,8 +174,10 @@ bool lock_table(DataAccess& access, ObjectId table_id, LockMode mode,
                 WaitPolicy policy = WaitPolicy::kWait);
 
 // Calls `read_and_lock`, which looks up tables and locks them, until what it read is the latest
-// catalog. Under a transaction snapshot it throws 40001 instead of repeating.
+// catalog. Under a transaction snapshot it throws 40001 instead of repeating, unless
+// has_only_harmless_changes() with `is_written`.
 void read_catalog_under_locks(ExecutionContext& context,
-                              const std::function<void(CatalogReader&)>& read_and_lock);
+                              const std::function<void(CatalogReader&)>& read_and_lock,
+                              absl::FunctionRef<bool(ObjectId)> is_written);
 
 }  // namespace holdfast::sql

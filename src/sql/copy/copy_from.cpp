@@ -302,11 +302,15 @@ class PieceLoader {
 
 WritePlanPtr open_table(const ast::CopyFrom& statement, ExecutionContext& context) {
   WritePlanPtr plan;
-  read_catalog_under_locks(context, [&](CatalogReader& catalog) {
+  const auto read_and_lock = [&](CatalogReader& catalog) {
     const TablePtr table = resolve_table(statement, catalog, context);
     plan = bind_write_plan(table, {get_function_registry(), catalog, context});
     lock_table(context.access, table->id, LockMode::kRowExclusive);
-  });
+  };
+  read_catalog_under_locks(context, read_and_lock,
+                           [&](ObjectId id) { return id == plan->table->id; });
+  // A REVOKE may have committed during the wait for the lock.
+  check_any_privilege(context, plan->table->id, kInsertPrivilege);
   return plan;
 }
 

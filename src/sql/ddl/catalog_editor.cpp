@@ -46,9 +46,10 @@ CatalogReader& CatalogEditor::open_reader() {
 void CatalogEditor::bind_under_locks(
     const std::function<void(const BindingContext&)>& bind_and_lock) {
   flush_changes();
-  read_catalog_under_locks(context_, [&](CatalogReader& catalog) {
+  const auto use_catalog = [&](CatalogReader& catalog) {
     bind_and_lock({get_function_registry(), catalog, context_, nullptr, parameters_});
-  });
+  };
+  read_catalog_under_locks(context_, use_catalog, [](ObjectId) { return true; });
 }
 
 std::optional<RelationEntry> CatalogEditor::lock_relation(const ast::RelationName& name,

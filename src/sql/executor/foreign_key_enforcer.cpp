@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/encoding.h"
+#include "sql/catalog/harmless_changes.h"
 #include "sql/catalog/standard_functions.h"
 #include "sql/executor/constraint_errors.h"
 #include "sql/executor/foreign_key_lookup.h"
@@ -66,6 +67,14 @@ Value cast_for_assignment(const Value& value, TypeId source_type, const ColumnDe
           ? cast->function->evaluate({&value, 1}, {{&source_type, 1}, column.type_id, &context})
           : value;
   return apply_type_modifier(column.type_id, column.type_modifier, cast_value);
+}
+
+// An action writes by the latest definition, and its transaction reads by that of its snapshot.
+void check_snapshot_definition(ObjectId table_id, const ExecutionContext& context) {
+  CatalogReader catalog(context.access, ReadMode::kSnapshot);
+  if (!catalog.find_table(table_id) ||
+      !has_only_harmless_changes(catalog.get_read_set(), context, [](ObjectId) { return true; }))
+    throw_concurrent_definition_change();
 }
 
 [[noreturn]] void throw_missing_referenced_row(const TableDefinition& table,
@@ -286,9 +295,8 @@ void ForeignKeyEnforcer::run_action(const ForeignKeyCheck& check) {
       DataAccess& access = runtime_.get_access();
       if (access.has_changed_since_snapshot(writable->table.tree_id, scanner.get_row_key()))
         throw_concurrent_row_change(false);
-      // The transaction reads the table by the definition of its snapshot.
       if (!has_written && !writable->referencing->read_set.is_current(access, ReadMode::kSnapshot))
-        throw_concurrent_definition_change();
+        check_snapshot_definition(writable->table.id, runtime_.get_context());
     }
     if (deletes_rows) {
       writer.delete_row(scanner.get_row_key(), scanner.get_row());

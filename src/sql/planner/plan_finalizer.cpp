@@ -279,11 +279,13 @@ class Finalizer {
     add_spool(plan, start, {.has_side_effects = has_later_side_effects(*plan, effects)});
   }
 
-  // Returns whether the rows of `node` after its first one have side effects. It was finalized last.
+  // Returns whether the rows of `node` after its first one have side effects. It was finalized
+  // last.
   [[nodiscard]] bool has_later_side_effects(const PlanNode& node, const Effects& effects) const {
     if (std::holds_alternative<GenerateNode>(node.operation)) return false;
     const auto* join = std::get_if<HashJoinNode>(&node.operation);
-    return join != nullptr && join->unbuffered_probe_count == 0 ? has_probe_side_effects_ : effects.has_side_effects();
+    return join != nullptr && join->unbuffered_probe_count == 0 ? has_probe_side_effects_
+                                                                : effects.has_side_effects();
   }
 
   // Precondition: has_buffer(node), and `effects` are those of its subtree.
@@ -427,7 +429,8 @@ class Finalizer {
 
   void finalize_node(HashJoinNode& node) {
     node.hash_table_index = hash_table_count_++;
-    const Effects condition_effects = finalize_in_context(context_, [&] { finalize_expression(node.condition); });
+    const Effects condition_effects =
+        finalize_in_context(context_, [&] { finalize_expression(node.condition); });
     const Position consumer = get_position();
     const bool is_restarted = context_.is_restarted || node.unbuffered_probe_count > 0;
     const Effects inner_effects = finalize_in_context({.is_restarted = is_restarted}, [&] {
@@ -438,10 +441,11 @@ class Finalizer {
     node.is_inner_reusable = !has_outer_reads(consumer);
     const Position outer_start = get_position();
     const Effects outer_effects = finalize_in_context(context_, [&] {
-    for (ExpressionPtr& key : node.outer_keys) finalize_expression(key);
-    finalize_input(node.outer);
+      for (ExpressionPtr& key : node.outer_keys) finalize_expression(key);
+      finalize_input(node.outer);
     });
-    has_probe_side_effects_ = condition_effects.has_side_effects() || outer_effects.has_side_effects();
+    has_probe_side_effects_ =
+        condition_effects.has_side_effects() || outer_effects.has_side_effects();
     node.outer_slots = get_kept_slots(outer_start, consumer);
     node.is_inner_repeatable = inner_effects.is_repeatable();
     has_unrepeatable_buffer_ |= is_restarted && node.is_inner_reusable && !node.is_inner_repeatable;

@@ -316,8 +316,8 @@ TEST_F(TakeoverTest, FailsOnlyARunningStepThatOutlastsSeveralSilentPrimaries) {
 }
 
 TEST_F(TakeoverTest, CountsNoStallForConcurrentDdlThatWaitsForAWriter) {
-  for (const std::string statement :
-       {"CREATE INDEX CONCURRENTLY by_owner ON seats (owner)", "DROP INDEX CONCURRENTLY by_owner"}) {
+  for (const std::string statement : {"CREATE INDEX CONCURRENTLY by_owner ON seats (owner)",
+                                      "DROP INDEX CONCURRENTLY by_owner"}) {
     first.run_query("BEGIN;" + make_update("a"));
     EXPECT_EQ(second.run_query(statement), "(waiting)");
     for (unsigned count = 0; count <= kMaxStallCount; ++count) {
