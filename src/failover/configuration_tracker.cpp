@@ -75,10 +75,34 @@ std::optional<TimePoint> ConfigurationTracker::read_record(Duration timeout) {
   return std::min(start_time, answer->request_time);
 }
 
-// A late answer would not do for a slow store, because the probe changes with each progress write.
 bool ConfigurationTracker::check_availability(Duration max_age) {
-  return was_writable_within(max_age) ||
-         !probe_write(std::max(context_.options.store_timeout, 2 * get_latency()));
+  if (was_writable_within(max_age)) return true;
+  if (2 * get_latency() > context_.options.store_timeout) return probe_slow_store();
+  return !probe_write(context_.options.store_timeout);
+}
+
+// One probe waits for long. A late answer would not do, because the probe changes with each
+// progress write. But that request may be lost, as in an election, so short probes run beside it.
+bool ConfigurationTracker::probe_slow_store() {
+  std::optional<bool> is_writable;
+  Signal probe_finished(context_.scheduler);
+  const auto finish_probe = [&](bool has_succeeded) {
+    if (!is_writable) is_writable = has_succeeded;
+    probe_finished.notify_all();
+  };
+  const Task long_probe_task = context_.scheduler.start_task(
+      [&, timeout = 2 * get_latency()] { finish_probe(!probe_write(timeout)); },
+      TaskPriority::kHigh);
+  const Task short_probe_task = context_.scheduler.start_task(
+      [&] {
+        while (probe_write(context_.options.store_timeout)) {
+          context_.scheduler.sleep_for(get_tick_interval(context_.options));
+        }
+        finish_probe(true);
+      },
+      TaskPriority::kHigh);
+  probe_finished.wait_until([&] { return is_writable.has_value(); });
+  return *is_writable;
 }
 
 void ConfigurationTracker::probe_periodically() {

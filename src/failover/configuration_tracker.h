@@ -72,6 +72,8 @@ class ConfigurationTracker {
  private:
   void poll_store();
   void probe_periodically();
+  // Returns whether a probe succeeded within twice get_latency(). Suspends.
+  bool probe_slow_store();
   // Returns why a write would fail. Suspends.
   std::optional<std::string> probe_write(Duration timeout);
   void complete_record(Configuration& configuration) const;

@@ -166,6 +166,9 @@ MUTATIONS = {
     ],
     "a member with fewer clients gives way": [(TRANSITIONS, "has_fewer_clients ||", "")],
     "a lossy standby without a spare gives way": [(TRANSITIONS, "|| is_lossy)", ")")],
+    "a lost check of a slow etcd is repeated": [
+        ("failover/configuration_tracker.cpp", "finish_probe(true);", "")
+    ],
     "a requested switchover checks etcd twice": [
         ("failover/role_controller_handover.cpp", "switchover_.is_requested()", "false")
     ],

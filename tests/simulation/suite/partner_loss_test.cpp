@@ -149,6 +149,33 @@ TEST_P(PartnerLossTest, ReplacementOfADeadMemberWaitsForOnlyTwoRequestsToASlowEt
   EXPECT_LT(cluster.world.clock.get_time() - start_time, 3 * kDelay);
 }
 
+// An election drops the request, after slow answers have raised the timeout of the check.
+TEST_P(PartnerLossTest, LostCheckOfEtcdIsRepeatedBeforeItsTimeout) {
+  EtcdFaults& faults = cluster.world.etcd.faults;
+  faults.answer_delay = seconds(1);
+  run_monitored(seconds(7));
+  faults = {.is_dropping_writes = true};
+  (GetParam() % 2 == 0 ? primary : standby)->set_paused(true);
+  run_monitored(milliseconds(500));
+  faults = {};
+  const TimePoint start_time = cluster.world.clock.get_time();
+  ASSERT_EQ(client->run_query("COMMIT").command_tag, "COMMIT");
+  EXPECT_LT(cluster.world.clock.get_time() - start_time, milliseconds(500));
+}
+
+TEST_P(PartnerLossTest, MemberDiesDuringTheCheckOfASlowEtcd) {
+  EtcdFaults& faults = cluster.world.etcd.faults;
+  faults.answer_delay = seconds(1);
+  run_monitored(seconds(7));
+  faults = {.is_dropping_writes = true};
+  standby->set_paused(true);
+  run_monitored(milliseconds(500));
+  primary->kill_process();
+  standby->set_paused(false);
+  faults = {};
+  EXPECT_EQ(client->run_query("COMMIT").command_tag, "COMMIT");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, PartnerLossTest, ::testing::Range<std::uint64_t>(1, 9));
 
 }  // namespace
