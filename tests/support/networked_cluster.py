@@ -45,6 +45,7 @@ class NetworkedCluster(Cluster):
         self.network = Network(self.hosts)
         self.process_names = list(self.hosts)
         self.buffer_pool = "32MB"
+        self.etcd_election_options = ["--heartbeat-interval=50", "--election-timeout=500"]
         self.processes = {}
         self.has_pair = False
         # Read whenever a process starts, so that a test can insert a proxy.
@@ -107,8 +108,7 @@ class NetworkedCluster(Cluster):
             f"--listen-peer-urls={peer_urls[name]}",
             f"--initial-advertise-peer-urls={peer_urls[name]}",
             "--initial-cluster=" + ",".join(map("=".join, peer_urls.items())),
-            "--heartbeat-interval=50",
-            "--election-timeout=500",
+            *self.etcd_election_options,
             "--logger=zap",
         ]
 
