@@ -19,6 +19,9 @@ then. So the driver's next statement is always younger than the date, whatever t
 | Mirror the wall time | A clock that is ahead would cancel the next statement. |
 
 **What remains.** The cancel is still lost if the pair had no standby at the lookup, or if that standby is replaced before the request arrives.
+The primary could repeat the lookup to each new standby with its age. But the frame's transit would make that date too late, so the cancel could hit the next statement. A safe date needs the
+age at the moment when the standby has acknowledged that frame, in a second record. That was not attempted.
+`test_cancel_of_a_request_in_transit_outlasts_the_replacement_of_both_members` is expected to fail.
 
 **Cost.** Two small session records for each cancel, of two new types.
 

@@ -137,6 +137,18 @@ def test_cancel_hits_a_request_that_was_in_transit(cluster, client, has_takeover
     assert b"C57014" in client.read_reply().payload
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="only the standby of that moment dates a cancel")
+def test_cancel_of_a_request_in_transit_outlasts_the_replacement_of_both_members(cluster, client):
+    token = client.open_session()
+    client.cancel_request(token)
+    cluster.kill_node("standby")
+    cluster.wait_until_in_sync()
+    cluster.kill_node("primary")
+    connect_to_primary(client, cluster)
+    client.send_query(token, 1, "SELECT pg_sleep(1)", age_us=60_000_000)
+    assert b"C57014" in client.read_reply().payload
+
+
 def test_client_with_a_wrong_cluster_secret_is_refused(cluster, client):
     client.secret = b"not the cluster secret"
     with pytest.raises(PermissionError):
