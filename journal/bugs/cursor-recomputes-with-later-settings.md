@@ -10,6 +10,9 @@ than in the first fetch. A join or `IN` on such a value then lost or gained rows
 **Fix.** The paused state has, for each hash table, subquery and `WITH` query, the four settings with which it was first computed. They are in effect while it is
 computed again. All other expressions use the settings of their fetch, as in PostgreSQL.
 
+The first version replaced only the parsed values. An independent tester (a model) saw `to_char(..., 'TZ')` print `EUROPE`, because it reads the text of `TimeZone`, as `current_schema`
+reads that of `search_path`. The state now has both texts.
+
 | Option | Why not |
 |---|---|
 | Store every buffer that has a stable function | `now() - interval '1 day'` is one, so common cursors would keep large results in the session |

@@ -118,6 +118,14 @@ struct FormatSettings;  // Defined in sql/types: the time zone and other output 
 // Values of kCatalogTree by key. Nothing stands for a key that was absent.
 using CatalogEntries = std::map<std::string, std::optional<std::string>, std::less<>>;
 
+// The settings whose text a function other than current_setting reads.
+struct SettingTexts {
+  std::optional<std::string> time_zone;
+  std::optional<std::string> search_path;
+
+  friend bool operator==(const SettingTexts&, const SettingTexts&) = default;
+};
+
 // Everything that one execution of a statement may use.
 struct ExecutionContext {
   DataAccess& access;
@@ -150,7 +158,18 @@ struct ExecutionContext {
   std::optional<SavepointNumber> fetch_savepoint_number;
   // For the input of string literals. Null: `format_settings`.
   const FormatSettings* literal_settings = nullptr;
+  // Set while executor/buffer_settings.h replaces `format_settings`.
+  const SettingTexts* replaced_setting_texts = nullptr;
 
+  [[nodiscard]] std::optional<std::string> get_time_zone_text() const {
+    return replaced_setting_texts != nullptr ? replaced_setting_texts->time_zone
+                                             : session.get_setting("timezone");
+  }
+  // Unlike `search_path`, this follows set_config.
+  [[nodiscard]] std::optional<std::string> get_search_path_text() const {
+    return replaced_setting_texts != nullptr ? replaced_setting_texts->search_path
+                                             : session.get_setting("search_path");
+  }
   [[nodiscard]] const FormatSettings& get_literal_settings() const {
     return *(literal_settings != nullptr ? literal_settings : &format_settings);
   }

@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "sql/types/format_settings.h"
+#include "sql/execution_context.h"
 
 namespace holdfast::sql {
 
@@ -25,8 +25,8 @@ struct BufferId {
 // The settings with which each buffer of a query was first computed.
 class BufferSettings {
  public:
-  // Calls `compute` while `settings` has the values that it had in the first call for `buffer_id`.
-  void compute_buffer(BufferId buffer_id, FormatSettings& settings,
+  // Calls `compute` while `context` has the settings that it had in the first call for `buffer_id`.
+  void compute_buffer(BufferId buffer_id, ExecutionContext& context,
                       absl::FunctionRef<void()> compute);
   // For a correlated buffer, whose next computation has other inputs.
   void erase_settings(BufferId buffer_id) { settings_.erase(buffer_id); }
@@ -41,6 +41,7 @@ class BufferSettings {
     int extra_float_digits;
     bool is_day_first;
     bool has_iso_intervals;
+    SettingTexts texts;
 
     friend bool operator==(const Settings&, const Settings&) = default;
   };

@@ -266,8 +266,9 @@ SubqueryRunner& PlanExecutor::get_subquery_runner(std::size_t index) {
 }
 
 void PlanExecutor::compute_buffer(BufferId buffer_id, absl::FunctionRef<void()> compute) {
-  if (deferring_sink_ == nullptr) return compute();
-  buffer_settings_.compute_buffer(buffer_id, runtime_.get_context().format_settings, compute);
+  if (deferring_sink_ == nullptr || !(is_resuming_ || deferring_sink_->has_row_limit()))
+    return compute();
+  buffer_settings_.compute_buffer(buffer_id, runtime_.get_context(), compute);
 }
 
 Value PlanExecutor::evaluate_subquery(const Expression& expression) {

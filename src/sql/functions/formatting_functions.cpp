@@ -22,9 +22,8 @@ using std::string_view;
 // Abseil names a fixed offset after its value, and PostgreSQL after the start of the setting.
 std::string get_zone_abbreviation(const absl::TimeZone::CivilInfo& zone_info,
                                   const CallContext& context) {
-  const std::string setting = context.execution == nullptr
-                                  ? ""
-                                  : context.execution->session.get_setting("timezone").value_or("");
+  const std::string setting =
+      context.execution == nullptr ? "" : context.execution->get_time_zone_text().value_or("");
   if (setting.starts_with('<')) return setting.substr(1, setting.find('>') - 1);
   const absl::TimeZone zone = context.get_format_settings().time_zone;
   if (setting.empty() || zone != make_fixed_time_zone(zone_info.offset)) return zone_info.zone_abbr;

@@ -38,3 +38,8 @@ BEGIN; SET LOCAL TimeZone = 5.5; DECLARE c CURSOR FOR SELECT id, (WITH label AS 
 SET LOCAL TimeZone = 'America/Lima'; SET LOCAL DateStyle = 'ISO, DMY'; SET LOCAL IntervalStyle = iso_8601; SET LOCAL extra_float_digits = -3; FETCH c
 SET LOCAL TimeZone = 'UTC'; FETCH ALL c
 COMMIT
+-- Functions that read the text of a setting.
+BEGIN; SET LOCAL TimeZone = 'UTC'; DECLARE c CURSOR FOR SELECT id, right((SELECT repeat('x', 300000) || to_char(max(time), 'HH24 TZ ') || current_schema FROM trip), id + 20) FROM cabin FOR UPDATE; FETCH c
+SET LOCAL TimeZone = 'Europe/Berlin'; SET LOCAL search_path = pg_catalog; FETCH c
+SET LOCAL TimeZone = 5; FETCH ALL c
+COMMIT
