@@ -9,8 +9,8 @@ unique index began to round, so `ON CONFLICT DO NOTHING` dropped a distinct row.
 IN as a typed array and single comparisons, BETWEEN as two comparisons, and an array's cast on each element. Apart from that, every arithmetic operator counted as one that takes
 two integer types, although the binder has those operators itself and records no conversion for them.
 
-**Fix.** The text is first expanded in that way, and bound again. An array's cast moves to its elements only if it is redundant for one, so that other indexes
-still match a conflict target. The comparisons of a CASE with an operand get no casts, as in PostgreSQL. The special rule for `char(n)` in IN is gone.
+**Fix.** The text is first expanded in that way, and bound again. The binder also applies an array's modifier to each element, so that a conflict target
+still matches. My first version moved that cast only if it was redundant, and a tester of the fix (a model) showed a 42P10 when it became so. The comparisons of a CASE with an operand get no casts, as in PostgreSQL. The special rule for `char(n)` in IN is gone.
 
 The report that `power(90, 30000)` differs after a change had another cause: the result has more digits than the documented limit of `numeric`.
 

@@ -252,8 +252,12 @@ def test_default_keeps_its_instant_when_its_zone_changes(restore_backup, monkeyp
         assert query_value(connection, "SELECT count(DISTINCT moscow) FROM defaults") == 1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="neither the release nor the pattern is known")
-@pytest.mark.parametrize("name", ["clock", "stored_pattern"])
+def test_literal_keeps_its_value_through_a_length_and_an_array(restore_backup):
+    check_stored_results(restore_backup("ambiguous").open_connection(), "indirect_casts")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the release, pattern or day is not known")
+@pytest.mark.parametrize("name", ["clock", "stored_pattern", "relative_time"])
 def test_ambiguous_input_keeps_its_meaning(restore_backup, name):
     connection = restore_backup("ambiguous").open_connection()
     assert get_outcome(connection, f"SELECT * FROM {name}").startswith("SELECT")

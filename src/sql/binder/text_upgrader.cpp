@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -59,13 +60,15 @@ bool has_ignore_case_flag(const ast::FunctionCall& call) {
 struct ConstantText {
   std::vector<const ast::Expression*> literals;
   std::string text;
+  std::size_t max_size = SIZE_MAX;  // A cast to varchar(n) may truncate a longer text.
 
   // Returns false if `expression` is anything else.
   bool append_expression(const ast::Expression& expression) {
     check_stack_depth();
     if (const auto* cast = std::get_if<ast::Cast>(&expression.node)) {
-      return (cast->type.name == "text" || cast->type.name == "varchar") &&
-             cast->type.modifiers.empty() && !cast->type.is_array &&
+      for (const std::int32_t length : cast->type.modifiers)
+        max_size = std::min(max_size, static_cast<std::size_t>(length));
+      return (cast->type.name == "text" || cast->type.name == "varchar") && !cast->type.is_array &&
              append_expression(*cast->operand);
     }
     if (const auto* call = std::get_if<ast::OperatorCall>(&expression.node)) {
@@ -78,7 +81,7 @@ struct ConstantText {
       return false;
     literals.push_back(&expression);
     text += literal->text;
-    return true;
+    return text.size() <= max_size;
   }
 };
 
@@ -107,12 +110,20 @@ ExpressionPtr TextUpgrader::upgrade_literal(const Expression& expression, Resolv
 }
 
 void TextUpgrader::upgrade_text_operand(const ast::Expression& operand, TypeId target) {
+  if (const auto* array = std::get_if<ast::ArrayConstructor>(&operand.node);
+      array != nullptr && is_array_type(target)) {
+    for (const ast::ExpressionPtr& element : array->elements)
+      upgrade_text_operand(*element, get_element_type(target));
+  }
   ConstantText constant;
   if (std::holds_alternative<ast::Literal>(operand.node) || !constant.append_expression(operand))
     return;
   const Expression literal{.constant = Value::from_string(constant.text),
                            .location = constant.literals.front()->location};
-  if (const ExpressionPtr result = upgrade_literal(literal, {target}))
+  const ExpressionPtr result = upgrade_literal(literal, {target});
+  if (result == nullptr) return;
+  literals_.erase(literal.location);
+  if (result->constant.get_string().size() <= constant.max_size)
     replace_literals(constant.literals, std::string(result->constant.get_string()));
 }
 
@@ -154,7 +165,8 @@ void TextUpgrader::upgrade_pattern(const ast::Expression& operand, bool ignores_
         (!regex::has_other_meaning_in_re2(constant.text) ||
          find_rules_() != InputRules::kFirstRelease))
       return;
-    if (auto pattern = regex::translate_re2_pattern(constant.text, ignores_case))
+    if (auto pattern = regex::translate_re2_pattern(constant.text, ignores_case);
+        pattern && pattern->size() <= constant.max_size)
       replace_literals(constant.literals, std::move(*pattern));
   }
 }

@@ -5,10 +5,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "sql/binder/table_expressions.h"
 #include "sql/parser/sql_text.h"
 #include "sql/system_catalog/definition_text.h"
-#include "sql/types/type_info.h"
 
 namespace holdfast::sql {
 namespace {
@@ -87,17 +85,19 @@ class ShorthandExpander {
     return test.is_negated ? fmt::format("(NOT {})", text) : text;
   }
 
-  // Returns nothing unless `cast` has a modifier that an element of its operand has already.
+  // Moves a cast with a modifier to the elements of its operand. Returns nothing for any other.
   std::optional<std::string> expand_array_cast(const ast::Cast& cast) {
     const auto* array = std::get_if<ast::ArrayConstructor>(&cast.operand->node);
     if (array == nullptr || !cast.type.is_array || cast.type.modifiers.empty()) return std::nullopt;
     ast::TypeName element_type = cast.type;
     element_type.is_array = false;
-    const ResolvedType target = resolve_type_name(element_type, catalog_);
-    const bool has_redundant_cast = std::ranges::any_of(array->elements, [&](const auto& element) {
-      return recorder_.has_exact_type(*element, target.type_id, target.type_modifier);
-    });
-    if (!has_redundant_cast) return std::nullopt;
+    const auto is_untyped = [&](const ast::ExpressionPtr& element) {
+      return recorder_.find_value(*element)->type_id == TypeId::kUnknown;
+    };
+    // On a literal, the modifier of an interval would also set the unit.
+    if (array->elements.empty() ||
+        (element_type.name == "interval" && std::ranges::any_of(array->elements, is_untyped)))
+      return std::nullopt;
     ast::ArrayConstructor result;
     for (const ast::ExpressionPtr& element : array->elements)
       result.elements.push_back(ast::make_expression(ast::Cast{element, element_type}));

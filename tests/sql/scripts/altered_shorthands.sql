@@ -30,6 +30,10 @@ CREATE UNIQUE INDEX ON mixed_prices ((ARRAY[amount, fee]::numeric(6,1)[]))
 ALTER TABLE mixed_prices ALTER fee TYPE numeric
 INSERT INTO mixed_prices VALUES (1, 1.01), (1, 1.02) ON CONFLICT ((ARRAY[amount, fee]::numeric(6,1)[])) DO NOTHING
 SELECT ARRAY['abc', NULL]::varchar(2)[], ARRAY['a']::char(3)[], ARRAY[]::numeric(3,1)[], ARRAY[1.26, '2']::numeric(3,1)[]
+CREATE TABLE fares (id int, amount real)
+CREATE UNIQUE INDEX ON fares (id) WHERE id <> ALL (ARRAY[amount]::numeric(6,1)[])
+ALTER TABLE fares ALTER amount TYPE numeric(6,1)
+INSERT INTO fares VALUES (1, 2), (1, 2) ON CONFLICT (id) WHERE id <> ALL (ARRAY[amount]::numeric(6,1)[]) DO NOTHING
 -- No operator adds a smallint to a date, so the day count has a cast to keep.
 CREATE TABLE stays (days smallint CHECK (date '2020-01-01' + days > '2020-01-03'))
 ALTER TABLE stays ALTER days TYPE bigint
