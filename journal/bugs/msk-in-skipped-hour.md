@@ -6,6 +6,9 @@
 
 **Cause.** Since 2011 the abbreviation stands for the zone Europe/Moscow, in which a skipped time takes the earlier offset. PostgreSQL takes the abbreviation's meaning after the change.
 
-**Fix.** In that hour, MSK is +04.
+**Fix.** In input with that hour, MSK is +04. My first version put the rule into the lookup of zones, and a tester of the fix (a model) showed that `date_trunc`
+then used the fixed offset for the truncated time too.
+
+**Still open.** `AT TIME ZONE 'MSK'` takes the earlier offset for that hour, which is an expected failure in `tests/sql/test_known_differences.py`.
 
 **Test.** `tests/sql/scripts/time_input.sql`.

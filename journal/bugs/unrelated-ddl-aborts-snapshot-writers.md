@@ -8,7 +8,8 @@ after a new index on a table that it only references, a comment, a new view or a
 **Cause.** Such a transaction plans with the catalog of its snapshot, and a write required every entry that the plan had read to be the latest.
 
 **Fix.** The changed entries are compared. Comments, dependent views, new labels and additions to a table that the statement neither writes nor locks rows of are harmless.
-So is a change of a role that has kept USAGE on the schemas that the plan used. Any other difference still gives 40001. Planning with the latest catalog was not tried,
+So is a change of a role whose USAGE on the searched schemas is the same. My first version ignored a new USAGE, and a tester of the fix (a model) showed
+that a write then went to the table of a later schema in the path. Any other difference still gives 40001. Planning with the latest catalog was not tried,
 because an old snapshot cannot read a newer index or a rewritten table.
 
 **Cost.** Each write of such a transaction repeats the comparison.

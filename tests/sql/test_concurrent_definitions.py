@@ -106,3 +106,13 @@ def test_write_fails_after_ddl_that_concerns_it(sessions, statement, sqlstate):
     with pytest.raises(psycopg.Error) as failure:
         app.execute(INSERT_BOOKING)
     assert failure.value.sqlstate == sqlstate
+
+
+def test_write_fails_after_a_grant_of_an_earlier_schema_in_the_path(sessions):
+    admin, app = sessions
+    admin.execute("CREATE SCHEMA tenant; CREATE TABLE tenant.bookings (seat int)")
+    app.execute("ROLLBACK; SET search_path = tenant, rail")
+    app.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    admin.execute("GRANT USAGE ON SCHEMA tenant TO app")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        app.execute("INSERT INTO bookings VALUES (7)")

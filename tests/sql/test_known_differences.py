@@ -10,6 +10,9 @@ SCRIPTS_BY_CAUSE = {
     "a date is cast to timestamp for a comparison, also beyond the range of that type": [
         "SELECT date '2202020-10-05' > timestamp '2020-10-05'",
     ],
+    "AT TIME ZONE reads the hour that MSK skipped with the earlier offset": [
+        "SELECT timestamp '2011-03-27 02:30' AT TIME ZONE 'MSK'",
+    ],
     "a zero-based array sorts after the one-based array of its elements": [
         "SELECT '7 8'::int2vector::int2[] < '{7,8}'::int2[]",
     ],

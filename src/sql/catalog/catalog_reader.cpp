@@ -80,7 +80,7 @@ bool CatalogReader::has_schema_usage(const SchemaDefinition& schema) {
   const bool has_usage =
       role && role->id == context_->role_id &&
       (read_authorization(*this, *role).get_privileges(schema.id) & kUsagePrivilege) != 0;
-  if (has_usage) read_set_.used_schema_ids_.insert(schema.id);
+  read_set_.schema_usages_[schema.id] = has_usage;
   return has_usage;
 }
 

@@ -11,7 +11,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -46,8 +45,8 @@ class CatalogReadSet {
   // Adds the entries of `other` whose keys this set lacks.
   void merge_entries(const CatalogReadSet& other);
   [[nodiscard]] const CatalogEntries& get_entries() const { return values_by_key_; }
-  // The schemas on which the lookups found that the role has USAGE.
-  [[nodiscard]] const std::set<ObjectId>& get_used_schema_ids() const { return used_schema_ids_; }
+  // Whether the lookups found that the role has USAGE, by the id of the schema.
+  [[nodiscard]] const std::map<ObjectId, bool>& get_schema_usages() const { return schema_usages_; }
 
  private:
   friend class CatalogReader;
@@ -58,7 +57,7 @@ class CatalogReadSet {
   }
 
   CatalogEntries values_by_key_;
-  std::set<ObjectId> used_schema_ids_;
+  std::map<ObjectId, bool> schema_usages_;
 
   // Each is absent if no lookup depended on it.
   std::optional<std::string> search_path_;

@@ -73,11 +73,11 @@ bool has_only_harmless_changes(const CatalogReadSet& read_set, const ExecutionCo
     return has_kind_of(make_definition_key(kNoObject)) &&
            is_table_change_harmless(*old_value, *value, is_written);
   };
-  const auto has_usage = [&](ObjectId schema_id) {
-    return has_any_privilege(context, schema_id, kUsagePrivilege);
+  const auto is_usage_unchanged = [&](const std::pair<const ObjectId, bool>& usage) {
+    return has_any_privilege(context, usage.first, kUsagePrivilege) == usage.second;
   };
   return std::ranges::all_of(read_set.get_entries(), is_harmless) &&
-         std::ranges::all_of(read_set.get_used_schema_ids(), has_usage);
+         std::ranges::all_of(read_set.get_schema_usages(), is_usage_unchanged);
 }
 
 }  // namespace holdfast::sql

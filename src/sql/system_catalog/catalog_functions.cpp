@@ -64,11 +64,16 @@ Value evaluate_setval(Arguments arguments, const CallContext& context) {
   return arguments[1];
 }
 
+TablePtr get_named_table(CatalogReader& catalog, std::string_view text) {
+  const ast::RelationName name = parse_relation_name(text);
+  catalog.check_schema_exists(name.schema);
+  catalog.check_schema_usage(name.schema);
+  return catalog.get_table(name);
+}
+
 Value get_serial_sequence(Arguments arguments, const CallContext& context) {
   CatalogReader catalog(*context.execution);
-  const ast::RelationName name = parse_relation_name(arguments[0].get_string());
-  catalog.check_schema_usage(name.schema);
-  const TablePtr table = catalog.get_table(name);
+  const TablePtr table = get_named_table(catalog, arguments[0].get_string());
   const ColumnNumber number = table->get_column(arguments[1].get_string()).number;
   for (const ObjectId id : table->owned_sequence_ids) {
     const SequencePtr sequence = catalog.find_sequence(id);
@@ -122,11 +127,9 @@ Value get_constraint_definition(Arguments arguments, const CallContext& context)
 
 Value get_view_definition(Arguments arguments, const CallContext& context) {
   CatalogReader catalog(*context.execution);
-  const TablePtr view = catalog.find_table(context.argument_types[0] == TypeId::kText
-                                               ? parse_regclass(arguments[0].get_string(), catalog,
-                                                                NameOrigin::kSession,
-                                                                context.execution->database_name)
-                                               : get_object_id(arguments[0]));
+  const TablePtr view = context.argument_types[0] == TypeId::kText
+                            ? get_named_table(catalog, arguments[0].get_string())
+                            : catalog.find_table(get_object_id(arguments[0]));
   if (!view || view->kind != RelationKind::kView) return {};
   return Value::from_string(" " + format_view_query(*view, catalog, *context.execution) + ";");
 }

@@ -52,6 +52,12 @@ class DateTimeParser {
     if (type_ == TypeId::kDate) return check_date_range(convert_civil_day_to_date(get_day()));
     const std::int64_t local = join_timestamp({get_day(), time_.value_or(0)});
     if (type_ == TypeId::kTimestamp) return check_timestamp_range(local);
+    // In the hour that Moscow skipped on 2011-03-27, MSK already had its new offset.
+    constexpr std::int64_t kSkippedHour = (4018 + 85) * 24 + 2;
+    if (rules_ == InputRules::kCurrent && hour_ == 2 &&
+        local / kMicrosecondsPerHour == kSkippedHour &&
+        ascii::equals_ignoring_case(zone_name_, "msk"))
+      zone_name_ = "UTC-4";
     if (!zone_name_.empty()) {
       zone_ = get_time_zone_or_abbreviation(zone_name_,
                                             rules_ == InputRules::kFirstRelease ? 0 : local);

@@ -89,10 +89,7 @@ std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view na
                                                              std::int64_t timestamp) {
   // Since the end of 2010, MSK has changed its offset, and is Moscow's only abbreviation.
   constexpr std::int64_t kStartOf2011 = 4018 * kMicrosecondsPerDay;
-  // In the hour that Moscow skipped on 2011-03-27, it already had the new offset.
-  constexpr std::int64_t kSkippedHour = (4018 + 85) * 24 + 2;
-  if (timestamp >= kStartOf2011 && ascii::equals_ignoring_case(name, "msk"))
-    name = timestamp / kMicrosecondsPerHour == kSkippedHour ? "UTC-4" : "Europe/Moscow";
+  if (timestamp >= kStartOf2011 && ascii::equals_ignoring_case(name, "msk")) name = "Europe/Moscow";
   for (const auto& [minutes_east, names] : kOffsetAbbreviations) {
     if (has_word(names, name)) return make_fixed_time_zone(minutes_east * 60);
   }

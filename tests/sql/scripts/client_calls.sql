@@ -9,3 +9,6 @@ SELECT pg_get_viewdef('absent')
 SELECT proargnames, proargmodes, proallargtypes FROM pg_proc WHERE proname = 'absent'
 GRANT SELECT ON one_row TO PUBLIC
 SELECT has_table_privilege('public', 'one_row', 'select'), has_table_privilege('public', 'one_row', 'insert')
+CREATE VIEW "2024" AS SELECT 1 AS n
+SELECT pg_get_viewdef('2024') IS NULL
+SELECT pg_get_serial_sequence('absent.seats', 'id')

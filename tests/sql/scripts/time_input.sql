@@ -23,4 +23,4 @@ SET TIME ZONE INTERVAL 'east' HOUR
 SELECT timestamptz '2024-05-01 10:00 PM-05:30', timestamptz '2024-05-01 10:00 PM -05:30', timestamptz '2024-05-01 10:00 PM+05:30', time '10:00 PM-05'
 SELECT timestamptz '10:00 PM-05 2024-05-01'
 -- MSK has its new offset in the hour that Moscow skipped.
-SELECT timestamptz '2011-03-27 01:59 MSK', timestamptz '2011-03-27 02:30 MSK', timestamptz '2011-03-27 03:00 MSK', timestamp '2011-03-27 02:30' AT TIME ZONE 'MSK', timestamptz '2011-03-27 02:30 UTC' AT TIME ZONE 'MSK'
+SELECT timestamptz '2011-03-27 01:59 MSK', timestamptz '2011-03-27 02:30 MSK', timestamptz '2011-03-27 03:00 MSK', timestamptz '2011-03-27 01:59:59.9999999 MSK', date_trunc('day', timestamptz '2011-03-27 02:30+00', 'MSK'), timestamptz '2011-03-27 02:30 UTC' AT TIME ZONE 'MSK'
