@@ -134,6 +134,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
 - [DECLARE accepted a data-modifying WITH clause, and pg_cursors was absent](bugs/cursor-declaration-and-listing.md)
 - [A cursor locked all rows at its first fetch if a join, a UNION or a LIMIT kept it from pausing](bugs/cursor-locked-rows-below-joins.md)
+- [A cursor locked all rows at its first fetch below a window, or beside a WITH query that is read twice](bugs/cursor-locked-rows-below-windows.md)
 - [A cursor over a sort or a join locked rows that it had not returned](bugs/cursor-locked-unfetched-rows.md)
 - [A paused cursor computed a hash table or a subquery again with the settings of a later fetch](bugs/cursor-recomputes-with-later-settings.md)
 - [A pair that was cut off acknowledged commits after a forced promotion](bugs/cut-off-pair-after-promotion.md)
@@ -190,9 +191,11 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A locking SELECT omitted the rows that its own WITH query wrote](bugs/locking-select-omits-rows-of-own-write.md)
 - [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
 - [Four slow expressions blocked every larger statement of other sessions](bugs/long-jobs-block-other-sessions.md)
+- [A lossy machine with a member and etcd's leader stalled statements for up to 7 s](bugs/lossy-etcd-leader.md)
 - [A lossy gateway waited 6 s or more, although the primary heard no client](bugs/lossy-gateway-cut-off.md)
 - [One gateway host with packet loss caused a handover every few seconds](bugs/lossy-gateway-handovers.md)
 - [A member with packet loss kept its role, or became the only member](bugs/lossy-member-wins.md)
+- [After slow answers of etcd, one lost request kept a healthy member from acting for seconds](bugs/lost-etcd-check.md)
 - [`11:59:59.9999999 PM` was stored as noon](bugs/meridiem-after-rounding.md)
 - [`10:00 PM-05:30` had another value than in PostgreSQL](bugs/meridiem-before-offset.md)
 - [Most of PostgreSQL's zone abbreviations were invalid input](bugs/missing-zone-abbreviations.md)
@@ -209,6 +212,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a restore of etcd, a name served a deleted or another database, or the nodes exited](bugs/outdated-directory-names.md)
 - [CREATE TABLE AS refused parameters, and a function call one of type void](bugs/parameters-refused.md)
 - [Parse took no table lock, so a statement behind a migration kept the old types](bugs/parse-without-table-locks.md)
+- [The cache of patterns kept 2.5 GB after 31 small statements](bugs/pattern-cache-omits-captures.md)
 - [A member that was paused 95% of the time was replaced late, or never](bugs/paused-member-replaced-late.md)
 - [A locking cursor evaluated expressions too often](bugs/paused-query-repeats-expressions.md)
 - [Three kinds of condition on a join view or EXCEPT still scanned and locked a whole table](bugs/prefilters-without-indexes.md)
@@ -295,6 +299,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [The time in `2024-01-15-10:30:00` was taken for a zone offset](bugs/time-after-hyphen.md)
 - [`SET TIME ZONE INTERVAL '2' HOUR` set an offset of two seconds](bugs/time-zone-interval-fields.md)
 - [With hundreds of gateway threads, TLS handshakes timed out and kept a restarted node out of the pair](bugs/tls-handshakes-repeat.md)
+- [A run of dollar signs took quadratic time, and ignored the timeout](bugs/token-estimate-is-quadratic.md)
 - [Long keys in descending order made a tree too tall, and a rollback then aborted every node](bugs/tree-height.md)
 - [One DELETE of large rows passed both memory limits](bugs/undo-of-large-rows.md)
 - [A retired or replaced node was admitted, and then stopped the pair](bugs/unlisted-node-is-admitted.md)
@@ -312,5 +317,6 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Volatile calls in window keys and group keys ran once for each mention](bugs/volatile-keys.md)
 - [Volatile outputs ran for unfetched rows, and not for those that OFFSET skips](bugs/volatile-outputs-of-unfetched-rows.md)
 - [Without a spare, a healthy primary waited 1.75 s, and could lose its role to a cut-off standby](bugs/wait-without-a-spare.md)
+- [A concurrent index build that only waited counted as the cause of silent primaries](bugs/waiting-index-build-counts-as-stall.md)
 - [Three kinds of statement wrote into an outdated index, which a former primary then took for current](bugs/writes-into-outdated-index.md)
 - [A stored timestamp literal with a zone name changed its value with the time zone data](bugs/zone-name-in-stored-literal.md)

@@ -8,6 +8,9 @@
 
 **Fix.** Each call that is not a comparison checks, also while constants are folded, and so does each element of an array cast.
 
+A second tester then found the same in `GREATEST`, in a scan's own comparisons and in the cast from `text` to an array. I found it in the keys of sorts, joins and `DISTINCT` that
+have many large arrays, and in many set-returning calls. These check too, a scan makes at most 32 comparisons without yielding, and large text is parsed by a job, which a timeout does not interrupt.
+
 **Cost.** A decrement and two loads for each such call; see [the measurement](../cost-of-corrections.md).
 
-**Tests.** `test_slow_work_within_one_row_yields_and_times_out` and `test_cast_of_a_large_array_yields`.
+**Tests.** `test_slow_work_within_one_row_yields_and_times_out`, `test_cast_to_a_large_array_yields` and `test_key_of_many_arrays_is_refused_at_the_row_limit`.

@@ -221,6 +221,11 @@ SLOW_STATEMENTS = {
     "patterns in one row": "SELECT ARRAY["
     + join_numbered("rate::text ~ '(a{{255}}){{255}}{}'", 10_000)
     + "] FROM fares",
+    "extremum": f"SELECT greatest({join_numbered('a, b', 6000)}) IS NULL FROM lists",
+    "filter": f"SELECT 1 FROM lists WHERE {join_numbered('a <= b', 20_000, ' AND ')}",
+    "distinct keys": "SELECT ARRAY["
+    + join_numbered("count(DISTINCT a) FILTER (WHERE id > -{})", 3000)
+    + "] FROM lists",
 }
 
 
@@ -229,16 +234,27 @@ def test_slow_work_within_one_row_yields_and_times_out(stable_cluster, statement
     cluster = stable_cluster(workers=1)
     connection, other_connection = cluster.open_connection(), cluster.open_connection()
     connection.execute("CREATE TABLE fares AS SELECT 1.2345::numeric(200, 140) AS rate")
+    connection.execute(
+        "CREATE TABLE lists AS SELECT 1 AS id, array_agg(1) AS a, array_agg(1) AS b "
+        "FROM generate_series(1, 500000)"
+    )
     connection.execute("SET statement_timeout = '1s'")
     future = start_call(get_error, connection, statement)
     assert measure_longest_stall(other_connection, future) < 3 * SLOWDOWN_FACTOR
     assert future.result().sqlstate == "57014"
 
 
-def test_cast_of_a_large_array_yields(stable_cluster):
+ZONED_TIMES = "repeat('2020-01-01 10:00 Europe/Berlin,', 1000000) || 'null'"
+
+
+@pytest.mark.parametrize(
+    "times",
+    [f"string_to_array({ZONED_TIMES}, ',', 'null')", f"('{{' || {ZONED_TIMES} || '}}')"],
+    ids=["array", "text"],
+)
+def test_cast_to_a_large_array_yields(stable_cluster, times):
     cluster = stable_cluster(workers=1)
     connection, other_connection = cluster.open_connection(), cluster.open_connection()
-    times = "string_to_array(repeat('2020-01-01 10:00 Europe/Berlin,', 1000000), ',', '')"
     start_time = time.monotonic()
     future = start_call(query_value, connection, f"SELECT cardinality({times}::timestamptz[])")
     stall_s = measure_longest_stall(other_connection, future)
@@ -274,6 +290,27 @@ def test_long_runs_that_cost_linear_time_are_accepted(stable_cluster):
     comments = f"/*{'*' * 200_000}*/ {'/* x */' * 20_000} --{operators}\n"
     literals = f"'{operators}' = $${operators}$$ AND E'\\'{operators}' <> ''"
     assert query_value(connection, f"SELECT {comments} {literals}")
+
+
+def test_key_of_many_arrays_is_refused_at_the_row_limit(stable_cluster):
+    keys = join_numbered("CASE WHEN id > -{} THEN list END", 6000)
+    source = "SELECT 1 AS id, array_agg(1) AS list FROM generate_series(1, 500000)"
+    query = f"SELECT count(*) OVER (PARTITION BY {keys}) FROM ({source} OFFSET 0) lists"
+    assert get_error(stable_cluster().open_connection(), query).sqlstate == "54000"
+
+
+def test_run_of_dollar_signs_is_a_syntax_error(stable_cluster):
+    future = start_call(get_error, stable_cluster().open_connection(), "SELECT " + "$" * 2_000_000)
+    assert future.result(timeout=30).sqlstate == "42601"
+
+
+def test_patterns_with_many_captures_do_not_stay_in_memory(stable_cluster):
+    cluster = stable_cluster(workers=1)
+    connection = cluster.open_connection()
+    for index in range(31):
+        assert not query_value(connection, f"SELECT 'a' ~ '(?:{'()' * 2000}){{0,250}}x{index}'")
+    if SLOWDOWN_FACTOR == 1:  # A sanitizer keeps freed memory.
+        assert int(cluster.find_node("primary").fetch_status()["resident_memory_size"]) < 1 << 30
 
 
 def test_many_equal_constraints_make_one_index(stable_cluster):

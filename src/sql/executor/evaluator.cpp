@@ -195,6 +195,7 @@ Value Evaluator::evaluate_extremum(const Expression& expression, int sign) {
   for (const ExpressionPtr& argument : expression.arguments) {
     Value value = evaluate_expression(*argument);
     if (value.is_null()) continue;
+    runtime_.check_interrupts();
     if (result.is_null() || sign * compare_values(expression.type_id, value, result) > 0) {
       result = std::move(value);
     }

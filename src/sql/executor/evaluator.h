@@ -88,7 +88,7 @@ class Evaluator {
   void append_stored_values(std::string& output, const ExpressionList& expressions);
   // Like append_key_value(), but may suspend.
   void append_key(std::string& output, TypeId type, const Value& value, KeyOrder order = {}) const {
-    if (is_large_string(value)) [[unlikely]]
+    if (value.get_heap_size() >= kMinSizeForInterruptCheck) [[unlikely]]
       return append_large_key_value(output, type, value, order, runtime_.get_context());
     append_key_value(output, type, value, order);
   }

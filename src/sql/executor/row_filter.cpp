@@ -25,7 +25,10 @@ void RowFilter::add_conjunct(const Expression& conjunct, const TableDefinition& 
     }
     return;
   }
-  const bool is_comparison = is_direct_comparison(conjunct);
+  // These cannot yield, and each may compare large values.
+  constexpr std::size_t kMaxComparisonCount = 32;
+  const bool is_comparison =
+      comparisons_.size() < kMaxComparisonCount && is_direct_comparison(conjunct);
   const Value* left = is_comparison ? evaluator_.find_leaf_value(*conjunct.arguments[0]) : nullptr;
   const Value* right = is_comparison ? evaluator_.find_leaf_value(*conjunct.arguments[1]) : nullptr;
   if (left == nullptr || right == nullptr) {

@@ -13,10 +13,10 @@ namespace holdfast::sql {
 
 // Loads stored rows into slots and applies a scan's filter, decoding as little as possible.
 //
-// The conjuncts that compare two columns, parameters or constants come first, each after decoding
-// only its own columns. They cannot fail or suspend, so their order does not matter and they may
-// run while the Entry is in use. The other conjuncts run once the row is loaded.
-// An equality with an integer or a short string compares the stored bytes without decoding them.
+// Up to 32 conjuncts that compare two columns, parameters or constants come first, each after
+// decoding only its own columns. They cannot fail or suspend, so their order does not matter and
+// they may run while the Entry is in use. The other conjuncts run once the row is loaded. An
+// equality with an integer or a short string compares the stored bytes without decoding them.
 class RowFilter {
  public:
   RowFilter(const TableDefinition& table, std::vector<ColumnSlot> columns,

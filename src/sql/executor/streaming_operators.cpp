@@ -71,6 +71,7 @@ class GenerateOperator final : public NodeOperator<GenerateNode> {
       const Expression& call = *node_.calls[index].call;
       values_.resize(call.arguments.size());
       if (evaluator_.evaluate_arguments(call, values_)) {
+        evaluator_.make_call_context(call).check_interrupts();
         generators_[index] = run_function_code(*call.function, [&] {
           return call.function->create_generator(values_, evaluator_.make_call_context(call));
         });

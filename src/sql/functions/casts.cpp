@@ -8,6 +8,7 @@
 #include "sql/execution_context.h"
 #include "sql/functions/builtin_functions.h"
 #include "sql/functions/function_registry.h"
+#include "sql/functions/large_values.h"
 #include "sql/parser/name_text.h"
 #include "sql/types/ascii.h"
 #include "sql/types/datetime.h"
@@ -222,9 +223,13 @@ std::string cast_argument_to_text(Arguments arguments, std::size_t index,
 
 Value cast_via_text(Arguments arguments, const CallContext& context) {
   const bool is_literal = context.argument_types[0] == kUnknown && context.execution != nullptr;
-  return parse_text_value(
-      context.result_type, format_argument(arguments, 0, context),
-      is_literal ? context.execution->get_literal_settings() : context.get_format_settings());
+  const std::string text = format_argument(arguments, 0, context);
+  const FormatSettings& settings =
+      is_literal ? context.execution->get_literal_settings() : context.get_format_settings();
+  return context.execution == nullptr
+             ? parse_text_value(context.result_type, text, settings)
+             : parse_input_value(context.execution->access.get_scheduler(), context.result_type,
+                                 text, InputFormat::kText, settings);
 }
 
 Value cast_array_elements(Arguments arguments, const CallContext& context) {

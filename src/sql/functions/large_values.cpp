@@ -108,6 +108,10 @@ void append_large_output(std::string& output, TypeId type, const Value& value, I
 void append_large_key_value(std::string& output, TypeId type, const Value& value, KeyOrder order,
                             const ExecutionContext& context) {
   check_encoded_row_size(output.size());
+  if (!is_large_string(value)) {
+    context.access.check_interrupts();
+    return append_key_value(output, type, value, order);
+  }
   // For `output` and a sort buffer or hash table, which also gets the value.
   append_in_background(output, 3, context,
                        [=](std::string& key) { append_key_value(key, type, value, order); });

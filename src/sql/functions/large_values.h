@@ -10,13 +10,14 @@
 
 namespace holdfast::sql {
 
+inline constexpr std::size_t kMinSizeForInterruptCheck = 1024;
+
 Value call_with_large_argument(const Function& function, Arguments arguments,
                                const CallContext& context);
 
 // Returns function.evaluate(arguments, context). May suspend. Precondition: `context.execution`.
 inline Value call_scalar_function(const Function& function, Arguments arguments,
                                   const CallContext& context) {
-  constexpr std::size_t kMinSizeForInterruptCheck = 1024;
   return run_function_code(function, [&] {
     for (const Value& argument : arguments) {
       if (argument.get_heap_size() >= kMinSizeForInterruptCheck) [[unlikely]] {
@@ -41,7 +42,7 @@ inline bool is_large_string(const Value& value) {
 void append_large_output(std::string& output, TypeId type, const Value& value, InputFormat format,
                          const ExecutionContext& context);
 
-// Likewise for append_key_value().
+// Calls append_key_value(), and throws 54000 if `output` is too large for a row. May suspend.
 void append_large_key_value(std::string& output, TypeId type, const Value& value, KeyOrder order,
                             const ExecutionContext& context);
 

@@ -29,7 +29,9 @@ class PatternCache {
     if (entry != patterns_.end()) return entry->second;
     auto compiled = std::make_shared<CompiledPattern>(pattern, options);
     if (patterns_.size() == kMaxEntryCount || state_count_ > kMaxStateCount) *this = {};
-    state_count_ += compiled->automaton.states.size() + compiled->automaton.sets.size();
+    const regex::Automaton& automaton = compiled->automaton;
+    state_count_ += automaton.states.size() + automaton.sets.size() +
+                    (automaton.group_count > 0 ? automaton.node_count : 0);
     patterns_.emplace(std::tuple(std::string(pattern), options), compiled);
     return compiled;
   }
@@ -39,7 +41,7 @@ class PatternCache {
   static constexpr std::size_t kMaxStateCount = 1 << 17;
 
   std::map<std::tuple<std::string, regex::Options>, PatternPtr, std::less<>> patterns_;
-  std::size_t state_count_ = 0;  // A character set counts as a state.
+  std::size_t state_count_ = 0;  // Includes character sets, and the nodes kept for captures.
 };
 
 PatternPtr get_compiled_pattern(string_view pattern, regex::Options options) {

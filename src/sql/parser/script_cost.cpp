@@ -47,11 +47,13 @@ std::size_t get_token_size(std::string_view text) {
   // A number includes its point; the parts of a qualified name are tokens of their own.
   if (absl::ascii_isdigit(text[0]))
     return std::min(text.find_first_not_of("0123456789."), text.size());
-  const std::string_view word(text.begin(), std::ranges::find_if_not(text, is_word_character));
-  if (const std::size_t tag_end = word.find('$', 1); text[0] == '$' && tag_end != word.npos) {
-    return skip_past(text, tag_end + 1, word.substr(0, tag_end + 1));
+  std::size_t size = 0;
+  while (size < text.size() && is_word_character(text[size])) {
+    ++size;
+    if (size > 1 && text[0] == '$' && text[size - 1] == '$')
+      return skip_past(text, size, text.substr(0, size));
   }
-  return std::max<std::size_t>(word.size(), 1);
+  return std::max<std::size_t>(size, 1);
 }
 
 // Calls `visit_token` with each token and comment. Each character of an operator is a token.

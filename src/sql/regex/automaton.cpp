@@ -59,7 +59,7 @@ class AutomatonBuilder {
 
   Subexpression add_node(const Node& node, StateId begin) {
     check_stack_depth();
-    if (++node_count_ > kMaxNodeCount) {
+    if (++automaton_.node_count > kMaxNodeCount) {
       throw_formatted_error(sqlstate::kProgramLimitExceeded,
                             "regular expression exceeds the maximum of {} items with its "
                             "repetitions expanded",
@@ -172,7 +172,6 @@ class AutomatonBuilder {
   }
 
   Automaton& automaton_;
-  std::size_t node_count_ = 0;
 };
 
 std::bitset<256> find_start_bytes(const Automaton& automaton) {

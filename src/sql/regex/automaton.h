@@ -55,6 +55,8 @@ struct Automaton {
   std::vector<ConstraintTest> constraints;
   Subexpression root;
   std::size_t group_count = 0;
+  // The syntax nodes that were built, with repetitions expanded. It bounds the size of `root`.
+  std::size_t node_count = 0;
   Locale locale{};
   // The bytes at which a match can start, other than at either end of the text.
   std::bitset<256> start_bytes;
