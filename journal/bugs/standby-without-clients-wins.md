@@ -2,33 +2,35 @@
 
 **Found by** two independent testers of failover (models).
 
-**How it showed.** The standby lost the primary and the gateways, or many of its packets, but reached etcd. It took over, and every session
+**How it showed.** The standby lost the primary and the gateways, but reached etcd. It took over, and every session
 ended, because the deposed primary could not rejoin it. With the primary's first endpoint of etcd on the standby's machine, that happened in 4 of 4 runs.
 
 **Cause.** A member that heard no client waited only 250 ms more than its partner, which is the timeout of one request to etcd. With a node in the
-pool it did not wait at all. Nothing distinguished a standby that still heard some clients.
+pool it did not wait at all. Nothing distinguished a member that still heard some clients.
 
 **Fix.** A member that could name no candidate compares its clients with the last report of its silent partner.
 
 | the member | waits | why that is affordable |
 |---|---|---|
 | Hears no client | 3 s | It could serve nobody, and the wait ends when it hears one. |
-| Has no spare, and hears fewer clients, or is a standby with lossy ones | 1 s | The wait counts from the loss, so it overlaps an election in etcd. |
-
-[An earlier attempt](wait-without-a-spare.md) made a *primary* with lossy clients wait, after the election. Its journal rejected a wait of the standby alone,
-because a primary without clients could then win. The first row prevents that.
+| Has no spare, and hears fewer clients | 1 s | The wait counts from the loss, so it overlaps an election in etcd. |
 
 The first version also waited if neither member had clients. That gains nothing, and delayed a takeover in an existing test.
 
 **Safety.** Only the time of a takeover or an eviction changes, [on which safety does not depend](../fencing.md).
 
-**Measured.** The tester's three variants stalled for 0.2 to 0.5 s, and kept their sessions. With 20% to 65% loss, a standby took over in
-0 of 39 trials, and in 5 of 41 before. A primary with that loss evicted its standby in 1 of 25, and in 11 of 25 before.
+**Measured.** The tester's three variants stalled for 0.2 to 0.5 s, and kept their sessions. A primary with 20% to 65% loss evicted its standby in 1 of 25 trials
+(with the addition below), and in 11 of 25 before.
 
-**Cost.** Without a spare, reads resume up to 1 s later if a member falls silent together with a gateway, or if the primary does while the standby has had a
-retransmission within the last 2.5 to 15 s. In that last case a lossy primary also wins more often: in 7 of 13 trials, against 3 of 13. A member that refuses connections is replaced as fast as before.
+**Cost.** Without a spare, reads resume up to 1 s later if a member falls silent together with a gateway. A member that refuses connections is replaced as fast as before.
 
-**What remains.** A lossy *primary* without a spare can still evict its standby first, if it hears all its clients at that moment. Its own retransmissions prove nothing, because it carries the traffic.
+**A failed addition.** Commit 879474e also made a standby with lossy clients wait 1 s. A standby with 20% to 65% loss then took over in 0 of 39 trials. But a tester of that
+fix (a model) showed that 150 ms of loss at a gateway delayed a healthy standby for seconds afterwards. A primary that then lost the standby and a gateway won in 11 of 13 trials, and
+sessions ended. A shorter wait would not do: a primary whose outbound packets are dropped still hears its clients, and acts 100 ms after the standby. The addition is undone, like
+[an earlier one](wait-without-a-spare.md), and the tester's cases pass in 16 of 16 trials.
+
+**What remains.** Without a spare, a member that loses packets can replace its healthy partner if it hears all its clients at that moment. A lossy standby did in 22 of 135 trials.
 
 **Tests.** The tests of `LossyLinkTest` whose names end in `InAPairWithoutASpare`,
 `TransitionsTest.MemberWithoutASpareWaitsIfItHearsFewerClientsThanItsPartnerDid`, and `test_standby_without_clients_does_not_replace_a_healthy_primary`.
+`test_lossy_standby_without_a_spare_does_not_replace_a_healthy_primary` is expected to fail.

@@ -20,6 +20,6 @@ partner's last status dates from before the fault. A spare reports on the partne
 | Count the wait from the loss, so that it overlaps an election, and wait 0.5 s on a primary | It fixed the first case, with reads of 0.8 to 1.1 s in 8 trials. But the cut-off standby still won in the simulator. |
 | Let only a standby wait | Not tried. One retransmission on the standby would let a primary that has lost its clients win in the same way. |
 
-**What remained.** A lossy or cut-off standby could replace a healthy primary, until [a later fix](standby-without-clients-wins.md).
+**What remained.** A lossy or cut-off standby could replace a healthy primary. [A later fix](standby-without-clients-wins.md) covers the cut-off one.
 
 **Tests.** The tests of `LossyLinkTest` whose names end in `InAPairWithoutASpare`.

@@ -38,9 +38,7 @@ int count_timeouts_for_clients(const Observation& observation) {
   const bool has_fewer_clients =
       self.heard_client_count <
       std::min<std::size_t>(observation.loss.partner_client_count, kMaxFastClientCount);
-  // A primary's traffic loses packets on any network, but a standby's heartbeats do not.
-  const bool is_lossy = !self.is_primary && !self.lossy_client_ids.empty();
-  if (has_fewer_clients || is_lossy) return kFewerClientsTimeoutCount;
+  if (has_fewer_clients) return kFewerClientsTimeoutCount;
   return observation.loss.hears_client ? 0 : 1;
 }
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from history_checker import STALL_BOUND_S
 from network_namespaces import list_one_way_links, list_two_way_links
-from networked_cluster import GATEWAYS
+from networked_cluster import GATEWAYS, OBSERVATION_S
 from postgres_tools import start_call
 
 RETRANSMISSION_BACKOFF_S = 4
@@ -146,3 +146,19 @@ def test_one_of_two_gateways_that_is_lossy_and_loses_both_members_stalls_briefly
     duration_s = max(measure_inserts(connection, duration_s=0.1))
     cluster.network.set_dropped_links([])
     assert duration_s <= STALL_BOUND_S
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="no third node compares the links")
+def test_lossy_standby_without_a_spare_does_not_replace_a_healthy_primary(create_networked_cluster):
+    cluster = create_networked_cluster(spares=0)
+    primary, standby = (cluster.find_node(role) for role in ("primary", "standby"))
+    conditions = list_loss_conditions(
+        cluster, list_one_way_links(GATEWAYS, [standby.name]), percent=5
+    )
+    cluster.network.set_dropped_links([], conditions)
+    time.sleep(OBSERVATION_S)
+    # The loss also stalls the stream, as a retransmission timeout does.
+    cluster.network.set_dropped_links([(primary.name, standby.name)], conditions)
+    time.sleep(OBSERVATION_S)
+    cluster.network.set_dropped_links([])
+    assert count_evictions(cluster, primary) == 1

@@ -164,8 +164,9 @@ MUTATIONS = {
     "a member without clients gives way": [
         (TRANSITIONS, "return kNoClientTimeoutCount;", "return 1;")
     ],
-    "a member with fewer clients gives way": [(TRANSITIONS, "has_fewer_clients ||", "")],
-    "a lossy standby without a spare gives way": [(TRANSITIONS, "|| is_lossy)", ")")],
+    "a member with fewer clients gives way": [
+        (TRANSITIONS, "if (has_fewer_clients)", "if (false)")
+    ],
     "a lost check of a slow etcd is repeated": [
         ("failover/configuration_tracker.cpp", "finish_probe(true);", "")
     ],

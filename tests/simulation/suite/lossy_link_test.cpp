@@ -219,11 +219,13 @@ TEST_P(LossyLinkTest, MemberThatHasLostAClientGivesWayInAPairWithoutASpare) {
   EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
 }
 
-TEST_P(LossyLinkTest, StandbyWithLossyClientsGivesWayInAPairWithoutASpare) {
+TEST_P(LossyLinkTest, EarlierLossDoesNotDelayAStandbyInAPairWithoutASpare) {
   remove_spare();
   cause_packet_loss(*standby);
-  cut_members_with_late_write(*primary, milliseconds(750));
-  EXPECT_EQ(get_configuration().primary.node_name, primary->get_name());
+  network.cut_one_way(primary->get_name(), standby->get_name());
+  network.cut_one_way(primary->get_name(), "agent");
+  run_monitored(seconds(2));
+  EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
 }
 
 TEST_P(LossyLinkTest, StandbyWithoutClientsTakesOverWhenOneReturnsInAPairWithoutASpare) {
