@@ -74,6 +74,16 @@ void apply_repair(FleetDirectory& directory, const std::string& pair_name, const
   if (repair.node_to_retire) retire_node(directory, *repair.node_to_retire);
 }
 
+NodeNames select_least_failed_nodes(const NodeNames& nodes,
+                                    const std::map<std::string, int>& retirement_counts) {
+  std::map<int, NodeNames> nodes_by_count;
+  for (const std::string& name : nodes) {
+    const auto entry = retirement_counts.find(name);
+    nodes_by_count[entry == retirement_counts.end() ? 1 : entry->second].insert(name);
+  }
+  return nodes.empty() ? nodes : nodes_by_count.begin()->second;
+}
+
 std::vector<DirectoryNode> list_preferred_members(const FleetDirectory& directory,
                                                   const PairView& view,
                                                   const std::string& node_name) {

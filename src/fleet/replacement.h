@@ -40,6 +40,11 @@ std::optional<Repair> select_repair(const FleetDirectory& directory, const PairV
 void apply_repair(FleetDirectory& directory, const std::string& pair_name, const Repair& repair,
                   const NodeNames& live_nodes);
 
+// Returns those of `nodes` that have been replaced least often, not counting the first time. A
+// pair prefers its former nodes, so two that answer but cannot work would otherwise take turns.
+NodeNames select_least_failed_nodes(const NodeNames& nodes,
+                                    const std::map<std::string, int>& retirement_counts);
+
 // A spare on a spare host becomes a member at once when one fails, but should not stay one. Returns
 // the nodes to which the member `node_name` should give its place when they have caught up. Of two
 // such members, only the standby gets any. So does a standby that shares a machine or a zone with

@@ -318,8 +318,10 @@ void FleetAgent::repair_pair(const PairView& view) {
   };
   const std::optional<Repair> repair = select_due_repair(fleet_.get_directory());
   if (!repair) return;
-  const NodeNames live_nodes = fleet_.list_live_nodes(
-      list_candidates(fleet_.fetch_directory(), view.pair_name, repair->node_to_retire));
+  const NodeNames live_nodes = select_least_failed_nodes(
+      fleet_.list_live_nodes(
+          list_candidates(fleet_.fetch_directory(), view.pair_name, repair->node_to_retire)),
+      retirement_counts_);
   if (repair->needs_node && live_nodes.empty()) {
     throw std::runtime_error(fmt::format(
         "pair {} needs another node, but the pool has no running node on a suitable machine",
@@ -336,6 +338,7 @@ void FleetAgent::repair_pair(const PairView& view) {
       apply_repair(directory, view.pair_name, *repair, live_nodes);
     }
   });
+  if (repair->needs_node && repair->node_to_retire) ++retirement_counts_[*repair->node_to_retire];
   last_warning_.clear();
   follow_directory();
 }

@@ -106,6 +106,7 @@ class FleetAgent {
   int steps_since_refresh_ = 0;
   std::chrono::steady_clock::time_point step_time_;  // When the last step ended.
   std::string last_warning_;
+  std::map<std::string, int> retirement_counts_;  // By this process, for each failed node.
   std::mutex report_mutex_;
   std::optional<ReplicaReport> report_;
   StoredLog stored_log_;        // Also guarded by report_mutex_.

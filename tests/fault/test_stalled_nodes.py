@@ -6,13 +6,13 @@ import signal
 import subprocess
 import threading
 import time
-from contextlib import suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 import psycopg
 import pytest
 from disk_faults import STALL, Operation, inject_disk_fault, preload_injector
-from holdfast_tools.cluster import run_holdfast, wait_until
+from holdfast_tools.cluster import Node, run_holdfast, wait_until
 from postgres_tools import start_call
 from recovery_tools import (
     commit_sale,
@@ -27,6 +27,28 @@ from recovery_tools import (
 @pytest.fixture(autouse=True)
 def load_injector(monkeypatch):
     preload_injector(monkeypatch)
+
+
+@contextmanager
+def fail_writes_and_restart(node, error_number):
+    """Restart the node 1 s after each exit, as the packaged unit does."""
+    command = Path(f"/proc/{node.pid}/cmdline").read_text().split("\0")[:-1]
+    stop_event = threading.Event()
+
+    def run_service_manager():
+        while not stop_event.wait(1):
+            with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+                while process.poll() is None and not stop_event.wait(0.05):
+                    pass
+                process.kill()
+
+    with inject_disk_fault(node, Operation.WRITE, error_number):
+        manager = start_call(run_service_manager)
+        try:
+            yield
+        finally:
+            stop_event.set()
+            manager.result()
 
 
 def stall_disk(node):
@@ -74,21 +96,8 @@ def test_pool_replaces_a_node_that_keeps_restarting(create_cluster, error_number
     cluster = create_cluster(spares=0, pool_nodes=1)
     commit_sale(cluster, 1)
     standby = cluster.find_node("standby")
-    command = Path(f"/proc/{standby.pid}/cmdline").read_text().split("\0")[:-1]
-    stop_event = threading.Event()
-
-    def run_service_manager():
-        while not stop_event.wait(1):
-            with suppress(subprocess.TimeoutExpired):
-                subprocess.run(command, capture_output=True, timeout=10)
-
-    with inject_disk_fault(standby, Operation.WRITE, error_number):
-        manager = start_call(run_service_manager)
-        try:
-            wait_until(lambda: try_commit_sale(cluster, 2), timeout_s=40)
-        finally:
-            stop_event.set()
-            manager.result()
+    with fail_writes_and_restart(standby, error_number):
+        wait_until(lambda: try_commit_sale(cluster, 2), timeout_s=40)
     assert list_sales(cluster) == [1, 2]
 
 
@@ -112,3 +121,13 @@ def test_repaired_node_stays_in_the_pair_that_its_restarts_made_it_leave(create_
         wait_for_activity(spare, "following")
         time.sleep(3)
         assert spare.name in list_node_names()
+
+
+def test_two_unusable_nodes_do_not_keep_a_healthy_one_out(create_cluster):
+    cluster = create_cluster(pool_nodes=2, buffer_pool="16MB")
+    cluster.restart_with_node_options(replacement_delay="1s")
+    first_node, healthy_node = (Node(**fields) for fields in cluster.fetch_status()["pool"])
+    spare = cluster.find_node("spare")
+    with fail_writes_and_restart(spare, errno.EIO), fail_writes_and_restart(first_node, errno.EIO):
+        commit_sale(cluster, 1)
+        wait_until(lambda: healthy_node.fetch_status()["ready"], timeout_s=90)
