@@ -247,6 +247,15 @@ void RoleController::log_standby_change() {
 }
 
 void RoleController::execute_transition(const transition::Remain& remain) {
+  // This node's copy of the record may lag, and must not make an operator force a promotion.
+  if (remain.needs_operator && remain.activity != activity_) {
+    const Epoch epoch = tracker_.get_epoch();
+    if (!tracker_.read_record(context_.options.store_timeout)) {
+      set_activity("waiting for the configuration store", spdlog::level::warn);
+      return sleep_for_tick();
+    }
+    if (tracker_.get_epoch() != epoch) return;
+  }
   // A spare that loses its primary may have been admitted without hearing of it.
   const PartnerHealth health = observe_partner();
   const bool has_lost_source =

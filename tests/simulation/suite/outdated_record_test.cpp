@@ -89,6 +89,32 @@ TEST_P(OutdatedRecordTest, ExitOfADeposedPrimaryKeepsTheWriteTime) {
   EXPECT_EQ(get_configuration().write_time, record.write_time);
 }
 
+TEST_P(OutdatedRecordTest, NodeWhoseRecordLagsAsksForNoOperator) {
+  const Epoch old_epoch = get_configuration().epoch;
+  standby->kill_process();
+  run_monitored(seconds(2));
+  standby->start_process();
+  run_monitored(seconds(2));
+  standby->kill_process();
+  cluster.world.network.isolate_host(standby->get_name(), CutMode::kLoss);
+  int refusal_count = 0;
+  cluster.world.on_log_line = [&](const std::string&, std::string_view line) {
+    refusal_count += line.starts_with("cannot recover");
+  };
+  cluster.world.etcd.faults.lagging_epoch = old_epoch;
+  standby->start_process();
+  EXPECT_TRUE(cluster.world.clock.run_until(
+      [&] {
+        const auto status = standby->get_status();
+        return status->epoch == old_epoch && status->log.condition == DataCondition::kIntact;
+      },
+      seconds(2)));
+  cluster.world.etcd.faults.lagging_epoch.reset();
+  cluster.world.clock.run_for(seconds(2));
+  cluster.world.on_log_line = nullptr;
+  EXPECT_EQ(refusal_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OutdatedRecordTest, ::testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace
