@@ -275,12 +275,15 @@ def test_successor_renames_a_deleted_pair_in_a_snapshot_of_an_earlier_release(cr
     wait_for_stored_name(new_nodes, "pair1")
     cluster.stop_processes()
     restore_snapshots(cluster)
-    # The successor starts first.
+    # The successor starts first, so no process has the name of an old node yet.
     for node in old_nodes:
         shutil.rmtree(node.data_directory)
+        path = cluster.directory / f"config/{node.name}.toml"
+        path.write_text(path.read_text().replace(f'"{node.name}"', f'"other-{node.name}"'))
 
     with start_without_waiting(cluster):
-        wait_for_pairs(cluster, {"pair1_outdated1": "pair1-node1"})
+        wait_for_activity(new_nodes[0], "retired")
+        wait_until(lambda: "pair1_outdated1" in read_etcd_value(cluster, DIRECTORY_KEY))
 
 
 def test_pair_that_was_renamed_and_deleted_does_not_get_its_first_name_back(create_cluster):
