@@ -24,6 +24,8 @@ then took its log from the status address, which marks nothing. The mark was als
 has answered the inspection. One that starts later renews no lease before it has read a record, and that record has the announcement or the promotion. If the announcement
 is gone, so is the revision that the command expects. The second inspection also refuses a node that now hears a primary, or whose log has changed.
 
+A tester of that fix (a model) renamed the pair first. The spare still ran under the former name, and the command took it for a node without a replica. It now inspects the replica under the name that its status shows.
+
 **Cost.** For 2 minutes after `promote`, even without `--force`, such a pair needs etcd for its lease. The record has the optional field `promotion_node_name`, which a
 serving primary clears after a failed command. A node of the pair whose `peer_address` the command cannot reach is no longer promoted.
 

@@ -32,7 +32,9 @@ in both, so every rule that refuses the second refuses the first too, and a powe
 another epoch or position. If that is a later one, the record counts as restored. If there is none, after a compaction or a deletion of the key, it counts as after a restart of etcd.
 A counter of versions in the record would survive a compaction, but every writer, including those of earlier releases, would have to keep it.
 
-**Limits.** The comparison uses two machines' clocks, and each time has an error of 1 s. It does not notice an etcd that resumes from a snapshot of its memory,
+**Limits.** The comparison uses two machines' clocks, and each time has an error of 1 s. A writer whose clock is ahead makes a restart look earlier than the write, so a record
+from the future of etcd's clock is not trusted (`test_record_from_a_clock_that_is_ahead_is_not_trusted`). A smaller difference than the record's age still passes.
+It does not notice an etcd that resumes from a snapshot of its memory,
 or several earlier records that are put back in their original order. The report names that reliance.
 
 **Cost.** After a power failure that also restarts etcd and destroys a member, the operator may need one more option. So may one whose etcd does not serve `/metrics`,

@@ -4,8 +4,11 @@
 
 **Cause.** Names were resolved once, while the options were parsed, and a failure was an invalid option. Running processes were unaffected.
 
-**Fix.** Such an endpoint keeps its name, with a warning, and counts as a member that is down. A request to it starts a lookup on another thread and fails at once, so the
-client moves to the next endpoint. Failed lookups are repeated at most once a second. A plaintext connection still needs a loopback address. If no endpoint resolves, the option is invalid as before.
+**Fix.** Such an endpoint keeps its name, with a warning, and counts as a member that is down. One thread for each name repeats the lookup every second. Until that succeeds, a request to it fails at once, so the
+client moves to the next endpoint. A plaintext connection still needs a loopback address. If no endpoint resolves, the option is invalid as before.
+
+**Failed attempt.** At first each client looked a name up only when it needed that endpoint. A tester of the fix (a model) failed the machine with the primary, the working endpoint and a name
+server together: the takeover took 6.7 s, or never came if that was the only name server.
 
 **Rejected.** Dropping the endpoint would shrink the majority that renews a lease, and a node that starts during an outage of DNS would never use that member.
 Asio's resolver joins its thread at exit, so a silent DNS server would delay every command.

@@ -248,10 +248,14 @@ void stop_lease_renewal(AdminClient& client, FleetClient& fleet, const std::stri
                         const Configuration& record) {
   const DirectoryNode node = fleet.get_directory().get_node(record.primary.node_name);
   const auto deadline = std::chrono::steady_clock::now() + kAssignmentTimeout;
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
-    const AdminReply reply =
-        client.send_request({pair_name, node.peer_address, InspectionRequest{}}, kRequestTimeout);
+  // A replica that has missed a rename answers only under the former name.
+  for (std::string replica_pair_name = pair_name;; std::this_thread::sleep_for(kPollInterval)) {
+    const AdminReply reply = client.send_request(
+        {replica_pair_name, node.peer_address, InspectionRequest{}}, kRequestTimeout);
     if (const auto* inspection = std::get_if<NodeInspection>(&reply)) {
+      const std::optional<VersionedConfiguration>& known = inspection->status.configuration;
+      // An outdated directory has put the node into another pair.
+      if (known && known->configuration.data_id != record.data_id) return;
       const LogDescription& log = inspection->status.log;
       if (inspection->status.is_primary || inspection->hears_primary) {
         throw std::runtime_error(
@@ -264,7 +268,8 @@ void stop_lease_renewal(AdminClient& client, FleetClient& fleet, const std::stri
       return;
     }
     const nlohmann::json status = fleet.fetch_statuses({node}).front();
-    if (status.is_object() && status.value("pair", pair_name) != pair_name) return;
+    if (status.is_object()) replica_pair_name = status.value("pair", pair_name);
+    if (replica_pair_name.empty()) return;
     if (std::chrono::steady_clock::now() > deadline) {
       throw std::runtime_error(
           fmt::format("cannot promote: node {} does not answer at its peer_address: {}", node.name,

@@ -6,6 +6,9 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <mutex>
+#include <thread>
 
 #include "io/socket_address.h"
 
@@ -47,6 +50,28 @@ std::string resolve_address(const std::string& text) {
   }
   [[maybe_unused]] const SocketAddress validated_address(address);
   return address;
+}
+
+std::shared_future<std::string> resolve_in_background(const std::string& text) {
+  static constexpr std::chrono::seconds kRetryDelay{1};
+  static std::mutex mutex;
+  static std::map<std::string, std::shared_future<std::string>> lookups;
+  const std::scoped_lock lock(mutex);
+  std::shared_future<std::string>& lookup = lookups[text];
+  if (lookup.valid()) return lookup;
+  std::packaged_task<std::string()> task([text] {
+    while (true) {
+      try {
+        return resolve_address(text);
+      } catch (const UnresolvedHostError&) {
+        std::this_thread::sleep_for(kRetryDelay);
+      }
+    }
+  });
+  std::shared_future<std::string> result = task.get_future();
+  // A lookup cannot be cancelled, and must not delay an exit.
+  std::thread(std::move(task)).detach();
+  return lookup = std::move(result);
 }
 
 }  // namespace holdfast

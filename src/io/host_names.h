@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <stdexcept>
 #include <string>
 
@@ -16,5 +17,9 @@ bool has_host_name(const std::string& text);
 // Returns the numeric form of "HOST:PORT"; a host name is resolved now, which blocks. Throws
 // UnresolvedHostError if that fails, and std::invalid_argument if the result is malformed.
 std::string resolve_address(const std::string& text);
+
+// The first call for `text` in this process starts a thread that repeats resolve_address() until
+// the name resolves. May be called on any thread.
+std::shared_future<std::string> resolve_in_background(const std::string& text);
 
 }  // namespace holdfast

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/check.h"
+#include "io/host_names.h"
 
 namespace holdfast {
 namespace {
@@ -77,6 +78,10 @@ EtcdClient::EtcdClient(SystemEventLoop& loop, Scheduler& scheduler, EtcdOptions 
       inbox_(std::make_shared<Inbox>(Signal(scheduler))),
       http_client_(load_tls_context(options.tls_directory, TlsPurpose::kConnectToEtcd)) {
   HOLDFAST_CHECK(!endpoints_.empty());
+  // The failure that makes this client need another endpoint may also affect DNS.
+  for (const std::string& endpoint : endpoints_) {
+    if (has_host_name(endpoint)) resolve_in_background(endpoint);
+  }
 }
 
 std::optional<StoredValue> EtcdClient::read_value(const std::string& key, Duration timeout) {

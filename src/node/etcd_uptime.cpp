@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <absl/time/time.h>
 
 #include <nlohmann/json.hpp>
 
@@ -15,10 +16,18 @@ namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(1);
 
-std::optional<WallTime> fetch_start_time(HttpClient& client, const std::string& endpoint) {
+// Returns nothing if the member's clock has not reached `write_time`, and so is not comparable with
+// that of the writer.
+std::optional<WallTime> fetch_start_time(HttpClient& client, const std::string& endpoint,
+                                         WallTime write_time) {
   const HttpResult result =
       client.send_request({.address = endpoint, .path = "/metrics", .timeout = kRequestTimeout})
           .get();
+  // Both times are rounded down.
+  if (absl::Time time; absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", result.date, &time, nullptr) &&
+                       absl::ToChronoTime(time) + std::chrono::seconds(1) < write_time) {
+    return std::nullopt;
+  }
   for (absl::string_view line : absl::StrSplit(result.body, '\n')) {
     if (double seconds = 0; absl::ConsumePrefix(&line, "process_start_time_seconds ") &&
                             absl::SimpleAtod(line, &seconds)) {
@@ -79,7 +88,8 @@ RecordRecency fetch_record_recency(const EtcdOptions& options, const std::string
                                    const VersionedConfiguration& record) {
   HttpClient client(load_tls_context(options.tls_directory, TlsPurpose::kConnectToEtcd));
   for (const std::string& endpoint : options.endpoints) {
-    const std::optional<WallTime> start_time = fetch_start_time(client, endpoint);
+    const std::optional<WallTime> start_time =
+        fetch_start_time(client, endpoint, record.configuration.write_time);
     // The write time is rounded down.
     if (start_time && *start_time < record.configuration.write_time + std::chrono::seconds(1) &&
         serves_record({{endpoint}, options.tls_directory}, pair_name, record)) {

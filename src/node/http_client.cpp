@@ -7,7 +7,6 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
-#include <thread>
 
 #include "io/host_names.h"
 #include "io/socket_address.h"
@@ -32,17 +31,6 @@ http::request<http::string_body> build_message(const HttpRequest& request) {
   for (const auto& [name, value] : request.headers) message.set(name, value);
   message.prepare_payload();
   return message;
-}
-
-// The thread is detached, because a lookup cannot be cancelled and must not delay an exit.
-std::shared_future<std::string> start_lookup(const std::string& address, Duration delay) {
-  std::packaged_task<std::string()> task([address, delay] {
-    std::this_thread::sleep_for(delay);
-    return resolve_address(address);
-  });
-  std::shared_future<std::string> result = task.get_future();
-  std::thread(std::move(task)).detach();
-  return result;
 }
 
 // Requests in progress and idle connections. They advance while one thread runs get_context().
@@ -86,21 +74,13 @@ class ConnectionPool {
   }
 
   // Throws until a lookup in the background has succeeded, so that no request waits for DNS.
-  std::string get_numeric_address(const std::string& address) {
-    constexpr Duration kLookupRetryDelay = std::chrono::seconds(1);
+  [[nodiscard]] std::string get_numeric_address(const std::string& address) const {
     if (!has_host_name(address)) return address;
-    std::shared_future<std::string>& lookup = lookups_by_address_[address];
-    if (!lookup.valid()) lookup = start_lookup(address, {});
+    const std::shared_future<std::string> lookup = resolve_in_background(address);
     if (lookup.wait_for(Duration{}) != std::future_status::ready) {
       throw std::runtime_error("the host name has not been resolved");
     }
-    std::string numeric_address;
-    try {
-      numeric_address = lookup.get();
-    } catch (const UnresolvedHostError&) {
-      lookup = start_lookup(address, kLookupRetryDelay);
-      throw;
-    }
+    const std::string& numeric_address = lookup.get();
     if (!tls_context_ && !SocketAddress(numeric_address).is_loopback()) {
       throw std::runtime_error(
           fmt::format("{} is not a loopback address, so it requires TLS", numeric_address));
@@ -127,7 +107,8 @@ class ConnectionPool {
     co_await http::async_read(*stream, buffer, response, asio::use_awaitable);
     if (response.keep_alive()) idle_streams_.emplace(request.address, std::move(stream));
 
-    HttpResult result{.status_code = response.result_int()};
+    HttpResult result{.date = std::string(response[http::field::date]),
+                      .status_code = response.result_int()};
     if (response.result() == http::status::ok) {
       result.body = std::move(response.body());
     } else {
@@ -139,7 +120,6 @@ class ConnectionPool {
   const std::optional<TlsContext>& tls_context_;
   asio::io_context context_;
   std::multimap<std::string, std::unique_ptr<HttpStream>> idle_streams_;
-  std::map<std::string, std::shared_future<std::string>> lookups_by_address_;
 };
 
 }  // namespace

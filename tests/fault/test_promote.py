@@ -1,5 +1,6 @@
 """`holdfast promote` after a double failure or the loss of etcd's data."""
 
+import json
 import os
 import shutil
 import signal
@@ -231,6 +232,20 @@ def test_earlier_record_in_a_running_etcd_is_not_trusted(cluster, is_key_deleted
         result = run_promote(cluster)
     assert "MAY BE LOST" in result.stdout or "may have been refused" in result.stderr
     assert is_key_deleted or "has overwritten a later one" in result.stdout
+
+
+def test_record_from_a_clock_that_is_ahead_is_not_trusted(cluster):
+    """Its write time would follow any restart of etcd."""
+    commit_sale(cluster, 1)
+    nodes = find_nodes(cluster)
+    kill_nodes(cluster, nodes)
+    record = json.loads(read_etcd_value(cluster, PAIR_KEY))
+    record["write_time"] += 3600
+    write_etcd_value(cluster, PAIR_KEY, json.dumps(record))
+    with run_nodes(cluster, [nodes[1]]):
+        wait_for_activity(nodes[1], "to continue alone")
+        result = run_promote(cluster)
+    assert "MAY BE LOST" in result.stdout or "may have been refused" in result.stderr
 
 
 @pytest.mark.parametrize("role", ["primary", "standby"])

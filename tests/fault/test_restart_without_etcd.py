@@ -13,7 +13,7 @@ import pytest
 from etcd_proxy import run_etcd_proxy
 from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
 from network_namespaces import list_two_way_links
-from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S
+from networked_cluster import ETCD_MEMBERS, GATEWAYS, OBSERVATION_S, PAIR_NAME
 
 # A lease lasts 2.5 s.
 LEASE_EXPIRY_S = 4
@@ -83,8 +83,8 @@ def check_lease_expires(connection):
 
 
 @contextmanager
-def start_promotion(cluster):
-    command = [HOLDFAST_PROGRAM, "promote", "--force"]
+def start_command(cluster, *arguments):
+    command = [HOLDFAST_PROGRAM, *arguments]
     command += cluster.list_common_options("administrator-local")
     with cluster.network.enter_host(GATEWAYS[0]):
         process = subprocess.Popen(command, cwd=cluster.directory)
@@ -122,13 +122,31 @@ def test_promoted_spare_that_missed_the_first_inspection_renews_no_lease(network
     cut_off_members(
         cluster, roles, [], list_two_way_links([roles.spare], [*ETCD_MEMBERS, GATEWAYS[0]])
     )
-    with start_promotion(cluster):
+    with start_command(cluster, "promote", "--force"):
         # The request times out after 2 s, and the command then uses the status address.
         time.sleep(2.4)
         cut_off_members(cluster, roles, [], list_two_way_links([roles.spare], ETCD_MEMBERS))
         wait_until(lambda: cluster.fetch_etcd_epoch(ETCD_MEMBERS[0]) != epoch)
         reconnect_spare_to_standby(cluster, roles)
         check_lease_expires(connection)
+
+
+def test_promoted_spare_that_missed_a_rename_renews_no_lease(networked_cluster):
+    cluster = networked_cluster
+    roles, connection = start_partition(cluster)
+    cut_off_members(cluster, roles, [], list_two_way_links([roles.spare], ETCD_MEMBERS))
+
+    def fetch_record():
+        request = {"key": base64.b64encode(b"/holdfast/pairs/sales").decode()}
+        entries = cluster.call_etcd(ETCD_MEMBERS[0], "/v3/kv/range", request).get("kvs")
+        return json.loads(base64.b64decode(entries[0]["value"])) if entries else {}
+
+    with start_command(cluster, "pair", "rename", PAIR_NAME, "sales", "--force"):
+        wait_until(fetch_record)
+    with start_command(cluster, "promote", "--force"):
+        wait_until(lambda: fetch_record().get("forced_epoch"))
+    reconnect_spare_to_standby(cluster, roles)
+    check_lease_expires(connection)
 
 
 def test_spare_that_restarts_before_the_write_of_its_promotion_renews_no_lease(networked_cluster):
@@ -147,7 +165,7 @@ def test_spare_that_restarts_before_the_write_of_its_promotion_renews_no_lease(n
     with run_etcd_proxy(cluster, ETCD_MEMBERS[0]) as proxy:
         proxy.handle_request_body = delay_promotion
         del cluster.etcd_endpoints[1:]
-        with start_promotion(cluster):
+        with start_command(cluster, "promote", "--force"):
             cluster.etcd_endpoints = endpoints
             assert write_received.wait(30)
             cluster.kill_processes(roles.spare)
