@@ -295,6 +295,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [New checks refused views and conflict targets that the last release accepted](bugs/stricter-key-checks.md)
 - [A syntax error repeated the password](bugs/syntax-error-repeats-password.md)
 - [PostgreSQL's dump of a view with a whole-row reference was refused](bugs/table-name-as-type.md)
+- [A query failed with 42P01 although its table always existed](bugs/table-replaced-during-binding.md)
 - [A takeover counted as idle time and as waiting for a standby, and lock_timeout started again](bugs/takeover-counted-against-timeouts.md)
 - [The time in `2024-01-15-10:30:00` was taken for a zone offset](bugs/time-after-hyphen.md)
 - [`SET TIME ZONE INTERVAL '2' HOUR` set an offset of two seconds](bugs/time-zone-interval-fields.md)

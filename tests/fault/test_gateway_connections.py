@@ -12,7 +12,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
-from holdfast_tools.cluster import HOLDFAST_PROGRAM, wait_until
+from holdfast_tools.cluster import HOLDFAST_PROGRAM, SLOWDOWN_FACTOR, wait_until
 from postgres_messages import encode_message
 from postgres_tools import query_value
 
@@ -172,6 +172,7 @@ def test_resend_makes_no_copy_of_all_requests(cluster, resources):
     assert measure_peak_size(gateway) - earlier_peak_size < request_count * request_size / 2
 
 
+@pytest.mark.skipif(SLOWDOWN_FACTOR > 1, reason="a sanitizer adds to the resident memory")
 def test_partly_read_replies_count_whole(cluster, resources):
     gateway = replace_gateway(cluster, resources, MEMORY_LIMIT)
     for _ in range(10):

@@ -1,9 +1,11 @@
-"""Which DDL after its snapshot fails the next write of a REPEATABLE READ transaction."""
+"""Which DDL fails a statement that has already taken its snapshot or read the catalog."""
+
+import time
 
 import psycopg
 import pytest
 from holdfast_tools.cluster import run_cluster
-from postgres_tools import query_value
+from postgres_tools import query_value, start_call
 
 SCHEMA = """CREATE SCHEMA rail; GRANT USAGE ON SCHEMA rail TO app;
     CREATE TYPE rail.class AS ENUM ('first', 'second');
@@ -116,3 +118,15 @@ def test_write_fails_after_a_grant_of_an_earlier_schema_in_the_path(sessions):
     admin.execute("GRANT USAGE ON SCHEMA tenant TO app")
     with pytest.raises(psycopg.errors.SerializationFailure):
         app.execute("INSERT INTO bookings VALUES (7)")
+
+
+def test_table_that_is_replaced_during_the_binding_is_found(cluster):
+    with cluster.open_connection() as admin, cluster.open_connection() as reader:
+        admin.execute("CREATE TABLE fares AS SELECT 1 AS price")
+        # The name is read first, and the definition after the slow input of the long literal.
+        times = "{" + "2020-01-01 10:00 Europe/Berlin," * 300_000 + "null}"
+        query = f"SELECT price FROM (SELECT 'fares'::regclass, '{times}'::timestamptz[]) s, fares"
+        future = start_call(query_value, reader, query)
+        time.sleep(0.5)
+        admin.execute("DROP TABLE fares; CREATE TABLE fares AS SELECT 1 AS price")
+        assert future.result() == 1

@@ -72,10 +72,10 @@ std::vector<TreeId> list_read_objects(const StatementPlan& plan) {
 }
 
 // Waits for the DDL in progress on the tables that `catalog` has found. Returns whether the
-// statement then sees other definitions.
+// statement then sees other definitions, which may also have been published during the binding.
 bool wait_for_new_definitions(const CatalogReader& catalog, ExecutionContext& context) {
   DataAccess& access = context.access;
-  if (context.pinned_catalog != nullptr || !access.has_exclusive_table_request()) return false;
+  if (context.pinned_catalog != nullptr) return false;
   for (const auto& [id, table] : catalog.get_found_tables()) {
     if (access.is_key_contended(kTableLockSpace, make_table_lock_key(id), LockMode::kAccessShare))
       lock_table(access, id, LockMode::kAccessShare);

@@ -281,16 +281,34 @@ void throw_concurrent_change(std::string_view description) {
                       .hint = "Retry the transaction."});
 }
 
+void read_catalog(ExecutionContext& context, absl::FunctionRef<void(CatalogReader&)> read) {
+  while (true) {
+    CatalogReader catalog(context);
+    std::exception_ptr failure;
+    try {
+      return read(catalog);
+    } catch (const SqlException& exception) {
+      if (exception.get_error().sqlstate != sqlstate::kUndefinedTable) throw;
+      failure = std::current_exception();
+    }
+    const ReadMode mode = get_catalog_read_mode(context.concurrency_mode);
+    if (catalog.get_read_set().is_current(context.access, mode)) std::rethrow_exception(failure);
+  }
+}
+
 void read_catalog_under_locks(ExecutionContext& context,
                               const std::function<void(CatalogReader&)>& read_and_lock,
                               absl::FunctionRef<bool(ObjectId)> is_written) {
   while (true) {
-    CatalogReader catalog(context);
-    read_and_lock(catalog);
+    CatalogReadSet read_set;
+    read_catalog(context, [&](CatalogReader& catalog) {
+      read_and_lock(catalog);
+      read_set = catalog.get_read_set();
+    });
     context.access.refresh_snapshot();
-    if (catalog.get_read_set().is_current(context.access, ReadMode::kLatest)) return;
+    if (read_set.is_current(context.access, ReadMode::kLatest)) return;
     if (context.concurrency_mode == ConcurrencyMode::kTransactionSnapshot) {
-      if (has_only_harmless_changes(catalog.get_read_set(), context, is_written)) return;
+      if (has_only_harmless_changes(read_set, context, is_written)) return;
       throw_concurrent_change("a table definition");
     }
   }

@@ -172,6 +172,10 @@ ast::RelationName qualify_stored_name(ast::RelationName name);
 bool lock_table(DataAccess& access, ObjectId table_id, LockMode mode,
                 WaitPolicy policy = WaitPolicy::kWait);
 
+// Calls `read` with a new reader, and again if it throws 42P01 and DDL was published meanwhile. A
+// serializable reader can see the name of a table from before that DDL, and no definition.
+void read_catalog(ExecutionContext& context, absl::FunctionRef<void(CatalogReader&)> read);
+
 // Calls `read_and_lock`, which looks up tables and locks them, until what it read is the latest
 // catalog. Under a transaction snapshot it throws 40001 instead of repeating, unless
 // has_only_harmless_changes() with `is_written`.

@@ -326,8 +326,8 @@ void check_self_references(const TableDefinition& table, ExecutionContext& conte
 }  // namespace
 
 CopyFormat describe_copy_from(const ast::CopyFrom& statement, ExecutionContext& context) {
-  CatalogReader catalog(context);
-  const TablePtr table = resolve_table(statement, catalog, context);
+  TablePtr table;
+  read_catalog(context, [&](CatalogReader& catalog) { table = resolve_table(statement, catalog, context); });
   return {is_binary_format(statement.options),
           static_cast<std::uint16_t>(resolve_targets(statement, *table).size())};
 }
@@ -337,9 +337,10 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
   CopyState copy_state = state.empty() ? CopyState{} : decode_value<CopyState>(state);
   if (!state.empty()) statement.table.schema = copy_state.schema;
   // Each piece may run on another primary, for which other indexes are outdated.
-  CatalogReader catalog(context);
-  const ObjectId table_id = resolve_table(statement, catalog, context)->id;
-  rebuild_outdated_indexes(find_outdated_tables({table_id}, catalog), context);
+  read_catalog(context, [&](CatalogReader& catalog) {
+    const ObjectId table_id = resolve_table(statement, catalog, context)->id;
+    rebuild_outdated_indexes(find_outdated_tables({table_id}, catalog), context);
+  });
   StatementRuntime runtime(context);
   ForeignKeyEnforcer foreign_keys(runtime);
   foreign_keys.defer_self_references();
