@@ -9,7 +9,7 @@
 **Fix.** Each call that is not a comparison checks, also while constants are folded, and so does each element of an array cast.
 
 A second tester then found the same in `GREATEST`, in a scan's own comparisons and in the cast from `text` to an array. I found it in the keys of sorts, joins and `DISTINCT` that
-have many large arrays, and in many set-returning calls. These check too, a scan makes at most 32 comparisons without yielding, and large text is parsed by a job.
+have many large arrays, in many set-returning calls, and in a long literal of zoned times. These check too, a scan makes at most 32 comparisons without yielding, and large text is parsed by a job.
 
 **Cost.** A decrement and two loads for each such call; see [the measurement](../cost-of-corrections.md).
 

@@ -249,8 +249,12 @@ ZONED_TIMES = "repeat('2020-01-01 10:00 Europe/Berlin,', 1000000) || 'null'"
 
 @pytest.mark.parametrize(
     "times",
-    [f"string_to_array({ZONED_TIMES}, ',', 'null')", f"('{{' || {ZONED_TIMES} || '}}')"],
-    ids=["array", "text"],
+    [
+        f"string_to_array({ZONED_TIMES}, ',', 'null')",
+        f"('{{' || {ZONED_TIMES} || '}}')",
+        f"'{{{'2020-01-01 10:00 Europe/Berlin,' * 1_000_000}null}}'",
+    ],
+    ids=["array", "text", "literal"],
 )
 def test_cast_to_a_large_array_yields(stable_cluster, times):
     cluster = stable_cluster(workers=1)

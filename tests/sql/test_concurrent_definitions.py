@@ -124,8 +124,9 @@ def test_table_that_is_replaced_during_the_binding_is_found(cluster):
     with cluster.open_connection() as admin, cluster.open_connection() as reader:
         admin.execute("CREATE TABLE fares AS SELECT 1 AS price")
         # The name is read first, and the definition after the slow input of the long literal.
-        times = "{" + "2020-01-01 10:00 Europe/Berlin," * 300_000 + "null}"
+        times = "{" + "2020-01-01 10:00 Europe/Berlin," * 500_000 + "null}"
         query = f"SELECT price FROM (SELECT 'fares'::regclass, '{times}'::timestamptz[]) s, fares"
+        reader.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
         future = start_call(query_value, reader, query)
         time.sleep(0.5)
         admin.execute("DROP TABLE fares; CREATE TABLE fares AS SELECT 1 AS price")

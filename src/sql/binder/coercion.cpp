@@ -8,6 +8,7 @@
 #include <optional>
 #include <utility>
 
+#include "common/background_job.h"
 #include "sql/binder/cast_recorder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/record_fields.h"
@@ -35,6 +36,17 @@ std::optional<Value> try_compute(const Compute& compute) {
     if (!state.code.starts_with("22") && state != sqlstate::kFeatureNotSupported) throw;
   }
   return std::nullopt;
+}
+
+// Returns `examine(text)`, which does not yield, so a large `text` needs a job.
+template <typename Function>
+auto examine_literal(const BinderState& state, std::string_view text, Function examine) {
+  if (text.size() < Value::kLargeSize) return examine(text);
+  DataAccess& access = state.context.execution.access;
+  return compute_in_background(
+      access.get_scheduler(),
+      [examine, copy = std::string(text)](const auto&) { return examine(copy); },
+      [&access] { access.check_interrupts(); });
 }
 
 // Precondition: the arguments are literals.
@@ -147,11 +159,14 @@ ExpressionPtr coerce_string_constant(BinderState& state, const ExpressionPtr& li
                                              text, InputFormat::kText, {}),
                            target);
     }
-    if (std::optional<Value> value = parse_in_any_session(target, text)) {
+    const auto parse_literal = [target](std::string_view input) {
+      return parse_in_any_session(target, input);
+    };
+    if (std::optional<Value> value = examine_literal(state, text, parse_literal)) {
       // A stored definition must keep the instant when the rules of the named zone change.
       if (state.context.record != nullptr && literal->location != ast::kNoLocation &&
           (target == TypeId::kTimestampTz || target == TypeId::kTimestampTzArray) &&
-          !list_installed_zones(text).empty()) {
+          !examine_literal(state, text, list_installed_zones).empty()) {
         state.context.record->resolved_literals[literal->location] =
             format_text_value(target, *value, {});
       }

@@ -327,7 +327,8 @@ void check_self_references(const TableDefinition& table, ExecutionContext& conte
 
 CopyFormat describe_copy_from(const ast::CopyFrom& statement, ExecutionContext& context) {
   TablePtr table;
-  read_catalog(context, [&](CatalogReader& catalog) { table = resolve_table(statement, catalog, context); });
+  read_catalog(context,
+               [&](CatalogReader& catalog) { table = resolve_table(statement, catalog, context); });
   return {is_binary_format(statement.options),
           static_cast<std::uint16_t>(resolve_targets(statement, *table).size())};
 }

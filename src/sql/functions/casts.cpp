@@ -229,7 +229,8 @@ Value cast_via_text(Arguments arguments, const CallContext& context) {
   return context.execution == nullptr
              ? parse_text_value(context.result_type, text, settings)
              : parse_input_value(context.execution->access.get_scheduler(), context.result_type,
-                                 text, InputFormat::kText, settings, [&] { context.check_interrupts(); });
+                                 text, InputFormat::kText, settings,
+                                 [&] { context.check_interrupts(); });
 }
 
 Value cast_array_elements(Arguments arguments, const CallContext& context) {

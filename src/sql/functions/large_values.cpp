@@ -83,16 +83,19 @@ Value call_with_large_argument(const Function& function, Arguments arguments,
 }
 
 Value parse_input_value(Scheduler& scheduler, TypeId type, std::string_view bytes,
-                        InputFormat format, const FormatSettings& settings, const std::function<void()>& check_interrupts) {
+                        InputFormat format, const FormatSettings& settings,
+                        const std::function<void()>& check_interrupts) {
   // For a string, the job's copy of the input would take as long as the parsing.
   if (bytes.size() < Value::kLargeSize || get_type_info(type).category == TypeCategory::kString ||
       (type == TypeId::kBytea && format == InputFormat::kBinary)) {
     return parse_bytes(type, bytes, format, settings);
   }
-  return compute_in_background(scheduler,
-                               [type, input = std::string(bytes), format, settings](const auto&) {
-                                 return parse_bytes(type, input, format, settings);
-                               }, check_interrupts);
+  return compute_in_background(
+      scheduler,
+      [type, input = std::string(bytes), format, settings](const auto&) {
+        return parse_bytes(type, input, format, settings);
+      },
+      check_interrupts);
 }
 
 void append_large_output(std::string& output, TypeId type, const Value& value, InputFormat format,

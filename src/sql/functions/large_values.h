@@ -33,7 +33,7 @@ enum class InputFormat : std::uint8_t { kText, kBinary };
 // Returns parse_text_value() or parse_binary_value() of `bytes`. May suspend.
 Value parse_input_value(Scheduler& scheduler, TypeId type, std::string_view bytes,
                         InputFormat format, const FormatSettings& settings,
- const std::function<void()>& check_interrupts = {});
+                        const std::function<void()>& check_interrupts = {});
 
 inline bool is_large_string(const Value& value) {
   return value.get_kind() == Value::Kind::kHeapString && value.get_heap_size() >= Value::kLargeSize;
