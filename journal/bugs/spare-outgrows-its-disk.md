@@ -24,3 +24,6 @@ the node now remembers the epoch in which its log ended.
 **Tests.** `test_follower_that_has_outgrown_its_disk_can_be_promoted`,
 `test_spare_copies_the_data_if_its_own_outgrows_the_disk` and `test_spare_copies_the_data_if_its_rollback_waits_for_space`
 in `tests/fault/test_disk_space.py`.
+
+The last test failed twice, because it chose its spare before a restart of the cluster. When that node came back as the standby, the test filled a member's disk instead.
+It now chooses the spare after the restart, with the same load and assertions.

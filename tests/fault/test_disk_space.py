@@ -198,11 +198,15 @@ def wait_for_postponed_checkpoints(cluster, nodes):
         wait_until(lambda: "postponing the checkpoint" in cluster.get_log_path(node).read_text())
 
 
-def roll_back_without_space(cluster, nodes):
-    """Leave `nodes` with a rollback whose undo no checkpoint can hold."""
+def restart_with_large_disks(cluster):
+    """The restart can change the roles."""
     for node in cluster.fetch_pair().nodes:
         limit_disk_capacity(node, 10 * CAPACITY)
     cluster.restart_with_node_options(disk_reserve="16MB", checkpoint_interval="1s")
+
+
+def roll_back_without_space(cluster, nodes):
+    """Leave `nodes` with a rollback whose undo no checkpoint can hold."""
     connection = cluster.open_connection()
     load_rows(connection, 1000, CAPACITY // 3)
     connection.execute("CREATE TABLE archive AS SELECT * FROM imports")
@@ -229,6 +233,7 @@ def roll_back_without_space(cluster, nodes):
     ],
 )
 def test_space_returns_while_a_rollback_waits_for_it(cluster, statements):
+    restart_with_large_disks(cluster)
     connection = roll_back_without_space(cluster, cluster.fetch_pair().nodes)
     for statement in statements:
         time.sleep(3)  # The cleanup proceeds until it must wait for space.
@@ -237,6 +242,7 @@ def test_space_returns_while_a_rollback_waits_for_it(cluster, statements):
 
 
 def test_spare_copies_the_data_if_its_rollback_waits_for_space(cluster):
+    restart_with_large_disks(cluster)
     spare = cluster.find_node("spare")
     connection = roll_back_without_space(cluster, [spare])
 
