@@ -17,6 +17,8 @@ pool it did not wait at all. Nothing distinguished a member that still heard som
 
 The first version also waited if neither member had clients. That gains nothing, and delayed a takeover in an existing test.
 
+A tester (a model) saw a member with fewer clients still win in 2 of 42 trials. It counted the clients of the last 250 ms, which can include one that it lost together with its partner. It now counts those of the last 187 ms.
+
 **Safety.** Only the time of a takeover or an eviction changes, [on which safety does not depend](../fencing.md).
 
 **Measured.** The tester's three variants stalled for 0.2 to 0.5 s, and kept their sessions. A primary with 20% to 65% loss evicted its standby in 1 of 25 trials

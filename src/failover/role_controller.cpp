@@ -168,6 +168,7 @@ PartnerLoss RoleController::observe_loss() const {
           .has_reached_spare = probe_->has_reached_spare(),
           .has_synced_disk = probe_->has_synced_disk(),
           .hears_client = count_clients(context_.options.failure_timeout / 2) > count_clients({}),
+          .client_count = count_clients(context_.options.failure_timeout * 3 / 4),
           .partner_client_count = partner != nullptr ? partner->heard_client_count : 0,
           .has_pool = !context_.options.pool_addresses.empty(),
           .is_repeated = context_.loop.get_time() < suspicion_end_time_,

@@ -29,14 +29,13 @@ int count_timeouts_for_clients(const Observation& observation) {
   if (observation.partner.is_known_dead || observation.loss.partner_client_count == 0 ||
       has_possible_candidate(observation))
     return 0;
-  const PeerStatus& self = observation.self;
   // This wait delays no statement, because it ends when a client is heard.
-  if (self.heard_client_count == 0) return kNoClientTimeoutCount;
+  if (observation.self.heard_client_count == 0) return kNoClientTimeoutCount;
   // With a spare, the links are compared, and this wait would add to that of the search.
   if (observation.configured_peer_count > 1) return 0;
   // Among many clients, some are always starting or stopping.
   const bool has_fewer_clients =
-      self.heard_client_count <
+      observation.loss.client_count <
       std::min<std::size_t>(observation.loss.partner_client_count, kMaxFastClientCount);
   if (has_fewer_clients) return kFewerClientsTimeoutCount;
   return observation.loss.hears_client ? 0 : 1;

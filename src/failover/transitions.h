@@ -51,6 +51,8 @@ struct PartnerLoss {
   bool has_reached_spare = false;
   bool has_synced_disk = false;
   bool hears_client = false;
+  // The clients heard within a time that is too short to include those lost with the partner.
+  std::size_t client_count = 0;
   std::uint32_t partner_client_count = 0;  // The clients that the partner last reported to hear.
   bool has_pool = false;
   bool is_repeated = false;  // This node has recently replaced another silent partner.

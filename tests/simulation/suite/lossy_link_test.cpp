@@ -219,6 +219,20 @@ TEST_P(LossyLinkTest, MemberThatHasLostAClientGivesWayInAPairWithoutASpare) {
   EXPECT_EQ(get_configuration().primary.node_name, standby->get_name());
 }
 
+// The client's last heartbeat may arrive after the partner's.
+TEST_P(LossyLinkTest, MemberThatLosesAClientWithItsPartnerGivesWayInAPairWithoutASpare) {
+  remove_spare();
+  const BlockingClient other_client(cluster, "other");
+  for (int delay_ms = 0; delay_ms < 100; delay_ms += 5) {
+    network.heal_all();
+    cluster.world.clock.run_for(milliseconds(4000 + delay_ms));
+    ASSERT_TRUE(standby->get_status()->is_in_sync);
+    network.cut_two_way(standby->get_name(), "agent");
+    cut_members_with_late_write(*primary, milliseconds(400));
+    ASSERT_EQ(get_configuration().primary.node_name, primary->get_name());
+  }
+}
+
 TEST_P(LossyLinkTest, EarlierLossDoesNotDelayAStandbyInAPairWithoutASpare) {
   remove_spare();
   cause_packet_loss(*standby);

@@ -87,6 +87,7 @@ TEST_F(TransitionsTest, MemberWithoutASpareWaitsIfItHearsFewerClientsThanItsPart
                       .partner_client_count = 1001};
   for (const auto& [client_count, delay_ms] : {std::pair(0, 3000), {1, 1000}, {1000, 0}}) {
     observation.self.heard_client_count = client_count;
+    observation.loss.client_count = client_count;
     observation.loss.duration = milliseconds(delay_ms);
     EXPECT_TRUE(select_step<TakeOver>());
     observation.loss.duration -= milliseconds(1);
