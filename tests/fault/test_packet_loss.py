@@ -162,3 +162,22 @@ def test_lossy_standby_without_a_spare_does_not_replace_a_healthy_primary(create
     time.sleep(OBSERVATION_S)
     cluster.network.set_dropped_links([])
     assert count_evictions(cluster, primary) == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a short cut looks like heavy loss")
+def test_lossy_gateway_that_is_cut_off_again_after_a_short_cut_stalls_briefly(networked_cluster):
+    cluster = networked_cluster
+    connection = cluster.open_connection(GATEWAYS[0])
+    connection.execute("CREATE TABLE notes (body text)")
+    conditions = list_loss_conditions(
+        cluster, cluster.list_isolating_links(GATEWAYS[0]), percent=10
+    )
+    durations = []
+    for _ in range(2):
+        cluster.network.set_dropped_links([], conditions)
+        time.sleep(5)
+        links = list_two_way_links([GATEWAYS[0]], [cluster.find_node("primary").name])
+        cluster.network.set_dropped_links(links, conditions)
+        durations += measure_inserts(connection, duration_s=0.1)
+    cluster.network.set_dropped_links([])
+    assert max(durations) <= STALL_BOUND_S
