@@ -13,6 +13,8 @@ because a spare that has been down since the snapshot cannot see the restore.
 An independent tester of the operator's tools (a model) found a gap: the earlier release had deleted the pair and created its successor, so neither had a later epoch of a
 pair in the snapshot, and the deleted data accepted commits. Now the successor's nodes also give the holder the earliest time, if it has other data and the directory lacks a release of the
 name that they have counted. The claim of a deleted pair does not count, because 0.1.0 drops the counts of a current directory.
+Nor does a claim from before the holder's record was written: a further tester (a model) showed that a node which had missed its pair's deletion renamed the healthy successor, and ended its sessions
+(`test_node_that_missed_its_deletion_does_not_rename_the_successor`). Ignoring retired nodes did not work, because a snapshot retires the successor's nodes too.
 
 **Limit.** A pair whose nodes have no claim keeps its name if it serves before its successor starts, like [one that was deleted while down](outdated-directory-names.md).
 

@@ -109,7 +109,8 @@ void NameClaimFile::set_missing_name_time(bool is_primary) {
 }
 
 // A snapshot of an earlier release may lack this node's pair, and give its name to the predecessor.
-// A deleted pair's claim is no evidence, because 0.1.0 drops the counts of a current directory.
+// A deleted pair's claim is no evidence, because 0.1.0 drops the counts of a current directory. A
+// node that was down at that deletion has an unchanged claim, which precedes the holder's record.
 void NameClaimFile::set_missing_holder_time() {
   const auto is_due = [&](const FleetDirectory& directory) {
     return !claim_->is_deleted && lacks_name_time(directory, claim_->pair_name) &&
@@ -117,7 +118,9 @@ void NameClaimFile::set_missing_holder_time() {
   };
   if (!is_due(fleet_.get_directory())) return;
   fleet_.update_directory([&](FleetDirectory& directory) {
-    if (is_due(directory) && has_other_data(claim_->pair_name)) {
+    if (!is_due(directory) || !has_other_data(claim_->pair_name)) return;
+    const std::optional<VersionedConfiguration> record = fleet_.fetch_record(claim_->pair_name);
+    if (record && record->configuration.write_time.time_since_epoch() < claim_->name_time) {
       directory.pairs.at(claim_->pair_name).name_time = kEarliestNameTime;
     }
   });
@@ -133,8 +136,8 @@ void NameClaimFile::rename_deleted_pair() {
     spdlog::warn("renaming pair {} to {}, because it was deleted before etcd was restored",
                  pair_name, move.new_name);
     rename_pair(directory, pair_name, move.new_name);
-    // The claim must not count as later again, even if this machine's clock is behind.
-    set_name_time(directory, move.new_name, std::max(get_unix_time(), claim_->name_time));
+    // This claim must not count as later again, but those from an undo of the deletion must.
+    directory.pairs.at(move.new_name).name_time = claim_->name_time;
   };
   fleet_.update_directory(rename_own_pair, move);
 }

@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import psycopg
@@ -13,6 +14,7 @@ from postgres_tools import query_column
 from recovery_tools import (
     restore_snapshots,
     run_command,
+    run_nodes,
     run_promote,
     take_etcd_snapshot,
     wait_for_activity,
@@ -303,3 +305,49 @@ def test_pair_that_was_renamed_and_deleted_does_not_get_its_first_name_back(crea
         wait_for_pairs(cluster, {"pair1_outdated1": "pair1-node1"})
         promote_pair(cluster, "pair1_outdated1")
         assert list_labels(cluster, "pair1_outdated1") == ["deleted"]
+
+
+def test_pair_whose_deletion_was_undone_gets_its_name_back(create_cluster):
+    cluster = create_cluster(spares=0)
+    take_etcd_snapshot(cluster)
+    rename_pairs(cluster, ("pair1", "sales"))
+    first_node, second_node = cluster.fetch_pair().nodes
+    wait_for_stored_name([first_node, second_node], "sales")
+    cluster.stop_processes()
+    restore_snapshots(cluster)
+    # The first node has seen only the deletion, and the second also the new pair that undid it.
+    first_path, second_path = (Path(n.data_directory) / "name" for n in (first_node, second_node))
+    claim = json.loads(first_path.read_text()) | {"release_count": 1}
+    first_path.write_text(json.dumps(claim | {"deleted": True}))
+    second_path.unlink()
+    with start_without_waiting(cluster):
+        wait_for_pairs(cluster, {"pair1_outdated1": "pair1-node1"})
+    cluster.stop_processes()
+    second_path.write_text(json.dumps(claim | {"name_time": claim["name_time"] + 1000}))
+
+    with start_without_waiting(cluster):
+        wait_for_pairs(cluster, {"sales": "pair1-node1"})
+
+
+def test_node_that_missed_its_deletion_does_not_rename_the_successor(create_cluster):
+    cluster = create_cluster(spares=0, pool_nodes=2, buffer_pool="16MB")
+    rename_pairs(cluster, ("pair1", "staging"), ("staging", "pair1"))
+    old_nodes = cluster.fetch_pair().nodes
+    paths = [Path(node.data_directory) / "name" for node in old_nodes]
+    wait_until(lambda: all(p.exists() and '"release_count":1' in p.read_text() for p in paths))
+    kill_nodes(cluster, old_nodes)
+    time.sleep(1)  # A record's write_time is in whole seconds.
+    run_command(cluster, "pair", "delete", "pair1", "--force")
+    run_command(cluster, "pair", "create", "pair1", "--nodes", "pool-node1", "pool-node2")
+    # The successor would restore its time, or its name.
+    new_nodes = cluster.fetch_pair().nodes
+    for node in new_nodes:
+        node.send_signal(signal.SIGSTOP)
+    write_directory_in_first_format(cluster)
+
+    with run_nodes(cluster, old_nodes[:1]):
+        wait_for_activity(old_nodes[0], "retired")
+        pair_names = list(json.loads(read_etcd_value(cluster, DIRECTORY_KEY))["pairs"])
+    for node in new_nodes:
+        node.send_signal(signal.SIGCONT)
+    assert pair_names == ["pair1"]
