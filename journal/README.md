@@ -181,6 +181,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [An inner JOIN USING always returned the left input's value](bugs/join-using-returns-left-value.md)
 - [A char(n) comparison on a varchar key column missed rows](bugs/key-suffix-of-another-type.md)
 - [A follower that fell 32 MiB behind lost its sessions and started over](bugs/lagging-follower-loses-sessions.md)
+- [A rejoining node advised a forced promotion, and then continued by itself](bugs/lagging-record-asks-for-operator.md)
 - [An autocommit SELECT with over 256 KiB of parameters took locks](bugs/large-bind-split-from-execute.md)
 - [A row with over 64 MiB of text could not be restored from an uncompressed archive](bugs/large-copy-data-message.md)
 - [A session or old row of over 32 MiB kept every restarted node out of the pair](bugs/large-session-blocks-rejoin.md)
@@ -307,6 +308,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A GRANT or DDL on another object aborted REPEATABLE READ transactions](bugs/unrelated-ddl-aborts-snapshot-writers.md)
 - [Two fault tests were changed for races that nobody had reproduced](bugs/unreplayed-test-races.md)
 - [One name in `etcd_endpoints` that did not resolve stopped every start and every command](bugs/unresolved-etcd-endpoint.md)
+- [Two nodes with failed disks took turns in a pair, and kept a healthy node of the pool out](bugs/unusable-nodes-take-turns.md)
 - [ON CONFLICT looped for ever, dropped a row, or lost the row that it met](bugs/upsert-conflicts.md)
 - [SUBSTRING FOR a parameter and three catalog queries were refused](bugs/valid-calls-refused.md)
 - [VALIDATE CONSTRAINT accepted a foreign key that a moving row violated](bugs/validation-misses-moved-row.md)
