@@ -11,4 +11,6 @@
 That fix broke `pg_dump`, as another tester (a model) found: if the hidden role owned the schema, the catalogs still gave its OID as the owner. They now
 name the administrator, and `pg_db_role_setting` omits the hidden role's settings, which apply to nobody.
 
+**Still open.** The hidden role's default privileges apply to nobody either, and dumps omit them. An expected failure in the same test file shows it.
+
 **Test.** `test_administrator_hides_a_stored_role_with_its_name` in `tests/fault/test_backup.py`.

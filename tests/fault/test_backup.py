@@ -198,16 +198,34 @@ def test_deposed_primary_sends_no_backup(networked_cluster, tmp_path):
     assert "no reply from" in result.stderr
 
 
+def rename_administrator_to_dba(cluster):
+    cluster.stop_processes()
+    for path in cluster.directory.glob("config/pair1-node?.toml"):
+        path.write_text(path.read_text().replace('user = "holdfast"', 'user = "dba"'))
+    cluster.start_processes()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="default privileges keep the hidden role's id")
+def test_administrator_gets_the_default_privileges_of_the_role_that_it_hides(cluster):
+    cluster.open_connection().execute(
+        """CREATE USER dba PASSWORD 'secret'; CREATE USER app PASSWORD 'secret';
+        ALTER SCHEMA public OWNER TO dba;
+        ALTER DEFAULT PRIVILEGES FOR ROLE dba GRANT SELECT ON TABLES TO app"""
+    )
+    rename_administrator_to_dba(cluster)
+    with cluster.open_connection(user="dba") as connection:
+        connection.execute("CREATE TABLE seats ()")
+        query = "SELECT has_table_privilege('app', 'seats', 'select')"
+        assert query_column(connection, query) == [True]
+
+
 def test_administrator_hides_a_stored_role_with_its_name(cluster):
     cluster.open_connection().execute(
         """CREATE USER dba PASSWORD 'secret'; ALTER SCHEMA public OWNER TO dba;
         ALTER ROLE dba SET lock_timeout = '1s'; ALTER ROLE ALL SET lock_timeout = '2s';
         CREATE TYPE state AS ENUM ('held'); CREATE TABLE seats (seat_state state)"""
     )
-    cluster.stop_processes()
-    for path in cluster.directory.glob("config/pair1-node?.toml"):
-        path.write_text(path.read_text().replace('user = "holdfast"', 'user = "dba"'))
-    cluster.start_processes()
+    rename_administrator_to_dba(cluster)
     with cluster.open_connection(user="dba") as connection:
         assert query_column(connection, "SELECT rolname FROM pg_roles") == ["dba"]
         role_ids = """SELECT nspowner FROM pg_namespace UNION SELECT relowner FROM pg_class

@@ -152,6 +152,18 @@ def test_stored_literal_keeps_its_instant_when_its_zone_changes(ticket_cluster, 
         assert query_value(connection, "SELECT holdfast_check_table('tickets')") == 2000
 
 
+@pytest.mark.parametrize(
+    "bound",
+    ["'20300102T000000Asia/Almaty'", r"""ANY ('{"2030-01-02 00:00 Asia\/Almaty"}')"""],
+    ids=["after digits", "escaped"],
+)
+def test_stored_literal_keeps_its_instant_in_any_spelling(ticket_cluster, tmp_path, bound):
+    with ticket_cluster.open_connection() as connection:
+        connection.execute(f"CREATE VIEW early AS SELECT * FROM tickets WHERE departure < {bound}")
+        fail_over_to_new_rules(ticket_cluster, tmp_path / "Asia/Almaty")
+        assert query_value(connection, "SELECT count(*) FROM early") == 17
+
+
 def switch_primary(cluster):
     run_command(cluster, "switchover", "--all")
     cluster.wait_until_in_sync()

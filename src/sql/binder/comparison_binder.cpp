@@ -57,6 +57,13 @@ void resolve_shared_literals(BinderState& state, const ExpressionList& fields) {
         (local_time.get_integer() - utc_time.get_integer()) / kMicrosecondsPerSecond;
     entry->second = format_text_value(TypeId::kTimestampTz, utc_time,
                                       {.time_zone = make_fixed_time_zone(offset_seconds)});
+    // As a date, 24:00 is still the written day.
+    const Value date = parse_text_value(TypeId::kDate, text, settings);
+    if (is_finite_date(date.get_integer()) &&
+        local_time.get_integer() == (date.get_integer() + 1) * kMicrosecondsPerDay) {
+      entry->second = format_text_value(TypeId::kDate, date, {}) + " 24:00:00";
+      append_zone_offset(entry->second, static_cast<int>(offset_seconds));
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #include "sql/types/format_settings.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "sql/types/ascii.h"
@@ -103,14 +104,21 @@ std::optional<absl::TimeZone> find_time_zone_or_abbreviation(std::string_view na
 std::vector<absl::TimeZone> list_installed_zones(std::string_view text) {
   const auto is_in_name = [](char next) {
     return ascii::is_letter(next) || ascii::is_digit(next) ||
-           std::string_view("/_+-").find(next) != std::string_view::npos;
+           std::string_view("/_+-\\").find(next) != std::string_view::npos;
   };
   std::vector<absl::TimeZone> zones;
   while (!text.empty()) {
     ascii::consume_while(text, [](char next) { return !ascii::is_letter(next); });
-    const std::string_view name = ascii::consume_while(text, is_in_name);
-    if (name.empty()) break;
-    const auto zone = find_time_zone_or_abbreviation(name, INT64_MAX);
+    std::string word(ascii::consume_while(text, is_in_name));
+    std::erase(word, '\\');  // An element of an array may escape any character.
+    if (word.empty()) break;
+    auto zone = find_time_zone_or_abbreviation(word, INT64_MAX);
+    // A name may directly follow the digits of a date or time, as in T103000Asia/Almaty.
+    constexpr std::size_t kMaxPrefixSize = 32;
+    for (std::size_t index = 1; !zone && index < std::min(word.size(), kMaxPrefixSize); ++index) {
+      if (ascii::is_digit(word[index - 1]) && ascii::is_letter(word[index]))
+        zone = find_time_zone_or_abbreviation(std::string_view(word).substr(index), INT64_MAX);
+    }
     if (zone && *zone != absl::UTCTimeZone() && find_iana_zone(zone->name()))
       zones.push_back(*zone);
   }

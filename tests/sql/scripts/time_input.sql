@@ -24,3 +24,8 @@ SELECT timestamptz '2024-05-01 10:00 PM-05:30', timestamptz '2024-05-01 10:00 PM
 SELECT timestamptz '10:00 PM-05 2024-05-01'
 -- MSK has its new offset in the hour that Moscow skipped.
 SELECT timestamptz '2011-03-27 01:59 MSK', timestamptz '2011-03-27 02:30 MSK', timestamptz '2011-03-27 03:00 MSK', timestamptz '2011-03-27 01:59:59.9999999 MSK', date_trunc('day', timestamptz '2011-03-27 02:30+00', 'MSK'), timestamptz '2011-03-27 02:30 UTC' AT TIME ZONE 'MSK'
+-- A stored literal at 24:00 is the written day as a date, and the next one as a timestamp.
+CREATE TABLE periods (last_day date, end_time timestamptz)
+INSERT INTO periods VALUES ('2030-01-01', '2000-01-01'), ('2030-01-02', '2000-01-01'), ('2000-01-01', '2030-01-01 18:30+00')
+CREATE VIEW period_ends AS SELECT last_day, '2030-01-01 24:00 Asia/Kolkata' IN (last_day, end_time) AS is_end FROM periods
+SELECT * FROM period_ends ORDER BY 1
