@@ -339,8 +339,8 @@ std::uint64_t load_copy_piece(ast::CopyFrom statement, std::string& state, std::
   if (!state.empty()) statement.table.schema = copy_state.schema;
   // Each piece may run on another primary, for which other indexes are outdated.
   read_catalog(context, [&](CatalogReader& catalog) {
-    const ObjectId table_id = resolve_table(statement, catalog, context)->id;
-    rebuild_outdated_indexes(find_outdated_tables({table_id}, catalog), context);
+    const TablePtr table = resolve_table(statement, catalog, context);
+    if (has_outdated_object(*table, catalog)) rebuild_outdated_indexes({&table->id, 1}, context);
   });
   StatementRuntime runtime(context);
   ForeignKeyEnforcer foreign_keys(runtime);
