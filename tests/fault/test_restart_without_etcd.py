@@ -176,3 +176,41 @@ def test_spare_that_restarts_before_the_write_of_its_promotion_renews_no_lease(n
             wait_until(lambda: cluster.fetch_etcd_epoch(ETCD_MEMBERS[0]) != epoch)
     reconnect_spare_to_standby(cluster, roles)
     check_lease_expires(connection)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the first write does not check the directory")
+def test_pair_that_is_deleted_during_its_creation_leaves_no_record(create_networked_cluster):
+    cluster = create_networked_cluster(spares=0, is_started=False)
+    record_key = base64.b64encode(f"/holdfast/pairs/{PAIR_NAME}".encode()).decode()
+    directory_key = base64.b64encode(b"/holdfast/directory").decode()
+    write_received, write_released = threading.Event(), threading.Event()
+
+    def delay_first_record(body):
+        if body.get("compare") and body["compare"][0]["key"] == record_key:
+            if body["compare"][0]["mod_revision"] == "0":
+                write_received.set()
+                write_released.wait(30)
+
+    def fetch_entries(key):
+        response = wait_until(
+            lambda: cluster.call_etcd(ETCD_MEMBERS[0], "/v3/kv/range", {"key": key})
+        )
+        return response.get("kvs")
+
+    def has_pair():
+        return json.loads(base64.b64decode(fetch_entries(directory_key)[0]["value"]))["pairs"]
+
+    with run_etcd_proxy(cluster, ETCD_MEMBERS[0]) as proxy:
+        proxy.handle_request_body = delay_first_record
+        del cluster.etcd_endpoints[1:]
+        for name in [*ETCD_MEMBERS, *cluster.node_names]:
+            cluster.start_process(name)
+        for name in cluster.node_names:
+            wait_until(lambda: "pool" in cluster.fetch_node_status(name).get("activity", ""))
+        with start_command(cluster, "pair", "create", PAIR_NAME, "--spares=0"):
+            wait_until(write_received.is_set)
+        with start_command(cluster, "pair", "delete", PAIR_NAME, "--force"):
+            wait_until(lambda: not has_pair())
+        write_released.set()
+        time.sleep(OBSERVATION_S)
+    assert not fetch_entries(record_key)
