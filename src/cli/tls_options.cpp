@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "cli/option_builders.h"
+#include "cli/option_values.h"
 #include "io/host_names.h"
 #include "io/socket_address.h"
 
@@ -71,6 +72,7 @@ std::string parse_etcd_endpoint(const std::string& text,
   try {
     return parse_address(address, tls_directory);
   } catch (const UnresolvedHostError& error) {
+    parse_integer(address.substr(address.find(':') + 1), 1, UINT16_MAX);
     fmt::print(stderr, "warning: etcd_endpoints: {}\n", error.what());
     return address;
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "failover/configuration_store.h"
+#include "io/host_names.h"
 #include "node/etcd_client.h"
 
 namespace holdfast {
@@ -25,7 +26,10 @@ class EtcdConfigurationStore final : public ConfigurationStore {
     // Fewer addresses may be those of a load balancer, or of a minority.
     const std::set endpoints(options.endpoints.begin(), options.endpoints.end());
     if (endpoints.size() < 3) return;
+    member_count_ = endpoints.size();
     for (const std::string& endpoint : endpoints) {
+      // A name that did not resolve at the start may be that of another endpoint.
+      if (has_host_name(endpoint)) continue;
       member_clients_.emplace_back(loop, scheduler, EtcdOptions{{endpoint}, options.tls_directory});
     }
   }
@@ -37,7 +41,7 @@ class EtcdConfigurationStore final : public ConfigurationStore {
     std::vector<StoredValue> values;
     for (EtcdClient& client : member_clients_) {
       if (auto value = client.read_local_value(key_, timeout)) values.push_back(std::move(*value));
-      if (values.size() > member_clients_.size() / 2) return values;
+      if (values.size() > member_count_ / 2) return values;
     }
     return {};
   }
@@ -49,6 +53,7 @@ class EtcdConfigurationStore final : public ConfigurationStore {
  private:
   EtcdClient client_;
   std::list<EtcdClient> member_clients_;
+  std::size_t member_count_ = 0;
   std::string key_;
 };
 

@@ -24,6 +24,8 @@ def test_command_needs_one_endpoint_that_resolves(cluster):
     assert result.returncode == 0 and "cannot resolve host name" in result.stderr, result.stderr
     result = run_holdfast(*command, options[0])
     assert result.returncode != 0 and "cannot resolve any endpoint" in result.stderr
+    result = run_holdfast(*command, options[1], *list_endpoint_options(f"{UNRESOLVED_NAME}:99999"))
+    assert result.returncode != 0 and "from 1 to 65535" in result.stderr
 
 
 def test_node_uses_an_endpoint_once_its_name_resolves(cluster, tmp_path):

@@ -92,6 +92,16 @@ TEST_F(EtcdConfigurationStoreTest, WritesOnlyAtTheExpectedRevision) {
   });
 }
 
+TEST_F(EtcdConfigurationStoreTest, CountsNoMemberTwiceUnderALateName) {
+  const std::string address = client_port.get_address();
+  const std::string name = "localhost" + address.substr(address.find(':'));
+  resolve_in_background(name).wait();
+  const decltype(client_port) closed_port;
+  EtcdConfigurationStore named_store(
+      loop, scheduler, {.endpoints = {address, name, closed_port.get_address()}}, "key");
+  run_task([&] { EXPECT_TRUE(named_store.read_majority(std::chrono::seconds(1)).empty()); });
+}
+
 TEST_F(EtcdConfigurationStoreTest, ReturnsNothingWhileEtcdIsPaused) {
   run_task([&] {
     expect_value(store.read_value(kTimeout), {});
