@@ -11,6 +11,7 @@
 That fix broke `pg_dump`, as another tester (a model) found: if the hidden role owned the schema, the catalogs still gave its OID as the owner. They now
 name the administrator, and `pg_db_role_setting` omits the hidden role's settings, which apply to nobody.
 
-**Still open.** The hidden role's default privileges apply to nobody either, and dumps omit them. An expected failure in the same test file shows it.
+A third tester (a model) found that the hidden role's default privileges applied to nobody, and that dumps omitted them. The administrator now has them beside its own:
+they are granted, listed and revoked together (`test_administrator_gets_the_default_privileges_of_the_role_that_it_hides`).
 
 **Test.** `test_administrator_hides_a_stored_role_with_its_name` in `tests/fault/test_backup.py`.
