@@ -28,5 +28,5 @@ These are the tester's trials, on a machine with a load average of 40 or more on
 
 **What remains.** Nothing bounds etcd's elections. One of 280 trials of the test took 3.05 s.
 
-**Test.** `test_lossy_machine_with_a_member_and_the_etcd_leader_is_replaced_in_time` is still allowed to fail. It now takes etcd's timeouts from the example, and pauses between
-its trials. Without the pause 4 of 30 runs failed. In the two whose logs I read, the fault began within 1 s of the previous one, whose connections were probably still backing off.
+**Test.** `test_lossy_machine_with_a_member_and_the_etcd_leader_is_replaced_in_time` is still allowed to fail. One case has an election timeout of 500 ms and no pause between its trials.
+The other takes etcd's timeouts from the example, and pauses. With those timeouts and without the pause 4 of 30 runs failed. In the two whose logs I read, the fault began within 1 s of the previous one, whose connections were probably still backing off.

@@ -58,6 +58,15 @@ def test_duplicate_does_not_wait_for_a_row_locker(cluster, writer, write, statem
     check_duplicate_result(calls[-1][1], statement)
 
 
+@pytest.mark.parametrize("write", ["UPDATE seats SET id = id", DELETE])
+def test_do_nothing_does_not_wait_for_a_locking_scan(cluster, writer, write):
+    writer.execute(write)
+    calls = queue_statements(cluster, ["SELECT FROM seats FOR UPDATE", DO_NOTHING])
+    writer.execute("ROLLBACK")
+    assert calls[0][1].result().rowcount == 1
+    check_duplicate_result(calls[1][1], DO_NOTHING)
+
+
 def test_duplicate_of_a_new_key_does_not_wait_for_a_row_locker(cluster, writer):
     cluster.open_connection().execute(DELETE)
     writer.execute(INSERT)

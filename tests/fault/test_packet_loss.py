@@ -84,17 +84,21 @@ def list_packaged_election_options():
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="etcd can keep a lossy leader")
+@pytest.mark.parametrize(
+    "has_packaged_timeouts, pause_s", [(False, 0), (True, RETRANSMISSION_BACKOFF_S)]
+)
 def test_lossy_machine_with_a_member_and_the_etcd_leader_is_replaced_in_time(
-    create_networked_cluster,
+    create_networked_cluster, has_packaged_timeouts, pause_s
 ):
     cluster = create_networked_cluster(is_started=False)
-    cluster.etcd_election_options = list_packaged_election_options()
+    if has_packaged_timeouts:
+        cluster.etcd_election_options = list_packaged_election_options()
     cluster.start_processes()
     connection = cluster.open_connection()
     connection.execute("CREATE TABLE notes (body text)")
     for _ in range(5):
-        # Otherwise a second member of etcd is still stalled by the previous trial.
-        time.sleep(RETRANSMISSION_BACKOFF_S)
+        # Without a pause, a second member of etcd can still be stalled by the previous trial.
+        time.sleep(pause_s)
         cluster.wait_until_all_nodes_follow()
         names = [cluster.find_node("primary").name, cluster.find_etcd_leader()]
         links = list_one_way_links(names, set(cluster.hosts) - set(names))

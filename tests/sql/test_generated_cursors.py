@@ -62,6 +62,16 @@ def test_a_buffer_that_outgrows_a_pause_keeps_its_rows(cluster, query):
         assert rows == reader.execute(query).fetchall()
 
 
+def test_a_window_above_a_locking_subquery_locks_only_fetched_rows(cluster):
+    query = "SELECT id FROM couchette FOR UPDATE SKIP LOCKED"
+    with cluster.open_connection() as reader, cluster.open_connection() as observer:
+        observer.execute("CREATE TABLE couchette AS SELECT generate_series(1, 3) AS id")
+        with reader.transaction():
+            reader.execute(f"DECLARE free CURSOR FOR SELECT row_number() OVER () FROM ({query}) q")
+            reader.execute("FETCH free")
+            assert observer.execute(query).fetchall() == [(2,), (3,)]
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="a pause saves at most 64 KiB of a buffer")
 def test_a_window_over_large_rows_locks_only_fetched_rows(cluster):
     query = "SELECT id, repeat('x', 70000) AS note FROM bunk FOR UPDATE SKIP LOCKED"

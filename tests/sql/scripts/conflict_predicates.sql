@@ -29,3 +29,8 @@ INSERT INTO trips VALUES (1) ON CONFLICT (day) WHERE state IN (3, 4) DO NOTHING
 INSERT INTO trips VALUES (1) ON CONFLICT (day) WHERE state NOT IN (1, 3) DO NOTHING
 INSERT INTO trips VALUES (1) ON CONFLICT (day) WHERE state IN (2, 3) DO NOTHING
 INSERT INTO trips VALUES (1) ON CONFLICT (day) WHERE state <> ALL ('{}') DO NOTHING
+-- A former timestamp at midnight equals the date of the conflict target.
+CREATE TABLE departures (id int, day timestamp)
+CREATE UNIQUE INDEX ON departures (id) WHERE day > '2020-01-01'
+ALTER TABLE departures ALTER day TYPE date
+INSERT INTO departures VALUES (1) ON CONFLICT (id) WHERE day > '2020-01-01' DO NOTHING
