@@ -7,8 +7,8 @@
 **Cause.** [The upgrade of definitions](stored-text-read-by-new-rules.md) edited only a literal that was itself the operand.
 
 **Fix.** It evaluates an operand that consists of string literals, `||` and casts to `text` or `varchar`. If the result needs another spelling, the first literal
-gets it, and the others become empty. A tester of the fix (a model) showed that it missed `varchar(n)` and the elements of a cast array, which now count too.
+gets it, and the others become empty. A tester of the fix (a model) showed that it missed `varchar(n)` and the elements of a cast array, which now count too, as does `text[]`, which another tester found.
 
-**Still open.** The current rules read text from a column or a function, text that passes through `char(n)` or a length that the new spelling exceeds, and a time with `today` or `tomorrow`.
+**Still open.** The current rules read text from a column or a function, text that passes through `char(n)`, `name`, `varchar(n)[]` or a length that the new spelling exceeds, and a time with `today` or `tomorrow`.
 
 **Tests.** `test_computed_input_keeps_its_meaning` and `test_literal_keeps_its_value_through_a_length_and_an_array`.

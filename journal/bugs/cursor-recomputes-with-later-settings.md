@@ -11,7 +11,10 @@ than in the first fetch. A join or `IN` on such a value then lost or gained rows
 computed again. All other expressions use the settings of their fetch, as in PostgreSQL.
 
 The first version replaced only the parsed values. An independent tester (a model) saw `to_char(..., 'TZ')` print `EUROPE`, because it reads the text of `TimeZone`, as `current_schema`
-reads that of `search_path`. The state now has both texts.
+reads that of `search_path`. The state now has both texts. Another showed that a JSON aggregate in a paused window was accumulated again with the later settings,
+so it now keeps its first ones too.
+
+**Still open.** `to_regclass`, a cast to `regclass` and `pg_table_is_visible` in a cursor keep the `search_path` of its DECLARE (`tests/sql/test_known_differences.py`).
 
 | Option | Why not |
 |---|---|

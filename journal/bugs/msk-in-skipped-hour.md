@@ -9,6 +9,6 @@
 **Fix.** In input with that hour, MSK is +04. My first version put the rule into the lookup of zones, and a tester of the fix (a model) showed that `date_trunc`
 then used the fixed offset for the truncated time too.
 
-**Still open.** `AT TIME ZONE 'MSK'` takes the earlier offset for that hour, which is an expected failure in `tests/sql/test_known_differences.py`.
+**Still open.** `AT TIME ZONE 'MSK'`, `make_timestamptz` and the input `01:59:60` take the earlier offset for that hour, which is an expected failure in `tests/sql/test_known_differences.py`.
 
 **Test.** `tests/sql/scripts/time_input.sql`.

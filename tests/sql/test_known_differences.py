@@ -13,6 +13,21 @@ SCRIPTS_BY_CAUSE = {
     "AT TIME ZONE reads the hour that MSK skipped with the earlier offset": [
         "SELECT timestamp '2011-03-27 02:30' AT TIME ZONE 'MSK'",
     ],
+    "a cursor resolves a computed name with the search path of its DECLARE": [
+        "CREATE TABLE names AS SELECT 'names' AS name FROM generate_series(1, 2)",
+        "BEGIN; DECLARE c CURSOR FOR SELECT to_regclass(name) IS NULL FROM names; FETCH c",
+        "SET LOCAL search_path = pg_catalog; FETCH c",
+        "ROLLBACK",
+    ],
+    "a cursor cannot pause with a hash table of a locking WITH query that is read again": [
+        "CREATE TABLE seats AS SELECT id, false AS is_taken FROM generate_series(1, 9) id",
+        "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR"
+        " WITH free AS (SELECT * FROM seats ORDER BY id FOR UPDATE)"
+        " SELECT n, (SELECT is_taken FROM free WHERE id = n LIMIT 1) FROM generate_series(1, 3) n",
+        "FETCH c",
+        "UPDATE seats SET is_taken = true WHERE id = 2; FETCH ALL c",
+        "ROLLBACK",
+    ],
     "a zero-based array sorts after the one-based array of its elements": [
         "SELECT '7 8'::int2vector::int2[] < '{7,8}'::int2[]",
     ],

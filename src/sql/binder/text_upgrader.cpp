@@ -109,15 +109,20 @@ ExpressionPtr TextUpgrader::upgrade_literal(const Expression& expression, Resolv
   return make_constant(Value::from_string(*text), TypeId::kUnknown);
 }
 
-void TextUpgrader::upgrade_text_operand(const ast::Expression& operand, TypeId target) {
+void TextUpgrader::upgrade_text_operand(const ast::Expression& operand, TypeId target,
+                                        bool is_text) {
+  if (const auto* cast = std::get_if<ast::Cast>(&operand.node);
+      cast != nullptr && cast->type.is_array && is_array_type(target) &&
+      cast->type.modifiers.empty() && (cast->type.name == "text" || cast->type.name == "varchar"))
+    return upgrade_text_operand(*cast->operand, target, /*is_text=*/true);
   if (const auto* array = std::get_if<ast::ArrayConstructor>(&operand.node);
       array != nullptr && is_array_type(target)) {
     for (const ast::ExpressionPtr& element : array->elements)
-      upgrade_text_operand(*element, get_element_type(target));
+      upgrade_text_operand(*element, get_element_type(target), is_text);
   }
   ConstantText constant;
-  if (std::holds_alternative<ast::Literal>(operand.node) || !constant.append_expression(operand))
-    return;
+  const bool is_untyped = !is_text && std::holds_alternative<ast::Literal>(operand.node);
+  if (is_untyped || !constant.append_expression(operand)) return;
   const Expression literal{.constant = Value::from_string(constant.text),
                            .location = constant.literals.front()->location};
   const ExpressionPtr result = upgrade_literal(literal, {target});

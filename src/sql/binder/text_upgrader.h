@@ -22,7 +22,8 @@ class TextUpgrader {
   // Returns null, or the untyped literal that now has the value that `expression` had as `target`.
   ExpressionPtr upgrade_literal(const Expression& expression, ResolvedType target);
   // Upgrades the operand of a cast to `target`, if it is constant text, as in '1:30.5'::text.
-  void upgrade_text_operand(const ast::Expression& operand, TypeId target);
+  // With `is_text`, an enclosing cast has given its literals a string type.
+  void upgrade_text_operand(const ast::Expression& operand, TypeId target, bool is_text = false);
   // Returns whether the NULLIF at `location` must convert its first argument to `compared_type`.
   bool upgrade_null_if(ast::Location location, TypeId value_type, TypeId compared_type);
   // Translates the literals that `expression` takes as regular expressions.

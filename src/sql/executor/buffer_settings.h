@@ -14,7 +14,7 @@
 namespace holdfast::sql {
 
 struct BufferId {
-  enum class Kind : std::uint8_t { kHashTable, kSubquery, kCte };
+  enum class Kind : std::uint8_t { kHashTable, kSubquery, kCte, kWindowAggregate };
 
   Kind kind;
   std::uint32_t index;

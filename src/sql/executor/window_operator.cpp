@@ -29,12 +29,14 @@ struct WindowPosition {
 class WindowFunction {
  public:
   // `load_row` puts the partition's row with the given index into the slots. `count_rows` returns
-  // the partition's row count or its argument, whichever is less.
-  WindowFunction(const WindowCall& call, Evaluator& evaluator,
+  // the partition's row count or its argument, whichever is less. `pausing_executor` is null
+  // unless the window is lazy.
+  WindowFunction(const WindowCall& call, Evaluator& evaluator, PlanExecutor* pausing_executor,
                  std::function<void(std::int64_t)> load_row,
                  std::function<std::int64_t(std::int64_t)> count_rows)
       : call_(call),
         evaluator_(evaluator),
+        pausing_executor_(pausing_executor),
         runtime_(evaluator.get_runtime()),
         load_row_(std::move(load_row)),
         count_rows_(std::move(count_rows)),
@@ -244,11 +246,23 @@ class WindowFunction {
     for (; accumulated_rows_.end < frame.end; ++accumulated_rows_.end) {
       runtime_.check_interrupts();
       if (!load_arguments(accumulated_rows_.end)) continue;
-      run_function_code(function, [&] { accumulator_->add_row(arguments_, context); });
+      run_accumulator([&] { accumulator_->add_row(arguments_, context); });
       runtime_.release_memory(std::exchange(charged_size_, accumulator_->get_heap_size()));
       runtime_.charge_memory(charged_size_);
     }
-    return run_function_code(function, [&] { return accumulator_->get_result(context); });
+    Value result;
+    run_accumulator([&] { result = accumulator_->get_result(context); });
+    return result;
+  }
+
+  // A JSON aggregate formats its arguments, which a later fetch must do with the same settings.
+  template <typename Step>
+  void run_accumulator(const Step& step) {
+    const Function& function = *call_.aggregate->function;
+    const auto run_step = [&] { run_function_code(function, step); };
+    if (pausing_executor_ == nullptr || !function.name.starts_with("json")) return run_step();
+    pausing_executor_->compute_buffer({BufferId::Kind::kWindowAggregate, call_.result_slot},
+                                      run_step);
   }
 
   void reset_accumulator() {
@@ -258,6 +272,7 @@ class WindowFunction {
 
   const WindowCall& call_;
   Evaluator& evaluator_;
+  PlanExecutor* pausing_executor_;
   StatementRuntime& runtime_;
   std::function<void(std::int64_t)> load_row_;
   std::function<std::int64_t(std::int64_t)> count_rows_;
@@ -283,7 +298,8 @@ class WindowOperator final : public NodeOperator<WindowNode> {
     functions_.reserve(node.calls.size());
     for (const WindowCall& call : node.calls) {
       functions_.emplace_back(
-          call, evaluator_, [this](std::int64_t index) { load_row(index); },
+          call, evaluator_, node.is_lazy ? &executor : nullptr,
+          [this](std::int64_t index) { load_row(index); },
           [this](std::int64_t max_count) { return count_rows(max_count); });
     }
   }

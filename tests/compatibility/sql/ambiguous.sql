@@ -12,5 +12,7 @@ CREATE TABLE relative_time_results AS SELECT * FROM relative_time;
 
 -- Both releases read these alike.
 CREATE VIEW indirect_casts AS
-    SELECT '02:30.0'::varchar(20)::interval AS limited, ARRAY['02:30.0'::text]::interval[] AS list;
+    SELECT '02:30.0'::varchar(20)::interval AS limited, ARRAY['02:30.0'::text]::interval[] AS list,
+        ARRAY['02:30.0']::text[]::interval[] AS cast_list,
+        '{02:30.0}'::text[]::interval[] AS literal_list;
 CREATE TABLE indirect_casts_results AS SELECT * FROM indirect_casts;

@@ -43,3 +43,7 @@ BEGIN; SET LOCAL TimeZone = 'UTC'; DECLARE c CURSOR FOR SELECT id, right((SELECT
 SET LOCAL TimeZone = 'Europe/Berlin'; SET LOCAL search_path = pg_catalog; FETCH c
 SET LOCAL TimeZone = 5; FETCH ALL c
 COMMIT
+-- A window aggregate that a later fetch accumulates again.
+BEGIN; SET LOCAL TimeZone = 'UTC'; DECLARE c CURSOR FOR SELECT id, jsonb_agg(to_timestamp(id)) OVER (), json_agg(id / 3::float8) OVER () FROM (SELECT id FROM cabin ORDER BY id FOR UPDATE) locked; FETCH c
+SET LOCAL TimeZone = 'Asia/Tokyo'; SET LOCAL extra_float_digits = -10; FETCH c
+COMMIT
