@@ -19,13 +19,13 @@ SCRIPTS_BY_CAUSE = {
         "SET LOCAL search_path = pg_catalog; FETCH c",
         "ROLLBACK",
     ],
-    "a cursor cannot pause with a hash table of a locking WITH query that is read again": [
+    "a cursor cannot pause with a join that reads a locking WITH query on both sides": [
         "CREATE TABLE seats AS SELECT id, false AS is_taken FROM generate_series(1, 9) id",
         "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR"
         " WITH free AS (SELECT * FROM seats ORDER BY id FOR UPDATE)"
-        " SELECT n, (SELECT is_taken FROM free WHERE id = n LIMIT 1) FROM generate_series(1, 3) n",
+        " SELECT * FROM free first, free second",
         "FETCH c",
-        "UPDATE seats SET is_taken = true WHERE id = 2; FETCH ALL c",
+        "UPDATE seats SET is_taken = true WHERE id = 2; FETCH 2 c",
         "ROLLBACK",
     ],
     "a zero-based array sorts after the one-based array of its elements": [

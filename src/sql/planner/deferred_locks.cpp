@@ -17,10 +17,6 @@ bool is_any_node(const PlanNode& node) {
   return (std::holds_alternative<Nodes>(node.operation) || ...);
 }
 
-bool is_locking_query(const BoundStatement& statement, const BoundQuery& query) {
-  return query.has_locking_clause || has_locking_query(statement, *query.from);
-}
-
 // Returns whether the time of a call of `function` matters to other statements.
 bool has_side_effect(const Function& function) {
   constexpr auto kIndependentNames = std::to_array<std::string_view>(
@@ -48,6 +44,10 @@ bool has_side_effect(const BoundStatement& statement) {
 }
 
 }  // namespace
+
+bool is_locking_query(const BoundStatement& statement, const BoundQuery& query) {
+  return query.has_locking_clause || has_locking_query(statement, *query.from);
+}
 
 bool is_pausable_select(const BoundStatement& statement) {
   const auto has_mode = [&](LockMode mode) {

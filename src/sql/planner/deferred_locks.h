@@ -15,6 +15,7 @@ bool is_pausable_select(const BoundStatement& statement);
 
 // Returns whether reading `relation` runs a query with a locking clause.
 bool has_locking_query(const BoundStatement& statement, const Relation& relation);
+bool is_locking_query(const BoundStatement& statement, const BoundQuery& query);
 
 // Returns whether the operator of `node` implements Operator::save_state().
 bool can_save_state(const PlanNode& node);
