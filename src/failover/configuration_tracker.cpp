@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <limits>
 
 namespace holdfast {
@@ -65,13 +66,15 @@ std::optional<TimePoint> ConfigurationTracker::read_majority(Duration timeout) {
     if (value.revision != 0) learn_from_peer({parse_configuration(value.value), value.revision});
     request_time = std::min(request_time, value.request_time);
   }
-  return values.empty() ? std::nullopt : std::optional(request_time);
+  const bool is_absent = std::ranges::count(values, 0, &StoredValue::revision) > 0;
+  return values.empty() || is_absent ? std::nullopt : std::optional(request_time);
 }
 
 std::optional<TimePoint> ConfigurationTracker::read_record(Duration timeout) {
   const TimePoint start_time = context_.loop.get_time();
   const std::optional<StoredValue> answer = store_.read_value(timeout);
-  if (!handle_answer(answer)) return std::nullopt;
+  // A rename moves the record, so its absence does not show that there was no promotion.
+  if (!handle_answer(answer) || (latest_ && answer->revision == 0)) return std::nullopt;
   return std::min(start_time, answer->request_time);
 }
 

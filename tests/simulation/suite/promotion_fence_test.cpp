@@ -128,6 +128,14 @@ TEST_P(PromotionFenceTest, PrimaryThatReachesOnlyItsStandbyStopsFirst) {
   EXPECT_LT(last_reply_time.value(), successor_time);
 }
 
+// A rename moves the record, and with it any promotion, to another key.
+TEST_P(PromotionFenceTest, AbsentRecordRenewsNoLease) {
+  cluster.world.etcd.restore_snapshot({{}});
+  const TimePoint removal_time = cluster.world.clock.get_time();
+  cluster.world.clock.run_for(seconds(6));
+  EXPECT_LT(last_reply_time.value(), removal_time + seconds(3));
+}
+
 TEST_P(PromotionFenceTest, PairServesWithoutTheSpare) { expect_steady_replies(); }
 
 TEST_P(PromotionFenceTest, PairServesWithoutEtcd) {
