@@ -108,6 +108,7 @@ of that time; [performance.md](../docs/performance.md) has the current ones. Sta
 
 One entry for each cause: who found it, how it showed, the fix, its cost and its test.
 
+- [After a rename and a forced promotion, the replaced primary renewed its lease from an absent record](bugs/absent-record-renews-lease.md)
 - [A role with the name of the initial administrator was listed twice](bugs/administrator-listed-twice.md)
 - [A rolled-back ALTER SEQUENCE left the sequence behind values that it had issued](bugs/alter-sequence-rollback.md)
 - [ALTER TABLE ran each action to its end, in written order](bugs/alter-table-action-order.md)
@@ -133,6 +134,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A restore dropped a U+FEFF at the start of a table's first value](bugs/copy-drops-leading-byte-order-mark.md)
 - [A cursor bound its text again at each FETCH](bugs/cursor-bound-again.md)
 - [DECLARE accepted a data-modifying WITH clause, and pg_cursors was absent](bugs/cursor-declaration-and-listing.md)
+- [A cursor that looked up a locking WITH query returned a row that its transaction had changed](bugs/cursor-hashed-locking-with-query.md)
 - [A cursor locked all rows at its first fetch if a join, a UNION or a LIMIT kept it from pausing](bugs/cursor-locked-rows-below-joins.md)
 - [A cursor locked all rows at its first fetch below a window, or beside a WITH query that is read twice](bugs/cursor-locked-rows-below-windows.md)
 - [A cursor over a sort or a join locked rows that it had not returned](bugs/cursor-locked-unfetched-rows.md)
@@ -229,6 +231,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [After a ROLLBACK on a low disk, DROP and TRUNCATE returned no space](bugs/purge-waits-before-a-drop.md)
 - [Quadratic planner steps did not yield, and the primary aborted](bugs/quadratic-planning.md)
 - [The independent check accepted any delay before a waiter entered its queue](bugs/queue-entry-not-checked.md)
+- [Open: a pair that is deleted or renamed during its creation can leave a record under the old name](bugs/record-of-released-name.md)
 - [A recursive CTE accepted another type modifier in its recursive term](bugs/recursive-cte-type-modifier.md)
 - [A regclass() literal in a default or a CHECK did not follow a rename](bugs/regclass-array-follows-rename.md)
 - [An optional group inside a loop captured wrongly, or aborted the primary](bugs/regex-optional-iterations-in-loop.md)
@@ -322,4 +325,5 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [Without a spare, a healthy primary waited 1.75 s, and could lose its role to a cut-off standby](bugs/wait-without-a-spare.md)
 - [A concurrent index build that only waited counted as the cause of silent primaries](bugs/waiting-index-build-counts-as-stall.md)
 - [Three kinds of statement wrote into an outdated index, which a former primary then took for current](bugs/writes-into-outdated-index.md)
+- [Three spellings of a stored time with a zone name changed their values](bugs/zone-literal-spellings.md)
 - [A stored timestamp literal with a zone name changed its value with the time zone data](bugs/zone-name-in-stored-literal.md)
