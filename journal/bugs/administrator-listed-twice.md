@@ -11,7 +11,8 @@
 That fix broke `pg_dump`, as another tester (a model) found: if the hidden role owned the schema, the catalogs still gave its OID as the owner. They now
 name the administrator, and `pg_db_role_setting` omits the hidden role's settings, which apply to nobody.
 
-A third tester (a model) found that the hidden role's default privileges applied to nobody, and that dumps omitted them. The administrator now has them beside its own:
-they are granted, listed and revoked together (`test_administrator_gets_the_default_privileges_of_the_role_that_it_hides`).
+**Still open.** The hidden role's default privileges apply to nobody either, and dumps omit them. An expected failure in the same test file shows it.
+Giving them to the administrator was tried and undone. Default privileges store a grantee by name, so those for the former administrator then failed every `CREATE TABLE` with 42704,
+or went to a new role of that name (found by another tester, a model). Those of another superuser have that fault in any case, which a second expected failure shows.
 
 **Test.** `test_administrator_hides_a_stored_role_with_its_name` in `tests/fault/test_backup.py`.

@@ -7,10 +7,11 @@ reported a seat as free that the transaction had taken since.
 
 **Cause.** The planner answers such a lookup from a hash table. A resumed query could not build that table again without locking again, so it did not pause.
 
-**Fix.** In a SELECT that locks rows, a locking `WITH` query is not hashed for a subquery.
+**Fix.** In a `DECLARE`, a locking `WITH` query is not hashed for a subquery. The first version did that in every locking SELECT, which a second tester (a model) measured at
+3.3 to 4.6 s instead of 0.02 s for 10,000 rows on each side.
 
-**Cost.** Each lookup scans the buffered rows, also outside a cursor, so the time is the product of the two row counts. Not timed.
+**Cost.** Each lookup of such a cursor scans the buffered rows, so its time is the product of the two row counts.
 
-**Still open.** A volatile `WITH` query is still hashed. So is a locking one that a join reads on both sides, which is an expected failure in `tests/sql/test_known_differences.py`.
+**Still open.** A volatile `WITH` query is still hashed, as is one that locks only through another query, or is read by a portal with a row limit. So is a locking one that a join reads on both sides, which is an expected failure in `tests/sql/test_known_differences.py`.
 
-**Test.** `tests/sql/scripts/cursor_lookups.sql`.
+**Tests.** `tests/sql/scripts/cursor_lookups.sql`, and `test_a_locking_with_query_is_hashed_outside_a_cursor`.

@@ -205,6 +205,7 @@ def rename_administrator_to_dba(cluster):
     cluster.start_processes()
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="default privileges keep the hidden role's id")
 def test_administrator_gets_the_default_privileges_of_the_role_that_it_hides(cluster):
     cluster.open_connection().execute(
         """CREATE USER dba PASSWORD 'secret'; CREATE USER app PASSWORD 'secret';
@@ -216,15 +217,19 @@ def test_administrator_gets_the_default_privileges_of_the_role_that_it_hides(clu
         connection.execute("CREATE TABLE seats ()")
         query = "SELECT has_table_privilege('app', 'seats', 'select')"
         assert query_column(connection, query) == [True]
-        connection.execute("ALTER DEFAULT PRIVILEGES GRANT INSERT ON TABLES TO app")
-        listing = "SELECT defaclacl::text LIKE '%app=ar/dba%' FROM pg_default_acl"
-        assert query_column(connection, listing) == [True]
-        connection.execute(
-            """ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM app;
-            DROP TABLE seats; CREATE TABLE seats ()"""
-        )
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="default privileges store a grantee by name")
+def test_new_role_gets_no_default_privileges_of_the_former_administrator(cluster):
+    cluster.open_connection().execute(
+        """CREATE USER owner SUPERUSER PASSWORD 'secret';
+        ALTER DEFAULT PRIVILEGES FOR ROLE owner GRANT SELECT ON TABLES TO holdfast"""
+    )
+    rename_administrator_to_dba(cluster)
+    with cluster.open_connection(user="owner", password="secret") as connection:
+        connection.execute("CREATE USER holdfast PASSWORD 'secret'; CREATE TABLE seats ()")
+        query = "SELECT has_table_privilege('holdfast', 'seats', 'select')"
         assert query_column(connection, query) == [False]
-        assert query_column(connection, listing) == []
 
 
 def test_administrator_hides_a_stored_role_with_its_name(cluster):

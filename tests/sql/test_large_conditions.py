@@ -66,3 +66,12 @@ def test_a_conflict_target_matches_a_long_predicate_in_another_order(connection)
 def test_repeated_group_keys_count_once(connection):
     keys = ",".join(["fare"] * 1700)
     assert connection.execute(f"SELECT fare FROM seat GROUP BY {keys}").fetchall() == [(1,)]
+
+
+def test_a_locking_with_query_is_hashed_outside_a_cursor(connection):
+    connection.execute("INSERT INTO seat SELECT generate_series(1, 60000)")
+    query = (
+        "WITH free AS (SELECT id FROM seat FOR UPDATE) SELECT count(*) FROM generate_series(1, 60000) n "
+        "WHERE n < 0 OR EXISTS (SELECT FROM free WHERE free.id = n)"
+    )
+    assert connection.execute(query).fetchall() == [(60000,)]

@@ -89,31 +89,16 @@ void change_default_privileges(CatalogEditor& editor, const DefaultPrivileges& i
   store_defaults(editor, defaults);
 }
 
-// The initial role also has the default privileges of the stored role that it hides.
-std::optional<RoleId> find_hidden_creator(CatalogEditor& editor, RoleId creator_id) {
-  if (creator_id != kInitialRoleId) return std::nullopt;
-  return editor.get_context().authorizer.find_hidden_role_id(editor.open_reader());
-}
-
-void grant_stored_defaults(CatalogEditor& editor, const DefaultPrivileges& identity,
-                           ObjectId object_id) {
+void grant_defaults(CatalogEditor& editor, ObjectId schema_id, DefaultAclKind kind,
+                    ObjectId object_id) {
+  const DefaultPrivileges identity{
+      .creator_id = editor.get_context().role_id, .schema_id = schema_id, .kind = kind};
   if (read_defaults(editor.get_access(), identity).id == kNoObject) return;
   lock_roles(editor);
   // A grantee may have been dropped during the wait.
   const DefaultPrivileges defaults = read_defaults(editor.get_access(), identity);
   for (const auto& [grantee_name, privileges] : defaults.privileges_by_grantee) {
     change_role_privileges(editor, grantee_name, {{object_id, privileges}}, /*is_revoke=*/false);
-  }
-}
-
-void grant_defaults(CatalogEditor& editor, ObjectId schema_id, DefaultAclKind kind,
-                    ObjectId object_id) {
-  DefaultPrivileges identity{
-      .creator_id = editor.get_context().role_id, .schema_id = schema_id, .kind = kind};
-  grant_stored_defaults(editor, identity, object_id);
-  if (const std::optional<RoleId> hidden_id = find_hidden_creator(editor, identity.creator_id)) {
-    identity.creator_id = *hidden_id;
-    grant_stored_defaults(editor, identity, object_id);
   }
 }
 
@@ -164,13 +149,10 @@ void alter_default_privileges(CatalogEditor& editor, const ast::AlterDefaultPriv
   lock_roles(editor);
   for (const ast::RoleName& creator : statement.creators) {
     const RoleId creator_id = authorize_role(editor, creator);
-    const std::optional<RoleId> hidden_id = find_hidden_creator(editor, creator_id);
     for (const ObjectId schema_id : schema_ids) {
-      DefaultPrivileges identity{.creator_id = creator_id, .schema_id = schema_id, .kind = kind};
-      change_default_privileges(editor, identity, action, privileges);
-      if (!hidden_id || !action.is_revoke) continue;
-      identity.creator_id = *hidden_id;
-      change_default_privileges(editor, identity, action, privileges);
+      change_default_privileges(editor,
+                                {.creator_id = creator_id, .schema_id = schema_id, .kind = kind},
+                                action, privileges);
     }
   }
 }
