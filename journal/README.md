@@ -194,7 +194,7 @@ One entry for each cause: who found it, how it showed, the fix, its cost and its
 - [A locking SELECT omitted the rows that its own WITH query wrote](bugs/locking-select-omits-rows-of-own-write.md)
 - [pg_advisory_unlock and ROLLBACK TO kept locks that PostgreSQL releases](bugs/locks-released-late.md)
 - [Four slow expressions blocked every larger statement of other sessions](bugs/long-jobs-block-other-sessions.md)
-- [A lossy machine with a member and etcd's leader stalled statements for up to 7 s](bugs/lossy-etcd-leader.md)
+- [Open: a lossy machine with a member and etcd's leader stalls statements for up to 7 s](bugs/lossy-etcd-leader.md)
 - [A lossy gateway waited 6 s or more, although the primary heard no client](bugs/lossy-gateway-cut-off.md)
 - [One gateway host with packet loss caused a handover every few seconds](bugs/lossy-gateway-handovers.md)
 - [A member with packet loss kept its role, or became the only member](bugs/lossy-member-wins.md)

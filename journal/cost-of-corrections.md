@@ -18,6 +18,9 @@ serializable and prepared, so it omits the costs of Parse and of READ COMMITTED.
 
 With 400 services and 512 sessions for 8 s, 09d7538 reached 202, 222 and 182 thousand statements/s, and ae3f4c7 reached 212, 194 and 180, in alternation.
 
+The same load ran for 10 s on 7477e8a and on d53b7d9, which checks for interrupts in each function call: 161, 160 and 214 against 160, 216 and 167 thousand statements/s.
+A scan of 3 million rows with five arithmetic calls for each took 449, 442 and 434 ms against 473, 466 and 461 ms (medians of three), which is 6% more.
+
 ### A regression at the peak that was none
 
 In `bench/peak --duration-s 54 --fault kill pause cut`, which uses TLS, a plain build of ae3f4c7 twice fell behind, with stalls of 6.6 and 8.0 s, while c5539ba and 09d7538 each ran once

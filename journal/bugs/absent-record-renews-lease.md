@@ -11,3 +11,6 @@
 **Cost.** If etcd has lost its data, a pair with a spare replies only while it hears every spare.
 
 **Test.** `PromotionFenceTest.AbsentRecordRenewsNoLease`.
+
+A further tester (a model) measured the cost: with etcd's data lost, a restart of the spare stopped the replies after 2.5 s, and ended all sessions after 30 s, in 4 of 4 runs.
+The fix stays, because lost commits are worse.

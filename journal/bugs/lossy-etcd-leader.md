@@ -1,4 +1,4 @@
-# A lossy machine with a member and etcd's leader stalled statements for up to 7 s
+# Open: a lossy machine with a member and etcd's leader stalls statements for up to 7 s
 
 **Found by** an independent tester of failover (a model). It remained after [the rules for lossy members](lossy-member-wins.md).
 
@@ -7,7 +7,7 @@
 **Cause.** etcd sends heartbeats and log entries on different connections. In the longest trial both followers stayed at the same log index for 5 s,
 while enough heartbeats passed that each refused the other's vote. No client could have written then, so the first idea, requests to all endpoints at once, was dropped.
 
-**Fix.** The example's election timeout is 200 ms instead of 500 ms, so one retransmission timeout on a heartbeat can start an election.
+**Attempt.** With an election timeout of 200 ms instead of the example's 500 ms, one retransmission timeout on a heartbeat can start an election.
 
 | election timeout | trials | over 3 s | longest |
 |---|---|---|---|
@@ -18,7 +18,7 @@ while enough heartbeats passed that each refused the other's vote. No client cou
 
 These are the tester's trials, on a machine with a load average of 40 or more on 32 cores, with etcd's data in memory.
 
-**Cost.** An election needs syncs, so a short timeout suits a slow disk less. With each sync of all three members delayed, the first write after a pause of the leader took this long (6 trials each):
+**Why it was undone.** An election needs syncs, so a short timeout suits a slow disk less. With each sync of all three members delayed, the first write after a pause of the leader took this long (6 trials each):
 
 | delay of a sync | election timeout 200 ms | 500 ms |
 |---|---|---|
@@ -26,7 +26,7 @@ These are the tester's trials, on a machine with a load average of 40 or more on
 | 200 ms | 1.1 to 2.2 s | 1.4 to 2.4 s |
 | 300 ms | 1.5 to 7.3 s | 2.0 to 3.4 s |
 
-**What remains.** Nothing bounds etcd's elections. One of 280 trials of the test took 3.05 s.
+Another tester (a model) then delayed the syncs by 400 ms and stopped the machine with the primary and etcd's leader. In 3 of 3 trials etcd elected nobody for 40 s, and every session
+ended, where 500 ms gave a takeover in 4 to 6 s. That is worse than the stall.
 
-**Test.** `test_lossy_machine_with_a_member_and_the_etcd_leader_is_replaced_in_time` is still allowed to fail. One case has an election timeout of 500 ms and no pause between its trials.
-The other takes etcd's timeouts from the example, and pauses. With those timeouts and without the pause 4 of 30 runs failed. In the two whose logs I read, the fault began within 1 s of the previous one, whose connections were probably still backing off.
+**Test.** `test_lossy_machine_with_a_member_and_the_etcd_leader_is_replaced_in_time` is allowed to fail. It failed 10 of 10 runs on a busy machine.

@@ -68,7 +68,7 @@ These trials ran on separate network namespaces with TLS, on a machine with a lo
 
 With the final rules, and etcd's leader placed on the lossy member's machine, none of 108 trials with 20% to 70% loss refused a commit.
 Five had a statement of 3.2 to 4.2 s. In the three whose logs were read, etcd took no write until it had elected a leader again.
-A role change needs that write. [A shorter election timeout](lossy-etcd-leader.md) has made this rare.
+**That remains open**: a role change needs that write. `test_lossy_machine_with_a_member_and_the_etcd_leader_is_replaced_in_time` may fail.
 
 ## Cost
 

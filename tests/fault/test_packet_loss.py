@@ -3,16 +3,12 @@
 import itertools
 import time
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 from history_checker import STALL_BOUND_S
 from network_namespaces import list_one_way_links, list_two_way_links
 from networked_cluster import GATEWAYS, OBSERVATION_S
 from postgres_tools import start_call
-
-RETRANSMISSION_BACKOFF_S = 4
-ETCD_EXAMPLE_PATH = Path(__file__).parents[2] / "packaging/examples/etcd.env"
 
 
 def list_loss_conditions(cluster, links, percent):
@@ -73,32 +69,12 @@ def test_lossy_primary_stalls_no_statement_beyond_the_bound(networked_cluster):
     assert win_count <= trial_count // 2
 
 
-def list_packaged_election_options():
-    lines = ETCD_EXAMPLE_PATH.read_text().splitlines()
-    names = ("ETCD_HEARTBEAT_INTERVAL=", "ETCD_ELECTION_TIMEOUT=", "ETCD_PRE_VOTE=")
-    return [
-        line.lower().replace("etcd_", "--").replace("_", "-")
-        for line in lines
-        if line.startswith(names)
-    ]
-
-
 @pytest.mark.xfail(raises=AssertionError, strict=False, reason="etcd can keep a lossy leader")
-@pytest.mark.parametrize(
-    "has_packaged_timeouts, pause_s", [(False, 0), (True, RETRANSMISSION_BACKOFF_S)]
-)
-def test_lossy_machine_with_a_member_and_the_etcd_leader_is_replaced_in_time(
-    create_networked_cluster, has_packaged_timeouts, pause_s
-):
-    cluster = create_networked_cluster(is_started=False)
-    if has_packaged_timeouts:
-        cluster.etcd_election_options = list_packaged_election_options()
-    cluster.start_processes()
+def test_lossy_machine_with_a_member_and_the_etcd_leader_is_replaced_in_time(networked_cluster):
+    cluster = networked_cluster
     connection = cluster.open_connection()
     connection.execute("CREATE TABLE notes (body text)")
     for _ in range(5):
-        # Without a pause, a second member of etcd can still be stalled by the previous trial.
-        time.sleep(pause_s)
         cluster.wait_until_all_nodes_follow()
         names = [cluster.find_node("primary").name, cluster.find_etcd_leader()]
         links = list_one_way_links(names, set(cluster.hosts) - set(names))

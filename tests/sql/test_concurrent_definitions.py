@@ -131,3 +131,12 @@ def test_table_that_is_replaced_during_the_binding_is_found(cluster):
         time.sleep(0.5)
         admin.execute("DROP TABLE fares; CREATE TABLE fares AS SELECT 1 AS price")
         assert future.result() == 1
+
+
+@pytest.mark.xfail(
+    raises=psycopg.errors.SerializationFailure, reason="only additions count as harmless"
+)
+def test_write_continues_after_a_column_of_a_referenced_table_is_dropped(sessions):
+    admin, app = sessions
+    admin.execute("ALTER TABLE rail.trips DROP origin")
+    assert app.execute(INSERT_BOOKING).rowcount == 1

@@ -45,7 +45,6 @@ class NetworkedCluster(Cluster):
         self.network = Network(self.hosts)
         self.process_names = list(self.hosts)
         self.buffer_pool = "32MB"
-        self.etcd_election_options = ["--heartbeat-interval=50", "--election-timeout=500"]
         self.processes = {}
         self.has_pair = False
         # Read whenever a process starts, so that a test can insert a proxy.
@@ -108,7 +107,8 @@ class NetworkedCluster(Cluster):
             f"--listen-peer-urls={peer_urls[name]}",
             f"--initial-advertise-peer-urls={peer_urls[name]}",
             "--initial-cluster=" + ",".join(map("=".join, peer_urls.items())),
-            *self.etcd_election_options,
+            "--heartbeat-interval=50",
+            "--election-timeout=500",
             "--logger=zap",
         ]
 
