@@ -71,7 +71,8 @@ def test_repeated_group_keys_count_once(connection):
 def test_a_locking_with_query_is_hashed_outside_a_cursor(connection):
     connection.execute("INSERT INTO seat SELECT generate_series(1, 60000)")
     query = (
-        "WITH free AS (SELECT id FROM seat FOR UPDATE) SELECT count(*) FROM generate_series(1, 60000) n "
+        "WITH free AS (SELECT id FROM seat FOR UPDATE) "
+        "SELECT count(*) FROM generate_series(1, 60000) n "
         "WHERE n < 0 OR EXISTS (SELECT FROM free WHERE free.id = n)"
     )
     assert connection.execute(query).fetchall() == [(60000,)]

@@ -306,7 +306,8 @@ std::vector<Path> plan_item(PlannerState& state, const JoinItem& item, const Ord
     is_hash_useful &= std::holds_alternative<TableRelation>(item.relation->node) ||
                       (cte != nullptr && cte->dependency == nullptr);
     // The hash table would lock all rows at once, and keep the cursor from pausing.
-    if (is_hash_useful && cte != nullptr && state.is_for_cursor && state.is_pausable_select && !cte->scan.is_work_table) {
+    if (is_hash_useful && cte != nullptr && state.is_for_cursor && state.is_pausable_select &&
+        !cte->scan.is_work_table) {
       const BoundQuery& query = *state.statement.ctes[cte->scan.cte_index]->query;
       is_hash_useful = !is_locking_query(state.statement, query);
     }
