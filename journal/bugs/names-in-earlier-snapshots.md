@@ -21,3 +21,4 @@ Nor does a claim from before the holder's record was written: a further tester (
 **Cost.** After an upgrade, a pair has no name time until its primary next reads the directory, within 10 s.
 
 **Tests.** The tests `…_a_snapshot_of_an_earlier_release` in `tests/fault/test_outdated_directory.py`.
+The test of a rename failed once although the logs showed the rename: it waited for one node, while `cluster status` still listed the other, which was starting, under the name in the gateway's cache. It now waits for both, and checks both.

@@ -244,7 +244,9 @@ def test_rename_is_repeated_after_a_snapshot_of_an_earlier_release(create_cluste
     restore_snapshots(cluster)
 
     with start_without_waiting(cluster):
-        wait_for_activity(nodes[0], "cannot recover", "serving", "mirroring")
+        # `cluster status` takes the pair of a starting node from the gateway's older cache.
+        statuses = [wait_for_activity(n, "cannot recover", "serving", "mirroring") for n in nodes]
+        assert [status["pair"] for status in statuses] == ["sales", "sales"]
         assert cluster.fetch_pair().name == "sales"
 
 
