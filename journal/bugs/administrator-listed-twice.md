@@ -11,8 +11,6 @@
 That fix broke `pg_dump`, as another tester (a model) found: if the hidden role owned the schema, the catalogs still gave its OID as the owner. They now
 name the administrator, and `pg_db_role_setting` omits the hidden role's settings, which apply to nobody.
 
-**Still open.** The hidden role's default privileges apply to nobody either, and dumps omit them. An expected failure in the same test file shows it.
-Giving them to the administrator was tried and undone. Default privileges store a grantee by name, so those for the former administrator then failed every `CREATE TABLE` with 42704,
-or went to a new role of that name (found by another tester, a model). Those of another superuser have that fault in any case, which a second expected failure shows.
+The hidden role's default privileges had [faults of their own](default-privileges-after-rename.md).
 
 **Test.** `test_administrator_hides_a_stored_role_with_its_name` in `tests/fault/test_backup.py`.

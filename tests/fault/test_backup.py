@@ -198,37 +198,74 @@ def test_deposed_primary_sends_no_backup(networked_cluster, tmp_path):
     assert "no reply from" in result.stderr
 
 
-def rename_administrator_to_dba(cluster):
+def rename_administrator(cluster, old_name="holdfast", new_name="dba"):
     cluster.stop_processes()
     for path in cluster.directory.glob("config/pair1-node?.toml"):
-        path.write_text(path.read_text().replace('user = "holdfast"', 'user = "dba"'))
+        path.write_text(path.read_text().replace(f'user = "{old_name}"', f'user = "{new_name}"'))
     cluster.start_processes()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="default privileges keep the hidden role's id")
 def test_administrator_gets_the_default_privileges_of_the_role_that_it_hides(cluster):
     cluster.open_connection().execute(
         """CREATE USER dba PASSWORD 'secret'; CREATE USER app PASSWORD 'secret';
         ALTER SCHEMA public OWNER TO dba;
-        ALTER DEFAULT PRIVILEGES FOR ROLE dba GRANT SELECT ON TABLES TO app"""
+        ALTER DEFAULT PRIVILEGES FOR ROLE dba GRANT SELECT ON TABLES TO app, holdfast"""
     )
-    rename_administrator_to_dba(cluster)
+    rename_administrator(cluster)
     with cluster.open_connection(user="dba") as connection:
         connection.execute("CREATE TABLE seats ()")
         query = "SELECT has_table_privilege('app', 'seats', 'select')"
         assert query_column(connection, query) == [True]
+        connection.execute("ALTER DEFAULT PRIVILEGES GRANT INSERT ON TABLES TO app")
+        listing = "SELECT defaclacl::text LIKE '%app=ar/dba%' FROM pg_default_acl"
+        assert query_column(connection, listing) == [True]
+        connection.execute(
+            """ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM app;
+            DROP TABLE seats; CREATE TABLE seats ()"""
+        )
+        assert query_column(connection, query) == [False]
+        assert query_column(connection, listing) == []
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="default privileges store a grantee by name")
 def test_new_role_gets_no_default_privileges_of_the_former_administrator(cluster):
     cluster.open_connection().execute(
         """CREATE USER owner SUPERUSER PASSWORD 'secret';
         ALTER DEFAULT PRIVILEGES FOR ROLE owner GRANT SELECT ON TABLES TO holdfast"""
     )
-    rename_administrator_to_dba(cluster)
+    rename_administrator(cluster)
     with cluster.open_connection(user="owner", password="secret") as connection:
         connection.execute("CREATE USER holdfast PASSWORD 'secret'; CREATE TABLE seats ()")
         query = "SELECT has_table_privilege('holdfast', 'seats', 'select')"
+        assert query_column(connection, query) == [False]
+
+
+def test_default_privileges_of_the_former_administrator_are_not_applied_or_listed(cluster):
+    cluster.open_connection().execute(
+        """CREATE USER owner SUPERUSER PASSWORD 'secret'; CREATE USER dba;
+        ALTER DEFAULT PRIVILEGES GRANT SELECT ON SEQUENCES TO dba;
+        ALTER DEFAULT PRIVILEGES FOR ROLE owner GRANT SELECT ON TABLES TO holdfast, PUBLIC;
+        ALTER DEFAULT PRIVILEGES FOR ROLE owner GRANT USAGE ON SCHEMAS TO holdfast"""
+    )
+    rename_administrator(cluster)
+    with cluster.open_connection(user="owner", password="secret") as connection:
+        connection.execute("CREATE TABLE seats (); CREATE SCHEMA rail")
+        query = "SELECT has_table_privilege('public', 'seats', 'select')"
+        assert query_column(connection, query) == [True]
+        listing = "SELECT defaclacl[2:]::text FROM pg_default_acl"
+        assert query_column(connection, listing) == ["{=r/owner}"]
+
+
+def test_hidden_role_gets_no_default_privileges_of_the_administrator(cluster):
+    cluster.open_connection().execute(
+        "CREATE USER owner SUPERUSER PASSWORD 'secret'; CREATE USER dba"
+    )
+    rename_administrator(cluster)
+    with cluster.open_connection(user="owner", password="secret") as connection:
+        connection.execute("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO dba")
+    rename_administrator(cluster, old_name="dba", new_name="holdfast")
+    with cluster.open_connection(user="owner", password="secret") as connection:
+        connection.execute("CREATE TABLE seats ()")
+        query = "SELECT has_table_privilege('dba', 'seats', 'select')"
         assert query_column(connection, query) == [False]
 
 
@@ -238,7 +275,7 @@ def test_administrator_hides_a_stored_role_with_its_name(cluster):
         ALTER ROLE dba SET lock_timeout = '1s'; ALTER ROLE ALL SET lock_timeout = '2s';
         CREATE TYPE state AS ENUM ('held'); CREATE TABLE seats (seat_state state)"""
     )
-    rename_administrator_to_dba(cluster)
+    rename_administrator(cluster)
     with cluster.open_connection(user="dba") as connection:
         assert query_column(connection, "SELECT rolname FROM pg_roles") == ["dba"]
         role_ids = """SELECT nspowner FROM pg_namespace UNION SELECT relowner FROM pg_class

@@ -74,6 +74,11 @@ RoleDefinition Authorizer::get_schema_owner(CatalogReader& catalog) const {
   return initial_role_;
 }
 
+std::optional<RoleId> Authorizer::find_hidden_role_id(CatalogReader& catalog) const {
+  const std::optional<RoleDefinition> role = catalog.find_role(initial_role_.name);
+  return role && role->id != kInitialRoleId ? std::optional(role->id) : std::nullopt;
+}
+
 std::shared_ptr<const Authorization> Authorizer::get_authorization(
     const ExecutionContext& context) {
   auto& cache_by_role = caches_[context.access.is_on_write_thread() ? 1 : 0];

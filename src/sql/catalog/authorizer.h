@@ -37,6 +37,8 @@ class Authorizer {
   // Throws 42704 if there is no such role.
   RoleDefinition get_role(CatalogReader& catalog, std::string_view name) const;
   RoleDefinition get_schema_owner(CatalogReader& catalog) const;
+  // Returns the id of the stored role that the initial role hides, if there is one.
+  std::optional<RoleId> find_hidden_role_id(CatalogReader& catalog) const;
 
   // Returns the authorization of the statement's role. May suspend.
   std::shared_ptr<const Authorization> get_authorization(const ExecutionContext& context);

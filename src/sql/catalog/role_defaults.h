@@ -31,6 +31,7 @@ struct DefaultPrivileges {
   RoleId creator_id{};
   ObjectId schema_id = kNoObject;  // kNoObject: all schemas.
   DefaultAclKind kind = DefaultAclKind::kTables;
+  // A name without a role is a former name of the initial role. CREATE ROLE erases it.
   std::map<std::string, PrivilegeSet> privileges_by_grantee;
 };
 

@@ -72,12 +72,20 @@ std::vector<ObjectId> lock_schemas(CatalogEditor& editor, const std::vector<std:
   return ids;
 }
 
+// Returns the id of the stored role that `role_id` hides, which only the initial role can do.
+std::optional<RoleId> find_hidden_role_id(CatalogEditor& editor, RoleId role_id) {
+  if (role_id != kInitialRoleId) return std::nullopt;
+  return editor.get_context().authorizer.find_hidden_role_id(editor.open_reader());
+}
+
 void change_default_privileges(CatalogEditor& editor, const DefaultPrivileges& identity,
                                const ast::Grant& action, PrivilegeSet changed_privileges) {
   DefaultPrivileges defaults = read_defaults(editor.get_access(), identity);
   for (const ast::RoleName& name : action.grantees) {
     const RoleDefinition grantee = get_grantee(editor, name);
     if (grantee.id == defaults.creator_id) continue;  // A role that may create has every privilege.
+    // The name would stand for the hidden role after another change of the option `user`.
+    if (!action.is_revoke && find_hidden_role_id(editor, grantee.id)) continue;
     PrivilegeSet& privileges = defaults.privileges_by_grantee[grantee.name];
     privileges =
         action.is_revoke ? privileges & ~changed_privileges : privileges | changed_privileges;
@@ -89,16 +97,28 @@ void change_default_privileges(CatalogEditor& editor, const DefaultPrivileges& i
   store_defaults(editor, defaults);
 }
 
-void grant_defaults(CatalogEditor& editor, ObjectId schema_id, DefaultAclKind kind,
-                    ObjectId object_id) {
-  const DefaultPrivileges identity{
-      .creator_id = editor.get_context().role_id, .schema_id = schema_id, .kind = kind};
+void grant_stored_defaults(CatalogEditor& editor, const DefaultPrivileges& identity,
+                           ObjectId object_id) {
   if (read_defaults(editor.get_access(), identity).id == kNoObject) return;
   lock_roles(editor);
   // A grantee may have been dropped during the wait.
   const DefaultPrivileges defaults = read_defaults(editor.get_access(), identity);
   for (const auto& [grantee_name, privileges] : defaults.privileges_by_grantee) {
+    // The initial role needs no privilege, and its former names have no role.
+    if (!editor.open_reader().find_role(grantee_name) && grantee_name != kPublicRoleName) continue;
     change_role_privileges(editor, grantee_name, {{object_id, privileges}}, /*is_revoke=*/false);
+  }
+}
+
+// The initial role also has the default privileges of the stored role that it hides.
+void grant_defaults(CatalogEditor& editor, ObjectId schema_id, DefaultAclKind kind,
+                    ObjectId object_id) {
+  DefaultPrivileges identity{
+      .creator_id = editor.get_context().role_id, .schema_id = schema_id, .kind = kind};
+  grant_stored_defaults(editor, identity, object_id);
+  if (const std::optional<RoleId> hidden_id = find_hidden_role_id(editor, identity.creator_id)) {
+    identity.creator_id = *hidden_id;
+    grant_stored_defaults(editor, identity, object_id);
   }
 }
 
@@ -149,10 +169,13 @@ void alter_default_privileges(CatalogEditor& editor, const ast::AlterDefaultPriv
   lock_roles(editor);
   for (const ast::RoleName& creator : statement.creators) {
     const RoleId creator_id = authorize_role(editor, creator);
+    const std::optional<RoleId> hidden_id = find_hidden_role_id(editor, creator_id);
     for (const ObjectId schema_id : schema_ids) {
-      change_default_privileges(editor,
-                                {.creator_id = creator_id, .schema_id = schema_id, .kind = kind},
-                                action, privileges);
+      DefaultPrivileges identity{.creator_id = creator_id, .schema_id = schema_id, .kind = kind};
+      change_default_privileges(editor, identity, action, privileges);
+      if (!hidden_id || !action.is_revoke) continue;
+      identity.creator_id = *hidden_id;
+      change_default_privileges(editor, identity, action, privileges);
     }
   }
 }
@@ -179,7 +202,12 @@ void drop_role_defaults(CatalogEditor& editor, const RoleDefinition& role) {
     access.lock_key(kCatalogTree, make_defaults_key(no_defaults), LockMode::kForUpdate);
     store_defaults(editor, no_defaults);
   }
-  for (DefaultPrivileges& defaults : list_default_privileges(access, ReadMode::kLatest)) {
+  drop_default_privileges(editor, role);
+}
+
+void drop_default_privileges(CatalogEditor& editor, const RoleDefinition& role) {
+  for (DefaultPrivileges& defaults :
+       list_default_privileges(editor.get_access(), ReadMode::kLatest)) {
     if (defaults.creator_id == role.id) {
       defaults.privileges_by_grantee.clear();
     } else if (defaults.privileges_by_grantee.erase(role.name) == 0) {

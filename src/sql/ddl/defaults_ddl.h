@@ -14,8 +14,10 @@ void alter_default_privileges(CatalogEditor& editor, const ast::AlterDefaultPriv
 void grant_on_created_relations(CatalogEditor& editor);
 void grant_on_created_schema(CatalogEditor& editor, ObjectId schema_id);
 
-// Precondition: lock_roles() has been called.
+// Precondition of these two: lock_roles() has been called.
 void drop_role_defaults(CatalogEditor& editor, const RoleDefinition& role);
+// Erases the default privileges that have the id of `role` as creator or its name as grantee.
+void drop_default_privileges(CatalogEditor& editor, const RoleDefinition& role);
 // Precondition: the schema is locked.
 void drop_schema_defaults(CatalogEditor& editor, ObjectId schema_id);
 

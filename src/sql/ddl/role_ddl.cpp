@@ -166,6 +166,8 @@ void create_role(CatalogEditor& editor, const ast::CreateRole& statement) {
   }
   RoleDefinition role{.id = editor.get_access().allocate_id(), .name = statement.name};
   apply_attributes(role, statement.attributes, editor.get_context());
+  // The initial role may have had this name.
+  drop_default_privileges(editor, role);
   store_role(editor, role);
 }
 

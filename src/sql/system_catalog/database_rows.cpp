@@ -55,13 +55,37 @@ void generate_pg_db_role_setting(VirtualScan& scan) {
   }
 }
 
+// Lists the default privileges of a hidden role as those of the initial role.
+std::vector<DefaultPrivileges> list_merged_privileges(VirtualScan& scan) {
+  const ExecutionContext& context = scan.context;
+  const std::optional<RoleId> hidden_id = context.authorizer.find_hidden_role_id(scan.catalog);
+  std::vector<DefaultPrivileges> entries;
+  std::map<std::string, std::size_t> indexes_by_key;
+  for (DefaultPrivileges& defaults :
+       list_default_privileges(context.access, get_catalog_read_mode(context.concurrency_mode))) {
+    if (defaults.creator_id == hidden_id) defaults.creator_id = kInitialRoleId;
+    const auto [entry, is_new] =
+        indexes_by_key.emplace(make_defaults_key(defaults), entries.size());
+    if (is_new) entries.push_back(defaults);
+    for (const auto& [grantee_name, privileges] : defaults.privileges_by_grantee)
+      entries[entry->second].privileges_by_grantee[grantee_name] |= privileges;
+  }
+  return entries;
+}
+
 void generate_pg_default_acl(VirtualScan& scan) {
   const ExecutionContext& context = scan.context;
   const std::vector<RoleDefinition> roles = context.authorizer.list_roles(scan.catalog);
-  for (const DefaultPrivileges& defaults :
-       list_default_privileges(context.access, get_catalog_read_mode(context.concurrency_mode))) {
+  for (DefaultPrivileges& defaults : list_merged_privileges(scan)) {
     const auto creator = std::ranges::find(roles, defaults.creator_id, &RoleDefinition::id);
     if (creator == roles.end()) continue;
+    // After a change of the option `user`, a grantee's name can have no role or be the creator's.
+    std::erase_if(defaults.privileges_by_grantee, [&](const auto& entry) {
+      return entry.first == creator->name ||
+             (entry.first != kPublicRoleName &&
+              !context.authorizer.find_role(scan.catalog, entry.first));
+    });
+    if (defaults.privileges_by_grantee.empty()) continue;
     scan.emit_row({{"oid", defaults.id},
                    {"defaclrole", defaults.creator_id},
                    {"defaclnamespace", defaults.schema_id},
