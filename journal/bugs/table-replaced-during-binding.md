@@ -12,4 +12,5 @@ Reading only the name again would have left a `regclass` constant of the old tab
 
 **Cost.** A statement that fails in the binder reads its catalog entries once more.
 
-**Test.** `test_table_that_is_replaced_during_the_binding_is_found`. COPY's window is two adjacent reads, and has no test.
+**Test.** `test_table_that_is_replaced_during_the_binding_is_found`. COPY's window is two adjacent reads, which the random yields of the virtual event loop
+reach in `CopyTest.FindsATableThatIsReplacedWhileItsNameIsResolved`.

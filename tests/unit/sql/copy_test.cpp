@@ -86,6 +86,31 @@ TEST_F(CopyTest, RoundTripsEveryFormat) {
   }
 }
 
+// The migration commits at the first yield of the COPY. A task yields at random, and only at every
+// 32nd check, so the preceding checks move that yield to each catalog read in turn.
+TEST_F(CopyTest, FindsATableThatIsReplacedWhileItsNameIsResolved) {
+  TestSession migration(database);
+  set_up_database("CREATE TABLE fares (price int)");
+  SqlProcessor& processor = *database.processor;
+  for (int round = 0; round < 2000; ++round) {
+    ASSERT_EQ(migration.run_sql("BEGIN; DROP TABLE fares; CREATE TABLE fares (price int)"),
+              "CREATE TABLE");
+    database.run_task([&] {
+      const Statement copy = processor.parse_script("COPY fares FROM STDIN").at(0);
+      database.scheduler.yield_now();
+      const Task commit_task =
+          database.scheduler.start_task([&] { database.commit_transaction(migration.get_id()); });
+      session.run_as_statement(false, [&](ExecutionContext& context) {
+        for (int index = 0; index < round % 32; ++index) context.access.check_interrupts();
+        if (round / 32 % 2 == 0) processor.describe_statement(copy, {}, context);
+        std::string state;
+        processor.load_copy_data(copy, state, "1\n", true, context);
+      });
+    });
+    ASSERT_EQ(run_sql("TABLE fares"), "1") << "in round " << round;
+  }
+}
+
 TEST_F(CopyTest, ChecksSelfReferencesAfterTheLastPiece) {
   set_up_database("CREATE TABLE tree (id int PRIMARY KEY, parent_id int REFERENCES tree); BEGIN");
   EXPECT_EQ(copy_in("COPY tree FROM STDIN CSV", "1,3\n2,1\n3,\n").format_outcome(), "COPY 3");
