@@ -51,6 +51,21 @@ GRANTS_BY_STATEMENT = {
     ],
     "UPDATE seats SET passenger = 'a'": ["UPDATE ON seats", "SELECT ON seats"],
     "WITH d AS (DELETE FROM trains) SELECT 1": ["DELETE ON trains", "SELECT ON trains"],
+    "WITH unused AS (TABLE trains FOR UPDATE) TABLE seats": ["SELECT ON seats"],
+    "WITH t AS (TABLE trains), unused AS (TABLE t), s AS (TABLE seats), u AS (TABLE s) TABLE u": [
+        "SELECT ON seats"
+    ],
+    "WITH t AS (TABLE trains), d AS (DELETE FROM seats USING t) SELECT 1": [
+        "SELECT ON trains",
+        "DELETE ON seats",
+        "SELECT ON seats",
+    ],
+    "WITH t AS (TABLE trains) SELECT (WITH s AS (SELECT FROM seats, t) SELECT count(*) FROM s)": [
+        "SELECT ON trains",
+        "SELECT ON seats",
+    ],
+    "SELECT (WITH unused AS (SELECT seat FROM trains) SELECT 1) FROM seats": ["SELECT ON seats"],
+    "WITH RECURSIVE r AS (TABLE trains UNION TABLE r) TABLE r": ["SELECT ON trains"],
     "TRUNCATE seats": ["TRUNCATE ON seats"],
     "LOCK TABLE seats": ["UPDATE ON seats"],
     "SELECT nextval('ticket_numbers')": ["USAGE ON SEQUENCE ticket_numbers"],
@@ -130,6 +145,15 @@ def test_statement_needs_exactly_its_privileges(admin, app):
         for missing_grant in grants:
             set_grants([grant for grant in grants if grant != missing_grant])
             assert not is_permitted(app, statement), (statement, missing_grant)
+
+
+def test_only_the_owner_has_grant_options(admin, app):
+    query = "SELECT has_table_privilege(%s, 'select with grant option')"
+    admin.execute("GRANT ALL ON seats TO app")
+    assert app.execute(query, ["seats"]).fetchone() == (False,)
+    admin.execute("ALTER SCHEMA public OWNER TO app")
+    assert app.execute(query, ["seats"]).fetchone() == (True,)
+    assert app.execute(query, ["pg_class"]).fetchone() == (False,)
 
 
 def test_copy_needs_privileges(admin, app):

@@ -35,6 +35,18 @@ void count_relation(BinderState& state) {
                   kMaxRelationCount));
 }
 
+void require_cte_privileges(BinderState& state, std::uint32_t cte_index) {
+  if (state.open_cte != nullptr) return state.open_cte->referenced_cte_indexes.push_back(cte_index);
+  for (std::vector<std::uint32_t> pending_indexes{cte_index}; !pending_indexes.empty();) {
+    BoundCte& cte = *state.statement.ctes[pending_indexes.back()];
+    pending_indexes.pop_back();
+    for (const auto& [relation_id, privileges] : std::exchange(cte.required_privileges, {}))
+      state.statement.required_privileges[relation_id] |= privileges;
+    std::ranges::copy(std::exchange(cte.referenced_cte_indexes, {}),
+                      std::back_inserter(pending_indexes));
+  }
+}
+
 void throw_error_at(ast::Location location, SqlState sqlstate, std::string message,
                     std::string hint) {
   throw SqlException({.sqlstate = sqlstate,

@@ -44,6 +44,7 @@ struct BinderState {
   bool has_exact_float_text = false;
   // For a conflict target: a literal that depends on the session's settings becomes a constant.
   bool folds_session_literals = false;
+  BoundCte* open_cte = nullptr;  // The innermost WITH query that is being bound.
   CastRecorder* cast_recorder = nullptr;
   TextUpgrader* text_upgrader = nullptr;  // Set while the text that a release stored is upgraded.
 };
@@ -55,6 +56,10 @@ inline constexpr std::size_t kMaxRelationCount = 10'000;
 void count_relation(BinderState& state);
 // Counts the columns of a `*` or a whole row. Throws 53200 past statement_memory_limit.
 void count_expanded_columns(BinderState& state, std::size_t count);
+
+// Notes that the query that is being bound can run the WITH query `cte_index`. Only a WITH query
+// that the statement can run needs privileges.
+void require_cte_privileges(BinderState& state, std::uint32_t cte_index);
 
 [[noreturn]] void throw_error_at(ast::Location location, SqlState sqlstate, std::string message,
                                  std::string hint = {});

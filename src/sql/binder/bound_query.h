@@ -58,6 +58,9 @@ struct BoundCte {
   bool is_correlated = false;
   bool is_inlinable = false;
   int reference_count = 0;
+  // What `query` needs. require_cte_privileges() moves both to the statement once it can run.
+  PrivilegesByRelation required_privileges;
+  std::vector<std::uint32_t> referenced_cte_indexes;
 };
 using BoundCtePtr = std::shared_ptr<BoundCte>;
 

@@ -137,6 +137,7 @@ ScopeRelation bind_cte_reference(Scope& scope, const Scope& owner, ScopeCte& ent
                    fmt::format("WITH query \"{}\" does not have a RETURNING clause", cte.name));
   } else {
     ++cte.reference_count;
+    require_cte_privileges(scope.state, cte.index);
   }
   if (node.scan.is_work_table || cte.is_correlated) {
     node.dependency =

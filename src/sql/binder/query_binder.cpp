@@ -62,7 +62,14 @@ ScopeCte declare_cte(Scope& scope, const ast::CommonTableExpression& node) {
 void bind_cte(Scope& scope, const ast::CommonTableExpression& node, ScopeCte& entry) {
   BoundCte& cte = *entry.cte;
   entry.state = ScopeCte::State::kInInitialTerm;
-  cte.query = bind_query_level(scope, *node.query, UnknownOutputs::kResolveAsText, {&entry, &node});
+  {
+    PrivilegesByRelation& privileges = scope.state.statement.required_privileges;
+    const ScopedAssignment privilege_guard(privileges, {});
+    const ScopedAssignment cte_guard(scope.state.open_cte, &cte);
+    cte.query =
+        bind_query_level(scope, *node.query, UnknownOutputs::kResolveAsText, {&entry, &node});
+    cte.required_privileges = std::move(privileges);
+  }
   entry.state = ScopeCte::State::kBound;
   set_cte_columns(entry, node, *cte.query);
   if (cte.query->has_write()) {
@@ -70,6 +77,7 @@ void bind_cte(Scope& scope, const ast::CommonTableExpression& node, ScopeCte& en
       throw_error_at(node.location, sqlstate::kFeatureNotSupported,
                      "WITH clause containing a data-modifying statement must be at the top level");
     }
+    require_cte_privileges(scope.state, cte.index);
     return;
   }
   cte.is_correlated = !get_outer_slots(*cte.query).empty();

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include "sql/catalog/authorizer.h"
@@ -28,19 +29,37 @@ Value evaluate_is_administrator(Arguments /*arguments*/, const CallContext& cont
   return Value::from_bool(is_administrator(*context.execution));
 }
 
-// Accepts a list such as "SELECT, insert".
-PrivilegeSet parse_privileges(const std::string& text, PrivilegeSet valid_privileges) {
+struct TestedPrivileges {
   PrivilegeSet privileges = 0;
-  for (const absl::string_view word : absl::StrSplit(text, ',')) {
-    const std::string name(absl::StripAsciiWhitespace(word));
-    const PrivilegeSet privilege = find_privilege(absl::AsciiStrToLower(name)).value_or(0);
+  PrivilegeSet grant_options = 0;
+};
+
+// Accepts a list such as "SELECT, insert WITH GRANT OPTION".
+TestedPrivileges parse_privileges(const std::string& text, PrivilegeSet valid_privileges) {
+  TestedPrivileges tested;
+  for (const absl::string_view item : absl::StrSplit(text, ',')) {
+    const std::string name(absl::StripAsciiWhitespace(item));
+    const std::string lowercase_name = absl::AsciiStrToLower(name);
+    absl::string_view keyword = lowercase_name;
+    const bool is_grant_option = absl::ConsumeSuffix(&keyword, " with grant option");
+    const PrivilegeSet privilege = find_privilege(std::string(keyword)).value_or(0);
     if ((privilege & valid_privileges) == 0) {
       throw_sql_error(sqlstate::kInvalidParameterValue,
                       fmt::format("unrecognized privilege type: \"{}\"", name));
     }
-    privileges |= privilege;
+    (is_grant_option ? tested.grant_options : tested.privileges) |= privilege;
   }
-  return privileges;
+  return tested;
+}
+
+// Only an owner has grant options, and administrators own the system catalogs.
+bool has_tested_privilege(const Authorization& authorization, const RelationEntry& relation,
+                          TestedPrivileges tested) {
+  const bool is_virtual = relation.kind == RelationKind::kVirtualTable;
+  if (is_virtual ? authorization.is_administrator : authorization.is_owner)
+    tested.privileges |= tested.grant_options;
+  return (tested.privileges &
+          (is_virtual ? kSelectPrivilege : authorization.get_privileges(relation.id))) != 0;
 }
 
 // The arguments are an optional role, the relation and the privileges, of which one suffices.
@@ -48,23 +67,21 @@ template <PrivilegeSet kValidPrivileges>
 Value evaluate_has_privilege(Arguments arguments, const CallContext& context) {
   const ExecutionContext& execution = *context.execution;
   const auto relation_id = static_cast<ObjectId>(arguments[arguments.size() - 2].get_integer());
-  const PrivilegeSet privileges =
+  const TestedPrivileges tested =
       parse_privileges(std::string(arguments.back().get_string()), kValidPrivileges);
   CatalogReader catalog(execution.access, ReadMode::kLatest);
   const std::optional<RelationEntry> relation = catalog.find_relation(relation_id);
   if (!relation) return {};
-  if (relation->kind == RelationKind::kVirtualTable) {
-    return Value::from_bool((privileges & kSelectPrivilege) != 0);
-  }
   if (arguments.size() == 2) {
-    return Value::from_bool(has_any_privilege(execution, relation_id, privileges));
+    return Value::from_bool(has_tested_privilege(*execution.authorizer.get_authorization(execution),
+                                                 *relation, tested));
   }
   const std::string_view name = arguments[0].get_string();
   // No role has the id of this one, so it gets the privileges of PUBLIC alone.
   const RoleDefinition role =
       name == kPublicRoleName ? RoleDefinition{} : execution.authorizer.get_role(catalog, name);
   return Value::from_bool(
-      (read_authorization(catalog, role).get_privileges(relation_id) & privileges) != 0);
+      has_tested_privilege(read_authorization(catalog, role), *relation, tested));
 }
 
 }  // namespace
