@@ -2,6 +2,7 @@
 
 import json
 import lzma
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -58,14 +59,17 @@ def open_data_directories(create_cluster, release_directory, tmp_path):
     cluster = create_cluster(**CLUSTER_OPTIONS)
     nodes = cluster.fetch_pair().nodes
     kill_nodes(cluster, nodes)
+    records = json.loads((release_directory / "etcd.json").read_text())
     for node in nodes:
-        # The directory itself stays, because the pair's record identifies it by its inode.
-        for path in Path(node.data_directory).iterdir():
-            path.unlink()
+        if "directory_id" in records[PAIR_KEY]:
+            # The directory itself stays, because the pair's record identifies it by its inode.
+            for path in Path(node.data_directory).iterdir():
+                path.unlink()
+        else:
+            shutil.rmtree(node.data_directory)
     with tarfile.open(release_directory / "data.tar.xz") as archive:
         archive.extractall(cluster.directory / "data")
 
-    records = json.loads((release_directory / "etcd.json").read_text())
     directory = json.loads(records[DIRECTORY_KEY])
     for name, node in json.loads(read_etcd_value(cluster, DIRECTORY_KEY))["nodes"].items():
         directory["nodes"][name] |= {key: node[key] for key in node if key.endswith("_address")}

@@ -60,6 +60,9 @@ def test_large_values_round_trip(stable_cluster):
         )
     statement = "SELECT min(md5(upper(replace(content, 'a', 'b')))) IS NOT NULL FROM files"
     assert query_value(connection, statement)
+    # A result row may be larger than a stored one.
+    row = connection.execute("SELECT repeat('x', 40000000), repeat('x', 40000000)").fetchone()
+    assert [len(value) for value in row] == [40_000_000] * 2
 
     document = "[" + join_numbered('{{"a": {0}, "b": "x{0}"}}', 600_000) + "]"
     [(name,)] = connection.execute("SELECT %s::jsonb -> 599999 ->> 'b'", [document])

@@ -51,6 +51,14 @@ def replace_members_after_snapshots(cluster):
     return old_nodes, new_nodes
 
 
+def check_report_during_return(cluster, new_nodes):
+    """Return whether all `new_nodes` are in the pair. No report may overlook their commits."""
+    report = run_promote(cluster).stdout
+    if "No acknowledged commit is lost" in report:
+        assert any(f"Node {node.name} has the longest log" in report for node in new_nodes), report
+    return {node.name for node in new_nodes} <= {node.name for node in cluster.fetch_pair().nodes}
+
+
 @pytest.mark.parametrize("has_old_disks", [False, True])
 def test_restored_etcd_leads_to_the_nodes_that_it_has_in_the_pool(create_cluster, has_old_disks):
     cluster = create_cluster(spares=0, pool_nodes=2)
@@ -63,8 +71,7 @@ def test_restored_etcd_leads_to_the_nodes_that_it_has_in_the_pool(create_cluster
     with start_without_waiting(cluster):
         expect_refusal(old_nodes[0])
         # wait_for_promotion() waits only for the nodes that are in the pair.
-        new_names = {node.name for node in new_nodes}
-        wait_until(lambda: new_names <= {node.name for node in cluster.fetch_pair().nodes})
+        wait_until(lambda: check_report_during_return(cluster, new_nodes))
         assert "No acknowledged commit is lost" in wait_for_promotion(cluster).stdout
         assert list_sales(cluster) == [1, 2]
         commit_sale(cluster, 3)

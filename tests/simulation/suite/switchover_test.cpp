@@ -351,6 +351,34 @@ TEST_F(SwitchoverTest, ClientThatReturnsOnlyToTheStandbyCausesOneHandover) {
   EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), standby);
 }
 
+TEST_F(SwitchoverTest, ClientThatReachesOnlyTheSpareCausesOneHandover) {
+  const BlockingClient other_client(cluster, "other");
+  for (const SimulatedNode* node : {primary, standby}) cut_link("other", node->get_name());
+  cluster.world.clock.run_for(seconds(5));
+  EXPECT_THAT(role_lines[primary->get_name()],
+              ElementsAre(HasSubstr("handed over"), HasSubstr("admitted")));
+  EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), spare);
+  role_lines.clear();
+  cluster.world.network.heal_link("other", standby->get_name());
+  cluster.world.clock.run_for(milliseconds(300));
+  cluster.world.network.heal_all();
+  cluster.world.clock.run_for(seconds(30));
+  EXPECT_THAT(role_lines, IsEmpty());
+  expect_commit_within(milliseconds(100));
+}
+
+TEST_F(SwitchoverTest, ClientThatTheSpareServesCausesNoHandoverByReturningToTheStandby) {
+  const BlockingClient other_client(cluster, "other");
+  for (const SimulatedNode* node : {primary, standby}) cut_link("app", node->get_name());
+  cluster.world.clock.run_for(seconds(2));
+  cluster.world.network.heal_link("app", standby->get_name());
+  role_lines.clear();
+  expect_commit_within(seconds(3));
+  cluster.world.clock.run_for(seconds(30));
+  EXPECT_EQ(cluster.pair.find_node(Role::kPrimary), spare);
+  EXPECT_THAT(role_lines, IsEmpty());
+}
+
 TEST_F(SwitchoverTest, SpareServesClientsThatEachLoseAnotherMember) {
   const BlockingClient other_client(cluster, "other");
   cluster.world.clock.run_for(seconds(1));
